@@ -28,13 +28,13 @@ class Follower:
         self.obstacle = f"{location} has not answered yet"
         self.scope = f"etcd/{location.name}"
         self.version = 0
-        self._owners: list[str] = []
+        self.owners: Sequence[str] = ()  # one node a range; replaced, never changed in place
         self._loop = loop
         self._changed = changed
         start_beside(loop, partial(self._follow, Etcd(location)))
 
     def route(self, hashes: Sequence[int]) -> list[str]:
-        owners, mask = self._owners, RANGES - 1
+        owners, mask = self.owners, RANGES - 1
         return [owners[value & mask] for value in hashes]
 
     def _follow(self, etcd: Etcd) -> None:
@@ -60,6 +60,6 @@ class Follower:
 
     def _adopt(self, store_map: StoreMap) -> None:
         self.nodes, self.version, self.obstacle = store_map.nodes, store_map.version, ""
-        self._owners = [store_map.nodes[place] for place in store_map.owners]
+        self.owners = [store_map.nodes[place] for place in store_map.owners]
         log.info("map %d has %d store nodes", self.version, len(self.nodes))
         self._changed()
