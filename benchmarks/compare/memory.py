@@ -5,6 +5,7 @@ import os
 
 import numpy as np
 
+from kvpact.linux import memfd_create
 from kvpact.memory import Region
 
 
@@ -13,7 +14,7 @@ def shared_file(size: int, huge_pages: bool) -> tuple[int, memoryview]:
     if huge_pages:
         region = Region.create("compare", size)
     else:
-        file = os.memfd_create("compare")
+        file = memfd_create("compare")
         os.ftruncate(file, size)
         region = Region(file)
     np.asarray(region.view)[:: mmap.PAGESIZE] = 0

@@ -6,6 +6,8 @@ import mmap
 import os
 from contextlib import suppress
 
+from kvpact.linux import memfd_create
+
 HUGE_PAGE_BYTES = 2 << 20
 _MAP_FIXED = 0x10
 _MADV_COLLAPSE = 25
@@ -39,7 +41,7 @@ class Region:
             raise OSError(
                 errno.ENOMEM, f"{name} needs {size} bytes of memory, and {available} are available"
             )
-        fd = os.memfd_create(name)
+        fd = memfd_create(name)
         os.ftruncate(fd, size)
         region = cls(fd)
         region._use_huge_pages()

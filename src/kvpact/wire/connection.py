@@ -14,11 +14,12 @@ import termios
 from array import array
 from collections import deque
 from select import EPOLLERR, EPOLLHUP, EPOLLIN
-from typing import Protocol
 
 from msgspec import DecodeError
 
 from kvpact.wire._pump import Transfer, gather, scatter
+from kvpact.wire.links import Handler
+from kvpact.wire.links import ProtocolError as ProtocolError
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload, sending_bytes
@@ -34,17 +35,6 @@ HEAD_READ_BYTES = 2 << 10  # after a large slice, so that the next is not read t
 
 _NO_SUMS = array("Q")
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
-
-
-class ProtocolError(Exception):
-    """The other side broke the protocol. It costs that connection and nothing else."""
-
-
-class Handler(Protocol):
-    def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> Payload | None:
-        """Handle a frame. If it has slices, say where they go."""
-
-    def on_close(self, cause: str) -> None: ...
 
 
 def frame(message: bytes) -> bytes:

@@ -8,7 +8,6 @@ import errno
 import hmac
 import logging
 import os
-import resource
 import socket
 from array import array
 from collections.abc import Callable
@@ -20,8 +19,10 @@ from typing import Any
 
 from msgspec import Struct, msgpack
 
+from kvpact.linux import descriptor_limit as descriptor_limit
 from kvpact.wire.address import split_address, tune
 from kvpact.wire.connection import Connection, ProtocolError
+from kvpact.wire.links import Refusal as Refusal
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 
@@ -35,10 +36,6 @@ MAX_REASON_CHARACTERS = 1000
 COMPLAINT_GAP_S = 60.0
 
 log = logging.getLogger(__name__)
-
-
-def descriptor_limit() -> int:
-    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
 
 class _Step(Struct, array_like=True, tag=True):
@@ -60,15 +57,10 @@ class Proof(_Step):
     greeting: bytes
 
 
-class Refusal(_Step):
-    reason: str
-    final: bool = True  # trying again cannot help
-
-
 _decode = msgpack.Decoder(Hello | Challenge | Proof | Refusal).decode
 
 
-@dataclass(frozen=True)
+@dataclass
 class Network:
     """What all of a process's links share."""
 
@@ -241,7 +233,7 @@ class _Visitor:
 
     def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> None:
         step = _decode(message)
-        reply: _Step
+        reply: _Step | Refusal
         if isinstance(step, Hello) and not self._nonces:
             reply = self._on_hello(step)
         elif isinstance(step, Proof) and self._nonces:

@@ -2,12 +2,14 @@
 holding a connection, and cost more a message than the protocol does."""
 
 import gc
+import heapq
 import os
 import select
 import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 
 MAX_STEP_S = 0.25
 RESOLVER_THREADS = 4
@@ -29,6 +31,8 @@ class Loop:
         self._epoll = select.epoll()
         self._handlers: dict[int, Callable[[int], None]] = {}
         self._calls: deque[Callable[[], None]] = deque()
+        self._timers: list[tuple[float, int, Callable[[], None]]] = []  # a heap, by `now`
+        self._timer_ids = count()
         self._wake_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self.watch(self._wake_fd, select.EPOLLIN, self._run_calls)
 
@@ -47,6 +51,9 @@ class Loop:
         self._calls.append(call)
         os.eventfd_write(self._wake_fd, 1)
 
+    def call_later(self, delay_s: float, call: Callable[[], None]) -> None:
+        heapq.heappush(self._timers, (self.now + delay_s, next(self._timer_ids), call))
+
     def flush(self) -> None:
         while self.before_sleep:
             calls, self.before_sleep = self.before_sleep, []
@@ -55,13 +62,17 @@ class Loop:
 
     def run_once(self, timeout_s: float) -> bool:
         """Wait for events, handle them, and say if there were any. The caller flushes first."""
-        handlers = self._handlers
+        handlers, timers = self._handlers, self._timers
+        if timers:
+            timeout_s = min(timeout_s, timers[0][0] - self.now)
         ready = [(handlers[fd], events) for fd, events in self._epoll.poll(max(timeout_s, 0))]
         clock_s = time.monotonic()
         self.now += min(clock_s - self._clock_s, MAX_STEP_S)
         self._clock_s = clock_s
         for handler, events in ready:
             handler(events)
+        while timers and timers[0][0] <= self.now:
+            heapq.heappop(timers)[2]()
         return bool(ready)
 
     def _run_calls(self, _: int) -> None:
