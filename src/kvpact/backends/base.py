@@ -18,6 +18,8 @@ from kvpact.wire.handshake import Network
 from kvpact.wire.store_messages import Offload, Part
 from kvpact.wire.transfer import Payload
 
+NOTES_BYTES = 64 << 10
+
 
 class Step(IntEnum):
     CLAIM = auto()  # HIT with the write's stamp, STAGED to send the slice, RIVAL_WRITE to ask again
@@ -27,6 +29,9 @@ class Step(IntEnum):
 
 
 CLAIM, PUT, GET, LOOKUP = Step  # `Step.GET` is a slow lookup on Python 3.11
+
+Run = tuple[int, int, int]
+"""Blocks that live on one node: the place that chooses it, and their start and stop positions."""
 
 
 class Task(Struct, eq=False, gc=False):
@@ -40,6 +45,10 @@ class Task(Struct, eq=False, gc=False):
     offload: Offload | None
     codes: bytearray
     stamps: "array[int]"
+    runs: Sequence[Run] = ()  # they cover the positions in order; none means plain blocks
+    placed: bool = False  # the keys come from a match
+    pool: "Slots | None" = None  # the memory that `slots` index, if not the rank's pool
+    counts: bool = True  # true on the one rank whose reload the node counts as a use
     map_version: int = 0
     batches: int = 0  # queued or in flight
     patient: bool = True  # still willing to wait for rivals' verdicts
@@ -95,6 +104,7 @@ class Context:
     network: Network
     slots: Slots
     listener: Listener
+    notes: memoryview  # NOTES_BYTES that start as zeroes and outlive the executor's process
 
 
 class Backend(Protocol):

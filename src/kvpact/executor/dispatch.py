@@ -8,9 +8,21 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from random import Random
+from typing import NamedTuple
 
 from kvpact import codes
-from kvpact.backends.base import CLAIM, GET, LOOKUP, PUT, Batch, Context, Slots, Step, Task
+from kvpact.backends.base import (
+    CLAIM,
+    GET,
+    LOOKUP,
+    NOTES_BYTES,
+    PUT,
+    Batch,
+    Context,
+    Slots,
+    Step,
+    Task,
+)
 from kvpact.backends.opener import open_backend
 from kvpact.health.tracker import FULL_SHARE, Contact, Healed, Trouble, View
 from kvpact.wire.handshake import Network
@@ -45,6 +57,12 @@ class NodeState:
     turned_away: bool = False
 
 
+class NodeTrouble(NamedTuple):
+    share: float  # of its offloads that the node is sent
+    cause: str  # empty while it is coming up
+    final: bool  # trying again cannot help
+
+
 class Dispatcher:
     def __init__(
         self,
@@ -54,6 +72,7 @@ class Dispatcher:
         slots: Slots,
         on_done: Callable[[Task], None],
         on_health: Callable[[Trouble | Healed], None],
+        notes: memoryview | None = None,
     ) -> None:
         self.nodes: dict[str, NodeState] = {}
         self.changed = True  # some node's standing has, since the owner last cleared this
@@ -69,12 +88,29 @@ class Dispatcher:
         self._batch_blocks = max(1, min(fit, MAX_BATCH_BLOCKS))
         self._window_blocks = WINDOW_BATCHES * self._batch_blocks
         self._cancelled: dict[Task, float] = {}
-        self.backend = open_backend(store, Context(network, slots, self))
+        notes = memoryview(bytearray(NOTES_BYTES)) if notes is None else notes
+        self.backend = open_backend(store, Context(network, slots, self, notes))
         self.nodes_changed()
 
     @property
     def idle(self) -> bool:
         return self._all_well and not any(n.flying or n.probing for n in self.nodes.values())
+
+    @property
+    def owes(self) -> bool:
+        """Whether a node that is reachable has yet to acknowledge a verdict."""
+        return any(n.probing and n.contact.connected for n in self.nodes.values())
+
+    def troubles(self) -> dict[str, NodeTrouble]:
+        """The nodes that are not sent all their blocks."""
+        return {
+            node: NodeTrouble(share, state.cause, state.turned_away)
+            for node, state in self.nodes.items()
+            if (share := state.contact.connected * state.contact.share / FULL_SHARE) < 1
+        }
+
+    def decided(self, task: Task) -> None:
+        """The task's operation has ended, with a verdict or without."""
 
     def start(self, task: Task, step: Step) -> None:
         """Ends in `on_done`, with a code for each block, once nothing touches the task's slots."""
