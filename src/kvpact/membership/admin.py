@@ -72,6 +72,10 @@ class Admin:
             if _patiently(partial(self._etcd.commit, change)):
                 return
 
+    def end_drain(self, address: str) -> None:
+        """Lets the node join again."""
+        _patiently(partial(self._etcd.commit, Change(delete=(DRAIN + address,))))
+
     def wait_drained(self, address: str, timeout_s: float) -> None:
         failure = f"{address} is still draining, and will go on"
         self._wait(lambda now: address not in now.draining, timeout_s, failure)

@@ -47,14 +47,24 @@ def _seat_of(listener: socket.socket) -> str:
 
 
 class Agent:
-    def __init__(self, location: Location, listener: socket.socket, address: str) -> None:
+    def __init__(
+        self,
+        location: Location,
+        listener: socket.socket,
+        address: str,
+        capacity_bytes: int = 0,
+        data_dir: Path | None = None,
+    ) -> None:
         self._etcd = Etcd(location)
         self._steward = Steward(_dialable(address), _seat_of(listener), SystemRandom())
         self._trouble = self._steward.obstacle
         self._serving: bool | None = None
         self._started_s = self._kept_s = lease_clock()
 
-    def start(self, node: Node) -> None:
+    def leave(self) -> None:
+        """The process is about to end."""
+
+    def start(self, node: Node, resumed: bool = False) -> None:
         self._loop, self._fence = node.loop, Fence(node.index, lease_clock)
         node.fence_with(self._fence, self._obstacle)
         start_beside(self._loop, self._run)

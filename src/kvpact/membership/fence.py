@@ -47,6 +47,7 @@ class Fence:
     def __init__(self, index: Index, clock: Callable[[], float]) -> None:
         """`clock` must go on while the process or its machine is paused."""
         self.tenure = Tenure()
+        self.store_id = b""
         self._index = index
         self._clock = clock
         self._retired: frozenset[bytes] = frozenset()
@@ -61,11 +62,11 @@ class Fence:
         self.tenure, self._retired = tenure, retired
 
     def find(self, block: bytes, order: int) -> Write | int:
-        name = self._name(block)
+        name = self.name(block)
         return self._index.find(name, order) if name else codes.NODE_UNHEALTHY
 
     def claim(self, staging: Staging, position: int, block: bytes, now: float) -> tuple[int, int]:
-        name = self._name(block)
+        name = self.name(block)
         if not name:
             return codes.NODE_UNHEALTHY, 0
         return self._index.claim(staging, position, name, now)
@@ -73,16 +74,17 @@ class Fence:
     def stage(
         self, staging: Staging, position: int, block: bytes, rank: int, now: float
     ) -> Write | int:
-        name = self._name(block)
+        name = self.name(block)
         if not name:
             return codes.NODE_UNHEALTHY
         return self._index.stage(staging, position, name, rank, now)
 
     def drop(self, block: bytes, stamp: int) -> None:
-        if name := self._name(block):
+        if name := self.name(block):
             self._index.drop(name, stamp)
 
-    def _name(self, block: bytes) -> bytes | None:
+    def name(self, block: bytes) -> bytes | None:
+        """What the index calls the block, or None if this node may not serve it now."""
         until_s, salts = self.tenure
         number = int.from_bytes(block, "little")
         salt = salts[number & RANGES - 1]

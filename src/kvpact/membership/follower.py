@@ -28,6 +28,7 @@ class Follower:
         self.obstacle = f"{location} has not answered yet"
         self.scope = f"etcd/{location.name}"
         self.version = 0
+        self.store_id = b""
         self.owners: Sequence[str] = ()  # one node a range; replaced, never changed in place
         self._loop = loop
         self._changed = changed
