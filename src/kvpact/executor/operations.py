@@ -130,13 +130,15 @@ class Operations:
         self._deliver(Done(verdict.handle, verdict.codes))
         if positive:
             crashpoints.reach("reported")
-        if task is None or task.offload is None or verdict.codes[0] == codes.UNDECIDED:
+        if task is None:
             return
-        # Every rank aborts for itself, since the others may never have seen the operation.
-        if verdict.publisher or not positive:
-            self._dispatcher.settle(task, verdict.codes)
-        else:
-            self._stored.append((self._now, task, verdict.codes))
+        if task.offload and verdict.codes[0] != codes.UNDECIDED:
+            # Every rank aborts for itself, since the others may never have seen the operation.
+            if verdict.publisher or not positive:
+                self._dispatcher.settle(task, verdict.codes)
+            else:
+                self._stored.append((self._now, task, verdict.codes))
+        self._dispatcher.decided(task)
 
     def _scope_of(self, generation: bytes) -> bytes:
         key = (generation, self._dispatcher.backend.scope)

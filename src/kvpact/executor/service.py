@@ -38,9 +38,9 @@ from kvpact.identity import digest
 from kvpact.ipc.channel import APPLIED, EXECUTOR_PID, HEARTBEAT_NS, PRIVATE_SWITCHES, Channel
 from kvpact.ipc.records import Cancel, Config, Done, Refused, Request, Result, Submit
 from kvpact.memory import Region
-from kvpact.wire.handshake import Network
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
+from kvpact.wire.tcp import TcpNetwork
 
 if TYPE_CHECKING:
     from kvpact.metrics.executor import ExecutorMetrics
@@ -71,7 +71,7 @@ class Service:
         roster = msgpack.decode(channel.roster.get() or _encode(()), type=Roster)
         applied = self._words[APPLIED] if roster else 0
         self._member = Member(rank, size, config.peer_timeout_s, Random(), roster, applied)
-        network = Network(loop, Pump(loop, WORKER_THREADS, sends_offloads=True), config.secret)
+        network = TcpNetwork(loop, Pump(loop, WORKER_THREADS, sends_offloads=True), config.secret)
         slots = Slots(Region(config.pool_fd), config.spans)
         own = Greeting(
             rank,
