@@ -4,6 +4,7 @@ import argparse
 import os
 import resource
 import signal
+import time
 from pathlib import Path
 from typing import Any
 
@@ -35,7 +36,7 @@ def add_parser(subparsers: Any) -> None:
     )
     parser.add_argument("--join", metavar="etcd://HOST:PORT,.../NAME", help="be part of this store")
     parser.add_argument(
-        "--advertise", metavar="HOST:PORT", help="what executors dial, if not --listen; with --join"
+        "--advertise", metavar="HOST:PORT", help="what executors dial, if not --listen"
     )
     parser.add_argument(
         "--metrics", metavar="[HOST:]PORT", help="serve Prometheus metrics; on loopback by default"
@@ -56,7 +57,9 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.store.node import Node
     from kvpact.store.witness import revoke_witnesses
     from kvpact.wire import address
-    from kvpact.wire.loop import spare_the_collector
+    from kvpact.wire.loop import Loop, spare_the_collector
+    from kvpact.wire.pump import Pump
+    from kvpact.wire.tcp import TcpNetwork
 
     capacity_bytes = parse_size(arguments.capacity)
     if capacity_bytes < GRAIN_BYTES:
@@ -65,8 +68,6 @@ def run(arguments: argparse.Namespace) -> None:
         raise ValueError("--data-dir is empty; name a directory")
     if not 1 <= arguments.threads <= 256:
         raise ValueError(f"--threads is 1 to 256, not {arguments.threads}")
-    if arguments.advertise and arguments.join is None:
-        raise ValueError("--advertise is for a node that joins a store in etcd; give --join too")
     signal.signal(signal.SIGTERM, lambda *_: os._exit(0))  # workers may be in mid-copy
     if arguments.exit_with_parent:
         exit_with_parent()
@@ -92,7 +93,11 @@ def run(arguments: argparse.Namespace) -> None:
     else:
         region, index = Region.create("the store's arena", capacity_bytes), Index(capacity_bytes)
         revoke_witnesses(listener)
-    node = Node(listener, region, index, secret, arguments.threads)
+    loop = Loop()
+    network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
+    addresses = [arguments.advertise] if arguments.advertise else []
+    node = Node(network, listener, region, index, _boot_clock, addresses)
+    index.stats.started_s = time.time()
     if agent:
         agent.start(node)
     print(f"listening on {name}", flush=True)
@@ -103,4 +108,9 @@ def run(arguments: argparse.Namespace) -> None:
         serve_scrapes(scrapes[0], NodeMetrics(node))
         print(f"metrics on http://{scrapes[1]}/metrics", flush=True)
     spare_the_collector()
-    node.serve_forever()
+    while True:
+        loop.run_once(node.turn())
+
+
+def _boot_clock() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)

@@ -203,6 +203,13 @@ class Index:
             if self._ledger and write.block not in self._in_doubt:
                 self._ledger.show(write.block)
 
+    def hold(self, tag: bytes, now: float) -> int:
+        if (staging := self._stagings.get(tag)) is None:
+            return codes.ABSENT
+        staging.heard_s = now
+        self._stagings.move_to_end(tag)
+        return codes.STAGED
+
     def expire(self, now: float) -> None:
         while self._stagings:
             staging = next(iter(self._stagings.values()))

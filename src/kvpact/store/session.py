@@ -11,20 +11,23 @@ from kvpact import codes, crashpoints
 from kvpact.sizes import Extent
 from kvpact.store.arena import cut
 from kvpact.store.index import Staging, Write
-from kvpact.wire.connection import Connection, ProtocolError
+from kvpact.wire.links import Link, ProtocolError
 from kvpact.wire.store_messages import (
     Answer,
     AskStats,
     Claim,
     Drop,
     Get,
+    Hold,
     Part,
     Ping,
     Put,
+    Reach,
     Release,
     Request,
     Retire,
     Settle,
+    Walk,
 )
 from kvpact.wire.transfer import DISCARD, ZERO_COPY_BYTES, Payload
 
@@ -65,7 +68,7 @@ class Waiter:
     """A request that waits for the verdict on a rival's write."""
 
     session: "Session"
-    request: Get | Claim
+    request: Get | Claim | Walk
     order: int
     deadline_s: float
 
@@ -81,7 +84,7 @@ class _Loan:
 
 
 class Session:
-    def __init__(self, node: "Node", connection: Connection) -> None:
+    def __init__(self, node: "Node", connection: Link) -> None:
         self.connection = connection
         self.waiting = 0
         self._node = node
@@ -105,6 +108,13 @@ class Session:
                 self._index.settle(request.tag, request.codes, node.loop.now)
                 node.settled = True
                 crashpoints.reach("published")
+                if request.id:
+                    self._send(Answer(request.id))
+            case Walk():
+                self._ask(request, READER_PATIENCE_S)
+            case Hold():
+                held = bytes(self._index.hold(tag, node.loop.now) for tag in request.tags)
+                self._send(Answer(request.id, held))
             case Release():
                 self._take_back(request.id)
             case Claim():
@@ -148,7 +158,7 @@ class Session:
             elif now - loan.checked_s > STALL_S:
                 connection.close("keeps an answer without reading it")
 
-    def answer(self, request: Get | Claim, order: int, may_wait: bool) -> bool:
+    def answer(self, request: Get | Claim | Walk, order: int, may_wait: bool) -> bool:
         """Answer, unless `may_wait` and a rival's write is in the way."""
         if isinstance(request, Claim):
             return self._claim(request, may_wait)
@@ -156,10 +166,15 @@ class Session:
         found = [find(block, order) for block in request.blocks]
         if may_wait and codes.RIVAL_WRITE in found:
             return False
-        self._serve(request, found)
+        if isinstance(request, Walk):
+            held = next((n for n, f in enumerate(found) if isinstance(f, int)), len(found))
+            capacity_bytes = self._index.stats.capacity_bytes
+            self._send(Reach(request.id, held, capacity_bytes=capacity_bytes))
+        else:
+            self._serve(request, found)
         return True
 
-    def _ask(self, request: Get | Claim, patience_s: float) -> None:
+    def _ask(self, request: Get | Claim | Walk, patience_s: float) -> None:
         if self.waiting + len(self._lent) > MAX_UNFINISHED or request.id in self._lent:
             raise ProtocolError("too many unfinished requests")
         self._require_same_store(request.map_version)
@@ -176,7 +191,7 @@ class Session:
         if (map_version > 0) != self._node.in_map:
             raise ProtocolError("one side uses a map in etcd, and the other a fixed list")
 
-    def _send(self, answer: Answer, payload: Payload | None = None) -> None:
+    def _send(self, answer: Answer | Reach, payload: Payload | None = None) -> None:
         self.connection.send(_encode(answer), payload)
         if payload and payload.slice_bytes < ZERO_COPY_BYTES:
             self._uncounted_bytes += payload.slice_bytes * len(payload.sums)
@@ -208,19 +223,27 @@ class Session:
         rank, offset = part.rank, part.offset
         rooms: list[Write | int] = []
         extents: list[Extent] = []
+        stamps = []
         for position, block in zip(put.positions, put.blocks, strict=True):
-            room = (
-                staging if isinstance(staging, int) else stage(staging, position, block, rank, now)
-            )
+            code, stamp = staging if isinstance(staging, int) else codes.STAGED, 0
+            if put.if_absent:
+                if not isinstance(staging, int):
+                    code, stamp = self._blocks.claim(staging, position, block, now)
+                stamps.append(stamp)
+            room: Write | int = code
+            if code == codes.STAGED and not isinstance(staging, int):
+                room = stage(staging, position, block, rank, now)
             rooms.append(room)
             if isinstance(room, int):
                 extents.append((DISCARD, slice_bytes))
             else:
                 extents += cut(room.extents, offset, slice_bytes)
-        arrived = partial(self._staged, put, rooms, sums)
+        arrived = partial(self._staged, put, rooms, stamps, sums)
         return Payload(self._node.region, extents, slice_bytes, sums, 0, arrived)
 
-    def _staged(self, put: Put, rooms: list[Write | int], sums: "array[int]", whole: bool) -> None:
+    def _staged(
+        self, put: Put, rooms: list[Write | int], stamps: list[int], sums: "array[int]", whole: bool
+    ) -> None:
         if not whole:
             self._release([room for room in rooms if isinstance(room, Write)])
             return
@@ -233,7 +256,7 @@ class Session:
         )
         index.stats.slices_in += len(rooms)
         index.stats.bytes_in += len(rooms) * put.part.slice_bytes
-        self._send(Answer(put.id, outcome))
+        self._send(Answer(put.id, outcome, stamps))
         if crashpoints.armed:
             self.connection.flush()
             crashpoints.reach("completed" if codes.STORED in outcome else "staged")
@@ -259,7 +282,7 @@ class Session:
         )
         part, heat = get.part, self._node.heat
         writes = [f for f in found if not isinstance(f, int)] if part else []
-        if part and not part.rank:
+        if part and (get.counts or not part.rank):
             self._index.stats.hits += len(writes)
             self._index.stats.misses += len(found) - len(writes)
             for write in writes:

@@ -5,7 +5,7 @@ from collections import OrderedDict
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
-from kvpact.wire.handshake import descriptor_limit
+from kvpact.linux import descriptor_limit
 
 if TYPE_CHECKING:
     from kvpact.store.session import Session

@@ -10,11 +10,17 @@ from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
 PURPOSE = "store node"
 MAX_MESSAGE_BYTES = 64 << 10
 MAX_BATCH_BLOCKS = 256
+MAX_WALK_BLOCKS = MAX_BATCH_BLOCKS + 1  # a whole run, and the block that would follow it
+MAX_HOLD_TAGS = 1024
+MAX_DESCRIPTION_CHARACTERS = 1024
+MAX_LISTED_IDENTITIES = 32
 
 Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
 Blocks = Annotated[list[Id], Meta(min_length=1, max_length=MAX_BATCH_BLOCKS)]
 Positions = list[Annotated[int, Meta(ge=0, lt=MAX_KEYS)]]
 Stamps = list[Annotated[int, Meta(ge=0, le=2**63 - 1)]]
+Address = Annotated[str, Meta(max_length=300)]
+Age = Annotated[float, Meta(ge=0, le=1e12)]  # seconds; no two machines' clocks are compared
 
 
 class Plain(Struct, array_like=True, gc=False):
@@ -44,12 +50,23 @@ def first_stamp(tag: bytes) -> int:
     return int.from_bytes(tag[:8]) >> 2 | 1 << 62
 
 
+class NodeGreeting(Plain):
+    """What a node says when a link opens."""
+
+    server: Id  # names its blocks: kept across a restart only if they are
+    process: Id  # new at every start, which loses the staged writes
+
+
 class Tagged(Plain, tag=True):
     pass
 
 
 class Put(Tagged, tag=0):
-    """Stage the frame's slices. STORED in the answer says that the write is now complete."""
+    """Stage the frame's slices. STORED in the answer says that the write is now complete.
+
+    With `if_absent` it is also a `Claim` that never waits: the slices of HIT and RIVAL_WRITE
+    positions are thrown away, and the answer has stamps.
+    """
 
     id: int
     map_version: int
@@ -57,6 +74,7 @@ class Put(Tagged, tag=0):
     part: Part
     positions: Positions
     blocks: Blocks
+    if_absent: bool = False
 
 
 class Claim(Tagged, tag=1):
@@ -75,6 +93,7 @@ class Get(Tagged, tag=2):
     part: Part | None  # None looks the blocks up
     blocks: Blocks
     patient: bool  # wait a little for the verdict on a write that hides a block
+    counts: bool = False  # one rank of a replica sets this, and its reload counts as a use
     held: Annotated[Stamps, Meta(max_length=MAX_BATCH_BLOCKS)] = []  # a hit on these has no slice
 
 
@@ -83,6 +102,7 @@ class Settle(Tagged, tag=3):
 
     tag: Id
     codes: Annotated[bytes, Meta(min_length=1, max_length=MAX_KEYS)]
+    id: int = 0  # answered, unless 0
 
 
 class Release(Tagged, tag=4):
@@ -109,6 +129,99 @@ class Retire(Tagged, tag=7):
 
 class AskStats(Tagged, tag=8):
     id: int
+
+
+class Hold(Tagged, tag=9):
+    """These offloads are still open, so their writes must not expire. The answer has one code a
+    tag: STAGED if the node has kept all that it was sent, and otherwise a negative one."""
+
+    id: int
+    tags: Annotated[list[Id], Meta(min_length=1, max_length=MAX_HOLD_TAGS)]
+
+
+class Walk(Tagged, tag=12):
+    """How far does this chain go here? Waits for a pending verdict, as a patient `Get` does."""
+
+    id: int
+    map_version: int
+    blocks: Annotated[list[Id], Meta(min_length=1, max_length=MAX_WALK_BLOCKS)]
+
+
+class Reach(Tagged, tag=13):
+    """The answer to a `Walk`. A number n stands for the first n blocks, and 0 for none."""
+
+    id: int
+    held: int  # published
+    forks: list[int] = []  # each ends at a fork point
+    shared: int = 0  # the longest that many different chains have lately passed
+    viral: int = 0  # the longest shared one that carries a large part of the node's walks
+    copy: bool = False  # this walker is the one to make the missing copies of `shared`
+    load: int = 0  # bytes a second that the node has lately moved, in and out
+    capacity_bytes: int = 0
+    remembered: bool = False  # the node evicted the next block, and would value it if it returned
+
+
+class Working(Tagged, tag=14):
+    """Sent unasked while a frame arrives slowly, so that a slow path is not taken for a pause."""
+
+    received: int  # bytes, on this link
+
+
+class Seen(Tagged, tag=15):
+    """To a neighbour in a fixed list: `server` answered at `address`. It replies with `Sightings`,
+    and sends them again with id 0 whenever another server appears there."""
+
+    id: int
+    address: Address
+    server: Id
+    age_s: Age = 0.0
+
+
+class Sightings(Tagged, tag=16):
+    """The last two servers that answered at an address, the latest first."""
+
+    id: int
+    address: Address
+    servers: Annotated[list[tuple[Id, Age]], Meta(max_length=2)]
+
+
+class Displaced(Tagged, tag=17):
+    """Another server answered at this node's address, so its older blocks may be stale."""
+
+    id: int
+    age_s: Age
+
+
+class Identify(Tagged, tag=18):
+    """The identity under which this link's requests are made from now on. Not answered."""
+
+    identity: Id
+    generation: Id
+    description: Annotated[str, Meta(max_length=MAX_DESCRIPTION_CHARACTERS)]  # for people
+
+
+class AskIdentities(Tagged, tag=19):
+    id: int
+    generation: Id | None = None  # only those of this generation
+    skip: Annotated[int, Meta(ge=0)] = 0
+
+
+class HeldIdentity(Plain):
+    identity: Id  # zeros for blocks whose writer named none
+    generation: Id
+    description: str  # empty from a restart until an executor names it again
+    blocks: int
+    stored_bytes: int
+    links: int  # open ones that use it
+    idle_s: float | None  # since its last request; None if there was none since the node started
+
+
+class Identities(Tagged, tag=20):
+    """Up to MAX_LISTED_IDENTITIES, the most recently used first."""
+
+    id: int
+    identities: list[HeldIdentity]
+    total: int
 
 
 class Answer(Tagged, tag=10):
@@ -141,4 +254,6 @@ class NodeStats(Struct, tag=11, array_like=True):
     uptime_s: float = 0.0
 
 
-Request = Put | Claim | Get | Settle | Release | Drop | Ping | Retire | AskStats
+BlockRequest = Put | Claim | Get | Walk | Settle | Hold | Release | Drop
+NodeRequest = Ping | Identify | Seen | Displaced | Retire | AskStats | AskIdentities
+Request = BlockRequest | NodeRequest
