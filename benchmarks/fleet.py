@@ -11,13 +11,13 @@ from collections.abc import Iterator
 import numpy as np
 
 from kvpact.cli.check import add_history_arguments, read_history
-from kvpact.harness import journal as j
-from kvpact.harness.history import History
-from kvpact.harness.journal import Rows, Table
-from kvpact.harness.ledger import Array, Ledger
+from kvpact.harness.checks import check_history
+from kvpact.harness.history import tables as t
+from kvpact.harness.history.file import History
+from kvpact.harness.history.outcomes import Array, Outcomes
+from kvpact.harness.history.tables import Rows, Table
 from kvpact.harness.plan import Fault
-from kvpact.harness.report import Series, summarize
-from kvpact.harness.verify import verify
+from kvpact.harness.report.figures import Series, summarize
 
 GAP_S = 6.0
 AFTER_S = 10.0
@@ -37,13 +37,15 @@ def end_of(fault: Fault) -> float:
     return fault.at_s + (fault.for_s or 0)
 
 
-def describe(ledger: Ledger, series: Series, begin_s: float, end_s: float, until_s: float) -> str:
+def describe(
+    outcomes: Outcomes, series: Series, begin_s: float, end_s: float, until_s: float
+) -> str:
     """`Resumed` is when the last offload that was not stored whole was due."""
-    operations, seconds = ledger.operations, slice(int(begin_s), int(until_s))
+    operations, seconds = outcomes.operations, slice(int(begin_s), int(until_s))
     due_s = operations["due_us"] / 1e6
     inside = (due_s >= begin_s) & (due_s < until_s)
-    offloads, reloads = (inside & (operations["kind"] == kind) for kind in (j.OFFLOAD, j.RELOAD))
-    good, size = ledger.count(ledger.blocks["verdict"] >= j.STORED), operations["size"]
+    offloads, reloads = (inside & (operations["kind"] == kind) for kind in (t.OFFLOAD, t.RELOAD))
+    good, size = outcomes.count(outcomes.blocks["verdict"] >= t.STORED), operations["size"]
     shares = np.add(series.stored, series.hit)[seconds] / np.array(series.offered)[seconds]
     waits_ms = (operations["last_report_us"] - operations["due_us"])[reloads] / 1000
     resumed_s = due_s[offloads & (good < size)].max(initial=end_s) - end_s
@@ -72,13 +74,16 @@ def spread(values: Array | list[float], digits: int = 0) -> str:
     return " / ".join(f"{point:,.{digits}f}" for point in points)
 
 
-def print_usage(history: History, ledger: Ledger) -> None:
-    operations, samples = ledger.operations, [life.tables[Table.SAMPLES] for life in history.lives]
+def print_usage(history: History, outcomes: Outcomes) -> None:
+    operations, samples = (
+        outcomes.operations,
+        [life.tables[Table.SAMPLES] for life in history.lives],
+    )
     nodes = [history.nodes[history.nodes["node"] == n] for n in np.unique(history.nodes["node"])]
     print("p50 / p90 / p99 / max")
-    for kind in (j.OFFLOAD, j.RELOAD):
+    for kind in (t.OFFLOAD, t.RELOAD):
         sizes = operations["size"][operations["kind"] == kind]
-        print(f"  blocks in {len(sizes):,} {j.KINDS[kind]}s: {spread(sizes)}")
+        print(f"  blocks in {len(sizes):,} {t.KINDS[kind]}s: {spread(sizes)}")
     for name, column, tables in (
         ("node", "cpu_ms", nodes),
         ("executor", "executor_cpu_ms", samples),
@@ -96,18 +101,18 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_history_arguments(parser)
     history = read_history(parser.parse_args())
-    findings, ledger = verify(history, None)
-    report, plan = summarize(history, ledger, findings), history.plan
+    findings, outcomes = check_history(history, None)
+    report, plan = summarize(history, outcomes, findings), history.plan
     print(*report.lines(), *findings.lines(), sep="\n")
     print(f"{findings.violations} violations, {history.missing_ranks} ranks missing")
-    print_usage(history, ledger)
+    print_usage(history, outcomes)
     found = list(incidents(history.faults))
     calm_s = found[0][1] if found else plan.seconds
-    print(f"before any fault\n  {describe(ledger, report.series, plan.warmup_s, calm_s, calm_s)}")
+    print(f"before any fault\n  {describe(outcomes, report.series, plan.warmup_s, calm_s, calm_s)}")
     for name, begin_s, end_s in found:
         until_s = min(end_s + AFTER_S, plan.seconds)
         print(f"{name}, {begin_s:.1f} s to {end_s:.1f} s")
-        print(f"  {describe(ledger, report.series, begin_s, end_s, until_s)}")
+        print(f"  {describe(outcomes, report.series, begin_s, end_s, until_s)}")
 
 
 if __name__ == "__main__":

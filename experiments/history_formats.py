@@ -6,8 +6,8 @@ import lzma
 import sys
 from pathlib import Path
 
-from kvpact.harness.history import load
-from kvpact.harness.journal import Table
+from kvpact.harness.history.file import load
+from kvpact.harness.history.tables import Table
 
 if __name__ == "__main__":
     path = Path(sys.argv[1])

@@ -4,7 +4,7 @@ import time
 
 import numpy as np
 
-from kvpact.harness.slices import Slices
+from kvpact.harness.load.slices import Slices
 
 BATCH = 16
 

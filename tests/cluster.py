@@ -3,16 +3,11 @@ each has its own executor process."""
 
 import contextlib
 import itertools
-import os
 import random
-import signal
-import socket
-import subprocess
-import sys
 import time
 
 from kvpact import Executor, HostPool, Namespace
-from kvpact.wire.query import node_stats
+from kvpact.harness.cluster import Context, LocalStore, Node, reserve_port
 
 NAMESPACE = Namespace(model="test-model", dtype="bfloat16")
 
@@ -20,10 +15,8 @@ NAMESPACE = Namespace(model="test-model", dtype="bfloat16")
 @contextlib.contextmanager
 def reserved_address():
     """A port that no other program is given, though a listener with SO_REUSEADDR may bind it."""
-    with socket.socket() as sock:
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        sock.bind(("127.0.0.1", 0))
-        yield f"127.0.0.1:{sock.getsockname()[1]}"
+    with contextlib.ExitStack() as stack:
+        yield reserve_port(stack)
 
 
 def slice_of(label, rank, size):
@@ -38,31 +31,12 @@ def eventually(condition, timeout_s=15):
     return value
 
 
-class StoreNode:
+class StoreNode(Node):
+    """A running node outside any `Cluster`."""
+
     def __init__(self, address, capacity, *flags, env=None):
-        self.address = address
-        self.command = [sys.executable, "-m", "kvpact", "store", "--exit-with-parent"]
-        self.command += ["--listen", address, "--capacity", str(capacity), *map(str, flags)]
-        self.env = os.environ | (env or {})
+        super().__init__(address, capacity, *flags, context=Context(environment=env or {}))
         self.start()
-
-    def start(self):
-        self.process = subprocess.Popen(self.command, stdout=subprocess.PIPE, env=self.env)
-        assert self.process.stdout.readline().startswith(b"listening on")
-
-    def kill(self):
-        self.process.kill()
-        self.process.wait()
-        self.process.stdout.close()
-
-    def pause(self):
-        self.process.send_signal(signal.SIGSTOP)
-
-    def resume(self):
-        self.process.send_signal(signal.SIGCONT)
-
-    def stats(self):
-        return node_stats(self.address, self.env.get("KVPACT_SECRET"))
 
 
 class Replica:
@@ -112,22 +86,15 @@ def agreed(submissions, timeout_s=20):
     return completions[0]
 
 
-class Cluster(contextlib.ExitStack):
-    def __init__(self):
-        super().__init__()
-        self.nodes = []
-
+class Cluster(LocalStore):
     @property
     def store(self):
-        return ",".join(node.address for node in self.nodes)
-
-    def address(self):
-        return self.enter_context(reserved_address())
+        return self.url
 
     def node(self, capacity="64MiB", *flags, env=None):
-        node = StoreNode(self.address(), capacity, *flags, env=env)
-        self.callback(node.kill)
-        self.nodes.append(node)
+        node = self.add_node(capacity, *flags)
+        node.env |= env or {}
+        node.start()
         return node
 
     def replica(self, ranks=3, slots=16, slice_bytes=4096, ready=True, **options):

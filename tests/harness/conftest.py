@@ -1,4 +1,4 @@
-"""Builds histories by hand, through the same journal that a rank writes."""
+"""Builds histories by hand, through the same recorder that a rank writes."""
 
 import os
 from collections import defaultdict
@@ -7,14 +7,15 @@ import msgspec
 import numpy as np
 import pytest
 
-from kvpact.harness import journal as j
-from kvpact.harness.driver import CAUSES
-from kvpact.harness.history import History, Life
-from kvpact.harness.journal import DTYPES, Journal, Table, read_journal
+from kvpact.harness.checks import check_history
+from kvpact.harness.faults.schedule import read_schedule
+from kvpact.harness.history import tables as t
+from kvpact.harness.history.file import History, Life
+from kvpact.harness.history.tables import DTYPES, Recorder, Table, read_tables
+from kvpact.harness.load.driver import CAUSES
+from kvpact.linux import memfd_create
 from kvpact.harness.plan import Plan
-from kvpact.harness.schedule import read_schedule
-from kvpact.harness.verify import verify
-from kvpact.harness.workload import Chat
+from kvpact.harness.workloads.requests import Chat
 
 PLAN = Plan(
     name="test",
@@ -40,15 +41,15 @@ class Story:
         self.plan, self.faults, self.crashes, self.dead = PLAN, [], [], set()
         self._rows, self._nodes, self._next_id = defaultdict(list), [], 0
 
-    def offload(self, at, keys, verdict=j.STORED, replica=0, **more):
+    def offload(self, at, keys, verdict=t.STORED, replica=0, **more):
         """Returns the number of each block's write."""
-        op_id = self._operation(j.OFFLOAD, at, keys, verdict, replica, **more)
+        op_id = self._operation(t.OFFLOAD, at, keys, verdict, replica, **more)
         return [self.plan.first_write(replica, op_id) + n for n in range(len(keys))]
 
     def reload(self, at, keys, writes=(), replica=1, **more):
-        verdict = j.HIT if writes else j.MISS
+        verdict = t.HIT if writes else t.MISS
         more.setdefault("cause", "" if writes else "absent")
-        self._operation(j.RELOAD, at, keys, verdict, replica, writes=writes, **more)
+        self._operation(t.RELOAD, at, keys, verdict, replica, writes=writes, **more)
 
     def _operation(self, kind, at, keys, verdict, replica, on=None, **common):
         self._next_id += 1
@@ -56,7 +57,7 @@ class Story:
             fields = {"at": at, "keys": keys, "verdict": verdict} | common
             fields |= (on or {}).get(rank, {})
             if fields["keys"]:
-                self._on_rank((replica, rank), j.op_number(kind, self._next_id), **fields)
+                self._on_rank((replica, rank), t.op_number(kind, self._next_id), **fields)
         return self._next_id
 
     def _on_rank(
@@ -98,16 +99,16 @@ class Story:
         return History(self.plan, [""], CAUSES, lives, nodes, self.faults, self.crashes)
 
     def _tables(self, who):
-        with os.fdopen(os.memfd_create("journal"), "r+b") as file:
-            journal = Journal(file.fileno())
+        with os.fdopen(memfd_create("recorder"), "r+b") as file:
+            recorder = Recorder(file.fileno())
             for row in self._rows[who]:
-                journal.add(*row)
-            journal.flush()
+                recorder.add(*row)
+            recorder.flush()
             file.seek(0)
-            return read_journal(file.read())
+            return read_tables(file.read())
 
     def broken(self, clock_skew_ms=None):
-        findings, _ = verify(self.history(), clock_skew_ms)
+        findings, _ = check_history(self.history(), clock_skew_ms)
         return {rule for rule, tally in findings.rules.items() if tally.violations}
 
 

@@ -13,8 +13,8 @@ import psutil
 import pytest
 
 from kvpact.crashpoints import EXECUTOR_POINTS, NODE_POINTS
-from kvpact.harness.history import load
-from kvpact.harness.processes import is_running
+from kvpact.harness.cluster.process import is_running
+from kvpact.harness.history.file import load
 
 KVPACT = [sys.executable, "-m", "kvpact"]
 SMALL = "--ranks 2 --store-nodes 2 --capacity 16MiB --slice-bytes 5000 --request-blocks 8"
@@ -63,7 +63,7 @@ def test_a_trace_reloads_its_stored_prefix_and_offloads_the_rest(tmp_path):
 
 
 def test_check_fails_on_a_bad_history(story, tmp_path):
-    from kvpact.harness.history import save
+    from kvpact.harness.history.file import save
 
     story.reload(2, [1], [999])
     save(story.history(), tmp_path / "h")

@@ -7,12 +7,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from kvpact.harness import journal as j
+from kvpact.harness.checks import check_history
 from kvpact.harness.errors import HarnessError
-from kvpact.harness.history import _pack, _unpack, load, load_all, save
-from kvpact.harness.journal import DTYPES, Table, read_journal
-from kvpact.harness.report import summarize
-from kvpact.harness.verify import verify
+from kvpact.harness.history import tables as t
+from kvpact.harness.history.file import _pack, _unpack, load, load_all, save
+from kvpact.harness.history.tables import DTYPES, Table, read_tables
+from kvpact.harness.report.figures import summarize
 
 
 @settings(derandomize=True, max_examples=50, deadline=None)
@@ -27,7 +27,7 @@ def test_a_journal_torn_by_a_kill_keeps_its_whole_records():
         return struct.pack("<12q", *words, *[0] * (12 - len(words)))
 
     whole = row(Table.KEYS, 5, 1, 2) + row(Table.SUBMITS, 5, 9, 0, 0)
-    tables = read_journal(whole + row(Table.VERDICTS, 5, 1, j.STORED, 0) + b"\4\0\0")
+    tables = read_tables(whole + row(Table.VERDICTS, 5, 1, t.STORED, 0) + b"\4\0\0")
     assert tables[Table.SUBMITS].tolist() == [(5, 9, 0, 0)]
     assert len(tables[Table.VERDICTS]) == 0
 
@@ -44,8 +44,8 @@ def test_a_mix_across_machines_shows_only_in_the_merge(story, tmp_path):
     story.reload(2, [1], one, on={1: {"writes": other}})
     split(story.history(), tmp_path)
     (tmp_path / "notes.txt").write_text("not a history")
-    assert verify(load(tmp_path / "m1"))[0].violations == 0
-    findings, _ = verify(load_all([tmp_path]))
+    assert check_history(load(tmp_path / "m1"))[0].violations == 0
+    findings, _ = check_history(load_all([tmp_path]))
     assert (findings.rules["mixed"].violations, findings.clock_skew_us) == (1, 100_000)
 
 
@@ -74,14 +74,14 @@ def test_the_figures_of_a_small_run(story):
     early = story.offload(1, [1, 2])
     story.reload(3, [1, 2], early, took=0.02, on={2: {"took": 0.05}})
     story.offload(4, [3, 4, 5])
-    story.offload(5, [6], j.FAILED, cause="refused_queue_full")
+    story.offload(5, [6], t.FAILED, cause="refused_queue_full")
     story.reload(6, [1, 3])
     story.reload(7, [4, 5, 6, 9])
     for at_s, cpu_ms in ((2, 100), (10, 600)):
         story.add((0, 0), Table.SAMPLES, at_s * 10**6, 70, 3 * cpu_ms, 0, 1, 1, 9, cpu_ms, 1, 1)
     history = story.history()
-    findings, ledger = verify(history)
-    report = summarize(history, ledger, findings)
+    findings, outcomes = check_history(history)
+    report = summarize(history, outcomes, findings)
     assert (report.stored_per_s, report.hit_per_s, report.stored_ratio) == (3 / 8, 2 / 8, 3 / 4)
     assert (report.hit_ratio, report.ideal_hit_ratio) == (2 / 8, 5 / 8)
     assert (report.reload_p99_ms, report.submit_max_ms) == (50, 0.07)
@@ -89,6 +89,6 @@ def test_the_figures_of_a_small_run(story):
     assert report.cpu_s_per_gb == pytest.approx(0.5 / (5 * 3 * 64 / 1e9))
     assert report.causes == {"absent": 6, "refused_queue_full": 1}
     history.plan = msgspec.structs.replace(history.plan, seconds=3)  # the last work ends later
-    late = msgspec.json.decode(msgspec.json.encode(summarize(history, ledger, findings)))
+    late = msgspec.json.decode(msgspec.json.encode(summarize(history, outcomes, findings)))
     assert late["seconds"] == pytest.approx(2.01)
     assert report.series.refused == [0, 0, 0, 0, 0, 1, 0, 0, 0, 0]

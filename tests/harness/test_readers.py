@@ -6,10 +6,10 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from kvpact.harness.errors import HarnessError
-from kvpact.harness.faults import ACTIONS
+from kvpact.harness.faults.actions import ACTIONS
+from kvpact.harness.faults.schedule import read_schedule
 from kvpact.harness.plan import Fault
-from kvpact.harness.schedule import read_schedule
-from kvpact.harness.trace import pace, read_trace
+from kvpact.harness.workloads.trace import pace, read_trace
 
 TRACE = """\
 {"timestamp": 1000, "input_length": 5, "hash_ids": [70, 71]}

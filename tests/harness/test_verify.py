@@ -2,9 +2,9 @@
 
 import pytest
 
-from kvpact.harness import journal as j
-from kvpact.harness.journal import Table
-from kvpact.harness.verify import verify
+from kvpact.harness.checks import check_history
+from kvpact.harness.history import tables as t
+from kvpact.harness.history.tables import Table
 
 S = 1_000_000
 
@@ -14,14 +14,14 @@ def test_a_sound_history_breaks_nothing(story):
     first = story.offload(1, [1, 2, 7])
     story.reload(2, [1, 2], first[:2])
     second = story.offload(3, [2], replica=1)
-    story.offload(4, [2], j.FAILED)
+    story.offload(4, [2], t.FAILED)
     story.reload(5, [1, 2, 7], [first[0], second[0], first[2]], replica=0)
     story.node(10)
     assert story.broken() == set()
 
 
 def test_a_hit_with_wrong_bytes(story):
-    story.reload(2, [1], story.offload(1, [1]), on={2: {"stamped": j.DAMAGED}})
+    story.reload(2, [1], story.offload(1, [1]), on={2: {"stamped": t.DAMAGED}})
     assert story.broken() == {"damaged"}
 
 
@@ -32,7 +32,7 @@ def test_slices_of_two_writes(story):
 
 
 def test_a_hit_of_a_failed_write(story):
-    story.reload(2, [1], story.offload(1, [1], j.FAILED))
+    story.reload(2, [1], story.offload(1, [1], t.FAILED))
     assert story.broken() == {"unstored"}
 
 
@@ -77,7 +77,7 @@ def test_a_slot_written_after_its_return(story):
 EXCUSES = {
     "eviction": lambda story: story.node(4, evicted=1),
     "fault": lambda story: story.fault("2 restart node:0"),
-    "rival in progress": lambda story: story.offload(4.9, [1], j.FAILED, took=0.3),
+    "rival in progress": lambda story: story.offload(4.9, [1], t.FAILED, took=0.3),
 }
 
 
@@ -85,7 +85,7 @@ EXCUSES = {
 def test_a_stored_block_that_misses(story, excuse):
     story.node(0)
     story.offload(1, [1])
-    story.offload(1.5, [1], j.FAILED)  # a failed rival that is over excuses nothing
+    story.offload(1.5, [1], t.FAILED)  # a failed rival that is over excuses nothing
     if excuse:
         EXCUSES[excuse](story)
     story.reload(5, [1])
@@ -103,10 +103,10 @@ def test_an_eviction_or_a_fault_before_the_write_excuses_nothing(story):
 
 
 def test_one_machines_part_is_not_blamed_for_faults_that_it_cannot_see(story):
-    story.offload(1, [1], j.UNDECIDED)
+    story.offload(1, [1], t.UNDECIDED)
     history = story.history()
     history.lives = [life for life in history.lives if life.rank == 0]
-    assert verify(history)[0].violations == 0
+    assert check_history(history)[0].violations == 0
 
 
 def test_a_miss_in_another_generation_is_right(story):
@@ -119,7 +119,7 @@ def test_a_miss_in_another_generation_is_right(story):
 @pytest.mark.parametrize("report", [{}, {"cause": "refused_queue_full"}])
 def test_a_dead_ranks_report_counts(story, report):
     story.dead = {(0, 0)}
-    story.offload(1, [1], on={0: {"verdict": j.FAILED} | report})
+    story.offload(1, [1], on={0: {"verdict": t.FAILED} | report})
     assert story.broken() == {"disagreement"}
 
 
@@ -142,7 +142,7 @@ def test_an_operation_without_a_completion(story, died):
 )
 def test_undecided_needs_the_majority_gone(story, faults, expected):
     story.fault(faults)
-    story.offload(1, [1], j.UNDECIDED)
+    story.offload(1, [1], t.UNDECIDED)
     assert story.broken() == expected
 
 
@@ -158,7 +158,7 @@ def test_undecided_needs_the_majority_gone(story, faults, expected):
 )
 def test_a_completion_long_after_a_fault(story, faults, expected):
     story.fault(faults)
-    story.offload(1, [1], j.FAILED, on={0: {"took": 3}})
+    story.offload(1, [1], t.FAILED, on={0: {"took": 3}})
     assert story.broken() == expected
 
 
@@ -180,7 +180,7 @@ def test_a_death_that_no_fault_asked_for(story):
 )
 def test_a_slow_submit(story, own_cores, wall_us, cpu_us, preemptions, sleeps, expected):
     story.change_plan(own_cores=own_cores)
-    story.add((0, 0), Table.SLOW_CALLS, S, j.SUBMIT, wall_us, cpu_us, preemptions, sleeps)
+    story.add((0, 0), Table.SLOW_CALLS, S, t.SUBMIT, wall_us, cpu_us, preemptions, sleeps)
     assert story.broken() == expected
     story.fault("1.001 pause scheduler:0.0 for=0.5")
     assert story.broken() == set()
@@ -226,7 +226,7 @@ def test_a_write_across_a_switch(story):
 def test_a_replica_that_does_not_recover(story, back_s, expected):
     story.fault("10 kill rank:0.1 for=2")
     for s in range(30):
-        story.offload(s, [s], j.FAILED if 10 <= s < back_s else j.STORED)
+        story.offload(s, [s], t.FAILED if 10 <= s < back_s else t.STORED)
     assert story.broken() == expected
 
 

@@ -4,10 +4,10 @@ from collections import Counter
 
 import pytest
 
-from kvpact.harness import journal as j
-from kvpact.harness.agenda import Agenda
-from kvpact.harness.slices import Slices
-from kvpact.harness.workload import FIRST_PROMPT_KEY, Chat, Request
+from kvpact.harness.history import tables as t
+from kvpact.harness.load.due import DueOperations
+from kvpact.harness.load.slices import Slices
+from kvpact.harness.workloads.requests import FIRST_PROMPT_KEY, Chat, Request
 
 
 def play(chat, replica, replicas, from_s, until_s):
@@ -49,16 +49,16 @@ def test_ranks_derive_the_same_operations_whatever_order_verdicts_come_in(retry_
     def submitted(order_seed):
         field = "offload" if retry_blocks else "chain"
         requests = [Request(n, n / 8, **{field: range(n * 9, n * 9 + 6)}) for n in range(60)]
-        agenda = Agenda(iter(requests), 99, 99, retry_blocks)
+        due = DueOperations(iter(requests), 99, 99, retry_blocks)
         order, open_operations, seen = random.Random(order_seed), [], {k: [] for k in range(3)}
         for tick in itertools.count():
-            agenda.advance(tick / 5)
+            due.advance(tick / 5)
             for kind in seen:
-                while operation := agenda.head(kind):
+                while operation := due.head(kind):
                     seen[kind].append((operation.op_id, list(operation.keys)))
                     open_operations.append(operation)
-                    agenda.pop(kind)
-            if agenda.finished:
+                    due.pop(kind)
+            if due.finished:
                 return seen
             if open_operations:
                 done = open_operations.pop(order.randrange(len(open_operations)))
@@ -68,9 +68,9 @@ def test_ranks_derive_the_same_operations_whatever_order_verdicts_come_in(retry_
     assert all(submitted(seed) == seen for seed in range(1, 5))
     assert all(operations == sorted(operations) for operations in seen.values())
     if retry_blocks:
-        assert dict(seen[j.OFFLOAD])[15] == [*range(135, 141), 30, 31, 32]
+        assert dict(seen[t.OFFLOAD])[15] == [*range(135, 141), 30, 31, 32]
     else:
-        assert (dict(seen[j.RELOAD])[2], dict(seen[j.OFFLOAD])[2]) == ([18, 19], [20, 21, 22, 23])
+        assert (dict(seen[t.RELOAD])[2], dict(seen[t.OFFLOAD])[2]) == ([18, 19], [20, 21, 22, 23])
 
 
 @pytest.mark.parametrize("size", [32, 100, 4096, 4097, 4096 + 24, 20_001])

@@ -75,7 +75,7 @@ def _add_machines(group: argparse._ArgumentGroup) -> None:
 
 def run(args: argparse.Namespace) -> int:
     from kvpact.cli.check import print_results
-    from kvpact.harness import history
+    from kvpact.harness.history.file import save
     from kvpact.harness.options import plan_from
     from kvpact.harness.run import run
 
@@ -84,5 +84,5 @@ def run(args: argparse.Namespace) -> int:
         say(f"the replay takes {plan.seconds:,.0f} s; --speed and --seconds shorten it")
     recorded = run(plan, say, args.machine or "", args.log)
     if args.history:
-        history.save(recorded, args.history)
+        save(recorded, args.history)
     return print_results(recorded, args.json)

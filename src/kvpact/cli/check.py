@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from kvpact.cli.arguments import Subparsers, number
 
 if TYPE_CHECKING:
-    from kvpact.harness.history import History
+    from kvpact.harness.history.file import History
 
 
 def add_parser(subparsers: Subparsers) -> None:
@@ -30,8 +30,8 @@ def add_history_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def read_history(args: argparse.Namespace) -> "History":
-    from kvpact.harness.history import load_all
-    from kvpact.harness.schedule import read_schedule
+    from kvpact.harness.faults.schedule import read_schedule
+    from kvpact.harness.history.file import load_all
 
     history = load_all(args.history)
     if args.faults is not None:
@@ -43,11 +43,11 @@ def print_results(history: "History", as_json: bool, clock_skew_ms: float | None
     """Returns the exit code: 1 if a promise was broken."""
     import msgspec
 
-    from kvpact.harness.report import summarize
-    from kvpact.harness.verify import verify
+    from kvpact.harness.checks import check_history
+    from kvpact.harness.report.figures import summarize
 
-    findings, ledger = verify(history, clock_skew_ms)
-    report = summarize(history, ledger, findings)
+    findings, outcomes = check_history(history, clock_skew_ms)
+    report = summarize(history, outcomes, findings)
     if as_json:
         print(msgspec.json.encode(report).decode())
     else:

@@ -23,12 +23,12 @@ def run(args: argparse.Namespace) -> int:
     import msgspec
 
     from kvpact.cli.check import print_results
-    from kvpact.harness import history
+    from kvpact.harness.faults.schedule import read_schedule
+    from kvpact.harness.history.file import save
     from kvpact.harness.options import fresh_name
     from kvpact.harness.plan import Plan
     from kvpact.harness.run import run
-    from kvpact.harness.schedule import read_schedule
-    from kvpact.harness.workload import Chat
+    from kvpact.harness.workloads.requests import Chat
 
     plan = Plan(
         name=fresh_name(),
@@ -45,6 +45,6 @@ def run(args: argparse.Namespace) -> int:
     print(INTRODUCTION)
     recorded = run(plan, lambda line: print(line, flush=True))
     if args.history:
-        history.save(recorded, args.history)
+        save(recorded, args.history)
     print()
     return print_results(recorded, as_json=False)

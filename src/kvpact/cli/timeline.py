@@ -24,11 +24,11 @@ def run(args: argparse.Namespace) -> int:
         raise HarnessError(f"the picture's name must end in one of {', '.join(FORMATS)}")
     if not importlib.util.find_spec("matplotlib"):
         raise HarnessError("drawing needs kvpact's plot extra: pip install '.[plot]' in a clone")
-    from kvpact.harness.ledger import concatenate, join_replicas
-    from kvpact.harness.report import make_series
-    from kvpact.harness.timeline import draw
+    from kvpact.harness.history.outcomes import concatenate, join_replicas
+    from kvpact.harness.report.figures import make_series
+    from kvpact.harness.report.timeline import draw
 
     history = read_history(args)
-    ledger = concatenate([ledger for ledger, _ in join_replicas(history)])
-    draw(history, make_series(history, ledger, args.step), args.step, args.output)
+    outcomes = concatenate([outcomes for outcomes, _ in join_replicas(history)])
+    draw(history, make_series(history, outcomes, args.step), args.step, args.output)
     return 0

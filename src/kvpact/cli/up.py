@@ -2,11 +2,13 @@
 
 import argparse
 import contextlib
-import sys
+import time
 from pathlib import Path
 
 from kvpact.cli.arguments import Subparsers, count, named, say, size
 from kvpact.harness.errors import HarnessError
+
+POLL_GAP_S = 0.2
 
 
 def add_parser(subparsers: Subparsers) -> None:
@@ -22,48 +24,24 @@ def add_parser(subparsers: Subparsers) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    from kvpact.harness.run import until_signalled
+    from kvpact.harness.cluster import Context, local_store
+    from kvpact.harness.run import signals_as_interrupts
 
-    with contextlib.suppress(KeyboardInterrupt):
-        until_signalled(_serve(args))
+    starting = local_store(
+        args.store_nodes,
+        args.capacity,
+        etcd_members=int(args.etcd),
+        first_port=args.first_port,
+        data_dir=Path(args.data_dir).expanduser() if args.data_dir else None,
+        context=Context(on_crash=say),
+    )
+    with contextlib.suppress(KeyboardInterrupt), signals_as_interrupts(), starting as store:
+        print(f"store={store.url}", flush=True)
+        say(f"{len(store.nodes)} nodes are serving; Ctrl-C stops them")
+        say(f"to watch them: kvpact status --watch --store {store.url}")
+        while any(process.alive for process in store.processes):
+            time.sleep(POLL_GAP_S)
+            for process in store.processes:
+                process.poll()
+        raise HarnessError("every node has ended")
     return 0
-
-
-async def _serve(args: argparse.Namespace) -> None:
-    import asyncio
-
-    from kvpact.harness.cluster import start_all, stop_all
-    from kvpact.harness.etcd import LocalEtcd
-    from kvpact.harness.processes import Context, Node, reserve_port
-    from kvpact.wire.address import listen
-
-    context, nodes = Context(sys.stderr.buffer, on_crash=say), []
-    data_dir = Path(args.data_dir).expanduser() if args.data_dir else None
-    with contextlib.ExitStack() as stack:
-        etcd = None
-        if args.etcd:
-            port = args.first_port and args.first_port + args.store_nodes
-            endpoint = f"127.0.0.1:{port}" if port else reserve_port(stack)
-            listen(endpoint, b"").close()  # or the nodes would join whichever etcd is there
-            etcd = LocalEtcd([endpoint], context, stack, data_dir)
-        members = etcd.members if etcd else []
-        for index in range(args.store_nodes):
-            address = f"127.0.0.1:{args.first_port + index}" if args.first_port else None
-            options = ["--capacity", str(args.capacity)]
-            if etcd:
-                options += ["--join", etcd.url]
-            if data_dir:
-                options += ["--data-dir", str(data_dir / f"node-{index}")]
-            nodes.append(Node(index, context, address or reserve_port(stack), options))
-        try:
-            await start_all([*members, *nodes])
-            if etcd:
-                await etcd.formed(len(nodes))
-            store = etcd.url if etcd else ",".join(node.address for node in nodes)
-            print(f"store={store}", flush=True)
-            say(f"{len(nodes)} nodes are serving; Ctrl-C stops them")
-            say(f"to watch them: kvpact status --watch --store {store}")
-            await asyncio.gather(*(child.ended() for child in [*nodes, *members]))
-            raise HarnessError("every node has ended")
-        finally:
-            await stop_all([*nodes, *members])

@@ -1,6 +1,13 @@
 """The load generator, the fault injector and the history checker.
 
-A `Plan` describes a run. `run` starts its processes, each rank's `driver` plays the `workload`
-through the public API and writes a `history`, `faults` breaks things meanwhile, and `verify`
-and `report` read the history afterwards.
+A `Plan` describes a run, and `run` makes it. One folder for each job:
+
+    workloads   what each replica is asked to do, and when; pure functions of a seed or a trace
+    cluster     the processes of a local store: nodes, etcd, Valkey, relays
+    load        a rank's process, which plays a workload through the public API
+    faults      the schedule of faults, and how each is done
+    history     what the ranks record, and its file
+    checks      the history held against the six promises
+    report      the figures and the timeline
+    drills      fixed runs, with measures beside their targets
 """

@@ -10,12 +10,11 @@ from pathlib import Path
 
 import msgspec
 
-from kvpact.harness.cluster import RELAYED_ACTIONS
 from kvpact.harness.errors import HarnessError
-from kvpact.harness.plan import Plan, Spread
-from kvpact.harness.schedule import read_schedule
-from kvpact.harness.trace import pace, read_trace
-from kvpact.harness.workload import Chat, Script, Workload
+from kvpact.harness.faults.schedule import read_schedule
+from kvpact.harness.plan import RELAYED_ACTIONS, Plan, Spread
+from kvpact.harness.workloads.requests import Chat, Script, Workload
+from kvpact.harness.workloads.trace import pace, read_trace
 from kvpact.wire.address import parse_addresses
 
 PEAK_BLOCKS_PER_S = 85_000 / 240  # one replica's share of the fleet's offloads and reloads

@@ -1,9 +1,12 @@
 """Everything that defines a run. Every machine and process of the run holds the same plan."""
 
+import re
+
 import msgspec
 
-from kvpact.harness.workload import POSITION_BITS, Workload
+from kvpact.harness.workloads.requests import POSITION_BITS, Workload
 
+RELAYED_ACTIONS = ("partition", "slow")
 RANK_TARGETS = ("rank", "scheduler", "executor", "leader")
 
 
@@ -83,6 +86,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def has_map(self) -> bool:
         return bool(self.etcd_members) or (self.store or "").lower().startswith("etcd://")
+
+    def without_password(self) -> "Plan":
+        store = self.store and re.sub(r"(?s)://.*@", "://", self.store)
+        return msgspec.structs.replace(self, store=store)
 
     def late_nodes(self, after_s: float = -1) -> set[int]:
         """The nodes that join after this time."""

@@ -7,24 +7,25 @@ import signal
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, TypeVar
 
 import numpy as np
 import psutil
 
-from kvpact.harness.cluster import Cluster, spread_addresses, start_all
-from kvpact.harness.driver import CAUSES, DRAIN_TIMEOUT_S
+from kvpact.harness.cluster import Context, LocalStore
+from kvpact.harness.cluster.process import start_all
 from kvpact.harness.errors import HarnessError
-from kvpact.harness.faults import ACTIONS, Injector
-from kvpact.harness.history import History
-from kvpact.harness.journal import DTYPES, Table
-from kvpact.harness.meter import Clock, usage_of
+from kvpact.harness.faults.actions import ACTIONS
+from kvpact.harness.faults.active import Scene, wait_until
+from kvpact.harness.faults.injector import Injector
+from kvpact.harness.history.file import History
+from kvpact.harness.history.tables import DTYPES, Table
+from kvpact.harness.layout import Layout, spread_addresses
+from kvpact.harness.load.driver import CAUSES, DRAIN_TIMEOUT_S
+from kvpact.harness.load.meter import Clock, usage_of
 from kvpact.harness.plan import Plan
-from kvpact.harness.processes import Context
-from kvpact.harness.valkey import server_stats, without_password
 from kvpact.wire.address import parse_addresses
 from kvpact.wire.query import node_stats
 
@@ -32,10 +33,10 @@ START_DELAY_NS = 200_000_000  # for every rank to learn the origin before it has
 CLOSE_TIMEOUT_S = DRAIN_TIMEOUT_S + 20
 STORE_LINGER_S = 5.0  # a machine's nodes outlast the other machines' last operations
 NODE_QUERY_TIMEOUT_S = 0.5
+POLL_GAP_S = 0.05
 PROCESS_BYTES = 60 << 20  # a rough allowance for a rank with its executor, beside the pool
 
 Say = Callable[[str], None]
-T = TypeVar("T")
 
 
 def run(plan: Plan, say: Say, machine: str = "", log_path: Path | None = None) -> History:
@@ -45,35 +46,40 @@ def run(plan: Plan, say: Say, machine: str = "", log_path: Path | None = None) -
     with (
         log_path.open("a+b") if log_path else tempfile.TemporaryFile("a+b") as log,
         contextlib.ExitStack() as stack,
+        signals_as_interrupts(),
     ):
-        history = History(without_password(plan), [machine], CAUSES)
+        history = History(plan.without_password(), [machine], CAUSES)
         context = Context(log, history.crashes.append)
         crash_dir = Path()
         if any(fault.action == "crash" for fault in plan.faults):
             crash_dir = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kvpact-")))
             context.environment["KVPACT_CRASH_DIR"] = str(crash_dir)
         _require_memory(plan, machine)  # before a port is reserved for each process
-        cluster = Cluster(plan, machine, context, stack)
-        until_signalled(_Run(cluster, history, crash_dir, say).make())
+        with LocalStore(context) as store:
+            layout = Layout(plan, machine, store)
+            _Run(layout, history, crash_dir, say).make()
+        history.lives = [life for rank in layout.ranks.values() for life in rank.lives]
         if history.crashes:
             say(f"the end of the log:\n{context.log_tail()}")
         return history
 
 
-def until_signalled(work: Coroutine[Any, Any, T]) -> T:
-    """Runs `work`. SIGTERM and SIGHUP cancel it as Ctrl-C does, so that it can clean up."""
+@contextlib.contextmanager
+def signals_as_interrupts() -> Iterator[None]:
+    """SIGTERM and SIGHUP raise KeyboardInterrupt, as Ctrl-C does, so that the work cleans up."""
+    numbers = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
-    async def main() -> T:
-        task = asyncio.current_task()
-        assert task is not None
-        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-            asyncio.get_running_loop().add_signal_handler(number, task.cancel)
-        return await work
+    def interrupt(*_: object) -> None:
+        for number in numbers:  # a second one must not cut the cleaning up short
+            signal.signal(number, signal.SIG_IGN)
+        raise KeyboardInterrupt
 
+    before = [signal.signal(number, interrupt) for number in numbers]
     try:
-        return asyncio.run(main())
-    except asyncio.CancelledError:
-        raise KeyboardInterrupt from None
+        yield
+    finally:
+        for number, handler in zip(numbers, before, strict=True):
+            signal.signal(number, handler)
 
 
 def _require_memory(plan: Plan, machine: str) -> None:
@@ -94,30 +100,25 @@ def _require_memory(plan: Plan, machine: str) -> None:
 
 
 class _Run:
-    def __init__(self, cluster: Cluster, history: History, crash_dir: Path, say: Say) -> None:
-        self._cluster, self._plan, self._history = cluster, cluster.plan, history
+    def __init__(self, layout: Layout, history: History, crash_dir: Path, say: Say) -> None:
+        self._layout, self._plan, self._history = layout, layout.plan, history
         self._crash_dir, self._say = crash_dir, say
         self._node_rows: list[tuple[int, ...]] = []
 
-    async def make(self) -> None:
-        try:
-            clock = await self._start()
-            await self._play(clock)
-        finally:
-            await self._cluster.stop()
-        self._history.lives = [life for rank in self._cluster.ranks.values() for life in rank.lives]
+    def make(self) -> None:
+        asyncio.run(self._play(self._start()))
         self._history.nodes = np.array(self._node_rows, DTYPES[Table.NODES])
         self._note_executor_deaths()
 
-    async def _start(self) -> Clock:
-        ranks, spread = list(self._cluster.ranks.values()), self._plan.spread
-        self._say(f"starting {len(self._cluster.nodes)} store nodes and {len(ranks)} ranks")
-        await self._cluster.start_store()
+    def _start(self) -> Clock:
+        ranks, spread = list(self._layout.ranks.values()), self._plan.spread
+        self._say(f"starting {len(self._layout.nodes)} store nodes and {len(ranks)} ranks")
+        self._layout.start_store()
         if spread:  # the start is fixed; a replica that has not formed by then shows as refusals
             origin_ns = time.monotonic_ns() + int(spread.start_unix_s * 1e9) - time.time_ns()
             for rank in ranks:
-                rank.orders.origin_ns = origin_ns
-        await start_all(ranks)
+                rank.config.origin_ns = origin_ns
+        start_all(ranks)
         if not spread:
             origin_ns = time.monotonic_ns() + START_DELAY_NS
             for rank in ranks:
@@ -125,11 +126,12 @@ class _Run:
         return Clock(origin_ns)
 
     async def _play(self, clock: Clock) -> None:
-        injector = Injector(self._cluster, clock, self._crash_dir, self._say)
+        injector = Injector(Scene(self._layout, clock, self._crash_dir, self._say))
         nodes = self._watched_nodes()
         with ThreadPoolExecutor(max(1, len(nodes))) as threads:
             async with asyncio.TaskGroup() as group:
                 watchers = [group.create_task(self._show_progress(clock))]
+                watchers.append(group.create_task(self._poll_processes()))
                 for index, address in nodes.items():
                     watchers.append(group.create_task(self._watch(index, address, clock, threads)))
                 await injector.run()
@@ -140,21 +142,27 @@ class _Run:
 
     async def _wait_for_ranks(self, clock: Clock) -> None:
         end_s = self._plan.seconds
-        ranks = self._cluster.ranks.values()
-        try:
-            async with asyncio.timeout(max(0, end_s - clock.now_s()) + CLOSE_TIMEOUT_S):
-                await asyncio.gather(*(rank.ended() for rank in ranks))
-        except TimeoutError:
-            self._history.crashes += [f"{rank.name} never closed" for rank in ranks if rank.alive]
-        if self._plan.spread and self._cluster.nodes:
+        ranks = self._layout.ranks.values()
+        timeout_s = max(0, end_s - clock.now_s()) + CLOSE_TIMEOUT_S
+        await wait_until(lambda: not any(rank.alive for rank in ranks), timeout_s)
+        self._history.crashes += [f"{rank.name} never closed" for rank in ranks if rank.alive]
+        for rank in ranks:
+            rank.poll()
+        if self._plan.spread and self._layout.nodes:
             await asyncio.sleep(end_s + STORE_LINGER_S - clock.now_s())
+
+    async def _poll_processes(self) -> None:
+        while True:
+            for process in self._layout.processes:
+                process.poll()
+            await asyncio.sleep(POLL_GAP_S)
 
     def _watched_nodes(self) -> dict[int, str]:
         """This machine's own, or a fixed list that the run did not start, from one machine."""
         store = self._plan.store
-        if store and "://" not in store and (0, 0) in self._cluster.ranks:
+        if store and "://" not in store and (0, 0) in self._layout.ranks:
             return dict(enumerate(parse_addresses(store)))
-        return {index: node.address for index, node in self._cluster.nodes.items()}
+        return {index: node.address for index, node in self._layout.nodes.items()}
 
     async def _watch(
         self, index: int, address: str, clock: Clock, threads: ThreadPoolExecutor
@@ -162,22 +170,24 @@ class _Run:
         gap_s, loop = self._plan.node_sample_s, asyncio.get_running_loop()
         await asyncio.sleep(-clock.now_s())
         while True:
-            own = self._cluster.nodes[index].itself() if index in self._cluster.nodes else []
+            own = self._layout.nodes[index].itself() if index in self._layout.nodes else []
             pid = own[0].pid if own else 0
             await loop.run_in_executor(threads, self._sample_node, index, address, pid, clock)
             await asyncio.sleep(gap_s - clock.now_s() % gap_s)
 
     def _sample_node(self, index: int, address: str, pid: int, clock: Clock) -> None:
         try:
-            ask = server_stats if self._plan.valkey else node_stats
-            stats = ask(address, timeout_s=NODE_QUERY_TIMEOUT_S)
+            if own := self._layout.nodes.get(index):
+                stats = own.stats(NODE_QUERY_TIMEOUT_S)
+            else:
+                stats = node_stats(address, timeout_s=NODE_QUERY_TIMEOUT_S)
         except OSError:
             return  # down or paused, which the gap in its samples shows
         counts = stats.staged_bytes, stats.slices_in, stats.slices_out, stats.published
         self._node_rows.append((clock.now_us(), index, pid, *usage_of(pid), *counts, stats.evicted))
 
     async def _show_progress(self, clock: Clock) -> None:
-        ranks, gap_s = self._cluster.ranks.values(), max(1, round(self._plan.seconds / 60))
+        ranks, gap_s = self._layout.ranks.values(), max(1, round(self._plan.seconds / 60))
         before: Counter[str] = Counter()
         for at_s in range(gap_s, int(self._plan.seconds) + 1, gap_s) if ranks else ():
             await asyncio.sleep(at_s - clock.now_s())
@@ -197,6 +207,6 @@ class _Run:
             if ACTIONS[fault.action].fatal
             and (fault.target == "executor" or fault.action == "crash")
         )
-        for place, rank in self._cluster.ranks.items():
+        for place, rank in self._layout.ranks.items():
             if (unasked := rank.executor_deaths - asked[place]) > 0:
                 self._history.crashes.append(f"the executor of {rank.name} died {unasked} times")

@@ -7,16 +7,16 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 
-from kvpact.harness.history import History, save
-from kvpact.harness.journal import Rows
-from kvpact.harness.ledger import Ledger
+from kvpact.harness.checks import check_history
+from kvpact.harness.checks.findings import Findings
+from kvpact.harness.faults.schedule import read_schedule
+from kvpact.harness.history.file import History, save
+from kvpact.harness.history.outcomes import Outcomes
+from kvpact.harness.history.tables import Rows
 from kvpact.harness.options import default_slots, fresh_name
 from kvpact.harness.plan import Plan
 from kvpact.harness.run import Say, run
-from kvpact.harness.schedule import read_schedule
-from kvpact.harness.verify import verify
-from kvpact.harness.verify.findings import Findings
-from kvpact.harness.workload import Workload
+from kvpact.harness.workloads.requests import Workload
 
 NODE_CAPACITY_BLOCKS = 256
 NODE_SAMPLE_S = 0.1
@@ -29,9 +29,9 @@ class Measure(NamedTuple):
     met: bool
 
 
-class Outcome(NamedTuple):
+class Result(NamedTuple):
     history: History
-    ledger: Ledger
+    outcomes: Outcomes
     findings: Findings
 
     def node(self, index: int) -> Rows:
@@ -62,7 +62,7 @@ class Setting:
     log_path: Path | None
     say: Say
 
-    def play(self, workload: Workload, seconds: float, faults: str, **more: Any) -> Outcome:
+    def play(self, workload: Workload, seconds: float, faults: str, **more: Any) -> Result:
         block_bytes = self.ranks * self.slice_bytes
         plan = Plan(
             name=fresh_name(),
@@ -81,5 +81,5 @@ class Setting:
         history = run(plan, self.say, log_path=self.log_path)
         if self.history_path:
             save(history, self.history_path)
-        findings, ledger = verify(history)
-        return Outcome(history, ledger, findings)
+        findings, outcomes = check_history(history)
+        return Result(history, outcomes, findings)

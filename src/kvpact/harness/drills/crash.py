@@ -9,10 +9,10 @@ import math
 
 import numpy as np
 
-from kvpact.harness import journal as j
-from kvpact.harness.drills.common import Measure, Outcome, Setting
+from kvpact.harness.drills.common import Measure, Result, Setting
+from kvpact.harness.history import tables as t
 from kvpact.harness.plan import Fault
-from kvpact.harness.workload import Request, Script
+from kvpact.harness.workloads.requests import Request, Script
 
 STEP_S = 0.1
 ROUND_STEPS = 80
@@ -33,9 +33,9 @@ def rank_crash(setting: Setting) -> list[Measure]:
     )
     steps = range(ROUND_STEPS * setting.ranks)
     script = Script([_request(s, replica) for s in steps for replica in range(setting.replicas)])
-    outcome = setting.play(script, len(steps) * STEP_S, schedule, slots=256)
-    kills = [fault for fault in outcome.history.faults if fault.action == "kill"]
-    return [*(m for kill in kills for m in _measures(outcome, kill)), outcome.violations()]
+    result = setting.play(script, len(steps) * STEP_S, schedule, slots=256)
+    kills = [fault for fault in result.history.faults if fault.action == "kill"]
+    return [*(m for kill in kills for m in _measures(result, kill)), result.violations()]
 
 
 def _doomed_s(rank: int) -> float:
@@ -49,17 +49,17 @@ def _request(step: int, replica: int) -> Request:
     return Request(0, step * STEP_S, reload, offloads.get(within, []) if replica == 0 else [])
 
 
-def _measures(outcome: Outcome, kill: Fault) -> list[Measure]:
-    ledger, ranks, rank = outcome.ledger, outcome.history.plan.ranks, kill.rank
-    blocks, kinds = ledger.blocks, ledger.of_blocks("kind")
-    (doomed,) = np.flatnonzero((kinds == j.OFFLOAD) & (blocks["key"] == rank))
-    reported_s = ledger.of_blocks("last_report_us")[doomed] / 1e6 - kill.at_s
-    verdict = j.VERDICTS[blocks["verdict"][doomed]]
-    reloads, hit = kinds == j.RELOAD, blocks["verdict"] == j.HIT
+def _measures(result: Result, kill: Fault) -> list[Measure]:
+    outcomes, ranks, rank = result.outcomes, result.history.plan.ranks, kill.rank
+    blocks, kinds = outcomes.blocks, outcomes.of_blocks("kind")
+    (doomed,) = np.flatnonzero((kinds == t.OFFLOAD) & (blocks["key"] == rank))
+    reported_s = outcomes.of_blocks("last_report_us")[doomed] / 1e6 - kill.at_s
+    verdict = t.VERDICTS[blocks["verdict"][doomed]]
+    reloads, hit = kinds == t.RELOAD, blocks["verdict"] == t.HIT
     tries = reloads & (blocks["key"] == rank)
     hits = np.count_nonzero(tries & hit)
     controls = np.count_nonzero(reloads & hit & (blocks["key"] == FIRST_CONTROL_KEY + rank))
-    written, freed_s = _slices_and_freeing(outcome, kill)
+    written, freed_s = _slices_and_freeing(result, kill)
     who = f"rank {rank}{' (leader)' if rank == 0 else ''}"
     return [
         Measure(f"{who}: slices written", f"{written}", f"{ranks - 1}", written == ranks - 1),
@@ -79,11 +79,11 @@ def _measures(outcome: Outcome, kill: Fault) -> list[Measure]:
     ]
 
 
-def _slices_and_freeing(outcome: Outcome, kill: Fault) -> tuple[int, float]:
+def _slices_and_freeing(result: Result, kill: Fault) -> tuple[int, float]:
     """The slices that the store took between the pause and the kill, and when none was staged."""
     written, freed_s = 0, 0.0
-    for node in range(outcome.history.plan.store_nodes):
-        rows = outcome.node(node)
+    for node in range(result.history.plan.store_nodes):
+        rows = result.node(node)
         at_s = rows["at_us"] / 1e6
         before = rows[at_s < _doomed_s(kill.rank) - PAUSE_BEFORE_S]
         written += int(rows[at_s < kill.at_s]["slices_in"][-1] - before["slices_in"][-1])

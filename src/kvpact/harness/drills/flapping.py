@@ -8,11 +8,11 @@ import itertools
 
 import numpy as np
 
-from kvpact.harness import journal as j
-from kvpact.harness.drills.common import Measure, Outcome, Setting
+from kvpact.harness.checks.liveness import LOAD_LIMIT, LOAD_WINDOW_S
+from kvpact.harness.drills.common import Measure, Result, Setting
+from kvpact.harness.history import tables as t
 from kvpact.harness.options import PEAK_BLOCKS_PER_S
-from kvpact.harness.verify.liveness import LOAD_LIMIT, LOAD_WINDOW_S
-from kvpact.harness.workload import Chat
+from kvpact.harness.workloads.requests import Chat
 
 HEADROOM = 1.5
 WARM_S = 2.0
@@ -26,10 +26,10 @@ WORKLOAD = Chat(seed=1, blocks_per_s=PEAK_BLOCKS_PER_S * 60 / 85, reload_share=0
 
 
 def flapping(setting: Setting) -> list[Measure]:
-    outcome = _play(setting, naive_retries=False)
-    peak, waking, back_s = _peak_load(outcome), _waking_load(outcome), _back_s(outcome)
+    result = _play(setting, naive_retries=False)
+    peak, waking, back_s = _peak_load(result), _waking_load(result), _back_s(result)
     return [
-        _baseline(outcome),
+        _baseline(result),
         Measure(
             "node's highest load over 1 s", f"{peak:.2f} x usual", "<= 1.1", peak <= LOAD_LIMIT
         ),
@@ -45,24 +45,22 @@ def flapping(setting: Setting) -> list[Measure]:
             f"within {BACK_LIMIT_S:.0f} s",
             back_s <= BACK_LIMIT_S,
         ),
-        outcome.violations(),
+        result.violations(),
     ]
 
 
 def naive(setting: Setting) -> list[Measure]:
-    outcome = _play(setting, naive_retries=True)
-    peak = _peak_load(outcome)
+    result = _play(setting, naive_retries=True)
+    peak = _peak_load(result)
     measured = f"{peak:.2f} x usual (its link carries {HEADROOM})"
     return [
-        _baseline(outcome),
+        _baseline(result),
         Measure("node's highest load over 1 s", measured, "> 1.1: a storm", peak > LOAD_LIMIT),
-        Measure(
-            "last failed offload", f"{_back_s(outcome):.2f} s after it heals", "none set", True
-        ),
+        Measure("last failed offload", f"{_back_s(result):.2f} s after it heals", "none set", True),
     ]
 
 
-def _play(setting: Setting, naive_retries: bool) -> Outcome:
+def _play(setting: Setting, naive_retries: bool) -> Result:
     slices_per_s = WORKLOAD.blocks_per_s * setting.replicas * setting.ranks / setting.store_nodes
     link_bytes_per_s = round(HEADROOM * slices_per_s * setting.slice_bytes)
     flaps_s = list(itertools.accumulate((DOWN_S + up_s for up_s in UP_S), initial=FIRST_FLAP_S))
@@ -72,30 +70,30 @@ def _play(setting: Setting, naive_retries: bool) -> Outcome:
     return setting.play(WORKLOAD, seconds, ";".join(lines), naive_retries=naive_retries)
 
 
-def _baseline(outcome: Outcome) -> Measure:
+def _baseline(result: Result) -> Measure:
     """If the machine cannot carry the load without faults, the other measures say little."""
-    early = outcome.ledger.of_blocks("due_us") < (FIRST_FLAP_S - 1) * 1e6
-    share = float((outcome.ledger.blocks["verdict"][early] == j.STORED).mean())
+    early = result.outcomes.of_blocks("due_us") < (FIRST_FLAP_S - 1) * 1e6
+    share = float((result.outcomes.blocks["verdict"][early] == t.STORED).mean())
     return Measure("stored before the first flap", f"{share:.1%}", ">= 99%", share >= 0.99)
 
 
-def _peak_load(outcome: Outcome) -> float:
+def _peak_load(result: Result) -> float:
     """Over every window between two of the node's samples, against the time before the flaps."""
-    rows = outcome.node(0)
-    rows = rows[rows["at_us"] < outcome.history.plan.seconds * 1e6]  # the link's cap ends there
+    rows = result.node(0)
+    rows = rows[rows["at_us"] < result.history.plan.seconds * 1e6]  # the link's cap ends there
     at_s, slices = rows["at_us"] / 1e6, rows["slices_in"]
     ends = np.searchsorted(at_s, at_s + LOAD_WINDOW_S)
     begins = np.flatnonzero((ends < len(rows)) & (at_s >= FIRST_FLAP_S - LOAD_WINDOW_S))
     ends = ends[begins]
     rates = (slices[ends] - slices[begins]) / (at_s[ends] - at_s[begins])
-    return float(rates.max()) / outcome.slices_per_s(0, WARM_S, FIRST_FLAP_S)
+    return float(rates.max()) / result.slices_per_s(0, WARM_S, FIRST_FLAP_S)
 
 
-def _waking_load(outcome: Outcome) -> float:
+def _waking_load(result: Result) -> float:
     """The highest after any pause. A paused node gives no sample, so `_peak_load` misses this."""
-    rows, usual = outcome.node(0), outcome.slices_per_s(0, WARM_S, FIRST_FLAP_S)
+    rows, usual = result.node(0), result.slices_per_s(0, WARM_S, FIRST_FLAP_S)
     at_s, loads = rows["at_us"] / 1e6, []
-    for pause in (fault for fault in outcome.history.faults if fault.action == "pause"):
+    for pause in (fault for fault in result.history.faults if fault.action == "pause"):
         last = np.flatnonzero(at_s <= pause.at_s)[-1]
         before = rows["slices_in"][last] + usual * (pause.at_s - at_s[last])
         after = np.interp(pause.until_s + LOAD_WINDOW_S, at_s, rows["slices_in"])
@@ -103,8 +101,8 @@ def _waking_load(outcome: Outcome) -> float:
     return max(0.0, *loads)
 
 
-def _back_s(outcome: Outcome) -> float:
-    healed_s = max(fault.until_s for fault in outcome.history.faults if fault.action == "pause")
-    failed = outcome.ledger.blocks["verdict"] == j.FAILED
-    last_us = outcome.ledger.of_blocks("due_us", failed).max(initial=0)
+def _back_s(result: Result) -> float:
+    healed_s = max(fault.until_s for fault in result.history.faults if fault.action == "pause")
+    failed = result.outcomes.blocks["verdict"] == t.FAILED
+    last_us = result.outcomes.of_blocks("due_us", failed).max(initial=0)
     return max(0.0, float(last_us) / 1e6 - healed_s)

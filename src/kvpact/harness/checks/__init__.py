@@ -1,0 +1,30 @@
+"""Holds a history against the six promises.
+
+`agreement` compares the ranks of each replica, `writes` compares reloads with offloads across
+replicas, and `liveness` judges time, memory and load against the recorded faults.
+"""
+
+from kvpact.harness.checks import agreement, liveness, writes
+from kvpact.harness.checks.findings import Findings
+from kvpact.harness.history.file import History
+from kvpact.harness.history.outcomes import Outcomes, concatenate, join_replicas
+
+DEFAULT_CLOCK_SKEW_MS = 100.0
+
+
+def check_history(
+    history: History, clock_skew_ms: float | None = None
+) -> tuple[Findings, Outcomes]:
+    """`clock_skew_ms` is how far two machines' clocks may differ; one machine needs none."""
+    if clock_skew_ms is None:
+        clock_skew_ms = DEFAULT_CLOCK_SKEW_MS if len(history.machines) > 1 else 0.0
+    findings, replicas = Findings(clock_skew_ms), []
+    for outcomes, records in join_replicas(history):
+        agreement.check_replica(outcomes, records, findings)
+        replicas.append(outcomes)
+    outcomes = concatenate(replicas)
+    for life in history.lives:
+        agreement.check_life(life, findings)
+    writes.check(history, outcomes, findings)
+    liveness.check(history, outcomes, findings)
+    return findings, outcomes

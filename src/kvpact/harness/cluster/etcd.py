@@ -1,0 +1,84 @@
+"""The etcd of a local store whose nodes keep a map."""
+
+import contextlib
+import socket
+import sys
+import tempfile
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from kvpact.harness.cluster.process import START_TIMEOUT_S, Context, Process, reserve_port
+from kvpact.harness.cluster.relay import Relay
+from kvpact.harness.errors import HarnessError
+from kvpact.membership.local import member_arguments
+from kvpact.membership.location import parse_location
+from kvpact.wire.address import split_address
+
+if TYPE_CHECKING:
+    from kvpact.membership.admin import Admin
+
+STORE_NAME = "local"
+POLL_GAP_S = 0.1
+
+
+class LocalEtcd:
+    def __init__(
+        self,
+        addresses: Sequence[str],
+        peers: Sequence[str],
+        context: Context,
+        stack: contextlib.ExitStack,
+        folder: Path | None,
+        host: str | None,
+    ) -> None:
+        self.url, self.addresses = _url(addresses), addresses
+        self.relays: dict[tuple[str, int], Relay] = {}
+        self.members: dict[int, Process] = {}  # those that run here
+        self._context, self._stack = context, stack
+        here = [n for n, at in enumerate(addresses) if host in (None, split_address(at)[0])]
+        if not here:
+            return
+        folder = folder or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kvpact-")))
+        arguments = member_arguments(addresses, peers, folder)
+        for index in here:
+            _require_free(addresses[index])
+            command = [sys.executable, "-m", "kvpact.membership.local", *arguments[index]]
+            self.members[index] = Process(f"etcd member {index}", command, context)
+
+    def url_behind_relay(self, group: str, index: int) -> str:
+        """The same store, by a path of this node's or replica's own that can be cut."""
+        routes = {reserve_port(self._stack): address for address in self.addresses}
+        self.relays[group, index] = Relay(f"{group} {index} to etcd", routes, self._context)
+        return _url(list(routes))
+
+    @property
+    def processes(self) -> list[Process]:
+        return [*self.members.values(), *self.relays.values()]
+
+    def admin(self) -> "Admin":
+        from kvpact.membership.admin import Admin  # needs the etcd extra
+
+        return Admin(parse_location(self.url))
+
+    def wait_formed(self, nodes: int) -> None:
+        """Waits until this many nodes serve equal shares."""
+        deadline_s = time.monotonic() + START_TIMEOUT_S
+        while time.monotonic() < deadline_s and all(m.alive for m in self.members.values()):
+            with contextlib.suppress(TimeoutError, ConnectionError):
+                return self.admin().wait_even(nodes, timeout_s=0)
+            time.sleep(POLL_GAP_S)
+        raise HarnessError(f"the store did not form in etcd:\n{self._context.log_tail()}")
+
+
+def _require_free(address: str) -> None:
+    """Or the nodes would join whichever etcd is there."""
+    try:
+        socket.create_server(split_address(address)).close()
+    except OSError as error:
+        raise HarnessError(f"etcd cannot listen on {address}: {error.strerror}") from None
+
+
+def _url(addresses: Sequence[str]) -> str:
+    return str(parse_location(f"etcd://{','.join(addresses)}/{STORE_NAME}"))

@@ -1,0 +1,149 @@
+"""The faults that a schedule can name, and how each is done to the run's own processes.
+
+To add one, write a context manager that holds the fault while it is open and give it a row in
+`ACTIONS`. The schedule reader, the checker and the timeline take it from there.
+"""
+
+import asyncio
+import contextlib
+import signal
+from collections.abc import AsyncIterator, Callable, Mapping
+from typing import NamedTuple
+
+import msgspec
+import psutil
+
+from kvpact.harness.cluster.process import is_running, send_signal
+from kvpact.harness.cluster.relay import Rule
+from kvpact.harness.faults import membership
+from kvpact.harness.faults.active import ActiveFault
+from kvpact.harness.layout import relayed_groups
+from kvpact.harness.load.process import Rank
+from kvpact.harness.plan import RANK_TARGETS
+from kvpact.sizes import parse_size
+
+CRASH_WAIT_S = 3.0  # for a crash point to be reached, after which the process is killed anyway
+WATCH_GAP_S = 0.002
+THROTTLE_PERIOD_S = 0.1
+
+
+@contextlib.asynccontextmanager
+async def _kill(active: ActiveFault) -> AsyncIterator[None]:
+    await active.kill()
+    yield
+    await active.revive()
+
+
+@contextlib.asynccontextmanager
+async def _crash(active: ActiveFault) -> AsyncIterator[None]:
+    victims = await active.executor()
+    if active.fault.target != "executor":
+        active.child.end_expected = True
+        victims += [process for process in active.child.itself() if process not in victims]
+    reached = bool(victims) and await _reach(active, victims)
+    if not reached:
+        active.began_s = active.scene.clock.now_s()
+    send_signal(victims, signal.SIGKILL)
+    if active.fault.target != "executor":
+        await active.kill()
+    options = active.fault.options | {"reached": "yes" if reached else "no"}
+    active.fault = msgspec.structs.replace(active.fault, options=options)
+    yield
+    await active.revive()
+
+
+async def _reach(active: ActiveFault, victims: list[psutil.Process]) -> bool:
+    """Arms the first victim's crash point, and waits for it to take them all down."""
+    order = active.scene.crash_dir / str(victims[0].pid)
+    order.write_text(" ".join([active.options["point"], *(str(p.pid) for p in victims[1:])]))
+    send_signal(victims[:1], signal.SIGUSR1)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(CRASH_WAIT_S):
+            while all(map(is_running, victims)):
+                active.began_s = active.scene.clock.now_s()
+                await asyncio.sleep(WATCH_GAP_S)
+    order.unlink(missing_ok=True)
+    return not all(map(is_running, victims))
+
+
+@contextlib.asynccontextmanager
+async def _pause(active: ActiveFault) -> AsyncIterator[None]:
+    processes = await active.processes()
+    send_signal(processes, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send_signal(processes, signal.SIGCONT)
+
+
+@contextlib.asynccontextmanager
+async def _throttle(active: ActiveFault) -> AsyncIterator[None]:
+    processes, share = await active.processes(), float(active.options["share"])
+
+    async def cycle() -> None:
+        while True:
+            send_signal(processes, signal.SIGSTOP)
+            await asyncio.sleep(THROTTLE_PERIOD_S * (1 - share))
+            send_signal(processes, signal.SIGCONT)
+            await asyncio.sleep(THROTTLE_PERIOD_S * share)
+
+    task = asyncio.create_task(cycle())
+    try:
+        yield
+    finally:
+        task.cancel()
+        send_signal(processes, signal.SIGCONT)
+
+
+@contextlib.asynccontextmanager
+async def _relayed(active: ActiveFault, rule: Rule) -> AsyncIterator[None]:
+    layout, fault = active.scene.layout, active.fault
+    if not isinstance(active.child, Rank):
+        address, pids = layout.node_addresses[fault.index], []
+    else:
+        address = active.child.config.ranks[fault.rank]
+        pids = [process.pid for process in await active.executor()]
+    rule = msgspec.structs.replace(rule, address=address, pids=pids)
+    relays = [layout.relays[group] for group in relayed_groups(layout.plan, fault)]
+    for relay in relays:
+        relay.add_rule(rule)
+    active.began_s = active.scene.clock.now_s()
+    yield
+    for relay in relays:
+        relay.remove_rule(rule)
+
+
+def _partition(active: ActiveFault) -> contextlib.AbstractAsyncContextManager[None]:
+    way = active.options["way"]
+    return _relayed(active, Rule("", sent=way != "in", received=way != "out", hold=True))
+
+
+def _slow(active: ActiveFault) -> contextlib.AbstractAsyncContextManager[None]:
+    rate = active.options["rate"]
+    bytes_per_s = parse_size(rate) if rate else None
+    delay_s = float(active.options["delay"])
+    return _relayed(active, Rule("", delay_s=delay_s, bytes_per_s=bytes_per_s))
+
+
+class Action(NamedTuple):
+    hold: Callable[[ActiveFault], contextlib.AbstractAsyncContextManager[None]] | None
+    targets: tuple[str, ...]
+    options: Mapping[str, str] = {}  # with their defaults
+    fatal: bool = False  # the process loses its memory
+    gradual: bool = False  # the process keeps making progress, so no timeout need fire
+
+
+_PROCESSES = (*RANK_TARGETS, "node")
+ACTIONS = {
+    "kill": Action(_kill, (*_PROCESSES, "etcd"), fatal=True),
+    "restart": Action(_kill, (*_PROCESSES, "etcd"), fatal=True),
+    "crash": Action(_crash, _PROCESSES, {"point": ""}, fatal=True),
+    "pause": Action(_pause, (*_PROCESSES, "etcd")),
+    "partition": Action(_partition, _PROCESSES, {"way": "both", "from": "peers"}),
+    "slow": Action(_slow, _PROCESSES, {"delay": "0.05", "rate": "", "from": "peers"}, gradual=True),
+    "throttle": Action(_throttle, _PROCESSES, {"share": "0.2"}, gradual=True),
+    "join": Action(membership.join, ("node",)),
+    "drain": Action(membership.drain, ("node",), fatal=True),
+    "isolate": Action(membership.isolate, ("node", "replica")),
+    "switch": Action(None, ("replica",)),  # each rank does it, at the time in the plan
+}

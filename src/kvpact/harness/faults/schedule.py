@@ -1,0 +1,199 @@
+"""Fault schedules: read from text, or drawn from a seed.
+
+A line is `SECONDS ACTION TARGET [NAME=VALUE ...]`, as in `5 pause node:2 for=3`.
+"""
+
+import math
+import random
+import re
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from kvpact.crashpoints import EXECUTOR_POINTS, NODE_POINTS
+from kvpact.harness.errors import HarnessError
+from kvpact.harness.faults.actions import ACTIONS
+from kvpact.harness.faults.membership import draw_storm
+from kvpact.harness.plan import RELAYED_ACTIONS, Fault, Plan
+from kvpact.harness.textfile import numbered_lines
+from kvpact.sizes import parse_size
+
+MAX_FAULTS = 100_000
+MAX_ETCD_MEMBERS = 9
+EXAMPLE = "5 pause node:2 for=3"
+
+# A drawn schedule alternates storms with calms, in which recovery and readability can be judged.
+STORM_S = 25.0
+CALM_S = 17.0
+MEAN_GAP_S = 1.5
+LONGEST_FAULT_S = 4.0
+_DRAWN_ACTIONS = {
+    "kill": 3,
+    "restart": 2,
+    "crash": 4,
+    "pause": 4,
+    "partition": 4,
+    "slow": 1,
+    "throttle": 1,
+    "switch": 1,
+}
+_TARGET = re.compile(r"([a-z]+):(\*|[0-9]{1,9}(?:-[0-9]{1,9})?)(?:\.(\*|[0-9]{1,9}))?")
+
+
+def read_schedule(source: str, plan: Plan, seed: int = 0) -> list[Fault]:
+    """`source` is `random`, `random:SEED`, a file, or lines with `;` between them."""
+    if drawn := re.fullmatch(r"(?:random:)?([0-9]{1,18})|random", source.strip().lower()):
+        return draw_schedule(plan, int(drawn[1] or seed))
+    lines: Iterable[tuple[int, str]]
+    if re.match(r"\s*[-0-9.]+s?\s+[A-Za-z]+(\s|$)", source):
+        origin, lines = "--faults", enumerate(re.split("[;\n]", source), 1)
+    else:
+        origin, lines = source, numbered_lines(Path(source))
+    faults: list[Fault] = []
+    for number, line in lines:
+        try:
+            faults += _parse_line(line, plan)
+            if len(faults) > MAX_FAULTS:
+                raise ValueError(f"over {MAX_FAULTS} faults")
+        except ValueError as error:
+            raise HarnessError(f"{origin}, line {number}: {error}") from None
+    if not faults:
+        raise HarnessError(f"{origin} holds no fault; a line reads like `{EXAMPLE}`")
+    return sorted(faults, key=lambda fault: fault.at_s)
+
+
+def _parse_line(line: str, plan: Plan) -> Iterator[Fault]:
+    words = line.partition("#")[0].lower().split()
+    if not words:
+        return
+    if len(words) < 3:
+        raise ValueError(f"expected a time, an action and a target, as in `{EXAMPLE}`")
+    at_s, action = _seconds(words[0]), words[1]
+    if action not in ACTIONS:
+        raise ValueError(f"unknown action {action!r}; there are {', '.join(ACTIONS)}")
+    target, places = _parse_target(words[2], action, plan)
+    options = _parse_options(words[3:], action, target)
+    over_s = _seconds(options.pop("over", "0"))
+    for_s = _seconds(options.pop("for")) if "for" in options else _default_for_s(action, target)
+    for nth, (index, rank) in enumerate(places):
+        begin_s = at_s + over_s * nth / len(places)
+        if begin_s >= plan.seconds:
+            raise ValueError(f"{begin_s:g} s is past the end of the run, at {plan.seconds:g} s")
+        yield Fault(begin_s, action, target, index, rank, for_s, options)
+
+
+def _default_for_s(action: str, target: str) -> float | None:
+    replaced_at_once = ACTIONS[action].fatal and target == "executor"
+    return 0.0 if action in ("restart", "switch", "join") or replaced_at_once else None
+
+
+def _parse_target(word: str, action: str, plan: Plan) -> tuple[str, list[tuple[int, int]]]:
+    match = _TARGET.fullmatch(word)
+    if not match or match[1] not in ACTIONS[action].targets:
+        forms = ", ".join(f"{target}:{_form(target)}" for target in ACTIONS[action].targets)
+        raise ValueError(f"{word!r} is no target for {action}; there are {forms}")
+    target, indexes, ranks = match.groups()
+    if (ranks is not None) != ("." in _form(target)):
+        raise ValueError(f"write {word!r} as {target}:{_form(target)}")
+    group, count = ("node", plan.store_nodes) if target == "node" else ("replica", plan.replicas)
+    if target == "etcd":
+        group, count = "etcd member", plan.etcd_members or MAX_ETCD_MEMBERS
+    return target, [
+        (index, rank)
+        for index in _choose(indexes, count, group)
+        for rank in _choose(ranks or "0", plan.ranks, "rank")
+    ]
+
+
+def _form(target: str) -> str:
+    forms = {"node": "NODE", "etcd": "MEMBER", "leader": "REPLICA", "replica": "REPLICA"}
+    return forms.get(target, "REPLICA.RANK")
+
+
+def _choose(text: str, count: int, noun: str) -> range:
+    first, _, last = text.partition("-")
+    chosen = range(count) if text == "*" else range(int(first), int(last or first) + 1)
+    if not chosen or chosen[-1] >= count:
+        raise ValueError(f"there is no {noun} {text}; the run has {count}, numbered from 0")
+    return chosen
+
+
+def _parse_options(words: list[str], action: str, target: str) -> dict[str, str]:
+    known = [*ACTIONS[action].options, "over", *([] if action in ("switch", "join") else ["for"])]
+    options: dict[str, str] = {}
+    for word in words:
+        name, _, value = word.partition("=")
+        if name not in known or not value or name in options:
+            raise ValueError(f"unexpected {word!r}; {action} takes {'=, '.join(known)}=, once each")
+        options[name] = value
+    if target == "node" and "from" in options:
+        raise ValueError("from= is for a rank; a node is cut off from every rank")
+    points = NODE_POINTS if target == "node" else EXECUTOR_POINTS
+    if action == "crash" and options.get("point") not in points:
+        raise ValueError(f"crash needs point=, one of {', '.join(points)}")
+    for name, (valid, meaning) in _OPTION_RULES.items():
+        if name in options and not valid(options[name]):
+            raise ValueError(f"{name}= is {meaning}, not {options[name]!r}")
+    return options
+
+
+def _number(text: str) -> float:
+    return float(text) if re.fullmatch(r"[0-9]{1,9}\.?[0-9]*|\.[0-9]+", text) else math.nan
+
+
+def _seconds(text: str) -> float:
+    if math.isnan(seconds := _number(text.removesuffix("s"))):
+        raise ValueError(f"{text!r} is not a number of seconds, such as 2 or 0.5")
+    return seconds
+
+
+_OPTION_RULES: dict[str, tuple[Callable[[str], bool], str]] = {
+    "way": (lambda text: text in ("both", "in", "out"), "both, in or out"),
+    "from": (lambda text: text in ("peers", "store", "all"), "peers, store or all"),
+    "share": (lambda text: 0 < _number(text) < 1, "a share between 0 and 1"),
+    "delay": (lambda text: _number(text) >= 0, "a number of seconds"),
+    "rate": (lambda text: parse_size(text) > 0, "a size for each second"),
+}
+
+
+def draw_schedule(plan: Plan, seed: int) -> list[Fault]:
+    """Storms of overlapping faults. The same seed and shape of run give the same schedule."""
+    draw, faults, at_s = random.Random(seed), [], 1.0
+    calm_s = min(CALM_S, plan.seconds / 3)
+    while at_s < plan.seconds - calm_s:
+        faults += _draw_fault(draw, plan, round(at_s, 2))
+        at_s += draw.expovariate(1 / MEAN_GAP_S)
+        if at_s % (STORM_S + CALM_S) > STORM_S:
+            at_s += STORM_S + CALM_S - at_s % (STORM_S + CALM_S)
+    for begin_s in range(1, int(plan.seconds), int(STORM_S + CALM_S)) if plan.etcd_members else ():
+        faults += draw_storm(draw, plan, begin_s, min(begin_s + STORM_S, plan.seconds - calm_s))
+    return sorted(faults, key=lambda fault: fault.at_s)
+
+
+def _draw_fault(draw: random.Random, plan: Plan, at_s: float) -> list[Fault]:
+    weights = dict(_DRAWN_ACTIONS)
+    if plan.spread:
+        weights.update(dict.fromkeys(RELAYED_ACTIONS, 0))
+    (action,) = draw.choices(list(weights), list(weights.values()))
+    if action == "switch":
+        gap_s = draw.choice([0, 2 / plan.replicas])  # all at once, or rolling
+        return [Fault(at_s + r * gap_s, action, "replica", r, 0, 0.0) for r in range(plan.replicas)]
+    target = draw.choice([*(t for t in ACTIONS[action].targets if t != "etcd"), "node"])
+    if target == "node" and plan.store:
+        target = "rank"
+    index = draw.randrange(plan.store_nodes if target == "node" else plan.replicas)
+    rank = draw.randrange(plan.ranks) if "." in _form(target) else 0
+    options = {}
+    if action == "partition":
+        options["way"] = draw.choice(["both", "in", "out"])
+    if action in RELAYED_ACTIONS and target != "node" and not plan.store:
+        options["from"] = draw.choice(["peers", "peers", "store", "all"])
+    if action == "crash":
+        points = NODE_POINTS if target == "node" else EXECUTOR_POINTS
+        options["point"] = draw.choice([p for p in points if p != "proposed" or rank == 0])
+    fault = Fault(at_s, action, target, index, rank, _default_for_s(action, target), options)
+    if fault.for_s is None:
+        for_s = round(LONGEST_FAULT_S * draw.random() ** 2 + 0.05, 2)
+        fault = msgspec.structs.replace(fault, for_s=for_s)
+    return [fault]

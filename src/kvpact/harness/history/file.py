@@ -1,0 +1,167 @@
+"""A run's record, its file format, and the merging of several machines' records.
+
+The file is a line that names the format, then one LZMA stream of MessagePack. Each column is
+stored for all ranks together and split into byte planes, so what the ranks share is paid once.
+"""
+
+import lzma
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from kvpact.harness.errors import HarnessError
+from kvpact.harness.history.tables import COLUMNS, DTYPES, Rows, Table
+from kvpact.harness.plan import Fault, Plan
+
+MAGIC = b"kvpact history 1\n"
+_RISING_COLUMNS = frozenset(
+    "op first due_us at_us driver_cpu_ms api_cpu_ms executor_cpu_ms executor_pid".split()  # noqa: SIM905
+)
+_LZMA_PRESET = 4
+
+
+@dataclass
+class Life:
+    """What one rank process recorded, from its start to its death or its close."""
+
+    replica: int
+    rank: int
+    closed: bool
+    tables: dict[Table, Rows]
+
+
+@dataclass
+class History:
+    plan: Plan
+    machines: list[str]
+    causes: list[str]  # the names behind the `cause` column: reasons and pressures
+    lives: list[Life] = field(default_factory=list)
+    nodes: Rows = field(default_factory=lambda: np.empty(0, DTYPES[Table.NODES]))
+    faults: list[Fault] = field(default_factory=list)  # as they happened
+    crashes: list[str] = field(default_factory=list)  # deaths that no fault asked for
+
+    def rows(self, table: Table) -> Rows:
+        """One table of all ranks together."""
+        return np.concatenate([np.empty(0, DTYPES[table]), *(x.tables[table] for x in self.lives)])
+
+    @property
+    def missing_ranks(self) -> int:
+        present = {(life.replica, life.rank) for life in self.lives}
+        return self.plan.replicas * self.plan.ranks - len(present)
+
+
+class _File(msgspec.Struct):
+    plan: Plan
+    machines: list[str]
+    causes: list[str]
+    faults: list[Fault]
+    crashes: list[str]
+    lives: list[tuple[int, int, bool, list[int]]]  # replica, rank, closed, rows in each table
+    tables: list[list[list[bytes]]]  # for each table and column, its byte planes
+    nodes: list[list[bytes]]
+
+
+def save(history: History, path: Path) -> None:
+    lives = [
+        (life.replica, life.rank, life.closed, [len(life.tables[table]) for table in Table])
+        for life in history.lives
+    ]
+    content = _File(
+        history.plan,
+        history.machines,
+        history.causes,
+        history.faults,
+        history.crashes,
+        lives,
+        [_pack(table, history.rows(table)) for table in Table],
+        _pack(Table.NODES, history.nodes),
+    )
+    path.write_bytes(MAGIC + lzma.compress(msgspec.msgpack.encode(content), preset=_LZMA_PRESET))
+
+
+def load(path: Path) -> History:
+    try:
+        with path.open("rb") as file:
+            if file.read(len(MAGIC)) != MAGIC:
+                raise HarnessError(f"{path} is not a history from this version of `kvpact bench`")
+            return _unfold(msgspec.msgpack.decode(lzma.decompress(file.read()), type=_File))
+    except OSError as error:
+        raise HarnessError(f"cannot read {path}: {error.strerror}") from None
+    except (lzma.LZMAError, msgspec.DecodeError, ValueError) as error:
+        raise HarnessError(f"{path} is damaged or cut short: {error}") from None
+
+
+def _unfold(content: _File) -> History:
+    lives = [Life(replica, rank, closed, {}) for replica, rank, closed, _ in content.lives]
+    for column, (table, packed) in enumerate(zip(Table, content.tables, strict=True)):
+        ends = np.cumsum([counts[column] for *_, counts in content.lives], dtype=np.int64)
+        for life, rows in zip(lives, np.split(_unpack(table, packed), ends), strict=False):
+            life.tables[table] = rows
+    nodes = _unpack(Table.NODES, content.nodes)
+    return History(
+        content.plan,
+        content.machines,
+        content.causes,
+        lives,
+        nodes,
+        content.faults,
+        content.crashes,
+    )
+
+
+def _pack(table: Table, rows: Rows) -> list[list[bytes]]:
+    columns = []
+    for name in COLUMNS[table].split():
+        values = np.diff(rows[name], prepend=0) if name in _RISING_COLUMNS else rows[name]
+        zigzag = ((values << 1) ^ (values >> 63)).astype("<u8")
+        width = max(1, (int(zigzag.max(initial=0)).bit_length() + 7) // 8)
+        planes = zigzag.view(np.uint8).reshape(-1, 8)
+        columns.append([planes[:, plane].tobytes() for plane in range(width)])
+    return columns
+
+
+def _unpack(table: Table, columns: list[list[bytes]]) -> Rows:
+    rows = np.empty(len(columns[0][0]), DTYPES[table])
+    for name, planes in zip(COLUMNS[table].split(), columns, strict=True):
+        zigzag = np.zeros(len(rows), np.uint64)
+        for plane, data in enumerate(planes):
+            zigzag |= np.frombuffer(data, np.uint8).astype(np.uint64) << np.uint64(8 * plane)
+        values = (zigzag >> np.uint64(1)).astype(np.int64) ^ -(zigzag & np.uint64(1)).astype("i8")
+        rows[name] = np.cumsum(values) if name in _RISING_COLUMNS else values
+    return rows
+
+
+def load_all(paths: Iterable[Path]) -> History:
+    """One history from each machine's file. A folder stands for every history below it."""
+    files = [file for path in paths for file in (_histories_in(path) if path.is_dir() else [path])]
+    merged = load(files[0])
+    nodes = [merged.nodes]
+    for file in files[1:]:
+        part = load(file)
+        if (part.plan, part.causes) != (merged.plan, merged.causes):
+            raise HarnessError(f"{file} and {files[0]} are not from the same run")
+        if repeated := set(part.machines) & set(merged.machines):
+            raise HarnessError(f"{file} repeats the history of machine {min(repeated)}")
+        merged.machines += part.machines
+        merged.lives += part.lives
+        merged.faults += part.faults
+        merged.crashes += part.crashes
+        nodes.append(part.nodes)
+    merged.nodes = np.concatenate(nodes)
+    merged.faults.sort(key=lambda fault: fault.at_s)
+    return merged
+
+
+def _histories_in(folder: Path) -> list[Path]:
+    found = sorted(path for path in folder.rglob("*") if path.is_file() and _has_magic(path))
+    if not found:
+        raise HarnessError(f"{folder} holds no history")
+    return found
+
+
+def _has_magic(path: Path) -> bool:
+    with path.open("rb") as file:
+        return file.read(len(MAGIC)) == MAGIC

@@ -1,0 +1,192 @@
+"""Joins the ranks' records into one row an operation and one row a block."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kvpact.harness.history import tables as t
+from kvpact.harness.history.file import History, Life
+from kvpact.harness.history.tables import Rows, Table
+from kvpact.harness.plan import Plan
+
+Array = NDArray[Any]
+NEVER_US = 1 << 36  # 19 hours, which is longer than any run
+NO_WRITE = -1
+
+_OPERATION = np.dtype(
+    [
+        (name, "i8")
+        for name in (
+            *("replica", "op", "kind", "generation", "start", "size", "due_us"),
+            *("first_submit_us", "last_submit_us", "first_report_us", "last_report_us"),
+        )
+    ]
+)
+# `write`: an offloaded block's own number, or that of the write which a reload's bytes came from.
+_BLOCK = np.dtype(
+    [("operation", "i4"), ("verdict", "u1"), ("cause", "u1"), ("key", "i8"), ("write", "i8")]
+)
+
+
+@dataclass
+class Outcomes:
+    """A block's verdict is the highest code that any rank reported, so a positive one shows."""
+
+    operations: Rows
+    blocks: Rows
+
+    def of_blocks(self, column: str, which: Array | slice = slice(None)) -> Array:
+        """A column of the operations, for each of the chosen blocks."""
+        values: Array = self.operations[column][self.blocks["operation"][which]]
+        return values
+
+    def positions(self) -> Array:
+        return np.arange(len(self.blocks)) - self.of_blocks("start")
+
+    def count(self, mask: Array) -> Array:
+        """For each operation, how many of its blocks are in the mask."""
+        return np.bincount(self.blocks["operation"][mask], minlength=len(self.operations))
+
+    def name(self, operation: int) -> str:
+        row = self.operations[operation]
+        when = f"{row['first_submit_us'] / 1e6:.3f} s"
+        return f"replica {row['replica']}, {t.op_name(int(row['op']))} at {when}"
+
+    def block_name(self, block: int) -> str:
+        row = self.blocks[block]
+        position = block - self.operations["start"][row["operation"]]
+        return f"{self.name(row['operation'])}, block {position} (key {row['key']})"
+
+
+@dataclass
+class RankRecord:
+    """What one rank recorded, over all its lives, in the order of its replica's outcomes."""
+
+    rank: int
+    submitted: Array  # for each operation
+    generation: Array
+    key: Array  # for each block
+    verdict: Array
+    write: Array
+    read_generation: Array
+
+
+def within_runs(counts: Array) -> Array:
+    """0 to count - 1, for each count in turn."""
+    offsets: Array = np.arange(counts.sum()) - np.repeat(np.cumsum(counts) - counts, counts)
+    return offsets
+
+
+def _starts_within_operation(rows: Rows) -> Array:
+    before = np.cumsum(rows["count"]) - rows["count"]
+    starts: Array = before - before[np.searchsorted(rows["op"], rows["op"])]
+    return starts
+
+
+class _Join:
+    def __init__(self, plan: Plan, replica: int, lives: list[Life]) -> None:
+        self._ops = np.unique(np.concatenate([life.tables[Table.SUBMITS]["op"] for life in lives]))
+        operations = np.zeros(len(self._ops), _OPERATION)
+        operations["replica"], operations["op"] = replica, self._ops
+        operations["kind"] = self._ops >> t.ID_BITS
+        operations["first_submit_us"] = operations["first_report_us"] = NEVER_US
+        for life in lives:
+            self._add_operations(operations, life)
+        operations["start"] = np.cumsum(operations["size"]) - operations["size"]
+        blocks = np.zeros(operations["size"].sum(), _BLOCK)
+        blocks["operation"] = np.repeat(np.arange(len(operations)), operations["size"])
+        self.outcomes = Outcomes(operations, blocks)
+        op_ids = self.outcomes.of_blocks("op") & (1 << t.ID_BITS) - 1
+        own = plan.first_write(replica, op_ids) + self.outcomes.positions()  # type: ignore[arg-type]
+        blocks["write"] = np.where(self.outcomes.of_blocks("kind") == t.OFFLOAD, own, NO_WRITE)
+
+    def _add_operations(self, operations: Rows, life: Life) -> None:
+        submits, keys = life.tables[Table.SUBMITS], life.tables[Table.KEYS]
+        sizes = np.bincount(self._find(keys), keys["count"], len(operations)).astype(np.int64)
+        operations["size"] = np.maximum(operations["size"], sizes)
+        at = self._find(submits)
+        operations["due_us"][at] = submits["due_us"]
+        operations["generation"][at] = submits["generation"]
+        submitted_us = submits["due_us"] + submits["lag_us"]
+        _widen(operations, at, "submit_us", submitted_us)
+        reports = life.tables[Table.REPORTS]
+        reported_us = submitted_us[np.searchsorted(submits["op"], reports["op"])]
+        _widen(operations, self._find(reports), "report_us", reported_us + reports["wait_us"])
+
+    def _find(self, rows: Rows) -> Array:
+        return np.searchsorted(self._ops, rows["op"])
+
+    def _places(self, rows: Rows, positions: Array) -> Array:
+        starts = self.outcomes.operations["start"][self._find(rows)] + positions
+        places: Array = np.repeat(starts, rows["count"]) + within_runs(rows["count"])
+        return places
+
+    def read_rank(self, rank: int, lives: list[Life]) -> RankRecord:
+        operations, blocks = len(self.outcomes.operations), len(self.outcomes.blocks)
+        record = RankRecord(
+            rank,
+            submitted=np.zeros(operations, bool),
+            generation=np.zeros(operations, np.int64),
+            key=np.full(blocks, -1),
+            verdict=np.zeros(blocks, np.uint8),
+            write=np.full(blocks, NO_WRITE),
+            read_generation=np.zeros(blocks, np.int32),
+        )
+        for life in lives:
+            self._read_life(record, life.tables)
+        return record
+
+    def _read_life(self, record: RankRecord, tables: dict[Table, Rows]) -> None:
+        blocks, submits = self.outcomes.blocks, tables[Table.SUBMITS]
+        record.submitted[self._find(submits)] = True
+        record.generation[self._find(submits)] = submits["generation"]
+
+        rows = tables[Table.KEYS]
+        at = self._places(rows, _starts_within_operation(rows))
+        record.key[at] = np.repeat(rows["first"], rows["count"]) + within_runs(rows["count"])
+        blocks["key"][at] = record.key[at]
+
+        rows = tables[Table.VERDICTS]
+        at = self._places(rows, _starts_within_operation(rows))
+        record.verdict[at] = np.repeat(rows["verdict"], rows["count"])
+        blocks["verdict"] = np.maximum(blocks["verdict"], record.verdict)
+        blocks["cause"][at] = np.maximum(
+            blocks["cause"][at], np.repeat(rows["cause"], rows["count"])
+        )
+
+        rows = tables[Table.READS]
+        at = self._places(rows, rows["position"])
+        record.write[at] = record.key[at] + np.repeat(rows["offset"], rows["count"])
+        record.read_generation[at] = np.repeat(rows["generation"], rows["count"])
+        whole = at[record.read_generation[at] != t.DAMAGED]
+        blocks["write"][whole] = record.write[whole]
+
+
+def _widen(operations: Rows, at: Array, column: str, times_us: Array) -> None:
+    first, last = operations[f"first_{column}"], operations[f"last_{column}"]
+    first[at], last[at] = np.minimum(first[at], times_us), np.maximum(last[at], times_us)
+
+
+def join_replicas(history: History) -> Iterator[tuple[Outcomes, list[RankRecord]]]:
+    """Each replica's outcomes in turn, with what each of its ranks in the history recorded."""
+    replicas: dict[int, dict[int, list[Life]]] = defaultdict(lambda: defaultdict(list))
+    for life in history.lives:
+        replicas[life.replica][life.rank].append(life)
+    for replica, ranks in sorted(replicas.items()):
+        join = _Join(history.plan, replica, [life for lives in ranks.values() for life in lives])
+        yield join.outcomes, [join.read_rank(rank, lives) for rank, lives in sorted(ranks.items())]
+
+
+def concatenate(replicas: list[Outcomes]) -> Outcomes:
+    whole = Outcomes(
+        np.concatenate([np.empty(0, _OPERATION), *(outcomes.operations for outcomes in replicas)]),
+        np.concatenate([np.empty(0, _BLOCK), *(outcomes.blocks for outcomes in replicas)]),
+    )
+    sizes = whole.operations["size"]
+    whole.operations["start"] = np.cumsum(sizes) - sizes
+    whole.blocks["operation"] = np.repeat(np.arange(len(sizes)), sizes)
+    return whole

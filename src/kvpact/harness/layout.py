@@ -1,0 +1,131 @@
+"""Lays a plan's ranks and nodes out over addresses, and holds those that this machine runs."""
+
+import os
+
+from kvpact.harness.cluster import LocalStore, Node, Process
+from kvpact.harness.cluster.process import start_all, stop_all
+from kvpact.harness.cluster.relay import Relay
+from kvpact.harness.errors import HarnessError
+from kvpact.harness.load.process import Rank
+from kvpact.harness.load.rank import RankConfig
+from kvpact.harness.plan import RELAYED_ACTIONS, Fault, Plan, Spread
+
+
+def relayed_groups(plan: Plan, fault: Fault) -> list[tuple[str, int]]:
+    """The replicas and nodes through whose relays the fault works."""
+    if fault.action not in RELAYED_ACTIONS:
+        return []
+    if fault.target == "node":
+        return [("node", fault.index)]
+    peers, store = [("replica", fault.index)], [("node", n) for n in range(plan.store_nodes)]
+    return {"peers": peers, "store": store, "all": peers + store}[
+        fault.options.get("from", "peers")
+    ]
+
+
+def spread_addresses(plan: Plan, spread: Spread) -> tuple[list[str], list[str]]:
+    """Every node's and every rank's address. Each machine takes a stretch, and ports in turn."""
+    next_port: dict[str, int] = {}
+
+    def deal(count: int, machines: list[str]) -> list[str]:
+        addresses = []
+        for index in range(count):
+            machine = machines[index * len(machines) // count]
+            next_port[machine] = next_port.get(machine, spread.first_port - 1) + 1
+            addresses.append(f"{machine}:{next_port[machine]}")
+        return addresses
+
+    nodes = deal(0 if plan.store else plan.store_nodes, spread.store_machines)
+    return nodes, deal(plan.replicas * plan.ranks, spread.rank_machines)
+
+
+class Layout:
+    def __init__(self, plan: Plan, machine: str, store: LocalStore) -> None:
+        """Leaving `store` ends all the processes."""
+        self.plan, self._machine, self._store, self._context = plan, machine, store, store.context
+        if plan.spread:
+            node_addresses, rank_addresses = spread_addresses(plan, plan.spread)
+        else:
+            node_addresses = self._free_addresses(0 if plan.store else plan.store_nodes)
+            rank_addresses = self._free_addresses(plan.replicas * plan.ranks)
+        if plan.valkey:
+            store.add_valkey(plan.valkey, node_addresses)
+        self.nodes: dict[int, Node] = {}
+        self.ranks: dict[tuple[int, int], Rank] = {}
+        self.relays: dict[tuple[str, int], Relay] = {}
+        self._relayed = {group for fault in plan.faults for group in relayed_groups(plan, fault)}
+        self.node_addresses = node_addresses
+        members = self._free_addresses(plan.etcd_members)
+        self.etcd = store.add_etcd(members) if members else None
+        self._add_nodes(node_addresses)
+        self._cores = self._set_cores_aside(sum(map(self._is_local, rank_addresses)))
+        for replica in range(plan.replicas):
+            first = replica * plan.ranks
+            self._add_replica(replica, rank_addresses[first : first + plan.ranks])
+        store.callback(lambda: stop_all([*self.ranks.values(), *self.relays.values()]))
+
+    def _free_addresses(self, count: int) -> list[str]:
+        return [self._store.address() for _ in range(count)]
+
+    def _is_local(self, address: str) -> bool:
+        return not self.plan.spread or address.rpartition(":")[0] == self._machine
+
+    def _set_cores_aside(self, count: int) -> list[int]:
+        """Leaves each scheduler a core that no other process of the run may use."""
+        if not self.plan.own_cores:
+            return []
+        cores = sorted(os.sched_getaffinity(0))
+        if len(cores) <= count:
+            raise HarnessError(f"--own-cores needs over {count} cores, and {len(cores)} are free")
+        os.sched_setaffinity(0, cores[count:])
+        return cores[:count]
+
+    def _behind_relay(self, group: str, index: int, addresses: list[str]) -> list[str]:
+        """Where the group's processes listen: behind a relay if a fault will need one."""
+        if (group, index) not in self._relayed:
+            return addresses
+        behind = self._free_addresses(len(addresses))
+        routes = dict(zip(addresses, behind, strict=True))
+        self.relays[group, index] = Relay(f"{group} {index}", routes, self._context)
+        return behind
+
+    def _store_for(self, group: str, index: int) -> str:
+        if self.plan.valkey:
+            return self._store.url
+        if self.etcd is None:
+            return self.plan.store or ",".join(self.node_addresses)
+        isolated = {(f.target, f.index) for f in self.plan.faults if f.action == "isolate"}
+        if (group, index) in isolated:
+            return self.etcd.url_behind_relay(group, index)
+        return self.etcd.url
+
+    def _add_nodes(self, addresses: list[str]) -> None:
+        for index, address in enumerate(addresses):
+            if self._is_local(address):
+                (listen,) = self._behind_relay("node", index, [address])
+                flags = [word.replace("{node}", str(index)) for word in self.plan.store_options]
+                if self.etcd:
+                    flags += ["--join", self._store_for("node", index), "--advertise", address]
+                node = self._store.add_node(self.plan.capacity_bytes, *flags, address=listen)
+                node.name, self.nodes[index] = f"node {index}", node
+
+    def _add_replica(self, replica: int, addresses: list[str]) -> None:
+        store = self._store_for("replica", replica)
+        for rank, listen in enumerate(self._behind_relay("replica", replica, addresses)):
+            if self._is_local(listen):
+                core = self._cores.pop() if self._cores else None
+                config = RankConfig(
+                    self.plan, replica, rank, store, addresses, listen, -1, core, None
+                )
+                self.ranks[replica, rank] = Rank(self._context, config)
+
+    @property
+    def processes(self) -> list[Process]:
+        return [*self._store.processes, *self.relays.values(), *self.ranks.values()]
+
+    def start_store(self) -> None:
+        late = self.plan.late_nodes()
+        first = [node for index, node in self.nodes.items() if index not in late]
+        start_all([*(self.etcd.processes if self.etcd else ()), *first, *self.relays.values()])
+        if self.etcd:
+            self.etcd.wait_formed(self.plan.store_nodes - len(late))

@@ -1,0 +1,1 @@
+"""A rank's process, which plays a workload through the public API and records what happens."""

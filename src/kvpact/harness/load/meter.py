@@ -1,0 +1,94 @@
+"""Times a rank's calls into the API, and samples what its processes use."""
+
+import resource
+import time
+from collections import Counter
+from typing import NamedTuple
+
+import psutil
+
+from kvpact.harness.history.tables import SUBMIT, Recorder, Table
+
+CALL_LIMIT_US = 1000
+HISTOGRAM_BITS = 4  # submit times are rounded up to this many leading bits
+SAMPLES_A_HISTOGRAM = 20
+
+
+class Clock:
+    """Time since the run's start. All processes of a machine share the origin."""
+
+    def __init__(self, origin_ns: int) -> None:
+        self.origin_ns = origin_ns
+
+    def now_us(self) -> int:
+        return (time.monotonic_ns() - self.origin_ns) // 1000
+
+    def now_s(self) -> float:
+        return (time.monotonic_ns() - self.origin_ns) / 1e9
+
+
+class Usage(NamedTuple):
+    cpu_ms: int = 0
+    private_kib: int = 0  # resident, less the pool and other shared mappings
+    fds: int = 0
+
+
+def usage_of(pid: int | None) -> Usage:
+    """All zero for a process that is gone."""
+    if not pid:
+        return Usage()
+    try:
+        process = psutil.Process(pid)
+        cpu, memory = process.cpu_times(), process.memory_info()
+        private_kib = (memory.rss - memory.shared) >> 10
+        return Usage(round((cpu.user + cpu.system) * 1000), private_kib, process.num_fds())
+    except (psutil.NoSuchProcess, psutil.AccessDenied):
+        return Usage()
+
+
+class Meter:
+    """`start` and `stop` go around a call. A slow one is recorded with what explains it."""
+
+    def __init__(self, recorder: Recorder, clock: Clock) -> None:
+        self._recorder, self._clock = recorder, clock
+        self._submit_times: Counter[int] = Counter()
+        self._submit_max_us = self._api_cpu_ns = self._samples = 0
+        self.start()
+
+    def start(self) -> None:
+        self._usage = resource.getrusage(resource.RUSAGE_THREAD)
+        self._cpu_ns = time.thread_time_ns()
+        self._wall_ns = time.monotonic_ns()
+
+    def stop(self, call: int) -> None:
+        wall_us = (time.monotonic_ns() - self._wall_ns + 999) // 1000
+        cpu_ns = time.thread_time_ns() - self._cpu_ns
+        self._api_cpu_ns += cpu_ns
+        if wall_us > CALL_LIMIT_US:
+            usage = resource.getrusage(resource.RUSAGE_THREAD)
+            switches = (
+                usage.ru_nivcsw - self._usage.ru_nivcsw,
+                usage.ru_nvcsw - self._usage.ru_nvcsw,
+            )
+            at_us = (self._wall_ns - self._clock.origin_ns) // 1000
+            self._recorder.add(Table.SLOW_CALLS, at_us, call, wall_us, cpu_ns // 1000, *switches)
+        if call == SUBMIT:
+            self._submit_max_us = max(self._submit_max_us, wall_us)
+            step = 1 << max(0, wall_us.bit_length() - HISTOGRAM_BITS)
+            self._submit_times[-(-wall_us // step) * step] += 1
+
+    def sample(self, executor_pid: int | None, last: bool = False) -> None:
+        now_us, api_cpu_ms = self._clock.now_us(), self._api_cpu_ns // 10**6
+        rank, executor = usage_of(psutil.Process().pid), usage_of(executor_pid)
+        self._recorder.add(
+            Table.SAMPLES,
+            *(now_us, self._submit_max_us, time.process_time_ns() // 10**6 - api_cpu_ms),
+            *(api_cpu_ms, rank.private_kib, rank.fds),
+            *((executor_pid or 0) if executor.fds else 0, *executor),
+        )
+        self._submit_max_us = 0
+        self._samples += 1
+        if last or self._samples % SAMPLES_A_HISTOGRAM == 0:
+            for wall_us, count in sorted(self._submit_times.items()):
+                self._recorder.add(Table.SUBMIT_TIMES, now_us, wall_us, count)
+            self._submit_times.clear()

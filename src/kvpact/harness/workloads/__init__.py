@@ -1,0 +1,1 @@
+"""What each replica is asked to do, and when."""
