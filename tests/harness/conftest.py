@@ -13,9 +13,9 @@ from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History, Life
 from kvpact.harness.history.tables import DTYPES, Recorder, Table, read_tables
 from kvpact.harness.load.driver import CAUSES
-from kvpact.linux import memfd_create
 from kvpact.harness.plan import Plan
 from kvpact.harness.workloads.requests import Chat
+from kvpact.linux import memfd_create
 
 PLAN = Plan(
     name="test",

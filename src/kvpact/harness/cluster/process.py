@@ -9,7 +9,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import IO
+from typing import IO, Any
 
 import psutil
 
@@ -95,15 +95,16 @@ class Process:
         self.poll()
         self.end_expected = self.ready = False
         self._partial_line = b""
+        log: dict[str, Any] = {"stderr": self.context.log} if self.context.log else {}
         self.process = subprocess.Popen(
             self.command,
             bufsize=0,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
-            stderr=self.context.log,
             pass_fds=pass_fds,
             env=self.env,
             process_group=0,  # Ctrl-C is for the parent, which ends its children in order
+            **log,
         )
         self._handle = psutil.Process(self.process.pid)
 
