@@ -10,11 +10,11 @@ import time
 
 import psutil
 
-from kvpact.wire.connection import Connection
-from kvpact.wire.handshake import Dial, Network, Refusal
+from kvpact.wire.links import Link, Refusal
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.store_messages import PURPOSE
+from kvpact.wire.tcp import TcpNetwork
 
 STORE = "kvpact store --listen 127.0.0.1:0 --capacity 1MiB --exit-with-parent"
 
@@ -23,11 +23,11 @@ def refused(refusal: Refusal) -> None:
     raise SystemExit(refusal.reason)
 
 
-def connect(address: str, count: int) -> list[Connection]:
+def connect(address: str, count: int) -> list[Link]:
     loop = Loop()
-    network, opened = Network(loop, Pump(loop, 1), b""), []
+    network, opened = TcpNetwork(loop, Pump(loop, 1), b""), []
     for _ in range(count):
-        Dial(network, address, PURPOSE, b"", lambda link, _: opened.append(link), refused)
+        network.dial(address, PURPOSE, b"", lambda link, _: opened.append(link), refused)
     while len(opened) < count:
         loop.flush()
         loop.run_once(1)

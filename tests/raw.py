@@ -2,7 +2,6 @@
 step."""
 
 import errno
-import hmac
 import os
 import socket
 from array import array
@@ -11,9 +10,10 @@ from msgspec import msgpack
 
 from kvpact import codes
 from kvpact.identity import digest
-from kvpact.wire.address import split_address
+from kvpact.wire.address import numeric_address, split_address
 from kvpact.wire.connection import PREFIX
-from kvpact.wire.handshake import NONCE_BYTES, PROTOCOL_VERSION, Challenge, Hello, Proof, Refusal
+from kvpact.wire.links import Refusal
+from kvpact.wire.proofs import NONCE_BYTES, PROTOCOL_VERSION, Challenge, Hello, Proof, prove
 from kvpact.wire.store_messages import PURPOSE, Answer, Get, Offload, Part, Ping, Put, Settle
 
 GENERATION = b"g" * 16
@@ -64,12 +64,12 @@ class RawLink:
 
     def shake_hands(self, purpose=PURPOSE, secret=b"", greeting=b"", version=PROTOCOL_VERSION):
         """The other side's proof or refusal."""
-        hello = Hello(version, purpose, os.urandom(NONCE_BYTES))
+        address = numeric_address(self.sock.getpeername())
+        hello = Hello(version, purpose, os.urandom(NONCE_BYTES), address, address)
         self.send(hello)
         if isinstance(challenge := self.receive(Challenge | Refusal), Refusal):
             return challenge
-        text = b"caller" + hello.nonce + challenge.nonce + greeting
-        self.send(Proof(hmac.digest(secret, text, "sha256"), greeting))
+        self.send(prove([secret], "caller", hello, challenge, greeting))
         return self.receive(Proof | Refusal)
 
     def send_last(self, data):

@@ -1,7 +1,6 @@
 """Strangers and confused peers, at a real executor."""
 
 import contextlib
-import hmac
 import random
 import resource
 import socket
@@ -17,7 +16,7 @@ from kvpact.agreement.member import epoch_id
 from kvpact.agreement.messages import LANES, NO_BALLOT, Match, Phase, Status
 from kvpact.executor.peers import PURPOSE, Greeting, PeerMessage
 from kvpact.wire.address import split_address
-from kvpact.wire.handshake import Challenge, Hello, Proof
+from kvpact.wire.proofs import Challenge, Hello, Proof, prove
 
 
 def own_greeting(replica, rank):
@@ -71,10 +70,10 @@ def test_idle_connections_leave_an_executor_its_descriptors(cluster, proven):
 
 def answer_call(listener, greeting):
     link = RawLink(listener.accept()[0])
-    nonces = link.receive(Hello).nonce + bytes(16)
-    link.send(Challenge(bytes(16)))
+    hello, challenge = link.receive(Hello), Challenge(bytes(16))
+    link.send(challenge)
     link.receive(Proof)
-    link.send(Proof(hmac.digest(b"", b"server" + nonces + greeting, "sha256"), greeting))
+    link.send(prove([b""], "listener", hello, challenge, greeting))
     return link
 
 

@@ -2,7 +2,6 @@
 
 import argparse
 import base64
-import hmac
 import socket
 import subprocess
 import sys
@@ -14,7 +13,8 @@ from raw import RawLink, encode_frame
 
 from kvpact import Executor, HostPool, ReplicaError
 from kvpact.cli import store
-from kvpact.wire.handshake import PROTOCOL_VERSION, Challenge, Hello, Proof, Refusal
+from kvpact.wire.links import Refusal
+from kvpact.wire.proofs import PROTOCOL_VERSION, Challenge, Hello, Proof, prove
 from kvpact.wire.query import node_stats
 from kvpact.wire.store_messages import AskStats
 
@@ -59,11 +59,10 @@ def test_a_wrong_secret_is_named_on_both_sides_and_never_logged(cluster, capfd, 
 def test_a_listener_serves_nothing_without_a_fresh_proof(cluster, purpose):
     node = cluster.node(env={"KVPACT_SECRET": SECRET})
     address = cluster.replica(1, secret=SECRET).addresses[0] if purpose == "rank" else node.address
-    hello = Hello(PROTOCOL_VERSION, purpose, bytes(16))
+    hello = Hello(PROTOCOL_VERSION, purpose, bytes(16), address, address)
     with RawLink(address) as link:
         link.send(hello)
-        nonces = hello.nonce + link.receive(Challenge).nonce
-        link.send(proof := Proof(hmac.digest(SECRET.encode(), b"caller" + nonces, "sha256"), b""))
+        link.send(proof := prove([SECRET.encode()], "caller", hello, link.receive(Challenge), b""))
         link.receive(Proof)
     with RawLink(address) as link:
         link.send(hello)
@@ -95,7 +94,7 @@ def call_impostor(*replies):
 
 
 def test_a_caller_does_not_send_the_secret_and_wants_it_proved_back():
-    sent, error = call_impostor(Challenge(bytes(16)), Proof(bytes(32), b""))
+    sent, error = call_impostor(Challenge(bytes(16)), Proof([bytes(32)], b""))
     assert "wrong secret" in error
     secret, data = SECRET.encode(), b"".join(map(encode_frame, sent))
     assert not any(
@@ -104,11 +103,33 @@ def test_a_caller_does_not_send_the_secret_and_wants_it_proved_back():
 
 
 def test_a_recorded_proof_does_not_pass_for_a_listener():
-    nonces = bytes(32)
-    recorded = hmac.digest(SECRET.encode(), b"server" + nonces, "sha256")
-    assert "wrong secret" in call_impostor(Proof(recorded, nonces))[1]
+    hello, challenge = Hello(PROTOCOL_VERSION, "store node", bytes(16)), Challenge(bytes(16))
+    recorded = prove([SECRET.encode()], "listener", hello, challenge, b"")
+    assert "wrong secret" in call_impostor(recorded)[1]
+    assert "wrong secret" in call_impostor(challenge, recorded)[1]
 
 
 def test_a_strangers_refusal_stays_one_short_line():
     _, error = call_impostor(Refusal("no\n\x1b[2J" * 1000))
     assert error.isprintable() and len(error) < 1100
+
+
+def test_a_caller_of_the_first_version_is_told_ours(cluster):
+    with RawLink(cluster.node().address) as link:
+        link.send(("Hello", 1, "store node", bytes(16)))
+        assert f"it speaks {PROTOCOL_VERSION}, and you 1" in link.receive(Refusal).reason
+
+
+def test_a_fleet_changes_its_secret_one_process_at_a_time(cluster, monkeypatch):
+    old, new = SECRET, "a new secret"
+    node = cluster.node(env={"KVPACT_SECRET": new, "KVPACT_OLD_SECRET": old})
+    assert cluster.replica(2, secret=old).run("offload", [b"a"], [0]).ok == (True,)
+    assert cluster.replica(2, secret=new).run("reload", [b"a"], [0]).ok == (True,)
+    for guess in ("", "another"):
+        with pytest.raises(ConnectionError, match="wrong secret"):
+            node_stats(node.address, guess)
+    before, after = (cluster.node(env={"KVPACT_SECRET": secret}) for secret in (old, new))
+    with pytest.raises(ConnectionError, match="wrong secret"):
+        node_stats(after.address, old)
+    monkeypatch.setenv("KVPACT_OLD_SECRET", old)
+    assert all(node_stats(each.address, new).capacity_bytes for each in (before, node, after))

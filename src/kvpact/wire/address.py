@@ -2,20 +2,41 @@
 
 import ipaddress
 import os
+import re
 import socket
 from collections.abc import Sequence
 from contextlib import suppress
+from typing import Any
 
 BACKLOG = 4096
+
+_NAME = re.compile(r"(\w[\w-]{0,62}\.)*\w[\w-]{0,62}\.?")
+_DIGITS_AND_DOTS = re.compile(r"[\d.]+")
 
 
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.strip().rpartition(":")
-    if not host or not (port.isascii() and port.isdigit()) or len(port) > 5 or int(port) > 65535:
-        raise ValueError(f"{address[:80]!r} is not an address; write HOST:PORT")
-    if "/" in host or " " in host or "," in host:
-        raise ValueError(f"{address[:80]!r} is not an address; write HOST:PORT")
-    return host.strip("[]").lower(), int(port)
+    host = host[1:-1] if host[:1] + host[-1:] == "[]" else host
+    is_port = port.isascii() and port.isdigit() and len(port) <= 5 and int(port) <= 65535
+    if not (is_port and _is_host(host)):
+        raise ValueError(
+            f"{address[:80]!r} is not an address; write HOST:PORT, "
+            "as in node7:7400, 10.0.0.7:7400 or [::1]:7400"
+        )
+    return host.lower(), int(port)
+
+
+def _is_host(host: str) -> bool:
+    try:
+        if ":" in host:
+            ipaddress.IPv6Address(host)
+        elif _DIGITS_AND_DOTS.fullmatch(host):
+            socket.inet_aton(host)
+        else:
+            return len(host) <= 254 and bool(_NAME.fullmatch(host))
+    except (OSError, ValueError):
+        return False
+    return True
 
 
 def join_address(host: str, port: int) -> str:
@@ -35,6 +56,38 @@ def resolve_secret(secret: str | bytes | None) -> bytes:
     return os.fsencode(os.environ.get("KVPACT_SECRET", "") if secret is None else secret)
 
 
+def other_secrets() -> list[bytes]:
+    """What is proved and accepted beside the secret, while a fleet changes to a new one."""
+    old = os.fsencode(os.environ.get("KVPACT_OLD_SECRET", ""))
+    return [old] if old else []
+
+
+def aliases() -> list[str]:
+    """Addresses that lead to this process through a NAT or a proxy."""
+    text = os.environ.get("KVPACT_ALIASES", "").strip()
+    try:
+        return parse_addresses(text) if text else []
+    except ValueError as error:
+        raise ValueError(f"KVPACT_ALIASES: {error}") from None
+
+
+def numeric_address(socket_address: tuple[Any, ...]) -> str:
+    """One end of a connection, spelled the same at both ends."""
+    host, port = socket_address[:2]
+    if "." in host:  # an IPv6 socket gives an IPv4 address a prefix
+        host = host.removeprefix("::ffff:")
+    return join_address(host.partition("%")[0], port)
+
+
+def is_local(numeric_host: str) -> bool:
+    """Whether a process on this machine could listen there."""
+    ipv6 = ipaddress.ip_address(numeric_host).version == 6
+    with suppress(OSError), socket.socket(socket.AF_INET6 if ipv6 else socket.AF_INET) as sock:
+        sock.bind((numeric_host, 0))
+        return True
+    return False
+
+
 def tune(sock: socket.socket) -> None:
     sock.setblocking(False)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -47,9 +100,11 @@ def tune(sock: socket.socket) -> None:
 
 
 def listen(address: str, secret: bytes) -> socket.socket:
-    host, port = split_address(address)
+    """Listen at the first of the host's addresses that this machine has."""
+    aliases()  # a mistake there is best reported now, by the process that the user started
     try:
-        family, _, _, _, target = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+        *others, last = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
+        family, _, _, _, target = next((x for x in others if is_local(str(x[4][0]))), last)
         if not secret and not ipaddress.ip_address(target[0]).is_loopback:
             raise ValueError(
                 f"listening on {address} needs a secret, because cached blocks reveal prompts; "

@@ -71,19 +71,28 @@ class Connection:
         return bool(self._with_workers or self._partial or self._receiving)
 
     @property
+    def receiving(self) -> bool:
+        return bool(self._partial or self._receiving)
+
+    @property
+    def received(self) -> int:
+        if not self._receiving:
+            return self._received
+        unread = array("i", [0])  # a payload's bytes gather in the kernel before a thread is woken
+        fcntl.ioctl(self._fd, termios.FIONREAD, unread)
+        return self._received + self._receiving[0].moved + unread[0]
+
+    @property
     def queued_bytes(self) -> int:
         """Memory held by copies that the other side has not taken."""
         return sum(count for transfer, count in self._with_workers if transfer.outcome is None)
 
     def progress(self, up_to: int = sys.maxsize) -> int:
         """Bytes received, plus those of the first `up_to` written that the other kernel has."""
-        unsent, unread = array("i", [0]), array("i", [0])
-        if self._receiving:  # its bytes gather in the kernel before a thread is woken
-            fcntl.ioctl(self._fd, termios.FIONREAD, unread)
-            unread[0] += self._receiving[0].moved
+        unsent = array("i", [0])
         fcntl.ioctl(self._fd, termios.TIOCOUTQ, unsent)
         taken = self._sent + sum(t.moved for t, _ in self._with_workers) - unsent[0]
-        return self._received + unread[0] + min(taken, up_to)
+        return self.received + min(taken, up_to)
 
     def send(self, message: bytes, payload: Payload | None = None) -> None:
         """Queue a frame. Slices under ZERO_COPY_BYTES are copied now; larger ones are read until

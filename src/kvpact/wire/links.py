@@ -47,6 +47,14 @@ class Link(Protocol):
         """Whether a frame is half-way in or waits to go out."""
 
     @property
+    def receiving(self) -> bool:
+        """Whether a frame is half-way in."""
+
+    @property
+    def received(self) -> int:
+        """Bytes that have arrived, those of a frame that is half-way in included."""
+
+    @property
     def queued_bytes(self) -> int:
         """Memory held by copies that the other side has not taken."""
 
@@ -65,7 +73,10 @@ class Link(Protocol):
 class Attempt(Protocol):
     """One attempt to reach an address. Whoever started it times it out."""
 
-    started_s: float
+    @property
+    def started_s(self) -> float:
+        """What to time it from. This keeps up with the clock while a name is being looked up,
+        which takes as long as the system's resolver allows."""
 
     def abandon(self) -> None:
         """Give up, or close the link if it has opened. `failed` is not called after this."""

@@ -5,14 +5,13 @@ import gc
 import heapq
 import os
 import select
+import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 
 MAX_STEP_S = 0.25
-RESOLVER_THREADS = 4
 
 
 def spare_the_collector() -> None:
@@ -25,7 +24,6 @@ class Loop:
     def __init__(self) -> None:
         self.now = 0.0
         """Seconds that this process has run. A pause of our own must not time out its peers."""
-        self.resolver = ThreadPoolExecutor(RESOLVER_THREADS, "resolver")
         self.before_sleep: list[Callable[[], None]] = []
         self._clock_s = time.monotonic()
         self._epoll = select.epoll()
@@ -33,6 +31,7 @@ class Loop:
         self._calls: deque[Callable[[], None]] = deque()
         self._timers: list[tuple[float, int, Callable[[], None]]] = []  # a heap, by `now`
         self._timer_ids = count()
+        self._closing = threading.Lock()  # keeps other threads from a closed `_wake_fd`
         self._wake_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self.watch(self._wake_fd, select.EPOLLIN, self._run_calls)
 
@@ -48,8 +47,10 @@ class Loop:
         self._epoll.unregister(fd)
 
     def call_from_thread(self, call: Callable[[], None]) -> None:
-        self._calls.append(call)
-        os.eventfd_write(self._wake_fd, 1)
+        with self._closing:
+            if self._wake_fd >= 0:
+                self._calls.append(call)
+                os.eventfd_write(self._wake_fd, 1)
 
     def call_later(self, delay_s: float, call: Callable[[], None]) -> None:
         heapq.heappush(self._timers, (self.now + delay_s, next(self._timer_ids), call))
@@ -81,6 +82,7 @@ class Loop:
             self._calls.popleft()()
 
     def close(self) -> None:
-        self.resolver.shutdown(cancel_futures=True)
         self._epoll.close()
-        os.close(self._wake_fd)
+        with self._closing:
+            os.close(self._wake_fd)
+            self._wake_fd = -1

@@ -1,32 +1,31 @@
 """One question to each of some store nodes, for tools."""
 
-import time
 from array import array
 from collections.abc import Sequence
 
 from msgspec import msgpack
 
 from kvpact.wire.address import resolve_secret
-from kvpact.wire.connection import Connection
-from kvpact.wire.handshake import Dial, Network, Refusal
+from kvpact.wire.links import Link, Network, Refusal
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.store_messages import PURPOSE, Answer, AskStats, NodeStats, Request
+from kvpact.wire.tcp import TcpNetwork
 
 Outcome = Answer | NodeStats | ConnectionError
 _decode = msgpack.Decoder(Answer | NodeStats).decode
 
 
 class _Question:
-    def __init__(self, network: Network, address: str, request: Request) -> None:
+    def __init__(self, network: Network, address: str, request: Request, greeting: bytes) -> None:
         self.outcome: Outcome | None = None
         self._address = address
         self._request = request
-        self.dial = Dial(network, address, PURPOSE, b"", self._opened, self._failed)
+        self.dial = network.dial(address, PURPOSE, greeting, self._opened, self._failed)
 
-    def _opened(self, connection: Connection, _: bytes) -> None:
-        connection.handler = self
-        connection.send(msgpack.encode(self._request))
+    def _opened(self, link: Link, _: bytes) -> None:
+        link.handler = self
+        link.send(msgpack.encode(self._request))
 
     def _failed(self, refusal: Refusal) -> None:
         self.on_close(refusal.reason)
@@ -39,18 +38,26 @@ class _Question:
 
 
 def ask_nodes(
-    addresses: Sequence[str], request: Request, secret: str | None = None, timeout_s: float = 2
+    addresses: Sequence[str],
+    request: Request,
+    secret: str | None = None,
+    timeout_s: float = 2,
+    greeting: bytes = b"",
 ) -> list[Outcome]:
-    """Each node's reply, or why there was none. The nodes are asked at the same time."""
+    """Each node's reply, or why there was none. The nodes are asked at the same time, and
+    the time that a name takes to look up does not count."""
     loop = Loop()
-    network = Network(loop, Pump(loop, 1), resolve_secret(secret))
-    questions = [_Question(network, address, request) for address in addresses]
-    deadline_s = time.monotonic() + timeout_s
-    while not all(q.outcome for q in questions) and (left_s := deadline_s - time.monotonic()) > 0:
+    network = TcpNetwork(loop, Pump(loop, 1), resolve_secret(secret))
+    questions = [_Question(network, address, request, greeting) for address in addresses]
+    waiting = questions
+    while waiting:
         loop.flush()
-        loop.run_once(min(left_s, 0.05))
+        loop.run_once(min(timeout_s, 0.05))
+        for question in waiting:
+            if loop.now - question.dial.started_s > timeout_s:
+                question.on_close(f"no answer within {timeout_s:g} s")
+        waiting = [question for question in waiting if not question.outcome]
     for question in questions:
-        question.on_close(f"no answer within {timeout_s:g} s")
         question.dial.abandon()
     network.pump.close()
     loop.close()

@@ -4,15 +4,23 @@ import socket
 from collections.abc import Callable, Sequence
 from random import Random
 
-from kvpact.wire import handshake
+from kvpact.wire.acceptor import Acceptor
+from kvpact.wire.address import aliases, other_secrets, parse_addresses
+from kvpact.wire.dial import Dial
 from kvpact.wire.links import Admit, Attempt, Opened, Refusal
 from kvpact.wire.loop import Loop
+from kvpact.wire.names import Names
 from kvpact.wire.pump import Pump
 
 
-class TcpNetwork(handshake.Network):
+class TcpNetwork:
+    """What all of a process's links share. `kvpact.wire.links.Network` describes the methods."""
+
     def __init__(self, loop: Loop, pump: Pump, secret: bytes) -> None:
-        super().__init__(loop, pump, secret)
+        self.loop = loop
+        self.pump = pump
+        self.secrets = [secret, *other_secrets()]  # two sides need only one in common
+        self.names = Names(loop)
         self.rng = Random()
 
     def dial(
@@ -23,7 +31,7 @@ class TcpNetwork(handshake.Network):
         opened: Opened,
         failed: Callable[[Refusal], None],
     ) -> Attempt:
-        return handshake.Dial(self, address, purpose, greeting, opened, failed)
+        return Dial(self, address, purpose, greeting, opened, failed)
 
     def accept(
         self,
@@ -33,10 +41,5 @@ class TcpNetwork(handshake.Network):
         opened: Opened,
         addresses: Sequence[str] = (),
     ) -> None:
-        door = handshake.Door(self, listener, purpose, admit, opened)
-
-        def tick() -> None:
-            door.tick()
-            self.loop.call_later(0.5, tick)
-
-        tick()
+        own = parse_addresses(addresses) if addresses else []
+        Acceptor(self, listener, purpose, admit, opened, own + aliases())
