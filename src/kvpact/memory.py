@@ -4,13 +4,19 @@ import ctypes
 import errno
 import mmap
 import os
+from collections.abc import Iterator
 from contextlib import suppress
+from pathlib import Path
 
 from kvpact.linux import memfd_create
 
 HUGE_PAGE_BYTES = 2 << 20
 _MAP_FIXED = 0x10
 _MADV_COLLAPSE = 25
+_CGROUP_FILES = (  # for versions 2 and 1: controller, limit, usage, and prefix in memory.stat
+    ("", "memory.max", "memory.current", ""),
+    ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
+)
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.restype = ctypes.c_void_p
@@ -62,10 +68,30 @@ class Region:
             del self._room
 
 
-def available_bytes() -> int:
-    """What the machine has free, within this process's cgroup limit."""
-    with open("/proc/meminfo") as meminfo:
-        available = next(int(x.split()[1]) << 10 for x in meminfo if x.startswith("MemAvailable"))
-    with suppress(OSError, ValueError), open("/sys/fs/cgroup/memory.max") as limit:
-        return min(available, int(limit.read()))
-    return available
+def available_bytes(root: Path = Path("/")) -> int:
+    """What the machine has free, and each control group that this process is in still allows."""
+    free = _fields(root / "proc/meminfo")["MemAvailable:"] << 10
+    return max(0, min([free, *_room_in_groups(root)]))
+
+
+def _room_in_groups(root: Path) -> Iterator[int]:
+    lines = []
+    with suppress(FileNotFoundError):
+        lines = (root / "proc/self/cgroup").read_text().splitlines()
+    own = {name: path for _, name, path in (line.split(":", 2) for line in lines)}
+    for controller, limit, usage, prefix in _CGROUP_FILES:
+        # A container may see its own group as the top, under a path that is then not there.
+        group = Path(own.get(controller, "/").lstrip("/"))
+        for folder in (root / "sys/fs/cgroup" / controller / x for x in (group, *group.parents)):
+            try:
+                room = int((folder / limit).read_text()) - int((folder / usage).read_text())
+            except (OSError, ValueError):  # no such group, or its limit is "max"
+                continue
+            with suppress(OSError):  # cached files give way; shared memory is not among them
+                stat = _fields(folder / "memory.stat")
+                room += sum(stat.get(prefix + name, 0) for name in ("active_file", "inactive_file"))
+            yield room
+
+
+def _fields(path: Path) -> dict[str, int]:
+    return {words[0]: int(words[1]) for words in map(str.split, path.read_text().splitlines())}

@@ -1,0 +1,1 @@
+"""What `store=` may say, and the backend that serves each kind of store."""

@@ -1,0 +1,20 @@
+"""The backend for a `store=`."""
+
+from kvpact.backends.base import Backend, Context
+from kvpact.backends.native import NativeBackend
+from kvpact.backends.placement import FixedList
+from kvpact.stores.locator import EtcdStore, ValkeyStore, parse_store
+
+
+def open_backend(store: str, context: Context) -> Backend:
+    parsed = parse_store(store)
+    if isinstance(parsed, EtcdStore):
+        from kvpact.membership.follower import Follower
+
+        loop, changed = context.network.loop, context.listener.nodes_changed
+        return NativeBackend(Follower(parsed, loop, changed), context)
+    if isinstance(parsed, ValkeyStore):
+        from kvpact.backends.valkey.backend import ValkeyBackend
+
+        return ValkeyBackend(parsed, context)
+    return NativeBackend(FixedList(list(parsed.nodes)), context)
