@@ -3,17 +3,12 @@
 python experiments/valkey/layouts.py vendor/valkey/bin/valkey-server 2MiB
 """
 
-import contextlib
-import os
-import subprocess
 import sys
-import time
 from pathlib import Path
 
 from valkey import Valkey
 
-from kvpact.harness.processes import reserve_port
-from kvpact.harness.valkey import Servers
+from kvpact.harness.cluster import Context, local_store
 from kvpact.sizes import parse_size
 
 RANKS, HEADER, SPARE, CHUNK = 8, 16, 32, (256 << 10) - 32
@@ -37,15 +32,10 @@ def layouts(size):
 def measure(program, size, command):
     capacity = min(size * RANKS * 2000, 512 << 20)
     blocks = capacity // (size * RANKS)
-    with contextlib.ExitStack() as stack:
-        address = reserve_port(stack)
-        start = Servers(program, [address], stack).command(0, address, capacity)
-        environment = os.environ | {"JE_MALLOC_CONF": "thp:always", "MALLOC_CONF": "thp:always"}
-        start += ["--disable-thp", "no"]
-        server = subprocess.Popen(start, stdout=subprocess.DEVNULL, env=environment)
-        stack.callback(server.kill)
-        time.sleep(3)
-        client, spent_ns = Valkey.from_url(f"valkey://{address}"), []
+    context = Context(environment={"JE_MALLOC_CONF": "thp:always", "MALLOC_CONF": "thp:always"})
+    flags = ["--disable-thp", "no"]
+    with local_store(1, capacity, flags, valkey=program, context=context) as store:
+        server, client, spent_ns = store.nodes[0].process, Valkey.from_url(store.url), []
         for keys in (range(2 * blocks), range(2 * blocks, 5 * blocks)):
             for key in keys:
                 pipeline = client.pipeline(transaction=False)

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from valkey.crc import key_slot
 
 from kvpact.backends.locator import normalize_store
-from kvpact.backends.valkey.keys import block_key, hash_slot, write_key
+from kvpact.backends.valkey.keys import HASH_SLOTS, block_keys, hash_slot, write_key
 from kvpact.backends.valkey.layout import Layout
 from kvpact.backends.valkey.location import Location, parse_location
 from kvpact.backends.valkey.slices import cut
@@ -51,7 +51,14 @@ def test_a_bad_store_is_refused_without_its_password(store):
 @settings(derandomize=True, max_examples=200)
 @given(st.binary(min_size=16, max_size=16), st.integers(0, 2**63))
 def test_a_blocks_keys_lie_in_the_slot_it_is_routed_by(block, stamp):
-    assert key_slot(block_key(block)) == key_slot(write_key(block, stamp)) == hash_slot(block)
+    (key,) = block_keys([block], placed=False)
+    assert key_slot(key) == key_slot(write_key(key, stamp)) == hash_slot(block)
+
+
+def test_a_placed_block_lies_in_the_slot_that_its_place_names():
+    places = range(7 * HASH_SLOTS, 8 * HASH_SLOTS)
+    keys = block_keys([place.to_bytes(4, "little") + b"}" * 12 for place in places], placed=True)
+    assert [key_slot(write_key(key, 1)) for key in keys] == list(range(HASH_SLOTS))
 
 
 @settings(derandomize=True, max_examples=100)

@@ -1,5 +1,7 @@
 """Servers that lose writes, change hands, or are set up so that they could."""
 
+import subprocess
+
 import pytest
 from cluster import eventually
 
@@ -10,7 +12,7 @@ pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 PASSWORD = "p@ss:w/rd-hunter2"
 RULES = (  # as in docs/valkey.md
     *("~kvpact:*", "+hget", "+hmget", "+hset", "+hlen", "+hexists", "+get", "+set", "+del"),
-    *("+rename", "+expire", "+time", "+info", "+evalsha", "+script|load", "+function|list"),
+    *("+rename", "+expire", "+time", "+info", "+fcall", "+function|load", "+function|list"),
 )
 
 
@@ -82,8 +84,11 @@ def test_replication_is_refused_from_its_start_and_after_a_failover(cluster, sta
     eventually(lambda: b"connected_slaves:0" in first[0].ask("INFO", "replication"))
     assert "restart any that had one" in refusal(cluster, first.url)
     assert "restart any that had one" in refusal(cluster, second.url)
+    first[0].ask("SAVE")  # as Valkey's default persistence does at shutdown
     first[0].kill()
     first[0].start()
+    assert b"repl_backlog_active:1" in first[0].ask("INFO", "replication")
+    assert settled_read(replica) == "absent"
     write(replica, "after the fix")
 
 
@@ -110,28 +115,41 @@ def test_an_idle_replica_reconnects_by_itself(cluster, start):
     assert replica.wait_ready().run("offload", [b"a"], [0]).ok == (True,)
 
 
-def test_an_address_that_returns_to_an_earlier_server_is_refused(cluster, start):
-    first, second = start()[0], start()[0]
-    replica, spare = cluster.replica(ranks=1, store=f"valkey://{first.address}"), cluster.address()
+@pytest.mark.parametrize("servers", [1, 2])
+def test_a_backup_costs_no_block(cluster, start, binary, tmp_path, servers):
+    store = start(servers, "--repl-diskless-sync-delay", 1, "--repl-backlog-ttl", 1)
+    replica = cluster.replica(store=store.url)
+    write(replica, "kept")
+    ((server, _),) = store.keys()
+    command = [binary.with_name("valkey-cli"), "-p", str(server.port), "--rdb", tmp_path / "backup"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as backup:
+        eventually(lambda: b"connected_slaves:1" in server.ask("INFO", "replication"))
+        assert read(replica, "kept")
+    assert backup.returncode == 0
+    assert read(cluster.replica(store=store.url), "kept")
+    eventually(lambda: b"repl_backlog_active:0" in server.ask("INFO", "replication"))
+    assert read(replica, "kept")
 
-    def move(leaving, coming):
-        leaving.ask("CONFIG", "SET", "port", spare.rpartition(":")[2])
-        coming.ask("CONFIG", "SET", "port", first.port)
-        leaving.ask("CONFIG", "SET", "port", second.port)
-        leaving.ask("CLIENT", "KILL", "TYPE", "normal")
 
-    def refused():
-        try:
-            replica.wait_ready()
-        except ReplicaError as error:
-            return str(error)
+def test_a_server_that_was_a_replica_unseen_brings_no_old_block_back(cluster, start):
+    first, second = start(1, "--repl-backlog-ttl", 1)[0], start()[0]
+    replica = cluster.replica(store=f"valkey://{first.address}")
+    write(replica, "before")
+    second.pause()
+    first.ask("REPLICAOF", second.host, second.port)
+    first.ask("REPLICAOF", "NO", "ONE")
+    eventually(lambda: b"repl_backlog_active:0" in first.ask("INFO", "replication"))
+    assert first.ask("DBSIZE") == 1
+    assert settled_read(replica) == "absent"
 
-    write(replica, "replaced")
-    move(first, second)
-    write(replica, "newer")
-    move(second, first)
-    assert "several servers" in eventually(refused)
-    assert not read(replica, "replaced")
+
+def test_losing_the_library_costs_the_blocks_and_no_more(cluster, start):
+    store = start()
+    replica = cluster.replica(store=store.url)
+    write(replica, "before")
+    store[0].ask("FUNCTION", "FLUSH")
+    assert settled_read(replica) == "absent"
+    write(replica, "after")
 
 
 def test_a_slot_that_migrates_is_refused_meanwhile_and_followed_after(cluster, start):
@@ -232,6 +250,6 @@ def test_a_cluster_needs_the_documented_permissions_and_skips_no_check(cluster, 
     allow("+cluster|getslotmigrations")
     replica = cluster.replica(store=url)
     write(replica, "allowed")
-    allow("+function|load", "+eval", "+scan", "+unlink")
+    allow("+eval", "+scan", "+unlink")
     assert retire(url, "g1") == [None, None]
     assert not store.keys()

@@ -1,1 +1,1 @@
-"""Valkey as the store. `blocks.lua` holds the protocol, and says why it is safe."""
+"""Valkey as the store. The Lua files hold the protocol, and say why it is safe."""

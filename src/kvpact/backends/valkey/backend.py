@@ -3,24 +3,26 @@
 import logging
 import random
 import time
-from collections import defaultdict, deque
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import cache, partial
+from typing import cast
 
 from kvpact import codes
 from kvpact.backends.base import Batch, Context, Step, Task
-from kvpact.backends.valkey.jobs import JOBS, BatchJob, Job, Ping, Settle, own_stamps
+from kvpact.backends.valkey.jobs import JOBS, BatchJob, Check, WriteSteps, keys_at, own_stamps
 from kvpact.backends.valkey.keys import hash_slot
 from kvpact.backends.valkey.lane import Lane, start_thread
 from kvpact.backends.valkey.layout import Layout
 from kvpact.backends.valkey.location import Location
 from kvpact.backends.valkey.server import Server, ServerError, Setup
 from kvpact.backends.valkey.slices import Slices
+from kvpact.backends.valkey.visits import Visit, Visits
+from kvpact.wire.loop import Loop
 
 SEPARATE_LANE_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
 LAYOUT_GAP_S = (1.0, 3.0)
-REMEMBERED_PROCESSES = 64  # for each address
 
 log = logging.getLogger(__name__)
 
@@ -28,46 +30,47 @@ log = logging.getLogger(__name__)
 class ValkeyBackend:
     scope = "valkey"
     obstacle = ""
+    version = 0  # a server refuses by itself what is not its own
+    offers = False
 
     def __init__(self, location: Location, context: Context) -> None:
         self.location, self.context = location, context
         self.nodes: Sequence[str] = location.seeds
+        self.owners: Sequence[str] = Layout.of_one(location.seeds[0]).owners()  # by hash slot
         self._layout: Layout | None = None
-        self._owners = Layout.of_one(location.seeds[0]).owners()
         self._links: dict[str, _Link] = {}
-        self._slices = cache(partial(Slices, context.slots))  # by rank, which tasks tell
-        self._processes = defaultdict[str, deque[str]](lambda: deque(maxlen=REMEMBERED_PROCESSES))
-        self._settling: tuple[Task | None, dict[str, list[int]]] = None, {}
+        self._slices = cache(Slices)  # by pool and rank
+        self._visits = Visits(context.notes)
+
+    def places(self, task: Task) -> Sequence[int]:
+        if len(self.nodes) == 1:
+            return [0] * len(task.blocks)
+        return [hash_slot(block) for block in task.blocks]
 
     def route(self, task: Task) -> list[str]:
-        if len(self.nodes) == 1:
-            return [self.nodes[0]] * len(task.blocks)
-        owners = self._owners
-        return [owners[hash_slot(block)] for block in task.blocks]
+        return [self.owners[place] for place in self.places(task)]
 
     def probe(self, node: str) -> None:
-        if node in self._links:
-            self._links[node].lanes[0].add(Ping())
-        else:
+        if node not in self._links:
             self._links[node] = _Link(node, self)
+        elif self._links[node].visit:
+            self._links[node].lanes[0].add(Check(), partial(self.context.listener.answered, node))
 
     def send(self, batch: Batch) -> None:
-        lane = self._links[batch.node].lanes[-1 if batch.step is Step.PUT else 0]
-        lane.add(JOBS[batch.step](batch, self._slices(batch.task.part.rank)))
+        link, task = self._links[batch.node], batch.task
+        job = JOBS[batch.step](batch, self._slices(task.pool or self.context.slots, task.part.rank))
+        link.lanes[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, link, job))
 
-    def settle(self, node: str, task: Task, verdict: bytes) -> None:
-        if self._settling[0] is not task:  # the task's nodes are told one after another
-            self._settling = task, defaultdict(list)
-            for position, owner in enumerate(self.route(task)):
-                self._settling[1][owner].append(position)
+    def settle(
+        self, node: str, task: Task, verdict: bytes, done: Callable[[], None] = lambda: None
+    ) -> None:
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
-        for position in self._settling[1][node]:
+        for position in [p for p, n in enumerate(self.route(task)) if n == node]:
             code = verdict[min(position, len(verdict) - 1)]
             if code != codes.HIT:
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
-        for step, positions in steps.items():
-            blocks = [task.blocks[position] for position in positions]
-            self._links[node].lanes[0].add(Settle(step, blocks, own_stamps(task, positions)))
+        calls = [(step, keys_at(task, at), own_stamps(task, at)) for step, at in steps.items()]
+        self._links[node].lanes[0].add(WriteSteps(calls), done)
 
     def progress(self, node: str) -> int:
         return sum(lane.moved for lane in self._links[node].lanes)
@@ -76,31 +79,39 @@ class ValkeyBackend:
         if link := self._links.pop(node, None):
             for lane in link.lanes:
                 lane.close()
+            if link.visit:
+                self._visits.save()
 
     def connected(self, node: str, setups: list[Setup]) -> None:
-        listener, setup = self.context.listener, setups[-1]
+        """Every lane has opened. No work is sent until the server knows who has stood in for it."""
+        setup = setups[-1]
         try:
-            self._require_one_server(node, setups)
+            if any(other.process != setup.process for other in setups):
+                raise ServerError("several servers answer at this address; give each its own")
             if self._layout is None:
                 self._begin(node, setup)
         except ServerError as error:
-            return listener.failed(node, str(error), error.final)
+            return self.context.listener.failed(node, str(error), error.final)
+        sightings = [self._visits.replaced_s(setup.process, setup.layout)]
+        sightings += [other.replaced_s for other in setups]
+        check = Check(max((at_s for at_s in sightings if at_s is not None), default=None))
+        self._links[node].lanes[0].add(check, partial(self._admit, node, setup, check))
+
+    def _admit(self, node: str, setup: Setup, check: Check) -> None:
+        if check.emptied:
+            log.warning("another server has answered in place of %s, so it starts empty", node)
+        self._links[node].visit = self._visits.begin(setup.process, setup.layout, check.sent_s)
         self._adopt(setup.layout)
         if node in self.nodes:
-            listener.answered(node)
+            self.context.listener.answered(node)
 
-    def _require_one_server(self, node: str, setups: list[Setup]) -> None:
-        """A process that answers again after another did has missed that one's writes."""
-        seen = self._processes[node]
-        for setup in setups:
-            if not seen or setup.process != seen[-1]:
-                seen.append(setup.process)
-        if seen.count(seen[-1]) > 1:
-            raise ServerError(
-                "unsafe for kvpact: several servers answer at this address, each with its own "
-                "writes; give the address to one server alone, and restart that one",
-                final=True,
-            )
+    def _finish(self, link: "_Link", job: BatchJob) -> None:
+        batch = job.batch
+        if codes.CHECKSUM in job.codes:
+            damaged = [i for i, code in enumerate(job.codes) if code == codes.CHECKSUM]
+            keys = keys_at(batch.task, [batch.positions[i] for i in damaged])
+            link.lanes[0].add(WriteSteps([(b"drop", keys, [job.stamps[i] for i in damaged])]))
+        self.context.listener.finished(batch, bytes(job.codes), job.stamps)
 
     def _begin(self, node: str, setup: Setup) -> None:
         layout = setup.layout
@@ -114,20 +125,21 @@ class ValkeyBackend:
             raise ServerError(f"{layout.unassigned} of the cluster's hash slots have no server")
         if setup.advice:
             log.warning("Valkey at %s %s", node, setup.advice)
-        if layout.clustered:
-            start_thread(self._watch_layout)
 
     def _adopt(self, layout: Layout) -> None:
         if layout.unassigned or (self._layout and layout.ranges == self._layout.ranges):
             return
-        self._layout, self._owners, self.nodes = layout, layout.owners(), layout.servers
+        if self._layout is None and layout.clustered:
+            start_thread(self._watch_layout)
+        self._layout, self.owners, self.nodes = layout, layout.owners(), layout.servers
+        self._visits.follow(layout)
         self.context.listener.nodes_changed()
 
     def _watch_layout(self) -> None:
         """A server that is gone or has moved cannot say so itself."""
         while True:
             time.sleep(random.uniform(*LAYOUT_GAP_S))
-            answering = [node for node, link in list(self._links.items()) if link.open]
+            answering = [node for node, link in list(self._links.items()) if link.visit]
             address = random.choice(answering or [*self.nodes, *self.location.seeds])
             with suppress(ServerError), Server(self.location, address) as server:
                 self.context.network.loop.call_from_thread(partial(self._adopt, server.layout()))
@@ -138,34 +150,21 @@ class _Link:
 
     def __init__(self, node: str, backend: ValkeyBackend) -> None:
         context = backend.context
+        self.visit: Visit | None = None  # set once the server may be given work
         self._node, self._backend, self._listener = node, backend, context.listener
         self._setups: list[Setup] = []
         count = 1 + (context.slots.slice_bytes >= SEPARATE_LANE_BYTES)
-        self.lanes = [
-            Lane(backend.location, node, context.network.loop, self) for _ in range(count)
-        ]
-
-    @property
-    def open(self) -> bool:
-        return len(self._setups) == len(self.lanes)
+        loop = cast(Loop, context.network.loop)  # Valkey is never simulated
+        self.lanes = [Lane(backend.location, node, loop, self) for _ in range(count)]
 
     def opened(self, setup: Setup) -> None:
         self._setups.append(setup)
-        if self.open:
+        if len(self._setups) == len(self.lanes):
             self._backend.connected(self._node, self._setups)
 
-    def done(self, job: Job) -> None:
-        if isinstance(job, Ping):
-            self._listener.answered(self._node)
-        elif isinstance(job, BatchJob):
-            if codes.CHECKSUM in job.codes:
-                self._drop_damaged(job)
-            self._listener.finished(job.batch, bytes(job.codes), job.stamps)
+    def heard(self, at_s: float) -> None:
+        if self.visit:
+            self.visit.answered_s = max(self.visit.answered_s, at_s)
 
     def broke(self, cause: str, final: bool) -> None:
         self._listener.failed(self._node, cause, final)
-
-    def _drop_damaged(self, job: BatchJob) -> None:
-        damaged = [i for i, code in enumerate(job.codes) if code == codes.CHECKSUM]
-        blocks = [job.batch.task.blocks[job.batch.positions[i]] for i in damaged]
-        self.lanes[0].add(Settle(b"drop", blocks, [job.stamps[i] for i in damaged]))

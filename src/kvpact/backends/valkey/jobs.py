@@ -1,19 +1,19 @@
 """A batch or a verdict as Valkey commands. Jobs run on a lane's thread.
 
-A reader asks the script which write to serve and fetches its slice in the same round trip. Another
-write may be published in between, so a slice counts only with the stamp that the script named.
+A reader asks the library which write to serve and fetches its slice in the same round trip. Another
+write may be published in between, so a slice counts only with the stamp that the library named.
 """
 
 import struct
 import time
 from binascii import hexlify, unhexlify
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 
 from kvpact import codes
 from kvpact.backends.base import Batch, Step, Task, salts
-from kvpact.backends.valkey.keys import block_key, retirement, write_key
-from kvpact.backends.valkey.server import SCRIPT_SHA
+from kvpact.backends.valkey.keys import block_keys, retirement, write_key
+from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Slices
 from kvpact.backends.valkey.stream import Stream, command
 from kvpact.wire.store_messages import first_stamp
@@ -24,6 +24,8 @@ ANSWER_BYTES = 17  # a code, and a stamp in hex
 
 
 class Job:
+    then: Callable[[], None]  # set by the lane
+
     def send(self, stream: Stream) -> None:
         raise NotImplementedError
 
@@ -32,26 +34,40 @@ class Job:
         raise NotImplementedError
 
 
-class Ping(Job):
+class Check(Job):
+    """A round trip that checks the setup, and says when another server last answered there."""
+
+    def __init__(self, replaced_s: float | None = None) -> None:
+        self.emptied = False  # the server had missed writes, and has dropped its blocks
+        self.sent_s = 0.0
+        self._replaced_s = replaced_s
+
     def send(self, stream: Stream) -> None:
-        stream.send([_script(b"get", [], [])])  # which checks the setup
+        self.sent_s = time.monotonic()
+        if self._replaced_s is None:
+            stream.send([_call(b"check")])
+        else:
+            stream.send([_call(b"check", b"%d" % ((self.sent_s - self._replaced_s) * 1000))])
 
     def receive(self, stream: Stream) -> bool:
-        stream.string(0)
+        self.emptied = bool(stream.number(b":"))
         return True
 
 
-class Settle(Job):
-    """Publishes, aborts or drops some writes."""
+class WriteSteps(Job):
+    """Publishes, aborts, drops or holds some writes."""
 
-    def __init__(self, step: bytes, blocks: list[bytes], stamps: list[int]) -> None:
-        self._command, self._count = _script(step, blocks, stamps), len(blocks)
+    def __init__(self, calls: list[tuple[bytes, list[bytes], list[int]]]) -> None:
+        """Each call is a step's name, the blocks' keys and the writes' stamps."""
+        self.codes: list[bytes] = []  # for each call, one a write
+        self._calls = calls
 
     def send(self, stream: Stream) -> None:
-        stream.send([self._command])
+        stream.send([_for_each_block(*call) for call in self._calls])
 
     def receive(self, stream: Stream) -> bool:
-        stream.string(self._count * ANSWER_BYTES)
+        counts = [len(keys) for _, keys, _ in self._calls]
+        self.codes = [stream.string(count * ANSWER_BYTES)[:count] for count in counts]
         return True
 
 
@@ -66,7 +82,7 @@ class BatchJob(Job):
 
     def _asked(self) -> tuple[list[int], list[bytes]]:
         positions = [self.batch.positions[i] for i in self._open]
-        return positions, [self._task.blocks[p] for p in positions]
+        return positions, keys_at(self._task, positions)
 
     def _read_answer(self, stream: Stream) -> None:
         count = len(self._open)
@@ -93,7 +109,7 @@ class BatchJob(Job):
 
 class Lookup(BatchJob):
     def send(self, stream: Stream) -> None:
-        stream.send([_script(b"get", self._asked()[1], [])])
+        stream.send([_for_each_block(b"get", self._asked()[1], [])])
 
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)
@@ -102,9 +118,9 @@ class Lookup(BatchJob):
 
 class Claim(BatchJob):
     def send(self, stream: Stream) -> None:
-        positions, blocks = self._asked()
+        positions, keys = self._asked()
         manner = b"wait" if self.batch.attempts < PATIENT_CLAIMS else b"overtake"
-        claim = _script(b"claim", blocks, own_stamps(self._task, positions), manner)
+        claim = _for_each_block(b"claim", keys, own_stamps(self._task, positions), manner)
         stream.send([claim, self._ask_retirement()])
 
     def receive(self, stream: Stream) -> bool:
@@ -115,13 +131,12 @@ class Claim(BatchJob):
 
 class Get(BatchJob):
     def send(self, stream: Stream) -> None:
-        blocks = self._asked()[1]
-        stream.send([_script(b"get", blocks, [])])
-        stream.send([self._slices.fetch(block_key(block)) for block in blocks])
+        keys = self._asked()[1]
+        stream.send([_for_each_block(b"get", keys, []), *map(self._slices.fetch, keys)])
 
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)
-        positions, slots = self._asked()[0], self._task.slots
+        positions, slots = [self.batch.positions[i] for i in self._open], self._task.slots
         salted = salts(self._task, positions, [self.stamps[i] for i in self._open])
         for i, position, salt in zip(self._open, positions, salted, strict=True):
             if self.codes[i] == codes.HIT:
@@ -135,13 +150,15 @@ class Put(BatchJob):
     def send(self, stream: Stream) -> None:
         task = self._task
         assert task.offload
-        positions, blocks = self._asked()
+        positions, keys = self._asked()
         stamps = own_stamps(task, positions)
         salted = salts(task, positions, stamps)
-        for position, block, stamp, salt in zip(positions, blocks, stamps, salted, strict=True):
-            self._slices.write(stream, write_key(block, stamp), task.slots[position], stamp, salt)
+        for position, key, stamp, salt in zip(positions, keys, stamps, salted, strict=True):
+            self._slices.write(stream, write_key(key, stamp), task.slots[position], stamp, salt)
         fields, generation = b"%d" % (FIELDS_A_SLICE * task.offload.ranks), task.offload.generation
-        stream.send([_script(b"put", blocks, stamps, fields, generation), self._ask_retirement()])
+        stream.send(
+            [_for_each_block(b"put", keys, stamps, fields, generation), self._ask_retirement()]
+        )
 
     def receive(self, stream: Stream) -> bool:
         full = []
@@ -172,9 +189,16 @@ def own_stamps(task: Task, positions: Sequence[int]) -> list[int]:
     return [first + position for position in positions]
 
 
-def _script(step: bytes, blocks: list[bytes], stamps: list[int], *more: bytes) -> bytes:
-    ids, packed = hexlify(b"".join(blocks)), hexlify(struct.pack(f">{len(stamps)}Q", *stamps))
-    return command(b"EVALSHA", SCRIPT_SHA, b"0", step, ids, packed, *more)
+def keys_at(task: Task, positions: Sequence[int]) -> list[bytes]:
+    return block_keys([task.blocks[position] for position in positions], task.placed)
+
+
+def _call(*arguments: bytes) -> bytes:
+    return command(b"FCALL", FUNCTION, b"0", *arguments)
+
+
+def _for_each_block(step: bytes, keys: list[bytes], stamps: list[int], *more: bytes) -> bytes:
+    return _call(step, b" ".join(keys), hexlify(struct.pack(f">{len(stamps)}Q", *stamps)), *more)
 
 
 @lru_cache(maxsize=4)

@@ -1,24 +1,42 @@
-"""What kvpact's things are called in Valkey. `blocks.lua` builds the same keys."""
+"""What kvpact's things are called in Valkey, and which hash slot a cluster keeps them in."""
 
 from binascii import crc_hqx, hexlify
+from collections.abc import Iterable
+from functools import cache
+from itertools import product
 
 HASH_SLOTS = 16384
 KEY_PATTERN = b"kvpact:{*"
 
 
-def block_key(block: bytes) -> bytes:
-    return b"kvpact:{%b}" % hexlify(block)
+def block_keys(blocks: Iterable[bytes], placed: bool) -> list[bytes]:
+    """A placed block lies with its whole run, in the hash slot that the run's place names."""
+    if not placed:
+        return [b"kvpact:{%b}" % hexlify(block) for block in blocks]
+    tags = _hash_tags()
+    return [
+        b"kvpact:{%b}%b" % (tags[int.from_bytes(block[:4], "little") % HASH_SLOTS], hexlify(block))
+        for block in blocks
+    ]
 
 
-def write_key(block: bytes, stamp: int) -> bytes:
-    return b"kvpact:{%b}%016x" % (hexlify(block), stamp)
+def write_key(block_key: bytes, stamp: int) -> bytes:
+    """Where a write is staged. `blocks.lua` builds the same key."""
+    return b"%b%016x" % (block_key, stamp)
 
 
 def hash_slot(block: bytes) -> int:
-    """Where a cluster keeps the block's keys."""
+    """Where a cluster keeps a plain block's keys."""
     return crc_hqx(hexlify(block), 0) % HASH_SLOTS
 
 
 def retirement(generation: bytes) -> bytes:
     """The function library whose presence retires a generation. A key could be evicted."""
     return b"kvpact_retired_" + hexlify(generation)
+
+
+@cache
+def _hash_tags() -> dict[int, bytes]:
+    """For each hash slot, four characters that Valkey hashes to it."""
+    tags = map(bytes, product(b"@ABCDEFGHIJKLMNO", repeat=4))
+    return {crc_hqx(tag, 0) % HASH_SLOTS: tag for tag in tags}

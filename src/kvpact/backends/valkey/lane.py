@@ -4,6 +4,7 @@ import os
 import socket
 import struct
 import threading
+import time
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
@@ -12,7 +13,7 @@ from queue import Empty, SimpleQueue
 from select import EPOLLRDHUP
 from typing import Protocol
 
-from kvpact.backends.valkey.jobs import Job, Ping
+from kvpact.backends.valkey.jobs import Check, Job
 from kvpact.backends.valkey.location import Location
 from kvpact.backends.valkey.server import Server, ServerError, Setup
 from kvpact.backends.valkey.stream import Stream
@@ -30,7 +31,8 @@ class Owner(Protocol):
 
     def opened(self, setup: Setup) -> None: ...
 
-    def done(self, job: Job) -> None: ...
+    def heard(self, at_s: float) -> None:
+        """The server was alive at this time, on the machine's monotonic clock."""
 
     def broke(self, cause: str, final: bool) -> None: ...
 
@@ -63,7 +65,9 @@ class Lane:
         info = self._sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_BYTES.size)
         return sum(TCP_INFO_BYTES.unpack(info))
 
-    def add(self, job: Job) -> None:
+    def add(self, job: Job, then: Callable[[], None] = lambda: None) -> None:
+        """`then` is called on the loop's thread once the job is done."""
+        job.then = then
         if not self._added:
             self._loop.before_sleep.append(self._hand_over)
         self._added.append(job)
@@ -93,7 +97,7 @@ class Lane:
 
     def _on_hangup(self, _: int) -> None:
         self._unwatch()
-        self.add(Ping())
+        self.add(Check())
 
     def _unwatch(self) -> None:
         if self._watched and self._sock:
@@ -126,6 +130,7 @@ class Lane:
         """One round trip. Returns the jobs that want another."""
         for job in jobs:
             job.send(stream)
+        heard = partial(self._owner.heard, time.monotonic())  # an answer can only be later
         stream.flush()
         waiting: list[Job] = []
         done: list[Job] = []
@@ -133,7 +138,7 @@ class Lane:
         for job in jobs:
             (done if job.receive(stream) else waiting).append(job)
             if done and (job is jobs[-1] or stream.slice_bytes_read - reported > REPORT_BYTES):
-                self._report(*[partial(self._owner.done, job) for job in done])
+                self._report(heard, *[job.then for job in done])
                 done, reported = [], stream.slice_bytes_read
         return waiting
 

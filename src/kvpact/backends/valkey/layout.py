@@ -1,7 +1,7 @@
 """Which server holds each hash slot. A wrong layout costs misses only: servers refuse what is
 not theirs."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from kvpact.backends.valkey.keys import HASH_SLOTS
 from kvpact.wire.address import join_address, split_address
@@ -13,6 +13,9 @@ class Layout:
     clustered: bool = False
     replicas: tuple[str, ...] = ()
     migrating: bool = False  # the server that was asked
+    myself: str = ""  # that server's name in its cluster
+    # A bit for each hash slot, by the name of every server in the cluster.
+    slots: dict[str, int] = field(default_factory=lambda: {"": (1 << HASH_SLOTS) - 1})
 
     @classmethod
     def of_one(cls, address: str) -> "Layout":
@@ -22,10 +25,14 @@ class Layout:
     def of_cluster(cls, cluster_nodes: str, asked: str) -> "Layout":
         """From the answer that the server at `asked` gave to CLUSTER NODES."""
         ranges, replicas, migrating = [], [], False
+        myself, masks = "", {}
         for line in cluster_nodes.splitlines():
-            _, endpoint, flags, _, _, _, _, _, *slots = line.split()
+            name, endpoint, flags, _, _, _, _, _, *slots = line.split()
             host, _, port = endpoint.partition("@")[0].rpartition(":")
             address = join_address(host or split_address(asked)[0], int(port))
+            masks[name] = 0
+            if "myself" in flags.split(","):
+                myself = name
             if "slave" in flags.split(","):
                 replicas.append(address)
             for item in slots:
@@ -34,7 +41,8 @@ class Layout:
                 else:
                     first, _, last = item.partition("-")
                     ranges.append((int(first), int(last or first), address))
-        return cls(tuple(sorted(ranges)), True, tuple(replicas), migrating)
+                    masks[name] |= (2 << int(last or first)) - (1 << int(first))
+        return cls(tuple(sorted(ranges)), True, tuple(replicas), migrating, myself, masks)
 
     @property
     def servers(self) -> list[str]:

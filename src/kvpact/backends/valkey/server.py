@@ -3,24 +3,24 @@
 import os
 import re
 import socket
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from hashlib import sha1
-from importlib.resources import files
 from typing import Any
 
 from valkey import Connection, exceptions
 
 from kvpact.backends.valkey.layout import Layout
+from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import Location
 from kvpact.wire.address import split_address
 
-SCRIPT = files(__package__).joinpath("blocks.lua").read_bytes()
-SCRIPT_SHA = sha1(SCRIPT, usedforsecurity=False).hexdigest().encode()
 PASSWORD_VARIABLE = "KVPACT_VALKEY_PASSWORD"
 OLDEST_VERSION = (7, 2)
 TIMEOUT_S = 2.0
+WITNESSES = 2
+WITNESS_TIMEOUT_S = 0.1  # so that one which is down does not make this server seem down
 REFUSED = "REFUSED "
 
 
@@ -33,7 +33,7 @@ class ServerError(ConnectionError):
 
 
 def error_from_reply(text: str) -> ServerError:
-    text = re.sub(r" script: [0-9a-f]{40}.*", "", text)
+    text = re.sub(r" script: kvpact_.*", "", text)
     _, refused, reason = text.partition(REFUSED)
     if refused:
         return ServerError(f"unsafe for kvpact: {reason}", final=True)
@@ -45,6 +45,7 @@ class Setup:
     layout: Layout
     process: str  # differs between servers, and after a restart
     advice: str
+    replaced_s: float | None  # when the cluster last saw another process in this one's place
 
 
 class _Connection(Connection):
@@ -110,21 +111,44 @@ class Server:
         return Layout.of_one(self.address)
 
     def prepare(self) -> Setup:
-        """Check the setup and load the script, which repeats at each call what can change."""
+        """Check the setup and load the library, which repeats at each call what can change."""
         about = self.info("server")
         version = about.get("redis_version", "0")
         if tuple(int(part) for part in version.split(".")[:2] if part.isdigit()) < OLDEST_VERSION:
             raise ServerError("it is too old; use Valkey 7.2 or later", final=True)
         layout = self.layout()
-        self.ask("SCRIPT", "LOAD", SCRIPT)
-        self.ask("EVALSHA", SCRIPT_SHA, 0, "get", "", "")
-        self.ask("FUNCTION", "LIST", "LIBRARYNAME", "kvpact")
+        self._load_library()
+        self.call("check")
         if layout.migrating:
             raise ServerError(
                 "it is migrating a hash slot; let that finish, or run valkey-cli --cluster fix",
                 final=True,
             )
-        return Setup(layout, about.get("run_id", ""), self._eviction_advice())
+        process = about["run_id"]
+        return Setup(layout, process, self._eviction_advice(), self._ask_witnesses(layout, process))
+
+    def call(self, *arguments: bytes | str | int) -> Any:
+        return self.ask("FCALL", FUNCTION, 0, *arguments)
+
+    def _load_library(self) -> None:
+        """Never with REPLACE, which would end the server's era."""
+        if not self.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION):
+            try:
+                self.ask("FUNCTION", "LOAD", LIBRARY)
+            except ServerError as error:
+                if "already exists" not in str(error):  # another executor was quicker
+                    raise
+
+    def _ask_witnesses(self, layout: Layout, process: str) -> float | None:
+        """Tell the next servers of the cluster who answers here, and hear who did before."""
+        others = sorted(set(layout.servers) - {self.address}, key=lambda a: (a < self.address, a))
+        times_s = []
+        for address in others[:WITNESSES] if layout.clustered else ():
+            with suppress(ServerError), Server(self._location, address, WITNESS_TIMEOUT_S) as other:
+                other._load_library()
+                if (ago_ms := other.call("witness", layout.myself, process)) >= 0:
+                    times_s.append(time.monotonic() - ago_ms / 1000)
+        return max(times_s, default=None)
 
     def _eviction_advice(self) -> str:
         memory = self.info("memory")

@@ -1,4 +1,4 @@
-"""The script against a model, with steps in any order and any key evicted at any time."""
+"""The library against a model, with steps in any order and any key evicted at any time."""
 
 import random
 from dataclasses import dataclass
@@ -6,8 +6,8 @@ from dataclasses import dataclass
 import pytest
 
 from kvpact import codes
-from kvpact.backends.valkey.keys import block_key, write_key
-from kvpact.backends.valkey.server import SCRIPT
+from kvpact.backends.valkey.keys import block_keys, write_key
+from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 RANKS = 2
@@ -16,7 +16,7 @@ RANKS = 2
 @dataclass
 class Write:
     stamp: int
-    steps: list  # that are still to come: each rank sets its slice, then tells the script
+    steps: list  # that are still to come: each rank sets its slice, then tells the library
     order: int = 0
     verdict: str = ""
 
@@ -24,13 +24,14 @@ class Write:
 class Model:
     def __init__(self, server, seed, evictions):
         self.ask, self.rng, self.evictions = server.ask, random.Random(seed), evictions
-        self.sha = self.ask("SCRIPT", "LOAD", SCRIPT)
+        self.ask("FUNCTION", "LOAD", "REPLACE", LIBRARY)
         self.block = self.rng.randbytes(16)
+        (self.key,) = block_keys([self.block], placed=seed % 2)
         self.writes, self.order, self.hits = {}, 0, 0
 
     def script(self, step, stamp=0):
-        words = step, self.block.hex(), f"{stamp:016x}", RANKS, "generation"
-        answer = self.ask("EVALSHA", self.sha, 0, *words)
+        words = step, self.key, f"{stamp:016x}", RANKS, "generation"
+        answer = self.ask("FCALL", FUNCTION, 0, *words)
         return answer[0], int(answer[1:], 16)
 
     def step(self):
@@ -52,7 +53,7 @@ class Model:
         elif write.steps:
             rank, has_set = write.steps.pop(0)
             if not has_set:
-                self.ask("HSET", write_key(self.block, write.stamp), rank, write.stamp)
+                self.ask("HSET", write_key(self.key, write.stamp), rank, write.stamp)
             elif self.script("put", write.stamp)[0] == codes.STORED:
                 assert not write.order, "a write became complete twice"
                 self.order = write.order = self.order + 1
@@ -68,7 +69,7 @@ class Model:
         if code == codes.HIT:
             self.hits += 1
             assert stamp == self.latest()
-            assert self.ask("HMGET", block_key(self.block), *range(RANKS)) == [b"%d" % stamp] * 2
+            assert self.ask("HMGET", self.key, *range(RANKS)) == [b"%d" % stamp] * 2
 
 
 @pytest.mark.parametrize("evictions", [0.02, 0.1])

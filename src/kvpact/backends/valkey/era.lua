@@ -1,0 +1,143 @@
+-- A server's era: a stretch of time in which it has missed no write to its blocks.
+--
+-- A block's state names the era in which it was written, and state of another era counts as none.
+-- So ending the era empties the server as far as kvpact is concerned, at once and for every reader.
+-- It ends at a restart, at a promotion, on being given hash slots, and when an executor reports
+-- that another server has answered in this one's place.
+--
+-- The era lives in this library's variables, since Valkey could evict a key. Losing the variables
+-- starts a new era, which is safe.
+
+local call, find, match, sub = redis.call, string.find, string.match, string.sub
+
+local STAMP = 16 -- characters
+
+local era -- nil once it has ended, until the next call starts another
+local era_began_ms
+local now_ms -- as of the last `read_clock`
+
+local seen_replid, seen_slots -- what the last check found
+local replicating = false -- true from the first sign of a replica until its backlog is gone
+local past_replications = 0 -- the commands that are known to have left no replica behind
+
+local function refuse(reason)
+  error({err = 'REFUSED ' .. reason})
+end
+
+local function read_clock()
+  local clock = call('TIME')
+  now_ms = clock[1] * 1000 + math.floor(clock[2] / 1000)
+  return clock
+end
+
+local function count_calls(used, command)
+  return tonumber(match(used, 'cmdstat_' .. command .. ':calls=(%d+)') or 0)
+end
+
+-- The backlog outlasts a replica's link, so a primary that is cut off still knows of it. But a
+-- backup over SYNC also leaves a backlog and changes the replication id, and so does a restart from
+-- a file. The commands that the server has run tell these apart.
+local function check_replication(info)
+  local replid = match(info, 'master_replid:(%x+)')
+  local backlog = find(info, 'repl_backlog_active:1', 1, true)
+  local primary = find(info, 'role:master', 1, true)
+  if replid == seen_replid and primary and not backlog and not replicating then return end
+
+  local used = call('INFO', 'commandstats')
+  local replications = count_calls(used, 'psync') + count_calls(used, 'replicaof')
+    + count_calls(used, 'slaveof') + count_calls(used, 'cluster|replicate')
+  local replicated = replications ~= 0 and replications ~= past_replications
+  local has_replica = find(info, ',port=[1-9]') -- a backup's client names no port
+  if not primary or has_replica or (backlog and replicated) then
+    replicating = true
+  elseif not backlog then
+    replicating, past_replications = false, replications
+  end
+  local only_backups = not replicated and count_calls(used, 'sync') > 0
+  if replicating or (replid ~= seen_replid and not only_backups) then era = nil end
+  seen_replid = replid
+  if replicating then
+    refuse('it is, has or recently had a replica, and after a failover the old primary could '
+      .. 'serve replaced blocks; use servers without replicas, and restart any that had one')
+  end
+end
+
+-- Text that changes whenever the server is given hash slots.
+local function slot_history()
+  local jobs = redis.pcall('CLUSTER', 'GETSLOTMIGRATIONS')
+  -- Before Valkey 9 there is neither the command nor such a migration.
+  if jobs.err and not find(string.lower(jobs.err), 'unknown', 1, true) then error(jobs) end
+  for _, job in ipairs(jobs) do
+    local fields = {}
+    for i = 1, #job, 2 do fields[job[i]] = job[i + 1] end
+    if fields.operation == 'EXPORT' and fields.state ~= 'success' then
+      refuse('it is handing hash slots over, or failed to, so two servers may serve one block; '
+        .. 'let the migration finish, or restart this server if it failed or was cancelled')
+    end
+  end
+  local info = call('CLUSTER', 'INFO')
+  if not find(info, 'cluster_state:ok', 1, true) then
+    error({err = 'ERR the cluster is starting, or is down as this server sees it'})
+  end
+  -- Slots that are added by hand change no epoch, and keys outlive the deletion of their slot.
+  local used = call('INFO', 'commandstats')
+  return match(info, 'cluster_my_epoch:(%d+)')
+    .. ' ' .. (match(used, '|addslots:calls=(%d+)') or '')
+    .. ' ' .. (match(used, '|addslotsrange:calls=(%d+)') or '')
+end
+
+-- kvpact 0.1 ran a script, which named the era after the replication id and the slots alone. The
+-- first function call on a server that has run scripts carries that era on, and its blocks with it.
+local inherits = (function(used)
+  return count_calls(used, 'evalsha') > 0 and count_calls(used, 'fcall') == 0
+end)(call('INFO', 'commandstats'))
+
+local function begin_era(clock)
+  local name = seen_replid .. seen_slots
+  era_began_ms = 0
+  if not inherits then
+    name, era_began_ms = table.concat({name, clock[1], clock[2]}, ' '), now_ms
+  end
+  era, inherits = sub(redis.sha1hex(name), 1, STAMP), false
+end
+
+-- Raises if the server is unsafe. Otherwise `era` and `now_ms` are up to date afterwards.
+local function check_setup()
+  local info = call('INFO', 'replication', 'cluster')
+  check_replication(info)
+  local slots = find(info, 'cluster_enabled:1', 1, true) and slot_history() or ''
+  if slots ~= seen_slots then era, seen_slots = nil, slots end
+  local clock = read_clock()
+  if not era then begin_era(clock) end
+end
+
+-- The calls that the library serves. Each takes the call's arguments, of which the first names it.
+local requests = {}
+
+-- `arguments[2]`, if given, is how many milliseconds ago another server answered for this one's
+-- blocks. An era that began since then has missed nothing: so a restart loses no block twice, and
+-- of the many executors that report one move only the first has any effect. Answers 1 if it had.
+function requests.check(arguments)
+  check_setup()
+  if not arguments[2] or era_began_ms >= now_ms - tonumber(arguments[2]) then return 0 end
+  era = nil
+  check_setup()
+  return 1
+end
+
+local TESTIMONY_LIFE_MS = 3600 * 1000 -- so that the drift between two servers' clocks stays small
+local members = {} -- the other servers of the cluster, by their name in it
+
+-- An executor has reached process `arguments[3]` under the cluster name `arguments[2]`. Answers how
+-- many milliseconds ago another process was last reached under that name, or -1.
+function requests.witness(arguments)
+  read_clock()
+  local name, process = arguments[2], arguments[3]
+  local member = members[name] or {}
+  if member.process ~= process then
+    member = {process = process, since_ms = now_ms, other_ms = member.reached_ms}
+  end
+  members[name], member.reached_ms = member, now_ms
+  if not member.other_ms or now_ms - member.since_ms > TESTIMONY_LIFE_MS then return -1 end
+  return math.max(0, now_ms - member.other_ms)
+end

@@ -1,0 +1,136 @@
+"""An address that leads to server A, then B, then A again. A has missed B's writes."""
+
+import os
+import signal
+
+import pytest
+from cluster import eventually
+from valkey import Valkey
+
+from kvpact.backends.valkey.keys import HASH_SLOTS
+from kvpact.backends.valkey.layout import Layout
+from kvpact.backends.valkey.visits import MAX_VISITS, Visits
+from kvpact.harness.cluster import LocalStore
+from kvpact.wire.address import split_address
+
+on_servers = [pytest.mark.valkey, pytest.mark.slow]
+KEYS = [b"%d" % n for n in range(24)]
+
+
+def write(replica, label):
+    replica.fill(0, label)
+    eventually(lambda: all(replica.run("offload", KEYS, [0] * len(KEYS)).ok), 10)
+    assert found(replica, label) == {label}
+
+
+def found(replica, *labels):
+    """Whose bytes the keys have, or None for those that are absent, once the store answers."""
+
+    def attempt():
+        reasons = replica.run("reload", KEYS, range(1, 1 + len(KEYS))).reasons
+        return reasons if set(reasons) <= {None, "absent"} else None
+
+    return {
+        None if reason else next(label for label in labels if replica.holds(slot, label))
+        for slot, reason in enumerate(eventually(attempt, 10), 1)
+    }
+
+
+class Address:
+    """Swaps two servers' ports, so that the first one's address leads to the other."""
+
+    def __init__(self, cluster, first, second):
+        self._ports = [split_address(a)[1] for a in (first.address, second.address)]
+        self._spare = split_address(cluster.address())[1]
+
+    def move(self):
+        own, other = self._ports
+        with Valkey(port=own) as leaving, Valkey(port=other) as coming:
+            coming.ping()
+            leaving.config_set("port", self._spare)
+            coming.config_set("port", own)
+            leaving.config_set("port", other)
+            leaving.client_kill_filter(_type="normal")
+
+
+def restart_executors(replica):
+    for executor in replica.ranks:
+        old = executor.stats().executor_pid
+        os.kill(old, signal.SIGKILL)
+        eventually(lambda e=executor, old=old: e.stats().executor_pid not in (old, 0, None))
+    replica.wait_ready()
+
+
+class TestOnServers:
+    pytestmark = on_servers
+
+    def test_one_executor_that_saw_the_move_protects_every_later_reader(self, cluster, start):
+        store = start()
+        address, options = Address(cluster, store[0], start()[0]), {"store": store.url, "slots": 32}
+        replica = cluster.replica(ranks=1, **options)
+        write(replica, "replaced")
+        address.move()
+        write(replica, "newer")
+        address.move()
+        assert found(replica, "replaced") == {None}
+        replica.close()
+        later = cluster.replica(ranks=1, **options)
+        assert found(later, "replaced") == {None}
+        write(later, "again")
+
+    def test_a_cluster_remembers_the_move_when_every_rank_is_gone(self, cluster, start, binary):
+        store = start(3)
+        twins = cluster.enter_context(LocalStore())  # the first server's twin has its cluster name
+        twins.add_valkey(str(binary), [server.address for server in store])
+        twin = twins.add_node("64MiB", "--cluster-node-timeout", 600_000)
+        twins.start()
+        address, options = Address(cluster, store[0], twin), {"store": store.url, "slots": 32}
+        replica = cluster.replica(ranks=1, **options)
+        write(replica, "replaced")
+        address.move()
+        write(replica, "newer")
+        replica.close()
+        address.move()
+        assert found(cluster.replica(ranks=1, **options), "replaced", "newer") == {None, "newer"}
+
+    @pytest.mark.parametrize("servers", [1, 2])
+    def test_a_late_report_of_a_restart_loses_no_newer_block(self, cluster, start, servers):
+        store = start(servers)
+        late = cluster.replica(ranks=1, store=store.url, slots=32)
+        write(late, "before")
+        os.kill(late.ranks[0].stats().executor_pid, signal.SIGSTOP)
+        store[0].kill()
+        store[0].start()
+        early = cluster.replica(ranks=1, store=store.url, slots=32)
+        write(early, "after")
+        os.kill(late.ranks[0].stats().executor_pid, signal.SIGCONT)
+        assert found(late, "after") == {"after"}
+        restart_executors(late)
+        assert found(late, "after") == found(early, "after") == {"after"}
+
+
+def member(myself, **slots):
+    return Layout((), myself=myself, slots=slots)
+
+
+def test_only_another_holder_of_the_same_slots_counts_as_a_replacement():
+    visits = Visits(memoryview(bytearray(64 << 10)))
+    visits.begin("a1", member("a", a=0b01, b=0b10), 1.0)
+    visits.begin("b1", member("b", a=0b01, b=0b10), 2.0)
+    assert visits.replaced_s("a1", member("a", a=0b01, b=0b10)) is None
+    assert visits.replaced_s("a1", member("a", a=0b11, b=0b00)) is None  # a resharding
+    assert visits.replaced_s("a2", member("a", a=0b01, b=0b10)) == 1.0
+    visits.begin("x1", member("x", x=0b10, y=0b01), 3.0)  # of another cluster
+    assert visits.replaced_s("a1", member("a", a=0b01, b=0b10)) is None
+    assert visits.replaced_s("b1", member("b", a=0b01, b=0b10)) == 3.0
+
+
+@pytest.mark.parametrize("torn", [0, 1])
+def test_the_notes_survive_a_torn_copy_and_any_number_of_scattered_servers(torn):
+    notes = memoryview(bytearray(64 << 10))
+    visits = Visits(notes)
+    for n in range(MAX_VISITS + 5 if torn else 30):
+        slots = 1 | (0 if torn else int.from_bytes(os.urandom(HASH_SLOTS // 8)))
+        visits.begin(os.urandom(20).hex(), member(f"{n:040}", **{f"{n:040}": slots}), float(n))
+    notes[torn * (32 << 10) + 20] ^= 0xFF
+    assert Visits(notes).replaced_s("new", member("new", new=1)) == n
