@@ -6,7 +6,8 @@ import pytest
 from cluster import eventually
 
 from kvpact import ReplicaError
-from kvpact.backends.valkey.retire import retire
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.retire import idle_times, retire
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 PASSWORD = "p@ss:w/rd-hunter2"
@@ -251,5 +252,7 @@ def test_a_cluster_needs_the_documented_permissions_and_skips_no_check(cluster, 
     replica = cluster.replica(store=url)
     write(replica, "allowed")
     allow("+eval", "+scan", "+unlink")
-    assert retire(url, "g1") == [None, None]
+    assert idle_times(parse_location(url), "mistyped") == [None, None]
+    assert sum(idle_s is not None for idle_s in idle_times(parse_location(url), "g1")) == 1
+    assert retire(parse_location(url), "g1") == [None, None]
     assert not store.keys()

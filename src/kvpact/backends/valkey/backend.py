@@ -7,7 +7,6 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import cache, partial
-from typing import cast
 
 from kvpact import codes
 from kvpact.backends.base import Batch, Context, Step, Task
@@ -154,7 +153,8 @@ class _Link:
         self._node, self._backend, self._listener = node, backend, context.listener
         self._setups: list[Setup] = []
         count = 1 + (context.slots.slice_bytes >= SEPARATE_LANE_BYTES)
-        loop = cast(Loop, context.network.loop)  # Valkey is never simulated
+        loop = context.network.loop
+        assert isinstance(loop, Loop), "lanes use real sockets"
         self.lanes = [Lane(backend.location, node, loop, self) for _ in range(count)]
 
     def opened(self, setup: Setup) -> None:

@@ -20,6 +20,28 @@ local NO_STAMP = string.rep('0', STAMP)
 -- The setup is checked on first use in each call. Most calls only count slices, and need no check.
 local checked = false
 
+-- When a write of each generation last became complete, for `kvpact retire`. Each table takes a
+-- bounded number of generations, and then becomes the older one.
+local MAX_GENERATIONS = 4096
+local written_ms, older_written_ms, generations = {}, {}, 0
+
+local function note_write(generation)
+  if not written_ms[generation] then
+    if generations == MAX_GENERATIONS then
+      written_ms, older_written_ms, generations = {}, written_ms, 0
+    end
+    generations = generations + 1
+  end
+  written_ms[generation] = now_ms
+end
+
+-- How many milliseconds ago generation `arguments[2]` was last written, or -1.
+function requests.idle(arguments)
+  read_clock()
+  local at_ms = written_ms[arguments[2]] or older_written_ms[arguments[2]]
+  return at_ms and math.max(0, now_ms - at_ms) or -1
+end
+
 local function awaited(in_doubt)
   return in_doubt ~= '' and math.abs(now_ms - tonumber(sub(in_doubt, -TIME))) < RIVAL_WAIT_MS
 end
@@ -70,6 +92,7 @@ function steps.put(block, stamp, arguments)
   end
   save(block, published, in_doubt .. stamp .. string.format('%013d', now_ms))
   call('HSET', write, 'generation', arguments[5])
+  note_write(arguments[5])
   return STORED
 end
 

@@ -1,5 +1,8 @@
 """Retiring a generation: refuse it first, then delete what it left."""
 
+from collections.abc import Callable
+from typing import TypeVar
+
 from kvpact.backends.valkey.keys import KEY_PATTERN, retirement
 from kvpact.backends.valkey.location import Location, parse_location
 from kvpact.backends.valkey.server import Server, ServerError
@@ -14,19 +17,38 @@ for _, key in ipairs(found[2]) do
 end
 return found[1]"""
 
+Outcome = TypeVar("Outcome")
 
-def retire(store: str, generation: str) -> list[ConnectionError | None]:
+
+def retire(location: Location | str, generation: str) -> list[ConnectionError | None]:
     """The outcome on each server."""
-    location = parse_location(store)
-    outcomes: list[ConnectionError | None] = []
+    if isinstance(location, str):
+        location = parse_location(location)
+    return _on_each_server(location, _retire_on, generation)
+
+
+def idle_times(location: Location, generation: str) -> list[ConnectionError | float | None]:
+    """For each server, the seconds since the generation was written there, or None if never."""
+    return _on_each_server(location, _idle_s, generation)
+
+
+def _on_each_server(
+    location: Location, act: Callable[[Server, bytes], Outcome], generation: str
+) -> list[ConnectionError | Outcome]:
+    outcomes: list[ConnectionError | Outcome] = []
     for address in _servers(location):
         try:
             with Server(location, address) as server:
-                _retire_on(server, generation_id(generation))
-            outcomes.append(None)
+                outcomes.append(act(server, generation_id(generation)))
         except ServerError as error:
             outcomes.append(ConnectionError(f"{address}: {error}"))
     return outcomes
+
+
+def _idle_s(server: Server, generation: bytes) -> float | None:
+    server.load_library()
+    idle_ms: int = server.call("idle", generation)
+    return idle_ms / 1000 if idle_ms >= 0 else None
 
 
 def _servers(location: Location) -> list[str]:

@@ -117,7 +117,7 @@ class Server:
         if tuple(int(part) for part in version.split(".")[:2] if part.isdigit()) < OLDEST_VERSION:
             raise ServerError("it is too old; use Valkey 7.2 or later", final=True)
         layout = self.layout()
-        self._load_library()
+        self.load_library()
         self.call("check")
         if layout.migrating:
             raise ServerError(
@@ -130,7 +130,7 @@ class Server:
     def call(self, *arguments: bytes | str | int) -> Any:
         return self.ask("FCALL", FUNCTION, 0, *arguments)
 
-    def _load_library(self) -> None:
+    def load_library(self) -> None:
         """Never with REPLACE, which would end the server's era."""
         if not self.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION):
             try:
@@ -145,7 +145,7 @@ class Server:
         times_s = []
         for address in others[:WITNESSES] if layout.clustered else ():
             with suppress(ServerError), Server(self._location, address, WITNESS_TIMEOUT_S) as other:
-                other._load_library()
+                other.load_library()
                 if (ago_ms := other.call("witness", layout.myself, process)) >= 0:
                     times_s.append(time.monotonic() - ago_ms / 1000)
         return max(times_s, default=None)
