@@ -14,7 +14,7 @@ from kvpact.membership.etcd import Etcd, EtcdError
 from kvpact.membership.location import Location
 from kvpact.membership.storemap import RANGES, StoreMap
 from kvpact.membership.threads import start_beside
-from kvpact.wire.loop import Loop
+from kvpact.wire.links import EventLoop
 
 QUIET_S = (4.0, 8.0)  # until a watch moves to another member
 RETRY_S = (0.1, 1.0)
@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 
 
 class Follower:
-    def __init__(self, location: Location, loop: Loop, changed: Callable[[], None]) -> None:
+    def __init__(self, location: Location, loop: EventLoop, changed: Callable[[], None]) -> None:
         self.nodes: Sequence[str] = ()
         self.obstacle = f"{location} has not answered yet"
         self.scope = f"etcd/{location.name}"

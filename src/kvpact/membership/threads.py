@@ -3,10 +3,10 @@
 import threading
 from collections.abc import Callable
 
-from kvpact.wire.loop import Loop
+from kvpact.wire.links import EventLoop
 
 
-def start_beside(loop: Loop, work: Callable[[], None]) -> None:
+def start_beside(loop: EventLoop, work: Callable[[], None]) -> None:
     """If `work` fails, so does the loop: a process with a frozen map must not run on."""
 
     def run() -> None:
