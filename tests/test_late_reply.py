@@ -12,11 +12,11 @@ from kvpact.client import process
 # Each bug is planted in a copy of the package, from which the executor processes then start.
 TIMEOUT_KEEPS_THE_LINK = """
 from kvpact.backends.native import NativeBackend
-from kvpact.executor.dispatch import Dispatcher
-finished = Dispatcher.finished
+from kvpact.executor.nodes import Nodes
+finished = Nodes.finished
 NativeBackend.reset = lambda self, node: None
-Dispatcher.finished = lambda self, batch, *answer: (
-    batch in self.nodes[batch.node].flying and finished(self, batch, *answer)
+Nodes.finished = lambda self, batch, *answer: (
+    batch in batch.task.batches and finished(self, batch, *answer)
 )
 """
 VERDICT_DOES_NOT_WAIT_FOR_IO = """

@@ -136,18 +136,19 @@ def test_ranks_agree_when_only_some_have_a_copy(cluster):
 def test_copies_keep_to_their_bytes_even_while_requests_hold_them():
     size = COPIES_BYTES // 4
     pool = HostPool(1, size)
-    copies = Copies(Slots(Region(os.dup(pool.fileno())), pool.spans))
+    slots = Slots(Region(os.dup(pool.fileno())), pool.spans)
+    copies = Copies(slots)
     blocks = [bytes([number]) for number in range(6)]
     for stamp, block in enumerate(blocks[:5]):
-        copies.keep(block, stamp, 0, 0, now=0)
+        copies.keep(block, stamp, 0, slots, 0, now=0)
     assert sorted(copies.of(blocks)) == [0, 1, 2, 3]
-    copies.keep(blocks[4], 4, 0, 0, now=2 * IDLE_S)
+    copies.keep(blocks[4], 4, 0, slots, 0, now=2 * IDLE_S)
     held = copies.of(blocks)
     assert sorted(held) == [1, 2, 3, 4]
-    copies.keep(blocks[5], 5, 0, 0, now=2 * IDLE_S)
+    copies.keep(blocks[5], 5, 0, slots, 0, now=2 * IDLE_S)
     assert sorted(copies.of(blocks)) == [2, 3, 4]
     del held
-    copies.keep(blocks[5], 5, 0, 0, now=2 * IDLE_S)
+    copies.keep(blocks[5], 5, 0, slots, 0, now=2 * IDLE_S)
     assert sorted(copies.of(blocks)) == [2, 3, 4, 5]
 
 

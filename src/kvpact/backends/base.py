@@ -1,72 +1,53 @@
 """The narrow interface between an executor and a store.
 
-The executor keeps the queues, windows, timeouts and health. A backend routes blocks, moves
-batches, and passes verdicts on. Everything is called on the loop's thread.
+The executor keeps the queues, windows, timeouts and health. A backend says which node owns a
+place, moves batches, and passes verdicts on. Everything is called on the loop's thread, and a
+backend never calls its listener back from inside one of these calls.
+
+A node has two lanes: one for the slices of offloads, and one for all else. A backend may give
+them a link each or let them share one.
 """
 
+import sys
 from array import array
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum, auto
-from typing import Protocol
+from operator import itemgetter
+from typing import Protocol, TypeVar
 
 from msgspec import Struct, field
 
 from kvpact.memory import Region
 from kvpact.sizes import Extent
-from kvpact.wire.handshake import Network
-from kvpact.wire.store_messages import Offload, Part
+from kvpact.wire.links import Network
+from kvpact.wire.store_messages import Identify, Offload, Part, Reach
 from kvpact.wire.transfer import Payload
 
 NOTES_BYTES = 64 << 10
 
+T = TypeVar("T")
+
 
 class Step(IntEnum):
+    """What a batch asks of its node. Each comment gives the answers that are not negative."""
+
     CLAIM = auto()  # HIT with the write's stamp, STAGED to send the slice, RIVAL_WRITE to ask again
     PUT = auto()  # STAGED, or STORED from the rank whose slice completed the write
     GET = auto()  # HIT with the write's stamp, once the slice is in its slot and its checksum good
     LOOKUP = auto()  # HIT
+    OFFER = auto()  # a claim that brings its slices: as CLAIM, but STAGED and STORED as for PUT
+    WALK = auto()  # a Reach for all the task's blocks
 
 
-CLAIM, PUT, GET, LOOKUP = Step  # `Step.GET` is a slow lookup on Python 3.11
+CLAIM, PUT, GET, LOOKUP, OFFER, WALK = Step  # `Step.GET` is a slow lookup on Python 3.11
 
 Run = tuple[int, int, int]
 """Blocks that live on one node: the place that chooses it, and their start and stop positions."""
 
 
-class Task(Struct, eq=False, gc=False):
-    """One rank's I/O for one operation."""
-
-    handle: int
-    part: Part
-    blocks: list[bytes]
-    hashes: "array[int]"  # 64 bits of each block's id
-    slots: Sequence[int]
-    offload: Offload | None
-    codes: bytearray
-    stamps: "array[int]"
-    runs: Sequence[Run] = ()  # they cover the positions in order; none means plain blocks
-    placed: bool = False  # the keys come from a match
-    pool: "Slots | None" = None  # the memory that `slots` index, if not the rank's pool
-    counts: bool = True  # true on the one rank whose reload the node counts as a use
-    map_version: int = 0
-    batches: int = 0  # queued or in flight
-    patient: bool = True  # still willing to wait for rivals' verdicts
-    cancelled: bool = False
-    unclaimed: dict[str, list[int]] = field(default_factory=dict)  # positions, by node
-    nodes: set[str] = field(default_factory=set)  # that have heard of this offload
-
-
-class Batch(Struct, eq=False, gc=False):
-    task: Task
-    node: str
-    step: Step
-    positions: list[int]
-    attempts: int = 0
-
-
 class Slots:
-    """The rank's pool, as a source and a target for slices."""
+    """Memory in equal slots, as a source and a target for slices."""
 
     def __init__(self, region: Region, spans: Sequence[tuple[int, int, int]]) -> None:
         self.region = region
@@ -80,21 +61,80 @@ class Slots:
         return Payload(self.region, self.extents(slots), self.slice_bytes, sums, len(self.spans))
 
 
+class Task(Struct, eq=False, gc=False):
+    """One rank's I/O for one operation. Lists have one entry for each of its positions."""
+
+    handle: int
+    part: Part
+    blocks: list[bytes]
+    hashes: "array[int]"  # the first 64 bits of each block's id
+    slots: Sequence[int]
+    offload: Offload | None
+    codes: bytearray  # they start as NODE_UNHEALTHY, which stays where nothing is sent
+    stamps: "array[int]"
+    runs: Sequence[Run] = ()  # they cover the positions in order; none means plain blocks
+    placed: bool = False  # the keys come from a match
+    pool: Slots | None = None  # the memory that `slots` index; `start` fills in the rank's pool
+    counts: bool = True  # true on the one rank whose reload the node counts as a use
+    identity: Identify | None = None  # for the node's report of what it holds
+
+    # The rest belongs to the dispatcher.
+    map_version: int = 0
+    patient: bool = True  # still willing to wait for rivals' verdicts
+    cancelled: bool = False
+    batches: "dict[Batch, None]" = field(default_factory=dict)  # that the task still waits for
+    unclaimed: "list[Batch]" = field(default_factory=list)  # until the first node's claim is won
+    nodes: dict[str, Sequence[int]] = field(default_factory=dict)  # an offload's positions on each
+    held_s: dict[str, float] = field(default_factory=dict)  # see `executor.holds`
+
+
+class Batch(Struct, eq=False, gc=False):
+    task: Task
+    node: str
+    step: Step
+    positions: Sequence[int]  # rising, and a range where they have no gap
+    attempts: int = 0  # claims that met a rival
+    queued_s: float = 0.0
+
+
+def pick(values: Sequence[T], positions: Sequence[int]) -> Sequence[T]:
+    """The values at the positions, with no loop in Python."""
+    first, last = positions[0], positions[-1]
+    if last - first + 1 == len(positions):
+        return values[first : last + 1]
+    picked: Sequence[T] = itemgetter(*positions)(values)
+    return picked
+
+
 def salts(task: Task, positions: Sequence[int], stamps: Sequence[int]) -> "array[int]":
-    """What is mixed into each checksum, so that the bytes of another block, write or rank fail."""
-    hashes, rank = task.hashes, task.part.rank << 32
-    return array("Q", [hashes[p] ^ s ^ rank for p, s in zip(positions, stamps, strict=True)])
+    """What is mixed into each checksum, so that the bytes of another block, write or rank fail.
+
+    Each is the XOR of the block's hash, the write's stamp and the rank. Three long integers carry
+    all of a batch's at once.
+    """
+    count = len(positions)
+    if not count:
+        return array("Q")
+    mixed = (
+        int.from_bytes(array("Q", pick(task.hashes, positions)))
+        ^ int.from_bytes(array("Q", stamps))
+        ^ int.from_bytes((task.part.rank << 32).to_bytes(8, sys.byteorder) * count)
+    )
+    return array("Q", mixed.to_bytes(8 * count))
 
 
 class Listener(Protocol):
     def answered(self, node: str) -> None:
-        """A probe succeeded."""
+        """A probe succeeded, so batches may be sent."""
 
     def failed(self, node: str, cause: str, final: bool) -> None:
         """A probe failed or a link broke. `final` means a wrong secret, version or setup."""
 
     def finished(self, batch: Batch, block_codes: bytes, stamps: Sequence[int]) -> None:
-        """One code for each position, and for CLAIM and GET one stamp."""
+        """One code for each position, and for CLAIM, OFFER and GET one stamp."""
+
+    def reached(self, batch: Batch, reach: Reach) -> None:
+        """The end of a WALK."""
 
     def nodes_changed(self) -> None: ...
 
@@ -102,7 +142,7 @@ class Listener(Protocol):
 @dataclass(frozen=True)
 class Context:
     network: Network
-    slots: Slots
+    slots: Slots  # the rank's pool; every task's pool has slices of the same size
     listener: Listener
     notes: memoryview  # NOTES_BYTES that start as zeroes and outlive the executor's process
 
@@ -112,6 +152,14 @@ class Backend(Protocol):
     def nodes(self) -> Sequence[str]: ...
 
     @property
+    def owners(self) -> Sequence[str]:
+        """A place belongs to `owners[place % len(owners)]`. Empty while `nodes` is."""
+
+    @property
+    def version(self) -> int:
+        """Of `owners`, where nodes check it."""
+
+    @property
     def obstacle(self) -> str:
         """Why `nodes` is empty, while it is."""
 
@@ -119,20 +167,41 @@ class Backend(Protocol):
     def scope(self) -> str:
         """The store's part in every block's identity."""
 
-    def route(self, task: Task) -> list[str]:
-        """Each block's node. Called only while `nodes` is not empty."""
+    @property
+    def offers(self) -> bool:
+        """Whether it has the step OFFER."""
+
+    def places(self, task: Task) -> Sequence[int]:
+        """The place of each of a task's plain blocks."""
 
     def probe(self, node: str) -> None:
-        """Connect if need be and make one round trip, after all that was sent before."""
+        """Open the links that the node lacks, and make a round trip. It may be called again
+        while one is under way, which a backend can take as a reason to try a second path."""
+
+    def looking_up(self, node: str) -> bool:
+        """Whether the probe still waits for the node's name to be looked up."""
 
     def send(self, batch: Batch) -> None:
-        """Start a batch on a node that has answered. It ends in `finished`, unless `reset`."""
+        """Start a batch on a node that has answered. It ends in `finished` or `reached`, unless
+        it is lost to `cut` or `reset`."""
 
-    def settle(self, node: str, task: Task, verdict: bytes) -> None:
-        """Publish or abort an offload's writes. May be repeated, by any rank."""
+    def settle(self, node: str, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
+        """Publish or abort an offload's writes, and call `done` once the node has. Any rank may
+        repeat it."""
 
-    def progress(self, node: str) -> int:
-        """A count that grows with the bytes moved for the oldest batches."""
+    def hold(self, node: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
+        """Keep these offloads' staged writes from expiring. `done` is told, for each, whether
+        the node still had them."""
+
+    def progress(self, node: str, writes: bool) -> int:
+        """A count that grows with the bytes moved for a lane's oldest batches."""
+
+    def abandon(self, batch: Batch) -> bool:
+        """Stop touching a sent batch's slots, if that costs no link. It still ends as usual."""
+
+    def cut(self, batch: Batch) -> list[Batch]:
+        """Close the link that carries a sent batch, silently. Returns the batches lost with it,
+        none of which touches a slot any more. Nothing is sent until a probe has succeeded."""
 
     def reset(self, node: str) -> None:
         """Drop the node's links and batches, silently. Afterwards none of them touches a slot."""

@@ -30,7 +30,6 @@ class Copy:
 
 class Copies:
     def __init__(self, slots: Slots) -> None:
-        self._slots = slots
         self._limit = min(COPIES_BYTES // slots.slice_bytes, MAX_COPIES)
         self._by_block: OrderedDict[bytes, Copy] = OrderedDict()  # least recently used first
         self._alive: WeakSet[Copy] = WeakSet()  # also those that only a request still holds
@@ -40,9 +39,11 @@ class Copies:
         copies = self._by_block
         return {copies[block].stamp: copies[block] for block in copies.keys() & blocks}
 
-    def keep(self, block: bytes, stamp: int, checksum: int, slot: int, now: float) -> None:
+    def keep(
+        self, block: bytes, stamp: int, checksum: int, slots: Slots, slot: int, now: float
+    ) -> None:
         """Copy a slice that has just passed its check, if there is room."""
-        copies, slots = self._by_block, self._slots
+        copies = self._by_block
         if block in copies:
             del copies[block]
         elif len(copies) >= self._limit > 0 and now - next(iter(copies.values())).used_s > IDLE_S:
@@ -52,9 +53,9 @@ class Copies:
             copies[block] = Copy(block, stamp, checksum, data, now)
             self._alive.add(copies[block])
 
-    def restore(self, copy: Copy, slot: int, salt: int, now: float) -> bool:
+    def restore(self, copy: Copy, slots: Slots, slot: int, salt: int, now: float) -> bool:
         """Fill the slot. False if it then fails its check, which is the end of the copy."""
-        payload = self._slots.payload([slot], array("Q", [copy.sum]))
+        payload = slots.payload([slot], array("Q", [copy.sum]))
         scatter(payload.region.view, payload.extents, memoryview(copy.data))
         payload.mix_checksums()
         good = payload.sums[0] == salt

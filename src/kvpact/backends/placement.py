@@ -5,8 +5,16 @@ from typing import Protocol
 
 
 class Placement(Protocol):
+    """The members of `Backend` that describe the store, which `Backend` explains."""
+
     @property
     def nodes(self) -> Sequence[str]: ...
+
+    @property
+    def owners(self) -> Sequence[str]: ...
+
+    @property
+    def version(self) -> int: ...
 
     @property
     def obstacle(self) -> str: ...
@@ -15,9 +23,8 @@ class Placement(Protocol):
     def scope(self) -> str: ...
 
     @property
-    def version(self) -> int: ...
-
-    def route(self, hashes: Sequence[int]) -> list[str]: ...
+    def store_id(self) -> bytes:
+        """A node of another store refuses a caller that greets it with this."""
 
 
 class FixedList:
@@ -25,11 +32,8 @@ class FixedList:
 
     obstacle = ""
     version = 0
+    store_id = b""
 
     def __init__(self, nodes: Sequence[str]) -> None:
-        self.nodes = nodes
+        self.nodes = self.owners = nodes
         self.scope = ",".join(nodes)
-
-    def route(self, hashes: Sequence[int]) -> list[str]:
-        nodes, count = self.nodes, len(self.nodes)
-        return [nodes[value % count] for value in hashes]

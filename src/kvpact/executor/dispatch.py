@@ -1,14 +1,14 @@
-"""The queues between operations and store nodes.
+"""From an operation's blocks to batches on their nodes, and from the answers to one vote.
 
-Each node has its own queues and windows, so a sick node delays only its own blocks, and only
-until its first timeout. Nothing is retried.
+The dispatcher routes whole runs, admits them by their node's health, and takes an `if_absent`
+offload through its claim. `Nodes` queues, sends and times out the batches.
 """
 
+from array import array
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
-from random import Random
-from typing import NamedTuple
+from functools import partial
+from itertools import compress
 
 from kvpact import codes
 from kvpact.backends.base import (
@@ -16,51 +16,32 @@ from kvpact.backends.base import (
     GET,
     LOOKUP,
     NOTES_BYTES,
+    OFFER,
     PUT,
+    WALK,
     Batch,
-    Context,
     Slots,
     Step,
     Task,
 )
-from kvpact.backends.opener import open_backend
-from kvpact.health.tracker import FULL_SHARE, Contact, Healed, Trouble, View
-from kvpact.wire.handshake import Network
-from kvpact.wire.store_messages import MAX_BATCH_BLOCKS
-from kvpact.wire.transfer import ZERO_COPY_BYTES
+from kvpact.executor.holds import Holds
+from kvpact.executor.nodes import Nodes, NodeTrouble
+from kvpact.executor.offload_order import OffloadOrder
+from kvpact.health.patience import SHORTEST_TIMEOUT_S
+from kvpact.health.tracker import Healed, Trouble, View, admits
+from kvpact.stores.opener import open_backend
+from kvpact.wire.links import Network
+from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, Part, Reach
 
-TIMEOUT_S = 0.5  # without progress
-PROGRESS_BYTES = 64 << 10  # less than this is a trickle, and no progress
-BATCH_BYTES = 16 << 20
-COPIED_BATCH_BYTES = 1 << 20  # a node's loop copies small slices, while its other clients wait
-MAX_BATCH_EXTENTS = 4096
-WINDOW_BATCHES = 2
-MAX_BATCHES_IN_FLIGHT = 256
+TIMEOUT_S = SHORTEST_TIMEOUT_S
 MAX_CLAIM_ATTEMPTS = 50
-MAX_OWED_VERDICTS = 64  # for one node; past that its oldest writes expire, and miss
+CANCEL_GRACE_S = 0.75  # for a batch that is half-way through a link; then the link is closed
+STALLED_S = 0.05
+REVIEW_S = 0.25  # between looks at all open offloads
+OFFER_BYTES = 1 << 20  # more than this takes longer to send than a claim does to answer
+OFFER_REST_S = 1.0  # claims go first for this long, after an offer's slices were not wanted
 
-
-@dataclass(slots=True)
-class NodeState:
-    contact: Contact
-    reads: deque[deque[Batch]] = field(default_factory=deque)  # operations take turns
-    writes: deque[Batch] = field(default_factory=deque)  # in order, so a later write wins
-    flying: set[Batch] = field(default_factory=set)
-    owed: deque[tuple[Task, bytes]] = field(default_factory=lambda: deque(maxlen=MAX_OWED_VERDICTS))
-    blocks_reading: int = 0
-    blocks_writing: int = 0
-    crowded: bool = False  # the node had no room, so it gets one batch at a time
-    probing: bool = False
-    waited_from_s: float = 0.0
-    progress: int | None = None
-    cause: str = ""  # of the last failure, while it lasts
-    turned_away: bool = False
-
-
-class NodeTrouble(NamedTuple):
-    share: float  # of its offloads that the node is sent
-    cause: str  # empty while it is coming up
-    final: bool  # trying again cannot help
+_NO_PART = Part(0, 0, 1)
 
 
 class Dispatcher:
@@ -74,277 +55,297 @@ class Dispatcher:
         on_health: Callable[[Trouble | Healed], None],
         notes: memoryview | None = None,
     ) -> None:
-        self.nodes: dict[str, NodeState] = {}
-        self.changed = True  # some node's standing has, since the owner last cleared this
-        self._rank = rank
         self._loop = network.loop
+        self._pool = slots
         self._on_done = on_done
-        self._on_health = on_health
-        self._rng = Random()
-        self._view = View({})
-        self._all_well = False
-        batch_bytes = COPIED_BATCH_BYTES if slots.slice_bytes < ZERO_COPY_BYTES else BATCH_BYTES
-        fit = min(batch_bytes // slots.slice_bytes, MAX_BATCH_EXTENTS // len(slots.spans))
-        self._batch_blocks = max(1, min(fit, MAX_BATCH_BLOCKS))
-        self._window_blocks = WINDOW_BATCHES * self._batch_blocks
-        self._cancelled: dict[Task, float] = {}
+        self._order = OffloadOrder()
+        self._holds = Holds()
+        self._walks: dict[Batch, Callable[[Reach | None], None]] = {}
+        self._review_s = self._offer_from_s = 0.0
         notes = memoryview(bytearray(NOTES_BYTES)) if notes is None else notes
-        self.backend = open_backend(store, Context(network, slots, self, notes))
-        self.nodes_changed()
+        self._nodes = Nodes(
+            partial(open_backend, store), rank, network, slots, notes, self, on_health
+        )
+        self.backend = self._nodes.backend
+        self._offer_blocks = min(OFFER_BYTES // slots.slice_bytes, self._nodes.most_blocks)
+
+    # The store's state.
+
+    @property
+    def nodes(self) -> dict[str, "_OldState"]:
+        """For callers that do not use `troubles` and `owes` yet."""
+        troubles = self.troubles()
+        return {node: _OldState(self, troubles.get(node)) for node in self.backend.nodes}
+
+    def flush_nodes(self) -> None:
+        """For callers that do not use `owes` yet."""
+
+    @property
+    def members(self) -> frozenset[str]:
+        return self._nodes.members
+
+    @property
+    def changed(self) -> bool:
+        """Whether `troubles` or `members` has, since the caller last cleared this."""
+        return self._nodes.changed
+
+    @changed.setter
+    def changed(self, changed: bool) -> None:
+        self._nodes.changed = changed
 
     @property
     def idle(self) -> bool:
-        return self._all_well and not any(n.flying or n.probing for n in self.nodes.values())
+        """Whether `tick` can wait."""
+        return self._nodes.idle and not self._holds.tasks
 
     @property
     def owes(self) -> bool:
         """Whether a node that is reachable has yet to acknowledge a verdict."""
-        return any(n.probing and n.contact.connected for n in self.nodes.values())
+        return self._nodes.owes
 
     def troubles(self) -> dict[str, NodeTrouble]:
-        """The nodes that are not sent all their blocks."""
-        return {
-            node: NodeTrouble(share, state.cause, state.turned_away)
-            for node, state in self.nodes.items()
-            if (share := state.contact.connected * state.contact.share / FULL_SHARE) < 1
-        }
+        """The nodes that are not sent all their blocks, or are still being greeted."""
+        return self._nodes.troubles()
 
-    def decided(self, task: Task) -> None:
-        """The task's operation has ended, with a verdict or without."""
-
-    def start(self, task: Task, step: Step) -> None:
-        """Ends in `on_done`, with a code for each block, once nothing touches the task's slots."""
-        groups: defaultdict[str, list[int]] = defaultdict(list)
-        if self.nodes:
-            for position, node in enumerate(self.backend.route(task)):
-                groups[node].append(position)
-        if step is CLAIM:
-            # Rivals meet on the first block's node, so that they do not each win some nodes.
-            task.unclaimed = {node: groups.pop(node) for node in list(groups)[1:]}
-        self._start_groups(task, step, groups)
-
-    def _start_groups(self, task: Task, step: Step, groups: dict[str, list[int]]) -> None:
-        task.batches += 1
-        for node, positions in groups.items():
-            if (state := self.nodes.get(node)) is None:
-                continue
-            if not self._all_well:
-                share = state.contact.share if state.contact.connected else 0
-                positions = [p for p in positions if task.hashes[p] >> 56 < share]
-            self._enqueue(state, task, node, step, positions)
-            self._feed(state)
-        self._retire(task)
-
-    def cancel(self, task: Task) -> None:
-        task.cancelled = True
-        self._cancelled[task] = self._loop.now
-        for state in self.nodes.values():
-            dropped = [batch for batch in state.writes if batch.task is task]
-            if dropped:
-                state.writes = deque(batch for batch in state.writes if batch.task is not task)
-            for turn in [turn for turn in state.reads if turn[0].task is task]:
-                state.reads.remove(turn)
-                dropped += turn
-            for _ in dropped:
-                self._retire(task)
-
-    def settle(self, task: Task, verdict: bytes) -> None:
-        """A node whose link is down is told when it next answers."""
-        for node in task.nodes:
-            if (state := self.nodes.get(node)) is None:
-                continue
-            if state.contact.connected:
-                self.backend.settle(node, task, verdict)
-            else:
-                state.owed.append((task, verdict))
-
-    def flush_nodes(self) -> None:
-        """Ask every node for a round trip, after which `probing` is false."""
-        for node, state in self.nodes.items():
-            if state.contact.connected:
-                self._probe(node, state)
+    def usable(self, place: int) -> bool:
+        """Whether an offload to the place would be sent now."""
+        return self._home(place, offload=True) is not None
 
     def see(self, view: View) -> None:
-        if view != self._view:
-            self._view = view
-            for node, state in self.nodes.items():
-                state.contact.see(view.nodes.get(node), self._loop.now)
-                if not state.contact.share:
-                    self._fail(self._unqueue(state))
-            self._note_change()
+        self._nodes.see(view)
 
     def tick(self) -> None:
         now = self._loop.now
-        for node, state in list(self.nodes.items()):
-            if state.flying or state.probing:
-                self._check_progress(node, state, now)
-            elif not self._all_well and state.contact.due(now):
-                self._probe(node, state)
+        self._nodes.tick()
+        if now >= self._review_s:
+            self._review_s = now + REVIEW_S
+            for node, tasks in self._holds.due(now).items():
+                self._nodes.hold(node, tasks, partial(self._holds.answered, node, tasks, now))
+            for task in self._order.stuck(now):
+                if task.batches:
+                    task.codes[:] = codes.whole(codes.RIVAL_WRITE) * len(task.codes)
+                    self.cancel(task)
 
-    def nodes_changed(self) -> None:
-        current = set(self.backend.nodes)
-        for node in self.nodes.keys() - current:
-            self._drop_links(node, self.nodes.pop(node))
-        for node in current - self.nodes.keys():
-            state = self.nodes[node] = NodeState(Contact(self._rank, self._rng))
-            state.contact.see(self._view.nodes.get(node), self._loop.now)
-        self._note_change()
+    # A task's life.
 
-    def answered(self, node: str) -> None:
-        state = self.nodes[node]
-        state.probing, state.cause, state.turned_away = False, "", False
-        if state.contact.answered(self._loop.now):
-            self._on_health(Healed(node))
-        while state.owed:
-            self.backend.settle(node, *state.owed.popleft())
-        self._note_change()
+    def start(self, task: Task, step: Step) -> None:
+        """Ends in `on_done`, with a code for each block, once nothing touches the task's slots."""
+        task.pool = task.pool or self._pool
+        unrouted = Batch(task, "", step, ())  # stands for the task's batches until it has them
+        task.batches[unrouted] = None
+        if task.offload:
+            self._order.enter(task, partial(self._route, unrouted))
+        else:
+            self._route(unrouted)
 
-    def failed(self, node: str, cause: str, final: bool) -> None:
-        state = self.nodes[node]
-        state.cause, state.turned_away = cause, final
-        state.contact.failed(self._loop.now)
-        self._note_change()
-        self._drop_links(node, state)
-        self._on_health(Trouble(node, cause))
+    def cancel(self, task: Task) -> None:
+        """Hasten `on_done`. The blocks that have no answer yet fail, and no node is blamed."""
+        task.cancelled = True
+        task.unclaimed.clear()
+        for batch in list(task.batches):
+            if self._nodes.withdraw(batch, CANCEL_GRACE_S):
+                self.lost(batch)
+
+    def stalled(self, task: Task) -> bool:
+        """Whether all that is left of the task waits on nodes that have lately sent nothing."""
+        in_use, since_s = self._nodes.in_use, self._loop.now - STALLED_S
+        states = [in_use.get(batch.node) for batch in task.batches if batch not in task.unclaimed]
+        return bool(states) and all(s and s.waiting and s.heard_s < since_s for s in states)
+
+    def settle(self, task: Task, verdict: bytes) -> None:
+        """Give an offload's verdict to its nodes, now or once they can be reached."""
+        for node in task.nodes:
+            self._nodes.settle(node, task, verdict)
+
+    def decided(self, task: Task) -> None:
+        """The task's operation has ended, with a verdict or without."""
+        if task.offload:
+            self._holds.tasks.pop(task, None)
+            self._order.decided(task)
+
+    def walk(self, place: int, blocks: list[bytes], done: Callable[[Reach | None], None]) -> None:
+        """Ask the place's node how far the chain goes there. None means that it cannot say."""
+        node = self._home(place, offload=False)
+        if node is None:
+            return done(None)
+        task = Task(0, _NO_PART, blocks, array("Q"), (), None, bytearray(), array("Q"), placed=True)
+        task.runs, task.map_version = [(place, 0, len(blocks))], self.backend.version
+        batch = Batch(task, node, WALK, range(len(blocks)))
+        self._walks[batch] = done
+        self._nodes.submit(batch)
+
+    # How batches end. One that is not among its task's batches has been given up already.
 
     def finished(self, batch: Batch, block_codes: bytes, stamps: Sequence[int]) -> None:
-        state, task, step = self.nodes[batch.node], batch.task, batch.step
-        state.flying.remove(batch)
-        state.waited_from_s, state.progress = self._loop.now, None
-        task_codes = task.codes
-        for position, code in zip(batch.positions, block_codes, strict=True):
-            task_codes[position] = code
-        if step is PUT:
-            state.blocks_writing -= len(block_codes)
-            state.crowded = codes.STORE_FULL in block_codes
-        elif step is not LOOKUP:
-            task_stamps = task.stamps
-            for position, stamp in zip(batch.positions, stamps, strict=True):
-                task_stamps[position] = stamp
-        if step is GET:
-            state.blocks_reading -= len(block_codes)
-        if step is CLAIM:
-            self._after_claim(state, batch, block_codes)
+        task, step = batch.task, batch.step
+        if batch not in task.batches:
+            return
+        _put_at(task.codes, batch.positions, block_codes)
+        if step is not PUT and step is not LOOKUP:
+            _put_at(task.stamps, batch.positions, array("Q", stamps))
+        if (step is PUT or step is OFFER) and min(block_codes) <= codes.STORED:
+            self._holds.staged(task, batch.node, self._loop.now)
+        if step is CLAIM or step is OFFER:
+            self._after_claim(batch, block_codes)
         elif codes.RIVAL_WRITE in block_codes:
             task.patient = False  # one wait for each operation, not one for each batch
-        self._retire(task)
-        self._feed(state)
+        self._end(batch)
 
-    def _after_claim(self, state: NodeState, batch: Batch, block_codes: bytes) -> None:
-        task, answers = batch.task, list(zip(batch.positions, block_codes, strict=True))
+    def reached(self, batch: Batch, reach: Reach | None) -> None:
+        if done := self._walks.pop(batch, None):
+            done(reach)
+
+    def lost(self, batch: Batch) -> None:
+        if batch.step is WALK:
+            self.reached(batch, None)
+        elif batch in batch.task.batches:
+            failed = codes.whole(codes.NODE_UNHEALTHY) * len(batch.positions)
+            _put_at(batch.task.codes, batch.positions, failed)
+            self._end(batch)
+
+    def _end(self, batch: Batch) -> None:
+        task = batch.task
+        del task.batches[batch]
+        if not task.batches:
+            if task.held_s:
+                self._holds.withdraw_doubtful(task, self._loop.now)
+            self._on_done(task)
+        elif len(task.batches) == len(task.unclaimed):  # the first node will say no more
+            self._claim_rest(task)
+
+    # Routing.
+
+    def _home(self, place: int, offload: bool) -> str | None:
+        if not (owners := self.backend.owners):
+            return None
+        node = owners[place % len(owners)]
+        shares = self._nodes.shares.get(node)
+        return node if shares is None or admits(shares[offload], place) else None
+
+    def _route(self, unrouted: Batch) -> None:
+        task, step = unrouted.task, unrouted.step
         if task.cancelled:
             return
-        wanted = [position for position, code in answers if code == codes.STAGED]
-        self._enqueue(state, task, batch.node, PUT, wanted)
-        if task.unclaimed and codes.RIVAL_WRITE not in block_codes:
-            self._claim_rest(task)
-        if batch.attempts < MAX_CLAIM_ATTEMPTS:
-            contested = [position for position, code in answers if code == codes.RIVAL_WRITE]
-            self._enqueue(state, task, batch.node, CLAIM, contested, batch.attempts + 1)
+        task.map_version = self.backend.version
+        groups = self._group_runs(task) if task.runs else self._group_blocks(task)
+        if step is CLAIM and self._worth_offering(task):
+            step = OFFER
+        if task.offload:
+            task.nodes = groups
+        for index, (node, positions) in enumerate(groups.items()):
+            # Rivals meet on the first block's node, so that they do not each win some nodes.
+            self._add(task, node, step, positions, later=unrouted.step is CLAIM and index > 0)
+        self._end(unrouted)
 
-    def _claim_rest(self, task: Task) -> None:
-        groups, task.unclaimed = task.unclaimed, {}
-        self._start_groups(task, CLAIM, groups)
+    def _group_runs(self, task: Task) -> dict[str, Sequence[int]]:
+        groups: dict[str, Sequence[int]] = {}
+        for place, start, stop in task.runs:
+            node = self._home(place, task.offload is not None)
+            if node is None or start == stop:
+                continue
+            earlier = groups.get(node)
+            if earlier is None:
+                groups[node] = range(start, stop)
+            elif isinstance(earlier, list):
+                earlier += range(start, stop)
+            else:
+                groups[node] = [*earlier, *range(start, stop)]
+        return groups
 
-    def _enqueue(
+    def _group_blocks(self, task: Task) -> dict[str, Sequence[int]]:
+        owners, shares = self.backend.owners, self._nodes.shares
+        if not owners:
+            return {}
+        lists, count = defaultdict[str, list[int]](list), len(owners)
+        for position, place in enumerate(self.backend.places(task)):
+            lists[owners[place % count]].append(position)
+        groups: dict[str, Sequence[int]] = dict(lists)
+        if shares:
+            for node in [node for node in groups if node in shares]:
+                share = shares[node][task.offload is not None]
+                groups[node] = [p for p in groups[node] if admits(share, task.hashes[p])]
+                if not groups[node]:
+                    del groups[node]
+        return groups
+
+    def _add(
         self,
-        state: NodeState,
         task: Task,
         node: str,
         step: Step,
-        positions: list[int],
+        positions: Sequence[int],
         attempts: int = 0,
+        later: bool = False,
     ) -> None:
-        size = self._batch_blocks if step in (PUT, GET) else MAX_BATCH_BLOCKS
-        batches = [
-            Batch(task, node, step, positions[start : start + size], attempts)
-            for start in range(0, len(positions), size)
-        ]
-        task.batches += len(batches)
-        if step is PUT:
-            state.writes += batches
-        elif batches and step is GET:
-            state.reads.append(deque(batches))
-        elif batches:
-            state.reads.appendleft(deque(batches))
-
-    def _feed(self, state: NodeState) -> None:
-        reads, writes, window = state.reads, state.writes, self._window_blocks
-        flying = state.flying
-        while reads and len(flying) < MAX_BATCHES_IN_FLIGHT:
-            turn = reads[0]
-            if turn[0].step is GET:
-                if state.blocks_reading >= window:
-                    break
-                state.blocks_reading += len(turn[0].positions)
-            self._send(state, turn.popleft())
-            if turn:
-                reads.rotate(-1)
+        # A lane cuts slices into batches when it sends them, by its speed then.
+        size = len(task.blocks) if step is GET or step is PUT else MAX_BATCH_BLOCKS
+        for start in range(0, len(positions), size):
+            batch = Batch(task, node, step, positions[start : start + size], attempts)
+            task.batches[batch] = None
+            if later:
+                task.unclaimed.append(batch)
             else:
-                reads.popleft()
-        if state.blocks_reading or state.crowded:
-            window = 1  # reloads go first
-        while writes and state.blocks_writing < window and len(flying) < MAX_BATCHES_IN_FLIGHT:
-            state.blocks_writing += len(writes[0].positions)
-            self._send(state, writes.popleft())
+                self._submit(batch)
 
-    def _send(self, state: NodeState, batch: Batch) -> None:
-        if not state.flying:
-            state.waited_from_s, state.progress = self._loop.now, None
-        state.flying.add(batch)
-        if batch.task.offload:
-            batch.task.nodes.add(batch.node)
-        self.backend.send(batch)
+    def _submit(self, batch: Batch) -> None:
+        """Its node may have left, or fallen sick, since the task was routed."""
+        node, shares = batch.node, self._nodes.shares
+        if node in self._nodes.members and (node not in shares or shares[node][0]):
+            self._nodes.submit(batch)
+        else:
+            self.lost(batch)
 
-    def _probe(self, node: str, state: NodeState) -> None:
-        state.probing, state.waited_from_s, state.progress = True, self._loop.now, None
-        self.backend.probe(node)
+    # Claims.
 
-    def _check_progress(self, node: str, state: NodeState, now: float) -> None:
-        waited_s = now - state.waited_from_s
-        if state.flying and waited_s > TIMEOUT_S / 10:
-            progress = self.backend.progress(node)
-            if state.progress is None:
-                state.progress = progress
-            elif progress - state.progress >= PROGRESS_BYTES:
-                state.waited_from_s, state.progress, waited_s = now, progress, 0
-        if waited_s > TIMEOUT_S:
-            self.failed(node, f"no answer for {TIMEOUT_S:g} s", final=False)
-        elif self._cancelled and any(
-            now - self._cancelled.get(batch.task, now) > TIMEOUT_S for batch in state.flying
-        ):
-            self.failed(node, "too slow to give back a cancelled operation's slots", final=False)
+    def _worth_offering(self, task: Task) -> bool:
+        """A match has just found placed blocks absent, so their claim is nearly always won."""
+        small = task.placed and len(task.blocks) <= self._offer_blocks
+        return small and self.backend.offers and self._loop.now >= self._offer_from_s
 
-    def _drop_links(self, node: str, state: NodeState) -> None:
-        self.backend.reset(node)
-        batches = [*state.flying, *self._unqueue(state)]
-        state.flying.clear()
-        state.blocks_reading = state.blocks_writing = 0
-        state.probing = False
-        self._fail(batches)
-
-    @staticmethod
-    def _unqueue(state: NodeState) -> list[Batch]:
-        batches = [*state.writes, *(batch for turn in state.reads for batch in turn)]
-        state.writes.clear()
-        state.reads.clear()
-        return batches
-
-    def _fail(self, batches: list[Batch]) -> None:
-        for batch in batches:
-            for position in batch.positions:
-                batch.task.codes[position] = codes.NODE_UNHEALTHY
-            self._retire(batch.task)
-
-    def _retire(self, task: Task) -> None:
-        task.batches -= 1
-        if not task.batches and task.unclaimed and not task.cancelled:
+    def _after_claim(self, batch: Batch, block_codes: bytes) -> None:
+        task, node, contested = batch.task, batch.node, codes.RIVAL_WRITE in block_codes
+        if batch.step is CLAIM and codes.STAGED in block_codes:
+            wanted = _with_code(batch, block_codes, codes.STAGED)
+            if task.cancelled:
+                _put_at(task.codes, wanted, codes.whole(codes.CANCELLED) * len(wanted))
+            else:
+                self._add(task, node, PUT, wanted)
+        elif batch.step is OFFER and min(block_codes) > codes.STORED:
+            self._offer_from_s = self._loop.now + OFFER_REST_S
+        if not contested:
             self._claim_rest(task)
-        elif not task.batches:
-            self._cancelled.pop(task, None)
-            self._on_done(task)
+        elif batch.attempts < MAX_CLAIM_ATTEMPTS and not task.cancelled:
+            again = _with_code(batch, block_codes, codes.RIVAL_WRITE)
+            self._add(task, node, CLAIM, again, batch.attempts + 1)
 
-    def _note_change(self) -> None:
-        self.changed = True
-        contacts = [state.contact for state in self.nodes.values()]
-        self._all_well = all(c.connected and c.share == FULL_SHARE for c in contacts)
+    def _claim_rest(self, task: Task) -> None:
+        batches, task.unclaimed = task.unclaimed, []
+        for batch in batches:
+            if batch in task.batches:
+                self._submit(batch)
+
+
+class _OldState:
+    def __init__(self, dispatcher: Dispatcher, trouble: NodeTrouble | None) -> None:
+        share, self.cause, self.turned_away = trouble or (1.0, "", False)
+        self.contact, self.connected, self.share = self, True, 256 * share
+        self._dispatcher = dispatcher
+
+    @property
+    def probing(self) -> bool:
+        return self._dispatcher.owes
+
+
+def _with_code(batch: Batch, block_codes: bytes, code: int) -> Sequence[int]:
+    if block_codes.count(code) == len(block_codes):
+        return batch.positions
+    return list(compress(batch.positions, map(code.__eq__, block_codes)))
+
+
+def _put_at(
+    target: "bytearray | array[int]", positions: Sequence[int], values: "bytes | array[int]"
+) -> None:
+    if positions and positions[-1] - positions[0] + 1 == len(positions):
+        target[positions[0] : positions[-1] + 1] = values  # type: ignore[assignment]
+    else:
+        deque(map(target.__setitem__, positions, values), maxlen=0)

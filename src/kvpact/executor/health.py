@@ -16,7 +16,7 @@ class SharedHealth:
         self._followers = [peer for peer in range(size) if peer != LEADER]
         self._peers = peers
         self._dispatcher = dispatcher
-        self._tracker = Tracker()
+        self._tracker = Tracker(size)
         self._view = View({})
 
     def report(self, message: Trouble | Healed) -> None:
@@ -41,14 +41,14 @@ class SharedHealth:
     def tick(self) -> None:
         if self._rank != LEADER:
             return
-        members = self._dispatcher.nodes
+        members = self._dispatcher.members
         self._tracker.keep_only(members)
         view = self._tracker.view(self._peers.loop.now)
         if view == self._view:
             return
-        for node in members:
+        for node in self._view.nodes | view.nodes:
             standing = view.nodes.get(node)
-            if _word(standing) != _word(self._view.nodes.get(node)):
+            if node in members and _word(standing) != _word(self._view.nodes.get(node)):
                 log.warning("store node %s is %s (%s)", node, _word(standing), _cause(standing))
         self._view = view
         self._peers.send(self._followers, view)

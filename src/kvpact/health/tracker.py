@@ -1,8 +1,11 @@
 """A replica's one view of its store nodes.
 
 Every rank reports trouble to the leader, which keeps the tracker and sends its view back. A
-block is admitted by its hash, so all ranks admit the same blocks. Nothing is retried: a sick node
-gets one rank's probes, and then a share of new blocks that grows to all of them.
+run is admitted by its place, so all ranks admit the same runs. Nothing is retried: a sick node
+gets one rank's probes, and then a share of new runs that grows to all of them.
+
+A slow node answers probes, so only real work can show that it has healed. Each time that it fails
+that trial it rests for longer before the next, up to a limit.
 """
 
 from collections.abc import Container
@@ -24,7 +27,17 @@ RECONNECT_JITTER_S = 0.2  # between a node's healing and its ramp
 RAMP_S = 3.0
 RAMP_STEPS = 10
 RAMP_START = 0.1
+READ_RAMP_SPEEDUP = 4  # a reload is worth more than an offload, and a restarted node has its blocks
 RELAPSE_MEMORY_S = 10.0
+MAX_RELAPSES = 3
+SLOW_REST_S = (0.0, 2.0, 4.0, 4.0)  # by relapses; with the probes and the ramp, under 10 s
+SLOW_REPORT_GAP_S = 0.7  # reports further apart are not about one spell
+FEWEST_SLOW_REPORTS = 3
+
+
+def admits(share: int, place: int) -> bool:
+    """Whether a place is within a share. The same on every rank, and unrelated to its node."""
+    return (place * 0x9E3779B1 >> 24) % FULL_SHARE < share
 
 
 class HealthMessage(Struct, array_like=True, gc=False, tag=True):
@@ -34,6 +47,7 @@ class HealthMessage(Struct, array_like=True, gc=False, tag=True):
 class Trouble(HealthMessage, tag=20):
     node: str
     cause: str
+    slow: bool = False  # it works, but far more slowly than the other nodes
 
 
 class Healed(HealthMessage, tag=21):
@@ -44,6 +58,7 @@ class Standing(Struct, array_like=True, gc=False):
     share: int  # of FULL_SHARE
     prober: int | None  # the rank that probes the node while it is sick
     cause: str
+    slow: bool = False
 
 
 class View(HealthMessage, tag=22):
@@ -60,29 +75,41 @@ class _Record:
     ramp_s: float = -inf
     relapses: int = 0
     cause: str = ""
+    slow: bool = False  # why it last fell sick
+    slow_reports: int = 0  # in this spell
+    slow_report_s: float = -inf
 
 
 class Tracker:
-    def __init__(self) -> None:
+    def __init__(self, ranks: int = 1) -> None:
+        self._ranks = ranks
         self._records: dict[str, _Record] = {}
 
     def trouble(self, rank: int, report: Trouble, now: float) -> None:
         record = self._records.setdefault(report.node, _Record())
-        if record.prober is not None or now - record.struck_s < SAME_INCIDENT_S:
+        if record.prober is not None:
             return
-        recent = now - record.struck_s < STRIKE_MEMORY_S
-        record.strikes = record.strikes + 1 if recent else 1
-        record.struck_s = now
-        if record.strikes >= STRIKES_TO_SICKEN or now - record.ramp_s < RAMP_S:
+        if self._count_slowness(record, now) if report.slow else _count_strike(record, now):
             relapsed = now - record.ramp_s < RELAPSE_MEMORY_S
-            record.relapses = min(record.relapses + 1, 3) if relapsed else 0
+            record.relapses = min(record.relapses + 1, MAX_RELAPSES) if relapsed else 0
             # The rank that saw the failure probes, since the fault may be on its path alone.
-            record.prober, record.cause, record.strikes = rank, report.cause, 0
+            record.prober, record.cause, record.slow = rank, report.cause, report.slow
+            record.strikes = record.slow_reports = 0
+
+    def _count_slowness(self, record: _Record, now: float) -> bool:
+        """One link may lag by bad luck. A slow node lags for every rank, and goes on doing so."""
+        same_spell = now - record.slow_report_s < SLOW_REPORT_GAP_S
+        record.slow_reports = record.slow_reports + 1 if same_spell else 1
+        record.slow_report_s = now
+        if record.slow and now - record.ramp_s < RAMP_S:
+            return 2 * record.slow_reports > self._ranks
+        return record.slow_reports >= max(self._ranks + 1, FEWEST_SLOW_REPORTS)
 
     def healed(self, node: str, now: float) -> None:
         record = self._records.get(node)
         if record and record.prober is not None:
-            record.prober, record.ramp_s = None, now + RECONNECT_JITTER_S
+            rest_s = SLOW_REST_S[record.relapses] if record.slow else 0
+            record.prober, record.ramp_s = None, now + RECONNECT_JITTER_S + rest_s
 
     def keep_only(self, nodes: Container[str]) -> None:
         """Forget nodes that have left the store: nobody probes them any more."""
@@ -93,10 +120,19 @@ class Tracker:
         for node, record in list(self._records.items()):
             share = _share(record, now)
             if share < FULL_SHARE:
-                nodes[node] = Standing(share, record.prober, record.cause)
-            elif now - max(record.struck_s, record.ramp_s) > RELAPSE_MEMORY_S:
+                nodes[node] = Standing(share, record.prober, record.cause, record.slow)
+            elif now - max(record.struck_s, record.slow_report_s, record.ramp_s) > RELAPSE_MEMORY_S:
                 del self._records[node]
         return View(nodes)
+
+
+def _count_strike(record: _Record, now: float) -> bool:
+    """Whether a failure makes the node sick."""
+    if now - record.struck_s < SAME_INCIDENT_S:
+        return False
+    record.strikes = record.strikes + 1 if now - record.struck_s < STRIKE_MEMORY_S else 1
+    record.struck_s = now
+    return record.strikes >= STRIKES_TO_SICKEN or now - record.ramp_s < RAMP_S
 
 
 def _share(record: _Record, now: float) -> int:
@@ -112,13 +148,15 @@ def _share(record: _Record, now: float) -> int:
 class Contact:
     """When one rank connects to or probes one node, given the replica's view of it."""
 
-    def __init__(self, rank: int, rng: Random) -> None:
+    def __init__(self, rank: int, rng: Random, presumed_well: bool = False) -> None:
         self._rank = rank
         self._rng = rng
         self._prober: int | None = None
         self._good_probes = 0
-        self.share = FULL_SHARE
-        self.connected = False
+        self._greet = False
+        self.share = self.read_share = FULL_SHARE
+        self.on_trial = False  # the node is on a ramp after it was slow
+        self.connected = presumed_well  # no failure has come since the last answer
         self._next_s: float | None = 0.0  # None while an attempt is under way
 
     def see(self, standing: Standing | None, now: float) -> None:
@@ -129,10 +167,18 @@ class Contact:
             self._good_probes = 0
         self._prober = prober
         self.share = standing.share if standing else FULL_SHARE
+        self.on_trial = bool(standing and standing.slow)
+        self.read_share = min(self.share * (1 if self.on_trial else READ_RAMP_SPEEDUP), FULL_SHARE)
+
+    def greet(self) -> None:
+        """Make one attempt soon, although the node is presumed well."""
+        self._greet = True
 
     def due(self, now: float) -> bool:
         """Whether to connect, if need be, and ping now. Follow with `answered` or `failed`."""
-        wanted = not self.connected if self._prober is None else self._prober == self._rank
+        wanted = self._greet or not self.connected
+        if self._prober is not None:
+            wanted = self._prober == self._rank
         if not wanted or self._next_s is None or now < self._next_s:
             return False
         self._next_s = None
@@ -140,13 +186,13 @@ class Contact:
 
     def answered(self, now: float) -> bool:
         """Whether the node has now answered enough probes to count as healed."""
-        self.connected = True
+        self.connected, self._greet = True, False
         self._next_s = now + PROBE_GAP_S[0]
         self._good_probes += 1
         return self._prober == self._rank and self._good_probes >= GOOD_PROBES
 
     def failed(self, now: float) -> None:
-        first = self.connected and self._prober is None
+        first = self.connected and self._prober is None and not self._greet
         gap_s = FIRST_RECONNECT_S if first else PROBE_GAP_S
         self.connected, self._good_probes = False, 0
         self._next_s = now + self._rng.uniform(*gap_s)

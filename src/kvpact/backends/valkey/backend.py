@@ -46,8 +46,8 @@ class ValkeyBackend:
             return [0] * len(task.blocks)
         return [hash_slot(block) for block in task.blocks]
 
-    def route(self, task: Task) -> list[str]:
-        return [self.owners[place] for place in self.places(task)]
+    def looking_up(self, node: str) -> bool:
+        return False
 
     def probe(self, node: str) -> None:
         if node not in self._links:
@@ -58,21 +58,33 @@ class ValkeyBackend:
     def send(self, batch: Batch) -> None:
         link, task = self._links[batch.node], batch.task
         job = JOBS[batch.step](batch, self._slices(task.pool or self.context.slots, task.part.rank))
+        link.batches[batch] = None
         link.lanes[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, link, job))
 
     def settle(
         self, node: str, task: Task, verdict: bytes, done: Callable[[], None] = lambda: None
     ) -> None:
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
-        for position in [p for p, n in enumerate(self.route(task)) if n == node]:
+        for position in task.nodes[node]:
             code = verdict[min(position, len(verdict) - 1)]
             if code != codes.HIT:
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
         calls = [(step, keys_at(task, at), own_stamps(task, at)) for step, at in steps.items()]
         self._links[node].lanes[0].add(WriteSteps(calls), done)
 
-    def progress(self, node: str) -> int:
-        return sum(lane.moved for lane in self._links[node].lanes)
+    def hold(self, node: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
+        self._links[node].lanes[0].add(Check(), partial(done, [True] * len(tasks)))
+
+    def progress(self, node: str, writes: bool) -> int:
+        return self._links[node].lanes[-writes].moved
+
+    def abandon(self, batch: Batch) -> bool:
+        return False
+
+    def cut(self, batch: Batch) -> list[Batch]:
+        lost = list(self._links[batch.node].batches)
+        self.reset(batch.node)
+        return lost
 
     def reset(self, node: str) -> None:
         if link := self._links.pop(node, None):
@@ -106,6 +118,7 @@ class ValkeyBackend:
 
     def _finish(self, link: "_Link", job: BatchJob) -> None:
         batch = job.batch
+        del link.batches[batch]
         if codes.CHECKSUM in job.codes:
             damaged = [i for i, code in enumerate(job.codes) if code == codes.CHECKSUM]
             keys = keys_at(batch.task, [batch.positions[i] for i in damaged])
@@ -151,6 +164,7 @@ class _Link:
         context = backend.context
         self.visit: Visit | None = None  # set once the server may be given work
         self._node, self._backend, self._listener = node, backend, context.listener
+        self.batches: dict[Batch, None] = {}  # sent and not finished
         self._setups: list[Setup] = []
         count = 1 + (context.slots.slice_bytes >= SEPARATE_LANE_BYTES)
         loop = context.network.loop

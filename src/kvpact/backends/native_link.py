@@ -1,0 +1,334 @@
+"""One link to one of kvpact's store nodes: its requests, and the checks on their answers."""
+
+from array import array
+from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import compress, count
+from typing import Protocol
+
+from msgspec import msgpack
+
+from kvpact import codes
+from kvpact.backends.base import (
+    CLAIM,
+    GET,
+    LOOKUP,
+    OFFER,
+    PUT,
+    WALK,
+    Batch,
+    Context,
+    Task,
+    pick,
+    salts,
+)
+from kvpact.backends.copies import Copies, Copy
+from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
+from kvpact.wire.store_messages import (
+    MAX_HOLD_TAGS,
+    MAX_MESSAGE_BYTES,
+    PURPOSE,
+    Answer,
+    Claim,
+    Drop,
+    Get,
+    Hold,
+    Identify,
+    Ping,
+    Put,
+    Reach,
+    Release,
+    Request,
+    Settle,
+    Walk,
+    Working,
+    first_stamp,
+)
+from kvpact.wire.transfer import DISCARD, ZERO_COPY_BYTES, Payload
+
+PING_ID = 0
+SECOND_DIAL_S = 0.2  # TCP itself waits a whole second before it repeats a lost first packet
+
+_encode = msgpack.Encoder().encode
+_decode = msgpack.Decoder(Answer | Reach | Working).decode
+
+
+class Owner(Protocol):
+    def link_answered(self, node: str) -> None: ...
+
+    def link_failed(self, node: str, refusal: Refusal) -> None: ...
+
+
+class NodeLink:
+    def __init__(self, node: str, context: Context, copies: Copies, owner: Owner) -> None:
+        self._node = node
+        self._network = context.network
+        self._listener = context.listener
+        self._slice_bytes = context.slots.slice_bytes
+        self._owner = owner
+        self._copies = copies
+        self._has_hot = False  # the node has named a hot write, so copies are worth looking for
+        self._ids = count(PING_ID + 1)
+
+        # `close` clears all of these.
+        self._attempts: list[Attempt] = []  # once one has opened, that one alone
+        self._link: Link | None = None
+        self._identity: Identify | None = None  # the last one sent
+        self._batches: dict[int, Batch] = {}  # by request, until `finished`
+        self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
+        self._put_ends: dict[int, int] = {}  # where each unanswered put ends in the stream
+        self._offered: dict[int, dict[int, Copy]] = {}  # by request and stamp
+        self._abandoned: set[Batch] = set()  # reloads whose slices are to be thrown away
+        self._receiving: Batch | None = None  # its slices are on their way into its slots
+        self._taken_bytes = 0  # that the node says it has read
+
+    @property
+    def open(self) -> bool:
+        return self._link is not None
+
+    @property
+    def looking_up(self) -> bool:
+        """Whether it waits for the system's resolver, which says nothing about the node."""
+        now = self._network.loop.now
+        return not self.open and any(attempt.started_s >= now for attempt in self._attempts[:1])
+
+    def probe(self, greeting: bytes) -> None:
+        attempts, network = self._attempts, self._network
+        if self._link:
+            self._tell(Ping(PING_ID))
+        elif not attempts or (
+            len(attempts) == 1 and network.loop.now - attempts[0].started_s > SECOND_DIAL_S
+        ):
+            opened = partial(self._opened, len(attempts))
+            attempts.append(network.dial(self._node, PURPOSE, greeting, opened, self._failed))
+
+    def close(self) -> list[Batch]:
+        """Returns the batches that are lost. It can be probed again."""
+        attempts, lost = self._attempts, list(self._batches.values())
+        self._attempts, self._link, self._identity, self._receiving = [], None, None, None
+        self._batches, self._callbacks, self._put_ends, self._offered = {}, {}, {}, {}
+        self._abandoned, self._taken_bytes = set(), 0
+        for attempt in attempts:
+            attempt.abandon()
+        return lost
+
+    def progress(self) -> int:
+        """A paused node's kernel goes on taking requests, so only the oldest put's bytes count.
+        Once those lie in buffers on the way, only the node can tell that they still move."""
+        assert self._link
+        return self._link.progress(next(iter(self._put_ends.values()), 0)) + self._taken_bytes
+
+    def abandon(self, batch: Batch) -> bool:
+        if batch.step is PUT or batch.step is OFFER:
+            return self._slice_bytes < ZERO_COPY_BYTES  # or else the kernel reads the slots
+        if batch is self._receiving:
+            return False
+        if batch.step is GET:
+            self._abandoned.add(batch)
+        return True
+
+    # Requests.
+
+    def send(self, batch: Batch) -> None:
+        task, step, positions, request_id = batch.task, batch.step, batch.positions, next(self._ids)
+        self._batches[request_id] = batch
+        if task.identity is not self._identity and task.identity:
+            self._identity = task.identity
+            self._tell(task.identity)
+        blocks, version = list(pick(task.blocks, positions)), task.map_version
+        if step is GET:
+            get = Get(request_id, version, task.part, blocks, task.patient, task.counts)
+            if self._has_hot and (offered := self._copies.of(blocks)):
+                self._offered[request_id], get.held = offered, list(offered)
+            self._tell(get)
+        elif step is WALK:
+            self._tell(Walk(request_id, version, blocks))
+        elif task.offload is None:
+            self._tell(Get(request_id, version, None, blocks, task.patient))
+        elif step is CLAIM:
+            self._tell(Claim(request_id, version, task.offload, list(positions), blocks))
+        else:
+            assert self._link and task.pool
+            stamps = list(map(first_stamp(task.offload.tag).__add__, positions))
+            payload = task.pool.payload(pick(task.slots, positions), salts(task, positions, stamps))
+            where = task.offload, task.part, list(positions), blocks
+            self._link.send(_encode(Put(request_id, version, *where, step is OFFER)), payload)
+            self._put_ends[request_id] = self._link.written
+
+    def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
+        assert task.offload
+        self._tell(Settle(task.offload.tag, verdict, self._expect(lambda _: done())))
+
+    def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
+        tags, held = [task.offload.tag for task in tasks if task.offload], list[bool]()
+
+        def answered(asked: int, answer: Answer) -> None:  # in the order of the requests
+            if len(answer.codes) != asked:
+                raise ProtocolError("an answer that does not match its request")
+            held.extend(code == codes.STAGED for code in answer.codes)
+            if len(held) == len(tags):
+                done(held)
+
+        for start in range(0, len(tags), MAX_HOLD_TAGS):
+            some = tags[start : start + MAX_HOLD_TAGS]
+            self._tell(Hold(self._expect(partial(answered, len(some))), some))
+
+    def _expect(self, callback: Callable[[Answer], None]) -> int:
+        request_id = next(self._ids)
+        self._callbacks[request_id] = callback
+        return request_id
+
+    def _tell(self, request: Request) -> None:
+        assert self._link
+        self._link.send(_encode(request))
+
+    # What the link reports.
+
+    def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> Payload | None:
+        answer = _decode(message)
+        if isinstance(answer, Working):
+            self._taken_bytes = answer.received
+            return None
+        batch = self._batches.get(answer.id)
+        if batch and isinstance(answer, Answer) and _fits(batch, answer):
+            if batch.step is GET:
+                return self._on_slices(batch, answer, sums, slice_bytes)
+            self._put_ends.pop(answer.id, None)
+            self._finish(answer, answer.codes)
+        elif batch and isinstance(answer, Reach) and _reach_fits(batch, answer):
+            self._listener.reached(self._batches.pop(answer.id), answer)
+        elif answer.id == PING_ID:
+            self._owner.link_answered(self._node)
+        elif isinstance(answer, Answer) and (callback := self._callbacks.pop(answer.id, None)):
+            callback(answer)
+        else:
+            raise ProtocolError("an answer that does not match its request")
+        return None
+
+    def on_close(self, cause: str) -> None:
+        if self._link:  # or else we closed it
+            self._failed(Refusal(cause, final=False))
+
+    def _opened(self, index: int, link: Link, _: bytes) -> None:
+        link.handler, link.max_message = self, MAX_MESSAGE_BYTES
+        winner = self._attempts.pop(index)
+        for attempt in self._attempts:
+            attempt.abandon()
+        self._attempts, self._link = [winner], link
+        self._owner.link_answered(self._node)
+
+    def _failed(self, refusal: Refusal) -> None:
+        self._owner.link_failed(self._node, refusal)
+
+    def _finish(self, answer: Answer, block_codes: bytes) -> None:
+        self._listener.finished(self._batches.pop(answer.id), block_codes, answer.stamps)
+
+    # The slices of a reload.
+
+    def _on_slices(
+        self, batch: Batch, answer: Answer, sums: "array[int]", slice_bytes: int
+    ) -> Payload | None:
+        wanted, offered = batch not in self._abandoned, self._offered.pop(answer.id, None)
+        self._abandoned.discard(batch)
+        hits: Sequence[int] = range(len(answer.codes))  # indexes into the batch
+        if answer.codes.count(codes.HIT) < len(hits):
+            hits = list(compress(hits, map(codes.HIT.__eq__, answer.codes)))
+        if offered:
+            if wanted:
+                self._use_copies(batch, answer, hits, offered)
+            hits = [i for i in hits if answer.stamps[i] not in offered]
+        if len(hits) != len(sums) or (hits and slice_bytes != self._slice_bytes):
+            raise ProtocolError("an answer with the wrong slices")
+        if not hits:
+            self._finish(answer, answer.codes)
+            return None
+        task, positions = batch.task, pick(batch.positions, hits)
+        assert task.pool
+        if not wanted:
+            discard = [(DISCARD, slice_bytes * len(hits))]
+            return Payload(
+                task.pool.region, discard, slice_bytes, sums, 0, partial(self._end, answer)
+            )
+        self._receiving = batch
+        self._has_hot |= bool(answer.hot)
+        payload = task.pool.payload(pick(task.slots, positions), sums)
+        sent = sums[:] if answer.hot else ()
+        payload.arrived = partial(self._verify, answer, hits, positions, sums, sent)
+        return payload
+
+    def _use_copies(
+        self, batch: Batch, answer: Answer, hits: Sequence[int], offered: dict[int, Copy]
+    ) -> None:
+        """Fill the slots whose write is still the copied one."""
+        task, stamps, outcome = batch.task, answer.stamps, bytearray(answer.codes)
+        assert task.pool
+        for i in hits:
+            if copy := offered.get(stamps[i]):
+                position, now = batch.positions[i], self._network.loop.now
+                (salt,) = salts(task, [position], [stamps[i]])
+                if not self._copies.restore(copy, task.pool, task.slots[position], salt, now):
+                    outcome[i] = codes.CHECKSUM
+        answer.codes = bytes(outcome)
+
+    def _verify(
+        self,
+        answer: Answer,
+        hits: Sequence[int],
+        positions: Sequence[int],
+        sums: "array[int]",
+        sent: Sequence[int],
+        whole: bool,
+    ) -> None:
+        """`sent` has the sums as they came, if some of the slices are hot."""
+        if not whole:
+            return
+        task, stamps = self._batches[answer.id].task, pick(answer.stamps, hits)
+        expected = salts(task, positions, stamps)
+        if sums != expected:
+            marked = bytearray(answer.codes)
+            for n, i in enumerate(hits):
+                if sums[n] != expected[n]:
+                    marked[i] = codes.CHECKSUM
+                    self._tell(Drop(task.blocks[positions[n]], stamps[n]))
+            answer.codes = bytes(marked)
+        for n, checksum in enumerate(sent):
+            if answer.codes[hits[n]] == codes.HIT and stamps[n] in answer.hot and task.pool:
+                block, slot = task.blocks[positions[n]], task.slots[positions[n]]
+                now = self._network.loop.now
+                self._copies.keep(block, stamps[n], checksum, task.pool, slot, now)
+        self._end(answer, whole)
+
+    def _end(self, answer: Answer, whole: bool) -> None:
+        if whole:
+            self._receiving = None
+            if self._slice_bytes >= ZERO_COPY_BYTES:
+                self._tell(Release(answer.id))
+            self._finish(answer, answer.codes)
+
+
+_NEGATIVE = bytes(range(codes.ABSENT, codes.UNDECIDED))
+_ALLOWED = {
+    CLAIM: _NEGATIVE + bytes((codes.STAGED, codes.HIT)),
+    PUT: _NEGATIVE + bytes((codes.STAGED, codes.STORED)),
+    OFFER: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
+    GET: _NEGATIVE + bytes((codes.HIT,)),
+    LOOKUP: _NEGATIVE + bytes((codes.HIT,)),
+    WALK: b"",
+}
+
+
+def _fits(batch: Batch, answer: Answer) -> bool:
+    return (
+        len(answer.codes) == len(batch.positions)
+        and len(answer.stamps) == (0 if batch.step is PUT else len(batch.positions))
+        and not answer.codes.strip(_ALLOWED[batch.step])
+    )
+
+
+def _reach_fits(batch: Batch, reach: Reach) -> bool:
+    counts = (*reach.forks, reach.shared, reach.viral, reach.held)
+    return (
+        batch.step is WALK
+        and min(counts) >= 0
+        and max(counts) <= reach.held <= len(batch.positions)
+    )

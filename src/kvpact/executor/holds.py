@@ -1,0 +1,50 @@
+"""Keeps the staged writes of open offloads from expiring, and knows when one may have.
+
+A node drops a staged write that nobody has spoken of for a long time. An offload may take longer
+than that on another node, so each rank asks the nodes to hold its writes until the verdict. The
+last rank to vote has the freshest word, and votes no on the blocks of a node whose word is old.
+
+`Task.held_s` has, for each node with a staged write, when the node last confirmed it.
+"""
+
+from collections.abc import Sequence
+from math import inf
+
+from kvpact import codes
+from kvpact.backends.base import Task
+
+HOLD_GAP_S = 1.0
+DOUBT_S = 3.0  # what is left of the node's expiry must cover a broken link after the vote
+LOST = -inf
+
+
+class Holds:
+    def __init__(self) -> None:
+        self.tasks: dict[Task, None] = {}  # undecided, with a staged write somewhere
+
+    def staged(self, task: Task, node: str, now: float) -> None:
+        self.tasks[task] = None
+        if task.held_s.get(node) != LOST:
+            task.held_s[node] = now
+
+    def due(self, now: float) -> dict[str, list[Task]]:
+        """By node, the offloads that it should be asked to hold."""
+        due: dict[str, list[Task]] = {}
+        for task in self.tasks:
+            for node, held_s in task.held_s.items():
+                if held_s != LOST and now - held_s >= HOLD_GAP_S:
+                    due.setdefault(node, []).append(task)
+        return due
+
+    def answered(self, node: str, tasks: Sequence[Task], asked_s: float, held: list[bool]) -> None:
+        for task, is_held in zip(tasks, held, strict=True):
+            if task.held_s[node] != LOST:
+                task.held_s[node] = max(task.held_s[node], asked_s) if is_held else LOST
+
+    def withdraw_doubtful(self, task: Task, now: float) -> None:
+        """Before the vote: turn each yes that a node may no longer back into a no."""
+        for node, held_s in task.held_s.items():
+            if now - held_s > DOUBT_S:
+                for position in task.nodes[node]:
+                    if task.codes[position] <= codes.STORED:
+                        task.codes[position] = codes.NODE_UNHEALTHY

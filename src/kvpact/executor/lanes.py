@@ -1,0 +1,84 @@
+"""The batches for one node in one direction: their queue, their window, and how fast they move."""
+
+from collections import OrderedDict
+from math import inf
+
+from kvpact.backends.base import Batch
+
+WINDOW_BATCHES = 2
+BATCH_S = 0.1  # what is in flight cannot be overtaken or taken back, so a slow lane gets less
+SMALLEST_BATCH_BYTES = 1 << 20
+FIRST_BATCH_BYTES = 4 << 20
+RATE_MEMORY = 0.8  # the weight that earlier batches keep when another ends
+
+
+class Lane:
+    def __init__(self, writes: bool, slice_bytes: int, most_blocks: int) -> None:
+        self.writes = writes
+        self.queued: OrderedDict[Batch, None] = OrderedDict()  # of any size; see `take`
+        self.flying: dict[Batch, int] = {}  # oldest first, with the slices that each moves
+        self.flying_slices = 0  # their sum
+        self.batch_blocks = 1
+
+        # These mean something only while a batch flies.
+        self.moved_s = 0.0  # when it last made progress
+        self.progress: int | None = None  # the backend's count then; read once the lane is quiet
+        self.timed: tuple[float, int] | None = None  # the time and count when it began to lag
+
+        self._slice_bytes = slice_bytes
+        self._most_blocks = most_blocks
+        self._busy_from_s = 0.0  # the start of the time that `_busy_s` lacks
+        self._measured_s = -inf
+        self._moved_bytes, self._busy_s = float(FIRST_BATCH_BYTES), BATCH_S  # decaying sums
+        self._fit_batches()
+
+    def take(self) -> Batch:
+        """The next batch to send. Reloads take turns, and offloads go in order."""
+        batch, size = next(iter(self.queued)), self.batch_blocks
+        if len(batch.positions) <= size:
+            del self.queued[batch]
+            return batch
+        head = Batch(batch.task, batch.node, batch.step, batch.positions[:size], 0, batch.queued_s)
+        batch.positions = batch.positions[size:]
+        batch.task.batches[head] = None
+        if not self.writes:
+            self.queued.move_to_end(batch)
+        return head
+
+    def sent(self, batch: Batch, slices: int, now: float) -> None:
+        if not self.flying:
+            self.moved_s, self.progress, self.timed = now, None, None
+        if not self.flying_slices:
+            self._busy_from_s = now
+        self.flying[batch] = slices
+        self.flying_slices += slices
+
+    def lost(self, batch: Batch) -> None:
+        self.flying_slices -= self.flying.pop(batch)
+        self.progress = self.timed = None
+
+    def finished(self, batch: Batch, moved_slices: int, now: float) -> None:
+        self.flying_slices -= self.flying.pop(batch)
+        self.moved_s, self.progress = now, None
+        if moved_slices:
+            self._moved_bytes = self._moved_bytes * RATE_MEMORY + moved_slices * self._slice_bytes
+            self._busy_s = self._busy_s * RATE_MEMORY + now - self._busy_from_s
+            self._busy_from_s = self._measured_s = now
+            self._fit_batches()
+
+    def speed(self, now: float) -> tuple[float, float]:
+        """When the lane last showed its speed, and the bytes a second that it moves while busy.
+
+        A lane that has been waiting is no faster than if all that it carries arrived now.
+        """
+        rate = self._rate()
+        if self.flying_slices and (waited_s := now - self._busy_from_s) > BATCH_S:
+            return now, min(rate, self.flying_slices * self._slice_bytes / waited_s)
+        return self._measured_s, rate
+
+    def _rate(self) -> float:
+        return self._moved_bytes / max(self._busy_s, 1e-6)
+
+    def _fit_batches(self) -> None:
+        blocks = int(max(self._rate() * BATCH_S, SMALLEST_BATCH_BYTES)) // self._slice_bytes
+        self.batch_blocks = min(blocks, self._most_blocks) or 1

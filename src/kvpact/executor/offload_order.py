@@ -1,0 +1,97 @@
+"""Makes a replica's offloads of one key take effect in the order in which they were submitted.
+
+A node orders the writes of a block by when they become complete, and decides a claim when its
+first rank asks. Neither follows the order of submission, since ranks and links run at their own
+pace. So an offload that shares a block with an earlier one starts only once that one has its
+verdict. By then the earlier write is complete or can never be published.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from itertools import repeat
+
+from msgspec import Struct, field
+
+from kvpact.backends.base import Task
+
+# Ranks that submit two such offloads in opposite orders would wait for each other for ever.
+VERDICT_PATIENCE_S = 5.0
+
+
+class _Turn(Struct, eq=False):
+    task: Task
+    start: Callable[[], None]
+    earlier: int = 0  # turns that share a block with it and have not left
+    later: "list[_Turn]" = field(default_factory=list)  # those that count it in their `earlier`
+    decided: bool = False  # it leaves once it is decided and nothing is earlier
+    idle_s: float | None = None  # since when it has held others up with nothing left to send
+
+
+class OffloadOrder:
+    def __init__(self) -> None:
+        self._turns: dict[Task, _Turn] = {}  # of undecided offloads
+        self._latest: dict[bytes, _Turn] = {}  # for each block, the last turn that has not left
+        self._followed: dict[_Turn, None] = {}  # the turns that have later ones
+        self._free: deque[_Turn] = deque()  # nothing is earlier: each is to start or to leave
+
+    def enter(self, task: Task, start: Callable[[], None]) -> None:
+        """Calls `start` now or later, unless the task is decided first."""
+        turn = self._turns[task] = _Turn(task, start)
+        latest = self._latest
+        if latest and not latest.keys().isdisjoint(task.blocks):
+            for earlier in dict.fromkeys(filter(None, map(latest.get, task.blocks))):
+                earlier.later.append(turn)
+                self._followed[earlier] = None
+                turn.earlier += 1
+        latest.update(zip(task.blocks, repeat(turn)))
+        if not turn.earlier:
+            start()
+
+    def decided(self, task: Task) -> None:
+        if turn := self._turns.pop(task, None):
+            turn.decided = True
+            if not turn.earlier and turn not in self._free:
+                self._free.append(turn)
+                if len(self._free) == 1:  # or else a caller further up is at work on them
+                    self._advance()
+
+    def stuck(self, now: float) -> list[Task]:
+        """The offloads that have waited too long for a verdict that depends on other ranks."""
+        stuck = []
+        for turn in self._followed:
+            if turn.earlier or turn.task.batches:
+                continue
+            if turn.idle_s is None:
+                turn.idle_s = now
+            elif now - turn.idle_s > VERDICT_PATIENCE_S:
+                stuck += self._waiting_for(turn)
+        return stuck
+
+    def _waiting_for(self, turn: _Turn) -> list[Task]:
+        found: dict[_Turn, None] = {}
+        unvisited = list(turn.later)
+        while unvisited:
+            if (later := unvisited.pop()) not in found:
+                found[later] = None
+                unvisited += later.later
+        return [later.task for later in found if later.task.batches]
+
+    def _advance(self) -> None:
+        while self._free:
+            turn = self._free[0]
+            if not turn.decided:
+                turn.start()
+            if turn.decided:
+                self._leave(turn)
+            self._free.popleft()
+
+    def _leave(self, turn: _Turn) -> None:
+        latest, blocks = self._latest, turn.task.blocks
+        if turn.later:
+            del self._followed[turn]
+            blocks = [block for block in blocks if latest[block] is turn]
+        deque(map(latest.pop, blocks, repeat(None)), maxlen=0)
+        for later in turn.later:
+            later.earlier -= 1
+            if not later.earlier:
+                self._free.append(later)

@@ -1,0 +1,143 @@
+"""Tells a node that is busy from one that is silent, stalled or far slower than its peers.
+
+- Busy: bytes move, however few, or a ping is answered. Nothing happens to it.
+- Silent: it owes an answer, and nothing at all has come for as long as `Patience` allows.
+- Stalled: it answers, but one of its lanes has stopped moving. Only that lane's link is at fault.
+- Slow: a lane lags, and moves at a small fraction of the speed of the other nodes' lanes. Where a
+  shared link or the cores are the limit, all lanes lag alike, so none is slow.
+"""
+
+from collections import OrderedDict
+from dataclasses import dataclass, field
+from heapq import nlargest
+from math import inf
+from statistics import median_low
+
+from kvpact.backends.base import Backend, Batch, Task
+from kvpact.executor.lanes import Lane
+from kvpact.health.patience import LONGEST_TIMEOUT_S, PING_AFTER_S, SHORTEST_TIMEOUT_S, Patience
+from kvpact.health.tracker import Contact
+
+QUIET_S = 0.02  # a lane that ends batches more often than this is not looked into
+PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone do not add up to this
+PING_GAP_S = 0.2
+STALL_EXTRA_S = 0.5  # a lane is given this much longer than its node
+LAG_S = 0.4  # longer than a node waits for a rival's verdict
+LAG_AGAIN_S = 0.1  # for a node that is on trial after it was slow
+SLOW_RATIO = 10
+PEERS_COMPARED = 5  # those that showed their speed last
+PEER_MEMORY_S = 10.0
+
+
+@dataclass(slots=True, eq=False)
+class NodeState:
+    node: str
+    contact: Contact
+    reads: Lane  # it also carries the questions
+    writes: Lane
+    questions: OrderedDict[Batch, None] = field(default_factory=OrderedDict)  # queued; no slices
+    owed: OrderedDict[Task, tuple[bytes, float]] = field(default_factory=OrderedDict)  # until when
+    unwanted: dict[Batch, float] = field(default_factory=dict)  # flying; when to cut their links
+    linked: bool = False  # a probe has succeeded since a link last closed, so batches may go
+    probing: bool = False
+    crowded: bool = False  # the node had no room, so it gets a small window
+    greeting: bool = False  # its first probe has not ended
+    cause: str = ""  # of the last failure, while it lasts
+    turned_away: bool = False  # that failure was final
+    shown: tuple[bool, str] = (False, "")  # `greeting` and `cause`, as last announced
+    used_s: float = 0.0
+    heard_s: float = 0.0  # the last sign of life, or the start of the wait if that is later
+    pinged_s: float = -inf
+
+    @property
+    def queues(self) -> tuple[OrderedDict[Batch, None], ...]:
+        return self.questions, self.reads.queued, self.writes.queued
+
+    @property
+    def waiting(self) -> bool:
+        """Whether the node owes an answer."""
+        flying = self.reads.flying or self.writes.flying
+        return bool(flying or self.probing or (self.linked and self.owed))
+
+
+@dataclass(slots=True)
+class Finding:
+    silence: str = ""  # the cause, if the node is silent
+    congested: bool = False  # answers have lately been late from all over
+    ping: bool = False
+    stalled: Lane | None = None
+    slowness: str = ""  # the cause, if the node is slow
+
+
+class Watch:
+    def __init__(self, backend: Backend, in_use: dict[str, NodeState]) -> None:
+        self._backend = backend
+        self._in_use = in_use
+        self._patience = Patience()
+        self._timeout_s = SHORTEST_TIMEOUT_S
+        self._busy_tick_s = inf  # the last tick, if another was due soon after it
+
+    def tick(self, now: float, busy: bool) -> None:
+        if now - self._busy_tick_s > PING_AFTER_S:  # this process is short of CPU; so may nodes be
+            self._patience.note(now - self._busy_tick_s, now)
+        self._busy_tick_s = now if busy else inf
+        self._timeout_s = self._patience.timeout_s(now)
+
+    def heard(self, state: NodeState, now: float) -> None:
+        if now - state.heard_s > PING_AFTER_S and state.contact.connected and state.waiting:
+            self._patience.note(now - state.heard_s, now)
+        state.heard_s = now
+
+    def examine(self, state: NodeState, now: float) -> Finding:
+        """Call it at each tick while the node owes an answer."""
+        finding, timeout_s = Finding(), self._timeout_s
+        for lane in (state.reads, state.writes):
+            if not lane.flying:
+                continue
+            if now - lane.moved_s > QUIET_S:
+                self._look_for_progress(state, lane, now)
+            if now - lane.moved_s > min(timeout_s + STALL_EXTRA_S, LONGEST_TIMEOUT_S):
+                finding.stalled = lane
+            finding.slowness = finding.slowness or self._slowness(state, lane, now)
+        silence_s = now - state.heard_s
+        if silence_s > timeout_s:
+            finding.silence = f"no answer for {timeout_s:.1f} s"
+            finding.congested = timeout_s > SHORTEST_TIMEOUT_S
+        elif silence_s > PING_AFTER_S and state.contact.connected:
+            finding.ping = now - state.pinged_s > (PING_GAP_S if state.probing else PING_AFTER_S)
+        return finding
+
+    def _look_for_progress(self, state: NodeState, lane: Lane, now: float) -> None:
+        progress = self._backend.progress(state.node, lane.writes)
+        if lane.progress is None:
+            lane.progress = progress
+        elif progress - lane.progress >= PROGRESS_BYTES:
+            lane.moved_s, lane.progress = now, progress
+            self.heard(state, now)
+
+    def _slowness(self, state: NodeState, lane: Lane, now: float) -> str:
+        oldest = next((batch for batch, slices in lane.flying.items() if slices), None)
+        if oldest is None or (lane.timed and oldest.queued_s > lane.timed[0]):
+            lane.timed = None  # it has caught up
+        if oldest is None or now - oldest.queued_s < QUIET_S:
+            return ""
+        began_s, count = lane.timed or (-inf, 0)
+        if now - began_s < (LAG_AGAIN_S if state.contact.on_trial else LAG_S):
+            return ""
+        progress = self._backend.progress(state.node, lane.writes)
+        lane.timed = (now, progress)
+        if began_s == -inf or now - state.heard_s > 2 * PING_AFTER_S:  # silent, rather
+            return ""
+        rate, usual = (progress - count) / (now - began_s), self._usual_rate(state, lane, now)
+        if rate * SLOW_RATIO >= usual:
+            return ""
+        return f"it moves {rate / 1e6:.1f} MB/s, and other nodes {usual / 1e6:.0f}"
+
+    def _usual_rate(self, state: NodeState, lane: Lane, now: float) -> float:
+        speeds = [
+            (peer.writes if lane.writes else peer.reads).speed(now)
+            for peer in self._in_use.values()
+            if peer is not state
+        ]
+        latest = nlargest(PEERS_COMPARED, speeds)
+        return median_low([rate for at_s, rate in latest if now - at_s < PEER_MEMORY_S] or [0.0])

@@ -1,0 +1,31 @@
+"""How long a rank waits for a silent node.
+
+A paused node and a busy one look alike for a while: both say nothing. They differ in what came
+before. Where links or cores are saturated, silences grow longer and still end in an answer, and
+the rank itself runs late. So the timeout follows the longest recent delay that proved harmless.
+Timeouts themselves do not count, or one paused node would make the next one slow to notice.
+"""
+
+PING_AFTER_S = 0.1  # of silence; a node that is alive answers a ping at once
+SHORTEST_TIMEOUT_S = 0.5
+LONGEST_TIMEOUT_S = 1.5  # a completion is promised within 2 s of a fault
+MARGIN = 8  # the timeout, in units of the longest harmless delay
+HALF_LIFE_S = 3.0
+
+
+class Patience:
+    def __init__(self) -> None:
+        self._delay_s = 0.0  # the longest harmless one, as of `_noted_s`
+        self._noted_s = 0.0
+
+    def note(self, silence_s: float, now: float) -> None:
+        """A silence ended in an answer. Before the ping there may have been nothing to say."""
+        self._delay_s = max(self._remembered_s(now), silence_s - PING_AFTER_S)
+        self._noted_s = now
+
+    def timeout_s(self, now: float) -> float:
+        return min(max(MARGIN * self._remembered_s(now), SHORTEST_TIMEOUT_S), LONGEST_TIMEOUT_S)
+
+    def _remembered_s(self, now: float) -> float:
+        remembered_s: float = self._delay_s * 0.5 ** ((now - self._noted_s) / HALF_LIFE_S)
+        return remembered_s
