@@ -137,7 +137,8 @@ class NodeLink:
             self._tell(task.identity)
         blocks, version = list(pick(task.blocks, positions)), task.map_version
         if step is GET:
-            get = Get(request_id, version, task.part, blocks, task.patient, task.counts)
+            counts = not task.part.rank if task.counts is None else task.counts
+            get = Get(request_id, version, task.part, blocks, task.patient, counts)
             if self._has_hot and (offered := self._copies.of(blocks)):
                 self._offered[request_id], get.held = offered, list(offered)
             self._tell(get)
