@@ -3,6 +3,7 @@
 from kvpact.client.executor import Executor
 from kvpact.client.pool import HostPool, Span
 from kvpact.client.results import (
+    ChainEnd,
     Completion,
     GenerationError,
     Kind,
@@ -16,6 +17,7 @@ from kvpact.client.stats import Stats
 from kvpact.identity import Namespace, derive_key
 
 __all__ = [
+    "ChainEnd",
     "Completion",
     "Executor",
     "GenerationError",

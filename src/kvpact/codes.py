@@ -25,6 +25,7 @@ REPLICA_INCOMPLETE: Final = 16
 EXECUTOR_DOWN: Final = 17
 UNDECIDED: Final = 18
 REFUSED: Final = 19
+OVERLOADED: Final = 20  # the leader shed the operation before its bytes moved
 
 
 def any_yes(codes: bytes | bytearray) -> bool:

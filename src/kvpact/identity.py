@@ -32,9 +32,10 @@ def generation_id(name: str) -> bytes:
     return digest("generation", name)
 
 
-def block_ids(scope: bytes, lengths: bytes, keys: bytes) -> list[bytes]:
-    """What the store calls each key's block. `scope` is a digest of the whole identity."""
-    fresh, ids, start = blake2b(scope, digest_size=ID_BYTES).copy, [], 0
+def block_ids(scope: bytes, lengths: bytes, keys: bytes, size: int = ID_BYTES) -> list[bytes]:
+    """What the store calls each key's block. `scope` is a digest of the whole identity. A placed
+    block's id is its place followed by a shorter one of these."""
+    fresh, ids, start = blake2b(scope, digest_size=size).copy, [], 0
     for length in lengths:
         state = fresh()
         state.update(keys[start : start + length])

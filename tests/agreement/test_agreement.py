@@ -1,6 +1,6 @@
 """Transcripts: each step is an input, and what every rank then has to say."""
 
-from collections import deque
+from collections import Counter, deque
 from random import Random
 
 import pytest
@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from kvpact import codes
 from kvpact.agreement.member import Member
-from kvpact.agreement.messages import Decided, Learned, Phase, Sealed, Settled, Vote
+from kvpact.agreement.messages import Decided, Learned, Offer, Phase, Sealed, Settled, Started, Vote
 from kvpact.agreement.tally import combine
 
 NAMES = {value: name.lower() for name, value in vars(codes).items() if isinstance(value, int)}
@@ -27,6 +27,8 @@ class Replica:
         self._rng = Random(0)
         self._queues = {}
         self._said = []
+        self._started = {}
+        self._repeats = Counter()
         for rank in range(size):
             self.start(rank)
         self.wait(0.05)
@@ -52,13 +54,32 @@ class Replica:
             member.link_down(rank, self.now)
         return dead
 
-    def open(self, ranks, op_id, digest=b"keys", handle=None):
+    def open(self, ranks, op_id):
         for rank in ranks:
-            self.members[rank].open(handle or op_id, 0, op_id, digest, self.now)
+            self.members[rank].open(op_id, (0, op_id), self.now)
+            self._started[rank, op_id] = (0, op_id)
+
+    def call(self, ranks, handle, keys=b"keys", refused=False, heard=True):
+        """An offload without an id. One that is not `heard` never reaches the executor."""
+        for rank in ranks:
+            offer = Offer(0, keys, self._repeats[rank, keys])
+            self._repeats[rank, keys] += 1
+            if heard and refused:
+                self.members[rank].decline(offer)
+            elif heard:
+                self.members[rank].open(handle, offer, self.now)
+
+    def store(self, handle, keys=b"keys"):
+        """Every rank makes the call and, if it is paired, votes yes."""
+        self.call(range(self.size), handle, keys)
+        said = self.wait()
+        self.vote(range(self.size), handle)
+        return said + self.wait(0.05)
 
     def vote(self, ranks, handle, code=codes.STORED, write=b"write--1"):
         for rank in ranks:
-            self.members[rank].vote(handle, b"keys", bytes([code]), write)
+            if operation := self._started.get((rank, handle)):
+                self.members[rank].vote(handle, Vote(operation, b"keys", bytes([code]), write))
 
     def wait(self, seconds=0.0):
         """Let time pass, and return the verdicts reported meanwhile."""
@@ -88,6 +109,8 @@ class Replica:
         for event in member.events:
             if isinstance(event, Decided):
                 self._said.append(f"{rank}: {NAMES[event.codes[0]]}")
+            elif isinstance(event, Started):
+                self._started[rank, event.handle] = event.operation
             elif isinstance(event, Learned):
                 self._said.append(f"{rank}: learned {NAMES[event.entry.codes[0]]}")
             elif isinstance(event, Settled) and event.code == codes.UNDECIDED:
@@ -230,16 +253,64 @@ def test_a_rank_that_talks_but_falls_behind_ends_the_epoch():
     assert replica.wait(0.3) == ["2: stored"]
 
 
-def test_a_call_without_an_id_can_be_repeated_right_after_a_rank_skipped_it():
+STORED = ["0: stored", "1: stored"]
+LATE = ["0: peer_late", "1: peer_late"]
+
+
+def test_a_refusal_without_an_id_fails_that_call_and_not_the_next():
     replica = Replica(2)
-    replica.open([0], None, handle=1)
+    replica.call([0], 1)
+    replica.call([1], 1, refused=True)
+    assert replica.store(2) == ["0: peer_refused", *STORED]
+
+
+def test_a_refusal_that_no_executor_heard_of_is_not_paired_over():
+    replica = Replica(2)
+    replica.call([0], 1)
+    replica.call([1], 1, heard=False)
+    assert replica.store(2) == ["0: peer_late", *LATE]
+
+
+def test_a_late_call_without_an_id_is_not_paired_with_the_peers_next():
+    replica = Replica(2)
+    replica.call([0], 1)
     assert replica.wait(1.1) == ["0: peer_late"]
-    replica.open([1], None, handle=2)
-    assert replica.wait(0.1) == []
-    replica.open([0], None, handle=2)
+    replica.call([1], 1)
+    replica.call([0], 2)
+    assert replica.wait() == LATE
+
+
+def test_an_offload_fails_if_a_rank_may_have_skipped_it():
+    replica = Replica(2)
+    replica.call([0], 1)
+    replica.call([1], 2)  # it skipped the first, which nobody can know yet
     replica.wait()
+    replica.call([0], 2)
+    replica.vote([0], 1)
+    replica.vote([1], 2)
+    assert replica.wait(0.9) == []
+    assert replica.wait(0.2) == ["0: peer_late", "0: peer_skipped", "1: peer_skipped"]
+
+
+def test_repeated_offloads_are_stored_once_a_lagging_rank_has_made_them_all():
+    replica = Replica(2)
+    replica.call([0, 1], 1)
+    replica.call([0], 2)
+    replica.wait()
+    replica.vote([0, 1], 1)
+    assert replica.wait(0.5) == []
+    replica.call([1], 2)
+    assert replica.wait() == STORED
     replica.vote([0, 1], 2)
-    assert replica.wait() == ["0: stored", "1: stored"]
+    assert replica.wait() == STORED
+
+
+def test_keys_in_doubt_work_again_once_the_ranks_are_in_step_and_others_at_once():
+    replica = Replica(2)
+    replica.call([0], 1)
+    assert replica.wait(1.1) == ["0: peer_late"]
+    assert replica.store(2, b"other keys") == STORED
+    assert [replica.store(handle) for handle in range(3, 7)] == [LATE, LATE, STORED, STORED]
 
 
 ONE_BLOCK = st.tuples(st.integers(codes.STAGED, codes.ABSENT), st.sampled_from([b"a", b"b"]))

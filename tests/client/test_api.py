@@ -19,6 +19,7 @@ from kvpact import (
     Span,
     Verdict,
 )
+from kvpact.linux import memfd_create
 
 
 def test_misuse_raises_and_changes_nothing(cluster):
@@ -49,6 +50,8 @@ def test_misuse_raises_and_changes_nothing(cluster):
     assert executor.stats().verdicts == {"stored": 2, "hit": 2, "miss": 1}
     with pytest.raises(TypeError, match="neither true nor false"):
         bool(Verdict.MISS)
+    with pytest.raises(TypeError, match="one boolean for each block"):
+        bool(executor.reload(7, [b"absent"], [0]).result(10).ok)
 
 
 def test_fileno_is_readable_while_completions_wait(cluster):
@@ -170,7 +173,7 @@ def test_a_wrapped_pool_of_spans_reads_what_a_plain_one_wrote(cluster):
     writer = cluster.replica(1, slice_bytes=700_000)
     writer.fill(0, "x")
     assert writer.run("offload", [b"a"], [0]).ok == (True,)
-    file = os.memfd_create("engine")
+    file = memfd_create("engine")
     os.ftruncate(file, 3 * 700_000)
     pool = HostPool.wrap(file, 3, [Span(3 * 1000, 699_000, 699_000), Span(0, 1000, 1000)])
     os.close(file)

@@ -3,15 +3,18 @@
 import os
 from array import array
 from collections import Counter, deque
+from itertools import pairwise
 from random import Random
 
 import numpy
 import pytest
 
 from kvpact import HostPool, Namespace, Span, derive_key
+from kvpact.chains import RUN, hash_of, placed_keys
 from kvpact.client.arguments import checked_keys, checked_slots
 from kvpact.client.slots import SlotClaims
 from kvpact.ipc.ring import Ring
+from kvpact.linux import memfd_create
 from kvpact.sizes import parse_size
 
 
@@ -55,7 +58,7 @@ def test_slots_are_in_use_exactly_while_an_operation_has_them(seed):
 
 
 def test_wrap_accepts_exactly_the_layouts_whose_slots_share_no_byte():
-    rng, file = Random(1), os.memfd_create("layouts")
+    rng, file = Random(1), memfd_create("layouts")
     os.ftruncate(file, 40)
     for _ in range(3000):
         slots = rng.randint(1, 4)
@@ -101,7 +104,23 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
     keys = [rng.randbytes(rng.choice((1, 7, 64))) for _ in range(rng.choice((1, 5, 4096)))]
     slots = [rng.randrange(70_000) for _ in keys]
     kind, numbers = rng.choice((bytes, bytearray, memoryview)), rng.choice((int, numpy.int64))
-    assert checked_keys(map(kind, keys)) == (tuple(keys), bytes(map(len, keys)), b"".join(keys))
+    lengths, joined = bytes(map(len, keys)), b"".join(keys)
+    assert checked_keys(map(kind, keys)) == (tuple(keys), lengths, joined, b"", None)
+    cuts = sorted({0, len(keys), *rng.choices(range(len(keys)), k=3)})
+    runs = [(rng.getrandbits(32), end - start) for start, end in pairwise(cuts)]
+    generation = rng.randbytes(16)
+    placed = placed_keys(generation, runs, keys)
+    packed_runs = b"".join(RUN.pack(*run) for run in runs)
+    assert checked_keys(map(kind, placed)) == (
+        tuple(placed),
+        lengths,
+        joined,
+        packed_runs,
+        generation,
+    )
+    assert list(map(hash_of, placed)) == keys
+    with pytest.raises(ValueError, match="not both"):
+        checked_keys([*placed[:5], b"plain"])
     expected = (tuple(slots), array("I", slots).tobytes())
     assert checked_slots(map(numbers, slots), len(keys), 70_000) == expected
     for outside in (-1, 70_000, 2**32, 2**70):

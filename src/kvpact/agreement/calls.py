@@ -9,13 +9,14 @@ from collections import OrderedDict
 from kvpact import codes
 from kvpact.agreement.messages import (
     KINDS,
-    LANES,
     NO_ID,
+    SERIES,
     Decided,
     Entry,
     Event,
-    Match,
+    Offer,
     Operation,
+    Pairing,
     Report,
     Started,
     Vote,
@@ -28,16 +29,19 @@ class Calls:
     def __init__(self, rank: int, events: list[Event]) -> None:
         self._rank = rank
         self._events = events
-        self._handles: dict[Operation, int] = {}
+        # Every call without a verdict, by handle and oldest first. Each is either unpaired, or has
+        # an operation; of those, the ones that this rank has yet to vote on are also unvoted.
+        self.opened_s: OrderedDict[int, float] = OrderedDict()
+        self._unpaired: set[int] = set()
         self._operations: dict[int, Operation] = {}
-        self._unvoted: list[OrderedDict[int, None]] = [OrderedDict() for _ in range(LANES)]
-        self._unmatched: set[int] = set()
-        self.opened_s: dict[int, float] = {}  # by handle, oldest first
-        self._seen = [NO_ID] * LANES
+        self._handles: dict[Operation, int] = {}
+        self._unvoted: list[OrderedDict[int, None]] = [OrderedDict() for _ in range(SERIES)]
+        self._seen = [NO_ID] * SERIES  # the last id taken or refused
+        self._closed: OrderedDict[Operation, int] = OrderedDict()  # failed, and with what code
+        # What the leader has yet to be told.
         self._votes: list[Vote] = []
-        self._offers: list[tuple[int, int, bytes]] = []
-        self._closed: OrderedDict[Operation, int] = OrderedDict()
-        self.unreported = False
+        self._offers: list[Offer] = []
+        self.unreported = False  # `_seen` has changed
 
     @property
     def urgent(self) -> bool:
@@ -45,67 +49,71 @@ class Calls:
 
     @property
     def waiting(self) -> bool:
-        return bool(self._operations or self._unmatched or self.unreported)
+        return bool(self.opened_s or self.unreported)
+
+    def open(self, handle: int, call: Operation | Offer, now: float) -> None:
+        assert handle not in self.opened_s
+        self.opened_s[handle] = now
+        if isinstance(call, Offer):
+            self._unpaired.add(handle)
+            self._offers.append(Offer(call.kind, call.keys, call.repeats, handle))
+        else:
+            self._start(handle, call)
+
+    def paired(self, pairing: Pairing) -> None:
+        handle = pairing.handles[self._rank]
+        if handle is None or handle not in self._unpaired:
+            if pairing.operation:
+                self.decline(pairing.operation, codes.CANCELLED)
+        elif pairing.operation:
+            self._unpaired.remove(handle)
+            self._start(handle, pairing.operation)
+        else:
+            self._fail_unpaired(handle, pairing.code)
 
     def pass_over(self, operation: Operation) -> None:
-        lane, op_id = operation
-        self._seen[lane] = max(op_id, self._seen[lane])
+        series, op_id = operation
+        self._seen[series] = max(op_id, self._seen[series])
         self.unreported = True
 
-    def start(self, handle: int, operation: Operation) -> None:
-        self.pass_over(operation)
-        if code := self._closed.get(operation):
-            self._decide(Decided(handle, codes.whole(code)))
+    def decline(self, call: Operation | Offer, code: int) -> None:
+        if isinstance(call, Offer):
+            self._offers.append(call)
             return
-        self._handles[operation] = handle
-        self._operations[handle] = operation
-        self._unvoted[operation[0]][operation[1]] = None
-        self._events.append(Started(handle, operation))
+        self.pass_over(call)
+        if call not in self._closed:
+            self._votes.append(Vote(call, b"", codes.whole(code)))
 
-    def offer(self, handle: int, kind: int, digest: bytes) -> None:
-        self._unmatched.add(handle)
-        self._offers.append((handle, KINDS + kind, digest))
-
-    def match(self, match: Match) -> None:
-        handle = match.handles[self._rank]
-        if handle is None or handle not in self._unmatched:
-            if match.operation:
-                self.decline(match.operation, codes.CANCELLED)
-        elif match.operation:
-            self._unmatched.remove(handle)
-            self.start(handle, match.operation)
-        else:
-            self._fail_unmatched(handle, codes.PEER_LATE)
-
-    def decline(self, operation: Operation, code: int) -> None:
-        self.pass_over(operation)
-        if operation not in self._closed:
-            self._votes.append(Vote(operation, b"", codes.whole(code), b""))
-
-    def vote(self, handle: int, digest: bytes, block_codes: bytes, stamps: bytes) -> None:
-        operation = self._operations.get(handle)
-        if operation is None:
+    def vote(self, handle: int, vote: Vote) -> None:
+        if handle not in self._operations:
             return
-        del self._unvoted[operation[0]][operation[1]]
-        self._votes.append(Vote(operation, digest, block_codes, stamps))
-        if not codes.any_yes(block_codes):
-            self._finish(operation, block_codes)
+        series, op_id = vote.operation
+        assert self._operations[handle] == vote.operation
+        assert op_id in self._unvoted[series], "a rank votes once"
+        del self._unvoted[series][op_id]
+        self._votes.append(vote)
+        if not codes.any_yes(vote.codes):
+            self._finish(vote.operation, vote.codes)
 
-    def cancel(self, handle: int) -> None:
-        if handle in self._unmatched:
-            self._fail_unmatched(handle, codes.CANCELLED)
+    def cancel(self, handle: int, code: int) -> None:
+        if handle in self._unpaired:
+            self._fail_unpaired(handle, code)
         elif operation := self._operations.get(handle):
-            self.decline(operation, codes.CANCELLED)
+            self.decline(operation, code)
             if operation[1] in self._unvoted[operation[0]]:
-                self._finish(operation, codes.whole(codes.CANCELLED))
+                self._finish(operation, codes.whole(code))
 
-    def apply(self, entry: Entry, publisher: bool) -> None:
-        if entry.operation in self._handles:
-            self._finish(entry.operation, entry.codes, publisher)
-        if not codes.any_yes(entry.codes):
-            self._closed[entry.operation] = max(entry.codes)
+    def apply(self, entry: Entry, index: int) -> None:
+        operation = entry.operation
+        if codes.any_yes(entry.codes):
+            voted = operation in self._handles and operation[1] not in self._unvoted[operation[0]]
+            assert voted, "a positive verdict needs this rank's yes"
+        else:
+            self._closed[operation] = max(entry.codes)
             if len(self._closed) > MAX_CLOSED:
                 self._closed.popitem(last=False)
+        if operation in self._handles:
+            self._finish(operation, entry.codes, index, entry.plan)
 
     def report(self, epoch: int, accepted: int, applied: int) -> Report:
         floors = [
@@ -118,28 +126,41 @@ class Calls:
 
     def fail_unvoted(self) -> None:
         verdict = codes.whole(codes.REPLICA_INCOMPLETE)
-        for handle in sorted(self._unmatched):
-            self._fail_unmatched(handle, codes.REPLICA_INCOMPLETE)
+        for handle in sorted(self._unpaired):
+            self._fail_unpaired(handle, codes.REPLICA_INCOMPLETE)
         self._votes, self._offers = [], []
-        for lane, unvoted in enumerate(self._unvoted):
+        for series, unvoted in enumerate(self._unvoted):
             for op_id in list(unvoted):
-                self._finish((lane, op_id), verdict)
+                self._finish((series, op_id), verdict)
 
     def end_epoch(self, code: int) -> None:
         for operation in list(self._handles):
             self._finish(operation, codes.whole(code))
-        self._seen[KINDS:] = [NO_ID] * KINDS
+        self._seen[KINDS:] = [NO_ID] * (SERIES - KINDS)
         self._closed.clear()
 
-    def _fail_unmatched(self, handle: int, code: int) -> None:
-        self._unmatched.remove(handle)
+    def _start(self, handle: int, operation: Operation) -> None:
+        self.pass_over(operation)
+        if code := self._closed.get(operation):
+            self._decide(Decided(handle, codes.whole(code)))
+            return
+        assert operation not in self._handles, "an id is used once"
+        self._handles[operation] = handle
+        self._operations[handle] = operation
+        self._unvoted[operation[0]][operation[1]] = None
+        self._events.append(Started(handle, operation))
+
+    def _fail_unpaired(self, handle: int, code: int) -> None:
+        self._unpaired.remove(handle)
         self._decide(Decided(handle, codes.whole(code)))
 
-    def _finish(self, operation: Operation, verdict: bytes, publisher: bool = False) -> None:
+    def _finish(
+        self, operation: Operation, verdict: bytes, index: int | None = None, plan: bytes = b""
+    ) -> None:
         handle = self._handles.pop(operation)
         del self._operations[handle]
         self._unvoted[operation[0]].pop(operation[1], None)
-        self._decide(Decided(handle, verdict, publisher))
+        self._decide(Decided(handle, verdict, index, plan))
 
     def _decide(self, verdict: Decided) -> None:
         del self.opened_s[verdict.handle]

@@ -8,8 +8,8 @@ from collections import OrderedDict
 
 from kvpact import codes
 from kvpact.agreement.calls import MAX_CLOSED
-from kvpact.agreement.matcher import Matcher
-from kvpact.agreement.messages import Append, Entry, Match, Operation, Report, Tail
+from kvpact.agreement.messages import Append, Entry, Operation, Report, Tail
+from kvpact.agreement.pairing import Pairer
 from kvpact.agreement.tally import Tally
 
 LEADER = 0
@@ -21,7 +21,7 @@ def majority(size: int) -> int:
 
 class Log:
     def __init__(self) -> None:
-        self.base = 0
+        self.base = 0  # the index of the first entry that is still kept
         self.entries: list[Entry] = []
 
     @property
@@ -29,6 +29,7 @@ class Log:
         return self.base + len(self.entries)
 
     def between(self, start: int, end: int) -> list[Entry]:
+        assert self.base <= start <= end <= self.end
         return self.entries[start - self.base : end - self.base]
 
     def trim(self, stable: int) -> None:
@@ -46,18 +47,21 @@ class Leader:
         self._log = log
         self._failed: OrderedDict[Operation, tuple[int, int]] = OrderedDict()  # index and code
         self._tally = Tally(size, peer_timeout_s)
-        self._matcher = Matcher(size, peer_timeout_s)
-        self._matches: list[Match] = []
-        self._accepted = [0] * size
-        self._applied = [0] * size
-        self._sent = 0
+        self._pairer = Pairer(size, peer_timeout_s, self._append)
+        self._accepted = [0] * size  # by rank: how many entries it holds
+        self._applied = [0] * size  # by rank: how many it has acted on
+        self._sent = 0  # entries
         self._sent_commit = 0
-        self._awaited = 0
+        self._awaited = 0  # the length of log that every rank should have held since `_awaited_s`
         self._awaited_s = self._round_trip_s = 0.0
 
     @property
     def waiting(self) -> bool:
-        return bool(self._tally.open or self._matcher.waiting)
+        return bool(self._tally.open or self._pairer.waiting)
+
+    def all_have_called(self, operation: Operation) -> bool:
+        series, op_id = operation
+        return all(seen[series] >= op_id for seen in self._tally.seen)
 
     def take(self, rank: int, report: Report, now: float) -> None:
         self._accepted[rank] = report.accepted
@@ -65,21 +69,20 @@ class Leader:
         self._round_trip_s = max(self._round_trip_s, now - report.echo_s)
         self._tally.seen[rank] = report.seen
         self._tally.floors[rank] = report.floors
+        for offer in report.offers:  # before the votes, which they may put in doubt
+            self._pairer.take(rank, offer, now)
         for vote in report.votes:
             if failure := self._failed.get(vote.operation):
                 # A late voter that has applied the entry, and forgotten it, is answered again.
                 if report.applied > failure[0] and codes.any_yes(vote.codes):
                     self._append(Entry(vote.operation, codes.whole(failure[1])))
             elif entry := self._tally.add(rank, vote, now):
-                self._append(entry)
-        for handle, lane, digest in report.offers:
-            if match := self._matcher.offer(rank, handle, lane, digest, now):
-                self._matches.append(match)
+                self._pairer.conclude(entry, now)
 
     def tick(self, now: float) -> None:
         for entry in self._tally.close_hopeless(now):
-            self._append(entry)
-        self._matches += self._matcher.expire(now)
+            self._pairer.conclude(entry, now)
+        self._pairer.expire(now)
 
     def laggard(self, now: float, limit_s: float) -> int | None:
         """A rank that has left an entry unacknowledged for too long, though it may still talk."""
@@ -92,16 +95,20 @@ class Leader:
         """Everything that has become ready since the last call, as one message."""
         end = self._accepted[LEADER] = self._log.end
         commit = sorted(self._accepted)[-majority(len(self._accepted))]
-        if not (heartbeat or end > self._sent or commit > self._sent_commit or self._matches):
+        assert commit >= self._sent_commit, "what is committed stays so"
+        pairings, self._pairer.pairings = self._pairer.pairings, []
+        if not (heartbeat or end > self._sent or commit > self._sent_commit or pairings):
             return None
         entries = self._log.between(self._sent, end)
-        append = Append(self._epoch, self._sent, entries, self._matches, commit, min(self._applied))
+        append = Append(self._epoch, self._sent, entries, pairings, commit, min(self._applied))
         append.sent_s, append.round_trip_s, self._round_trip_s = now, self._round_trip_s, 0.0
-        self._sent, self._sent_commit, self._matches = end, commit, []
+        self._sent, self._sent_commit = end, commit
         return append
 
     def _append(self, entry: Entry) -> None:
-        if not codes.any_yes(entry.codes):
+        if codes.any_yes(entry.codes):
+            assert entry.operation not in self._failed, "a positive entry comes first"
+        else:
             self._failed[entry.operation] = (self._log.end, max(entry.codes))
             if len(self._failed) > MAX_CLOSED:
                 self._failed.popitem(last=False)

@@ -6,6 +6,13 @@ next epoch takes a fresh ticket from every rank, which a rank issues only after 
 last one. So a rank is in doubt about one epoch at most, and its peers keep that epoch's log for
 as long as it is.
 
+| Phase   | The rank                             | Leaves it when                    | For     |
+|---------|--------------------------------------|-----------------------------------|---------|
+| SETTLED | refuses calls, and offers a ticket   | the leader names a roster with it | RUNNING |
+| RUNNING | takes calls, votes, follows the log  | it or a peer doubts any rank      | SEALING |
+| SEALING | refuses calls, acknowledges no entry | it learns the final log, or that  | SETTLED |
+|         |                                      | the epoch's majority is gone      |         |
+
 Links must deliver in order or break, and report the break. The caller acts on `events`, and
 records `Joined`, `Settled` and `applied` where a successor finds them, before it sends `outbox`.
 """
@@ -28,6 +35,8 @@ from kvpact.agreement.messages import (
     Joined,
     Learned,
     Message,
+    Offer,
+    Operation,
     Outbox,
     Phase,
     Prepare,
@@ -39,6 +48,7 @@ from kvpact.agreement.messages import (
     Settled,
     Status,
     Tail,
+    Vote,
 )
 from kvpact.agreement.pace import OVERDUE_S, Pace
 from kvpact.agreement.seal import Seal
@@ -68,28 +78,29 @@ class Member:
         """`inherited` is the epoch that this rank's last executor died in, after `applied`."""
         self.rank = rank
         self.size = size
-        self.incarnation = rng.getrandbits(62) + 1
+        self.incarnation = rng.getrandbits(62) + 1  # names this executor process
         self.events: list[Event] = []
         self.outbox: Outbox = []
         self.phase = Phase.SEALING if inherited else Phase.SETTLED
-        self.roster = inherited
+        self.roster = inherited  # of the current epoch, or else the last one
         self.epoch = epoch_id(inherited)
-        self.applied = applied
+        self.applied = applied  # log entries acted on; never more than are committed
         self._peer_timeout_s = peer_timeout_s
         self._rng = rng
         self._peers = tuple(peer for peer in range(size) if peer != rank)
         self._watched = self._peers if rank == LEADER else (LEADER,)
+        # Each rank's executor process as last seen, or 0 for one that has never been seen.
         self._incarnations = [self.incarnation if r == rank else 0 for r in range(size)]
-        self._serial = 0
+        self._serial = 0  # of the ticket on offer; it rises once a roster has named that ticket
         self._calls = Calls(rank, self.events)
         self._log = Log()
         self._pace = Pace()
-        self._leader: Leader | None = None
-        self._seal: Seal | None = None
-        self._sealed: Sealed | None = None
-        self._statuses: dict[int, tuple[Status, float]] = {}
+        self._leader: Leader | None = None  # on the leading rank, while RUNNING
+        self._seal: Seal | None = None  # while SEALING, unless the epoch is a predecessor's
+        self._sealed: Sealed | None = None  # the last epoch's final log, for peers still in doubt
+        self._statuses: dict[int, tuple[Status, float]] = {}  # each peer's last, and when it came
         self._heard_s = [0.0] * size
-        self._acknowledged = 0
+        self._acknowledged = 0  # how much of the log the leader has been told of
         self._report_due = False
         self._heartbeat_s = self._propose_s = 0.0
         self._retry_s = SEAL_RETRY_S
@@ -101,32 +112,32 @@ class Member:
             return self.phase is Phase.SETTLED or self._seal is None
         return not (self._calls.waiting or (self._leader and self._leader.waiting))
 
-    def open(self, handle: int, kind: int, op_id: int | None, digest: bytes, now: float) -> None:
+    def open(self, handle: int, call: Operation | Offer, now: float) -> None:
         """Take a call. It gets one `Decided`, after `Started` if it is worth any I/O."""
-        if self.phase is not Phase.RUNNING:
-            if op_id is not None:
-                self._calls.pass_over((kind, op_id))
-            self.events.append(Decided(handle, codes.whole(codes.REPLICA_INCOMPLETE)))
-            return
-        self._calls.opened_s[handle] = now
-        if op_id is None:
-            self._calls.offer(handle, kind, digest)
+        if self.phase is Phase.RUNNING:
+            self._calls.open(handle, call, now)
         else:
-            self._calls.start(handle, (kind, op_id))
+            self.decline(call)
+            self.events.append(Decided(handle, codes.whole(codes.REPLICA_INCOMPLETE)))
 
-    def decline(self, kind: int, op_id: int) -> None:
+    def decline(self, call: Operation | Offer) -> None:
         """Tell the peers that this rank refused a call."""
         if self.phase is Phase.RUNNING:
-            self._calls.decline((kind, op_id), codes.PEER_REFUSED)
-        else:
-            self._calls.pass_over((kind, op_id))
+            self._calls.decline(call, codes.PEER_REFUSED)
+        elif not isinstance(call, Offer):
+            self._calls.pass_over(call)
 
-    def vote(self, handle: int, digest: bytes, block_codes: bytes, stamps: bytes) -> None:
-        self._calls.vote(handle, digest, block_codes, stamps)
+    def vote(self, handle: int, vote: Vote) -> None:
+        """A vote that comes after the call's verdict is ignored."""
+        self._calls.vote(handle, vote)
 
-    def cancel(self, handle: int) -> None:
+    def cancel(self, handle: int, code: int = codes.CANCELLED) -> None:
         if self.phase is Phase.RUNNING:
-            self._calls.cancel(handle)
+            self._calls.cancel(handle, code)
+
+    def all_have_called(self, operation: Operation) -> bool:
+        """Whether the leader knows that no rank is late for the operation."""
+        return self._leader is not None and self._leader.all_have_called(operation)
 
     def link_up(self, peer: int, incarnation: int, now: float) -> None:
         self.link_down(peer, now)
@@ -211,16 +222,18 @@ class Member:
             self._follow(append)
 
     def _follow(self, append: Append) -> None:
+        assert append.commit <= self._log.end, "the leader commits only what it has sent"
         if append.commit > self.applied:
             self._apply(self._log.between(self.applied, append.commit))
         if self.phase is Phase.RUNNING:
+            assert append.stable <= self.applied, "an entry is kept until every rank applies it"
             self._log.trim(append.stable)
-            for match in append.matches:
-                self._calls.match(match)
+            for pairing in append.pairings:
+                self._calls.paired(pairing)
 
     def _apply(self, entries: list[Entry]) -> None:
         for entry in entries:
-            self._calls.apply(entry, publisher=self.applied % self.size == self.rank)
+            self._calls.apply(entry, self.applied)
             self.applied += 1
 
     def _status(self) -> Status:
@@ -273,6 +286,9 @@ class Member:
             self.outbox.append((self._peers, self._status()))
 
     def _join(self, roster: Roster, now: float) -> None:
+        assert self.phase is Phase.SETTLED, "a rank is in doubt about one epoch at most"
+        assert roster[self.rank] == (self.incarnation, self._serial), "a ticket is used once"
+        assert not self._calls.opened_s, "no call outlives its epoch"
         self.phase, self.roster, self.epoch = Phase.RUNNING, roster, epoch_id(roster)
         self._serial += 1
         self._log, self._sealed, self._pace = Log(), None, Pace()
@@ -302,7 +318,7 @@ class Member:
         ]
         if 2 * len(members) < self.size:
             # A lone rank has no peer that could have reported what it has not.
-            self._settle(Tail(0, []) if self.size == 1 else None, now)
+            self._settle(Tail(self.applied, []) if self.size == 1 else None, now)
             return
         if self._seal is None or now < self._propose_s:
             return
@@ -341,13 +357,15 @@ class Member:
 
     def _settle(self, tail: Tail | None, now: float) -> None:
         """End the epoch with its final log, or with none if its majority is gone for good."""
+        assert self.phase is Phase.SEALING
         if tail is not None:
+            assert tail.base <= self.applied, "an entry is kept until every rank has applied it"
             self._sealed = Sealed(self.epoch, tail)
-            entries = tail.entries[max(self.applied - tail.base, 0) :]
+            entries = tail.entries[self.applied - tail.base :]
             if self._seal:
                 self._apply(entries)
             else:
-                self.events += [Learned(entry) for entry in entries if codes.any_yes(entry.codes)]
+                self.events += [Learned(self.epoch, e) for e in entries if codes.any_yes(e.codes)]
         code = codes.UNDECIDED if tail is None else codes.REPLICA_INCOMPLETE
         self._calls.end_epoch(code)
         self.phase, self._seal, self._heartbeat_s = Phase.SETTLED, None, now

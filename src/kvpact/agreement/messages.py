@@ -12,10 +12,14 @@ Roster = tuple[Ticket, ...]
 Ballot = tuple[int, int]
 """A round and the rank that proposes in it."""
 Operation = tuple[int, int]
-"""A lane and an id. Ids rise within a lane."""
+"""A series and an id. Ids rise within a series."""
 
-KINDS = 3
-LANES = 2 * KINDS  # for each kind, the caller's ids and then those that the leader assigns
+# The first series are the scheduler's ids, one for each kind of call. The rest start afresh in
+# every epoch: the executors' own copying, and for each kind the ids that the leader assigns.
+KINDS = 4
+COPY_SERIES = KINDS
+PAIRED_SERIES = COPY_SERIES + 1
+SERIES = PAIRED_SERIES + KINDS
 STAMP_BYTES = 8
 NO_ID = -(1 << 63)
 NO_BALLOT: Ballot = (0, 0)
@@ -35,19 +39,33 @@ class Vote(Plain):
     operation: Operation
     digest: bytes  # of the generation, kind and keys
     codes: bytes  # one a block
-    stamps: bytes  # the write that each code speaks of; empty if this rank did not look
+    stamps: bytes = b""  # the write that each code speaks of; empty if this rank did not look
+    plan: bytes = b""  # what a match found, from the one rank that looked
+    shard: int = 0  # ranks with the same shard must have the same `checksums`
+    checksums: bytes = b""  # of the slices to offload; empty unless ranks share a shard
 
 
 class Entry(Plain):
     operation: Operation
     codes: bytes
+    plan: bytes = b""
 
 
-class Match(Plain):
-    """The id for calls that came without one. `handles` names each rank's call."""
+class Offer(Plain):
+    """A call that came without an id."""
 
-    operation: Operation | None  # None if the call has failed, because a rank did not make it
+    kind: int
+    keys: bytes  # a digest
+    repeats: int  # how often the rank's scheduler has made this call before, refusals included
+    handle: int | None = None  # None if the rank refused the call
+
+
+class Pairing(Plain):
+    """The leader's answer to offers. `handles` names each rank's call, if it has one."""
+
+    operation: Operation | None  # the calls' id, or None if they have failed
     handles: list[int | None]
+    code: int = 0  # why they failed
 
 
 class Tail(Plain):
@@ -72,23 +90,27 @@ class Status(Tagged, tag=0):
 
 
 class Report(Tagged, tag=1):
+    """From each rank to the leader."""
+
     epoch: int
     votes: list[Vote]
-    offers: list[tuple[int, int, bytes]]  # handle, lane and digest of calls without an id
-    seen: list[int]  # for each lane, the last id taken
-    floors: list[int]  # for each lane, no vote up to this id is still to come
-    accepted: int
-    applied: int
-    echo_s: float = inf
+    offers: list[Offer]
+    seen: list[int]  # for each series, the last id taken
+    floors: list[int]  # for each series, no vote up to this id is still to come
+    accepted: int  # how many log entries the rank holds
+    applied: int  # how many it has acted on
+    echo_s: float = inf  # see `Pace.echo`
 
 
 class Append(Tagged, tag=2):
+    """From the leader to every rank."""
+
     epoch: int
-    start: int
+    start: int  # the index of the first of `entries`
     entries: list[Entry]
-    matches: list[Match]
-    commit: int
-    stable: int
+    pairings: list[Pairing]
+    commit: int  # a majority holds this many entries, so their verdicts may be reported
+    stable: int  # every rank has acted on this many, so they may be forgotten
     sent_s: float = inf  # on the leader's clock
     round_trip_s: float = 0.0  # the slowest since the last message
 
@@ -142,12 +164,14 @@ class Started(Plain):
 class Decided(Plain):
     handle: int
     codes: bytes
-    publisher: bool = False  # this rank is the one to tell the store
+    index: int | None = None  # of its log entry; None if this rank failed it alone
+    plan: bytes = b""
 
 
 class Learned(Plain):
     """A positive verdict on an operation of this rank's dead executor."""
 
+    epoch: int
     entry: Entry
 
 

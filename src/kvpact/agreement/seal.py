@@ -25,8 +25,10 @@ class Seal:
         self._epoch = epoch
         self._rank = rank
         self._log = log
+        # As an acceptor. What it has accepted is never above what it has promised.
         self.promised = NO_BALLOT
         self._accepted: Accept | None = None
+        # As a proposer. A ballot has one proposal at most.
         self._ballot = NO_BALLOT
         self._quorum = 0
         self._promises: dict[int, Promise] = {}
@@ -62,6 +64,8 @@ class Seal:
     def on_accept(self, accept: Accept) -> Accepted | None:
         if accept.ballot < self.promised:
             return None
+        if self._accepted and self._accepted.ballot == accept.ballot:
+            assert self._accepted.tail == accept.tail, "a ballot has one proposal"
         self.promised, self._accepted = accept.ballot, accept
         return Accepted(self._epoch, accept.ballot)
 

@@ -8,8 +8,8 @@ from dataclasses import dataclass, field
 
 from kvpact import codes
 from kvpact.agreement.messages import (
-    LANES,
     NO_ID,
+    SERIES,
     STAMP_BYTES,
     Entry,
     Operation,
@@ -27,17 +27,24 @@ def combine(votes: list[Vote]) -> bytes:
     distinct = {v.codes for v in votes}
     verdict = bytes(map(max, *distinct)) if len(distinct) > 1 else first.codes
     verdict = verdict.translate(_UNPROVEN)
-    stamps = {v.stamps for v in votes if v.stamps}
-    if len(stamps) <= 1:
+    verdict = _require_equal(verdict, {v.stamps for v in votes if v.stamps}, codes.RIVAL_WRITE)
+    for shard in sorted({v.shard for v in votes if v.checksums}):
+        checksums = {v.checksums for v in votes if v.shard == shard}
+        verdict = _require_equal(verdict, checksums, codes.PEER_MISMATCH)
+    return verdict
+
+
+def _require_equal(verdict: bytes, lists: set[bytes], otherwise: int) -> bytes:
+    """Fail each block for which the ranks' lists, of one number a block, differ."""
+    if len(lists) <= 1:
         return verdict
+
+    def differ(block: int) -> bool:
+        return len({s[block * STAMP_BYTES : (block + 1) * STAMP_BYTES] for s in lists}) > 1
+
     return bytes(
-        codes.RIVAL_WRITE if code <= codes.HIT and _differ(stamps, i) else code
-        for i, code in enumerate(verdict)
+        otherwise if code <= codes.HIT and differ(i) else code for i, code in enumerate(verdict)
     )
-
-
-def _differ(stamps: set[bytes], block: int) -> bool:
-    return len({s[block * STAMP_BYTES : (block + 1) * STAMP_BYTES] for s in stamps}) > 1
 
 
 @dataclass(slots=True)
@@ -51,8 +58,9 @@ class Tally:
         self._size = size
         self._peer_timeout_s = peer_timeout_s
         self.open: dict[Operation, _Count] = {}
-        self.seen = [[NO_ID] * LANES for _ in range(size)]
-        self.floors = [[NO_ID] * LANES for _ in range(size)]
+        # By rank and series, as last reported.
+        self.seen = [[NO_ID] * SERIES for _ in range(size)]
+        self.floors = [[NO_ID] * SERIES for _ in range(size)]
 
     def add(self, rank: int, vote: Vote, now: float) -> Entry | None:
         if not codes.any_yes(vote.codes):
@@ -65,7 +73,10 @@ class Tally:
         if len(count.votes) < self._size:
             return None
         del self.open[vote.operation]
-        return Entry(vote.operation, combine(list(count.votes.values())))
+        votes = list(count.votes.values())
+        verdict = combine(votes)
+        plan = max(v.plan for v in votes) if codes.any_yes(verdict) else b""
+        return Entry(vote.operation, verdict, plan)
 
     def close_hopeless(self, now: float) -> list[Entry]:
         """Fail what a rank has skipped or is late for. One that is at work may take its time."""
@@ -79,13 +90,13 @@ class Tally:
         return entries
 
     def _obstacle(self, operation: Operation, count: _Count, now: float) -> int:
-        lane, op_id = operation
+        series, op_id = operation
         overdue = now - count.opened_s > self._peer_timeout_s
         for rank in range(self._size):
             if rank in count.votes:
                 continue
-            if self.floors[rank][lane] >= op_id:
+            if self.floors[rank][series] >= op_id:
                 return codes.PEER_SKIPPED
-            if overdue and self.seen[rank][lane] < op_id:
+            if overdue and self.seen[rank][series] < op_id:
                 return codes.PEER_LATE
         return 0

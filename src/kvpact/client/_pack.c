@@ -2,31 +2,59 @@
  * millisecond that a submit of 4,096 keys may take. _pack.pyi describes the interface. */
 
 #define Py_LIMITED_API 0x030B0000
+#define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <endian.h>
 #include <stdint.h>
 #include <string.h>
 
+#define PLACE_BYTES 4
+#define RUN_BYTES 8 /* a place and a count */
+
 static PyObject *pack_keys(PyObject *module, PyObject *args) {
-    PyObject *keys, *lengths, *joined;
+    PyObject *keys, *lengths, *joined = NULL, *runs = NULL;
     unsigned char longest;
-    if (!PyArg_ParseTuple(args, "O!b", &PyTuple_Type, &keys, &longest)) return NULL;
-    Py_ssize_t count = PyTuple_Size(keys), total = 0;
+    const char *prefix;
+    Py_ssize_t prefix_bytes;
+    if (!PyArg_ParseTuple(args, "O!by#", &PyTuple_Type, &keys, &longest, &prefix, &prefix_bytes))
+        return NULL;
+    Py_ssize_t count = PyTuple_Size(keys), total = 0, run_count = 0;
+    Py_ssize_t header = prefix_bytes ? prefix_bytes + PLACE_BYTES : 0;
     if (!(lengths = PyBytes_FromStringAndSize(NULL, count))) return NULL;
     unsigned char *length = (unsigned char *)PyBytes_AsString(lengths);
+    const char *place = NULL;
     for (Py_ssize_t i = 0; i < count; i++) {
         PyObject *key = PyTuple_GetItem(keys, i);
-        if (!PyBytes_CheckExact(key) || Py_SIZE(key) < 1 || Py_SIZE(key) > longest) {
+        const char *data = PyBytes_CheckExact(key) ? PyBytes_AsString(key) : NULL;
+        Py_ssize_t size = data ? Py_SIZE(key) - header : 0;
+        if (size < 1 || size > longest || memcmp(data, prefix, prefix_bytes)) {
             Py_DECREF(lengths);
             Py_RETURN_NONE;
         }
-        total += length[i] = Py_SIZE(key);
+        total += length[i] = size;
+        if (header && (!place || memcmp(place, data + prefix_bytes, PLACE_BYTES))) {
+            place = data + prefix_bytes;
+            run_count++;
+        }
     }
-    if ((joined = PyBytes_FromStringAndSize(NULL, total))) {
-        char *to = PyBytes_AsString(joined);
-        for (Py_ssize_t i = 0; i < count; to += length[i++])
-            memcpy(to, PyBytes_AsString(PyTuple_GetItem(keys, i)), length[i]);
+    if ((joined = PyBytes_FromStringAndSize(NULL, total))
+        && (runs = PyBytes_FromStringAndSize(NULL, run_count * RUN_BYTES))) {
+        char *to = PyBytes_AsString(joined), *run = NULL;
+        uint32_t blocks = 0;
+        for (Py_ssize_t i = 0; i < count; to += length[i++]) {
+            const char *data = PyBytes_AsString(PyTuple_GetItem(keys, i));
+            memcpy(to, data + header, length[i]);
+            if (!header) continue;
+            if (!run || memcmp(run, data + prefix_bytes, PLACE_BYTES)) {
+                run = run ? run + RUN_BYTES : PyBytes_AsString(runs);
+                memcpy(run, data + prefix_bytes, PLACE_BYTES);
+                blocks = 0;
+            }
+            blocks++;
+            memcpy(run + PLACE_BYTES, &(uint32_t){htole32(blocks)}, sizeof blocks);
+        }
     }
-    return Py_BuildValue("NN", lengths, joined);
+    return Py_BuildValue("NNN", lengths, joined, runs);
 }
 
 static PyObject *pack_slots(PyObject *module, PyObject *args) {

@@ -1,5 +1,9 @@
-def pack_keys(keys: tuple[bytes, ...], longest: int, /) -> tuple[bytes, bytes] | None:
-    """Their lengths, and their bytes end to end. None unless all are 1 to `longest` plain bytes."""
+def pack_keys(
+    keys: tuple[object, ...], longest: int, prefix: bytes, /
+) -> tuple[bytes, bytes, bytes] | None:
+    """The keys' lengths, their bytes end to end, and their runs. With a `prefix`, each key must
+    start with that and a place, which are left out of the first two. None unless every key is
+    `bytes` with 1 to `longest` bytes beyond those."""
 
-def pack_slots(slots: tuple[int, ...], limit: int, /) -> bytes | None:
-    """Four bytes each. None unless all are plain integers from 0 to below `limit`."""
+def pack_slots(slots: tuple[object, ...], limit: int, /) -> bytes | None:
+    """Four bytes a slot. None unless every slot is an `int` below `limit`."""

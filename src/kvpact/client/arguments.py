@@ -3,38 +3,77 @@
 import operator
 import os
 from collections.abc import Iterable
+from typing import NamedTuple
 
+from kvpact.chains import MARK, hash_of, is_placed
 from kvpact.client._pack import pack_keys, pack_slots
+from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
 MAX_ID = (1 << 63) - 1
+PLACED_HASH = "a chain is block hashes, not the placed keys that a match gave"
 
 
 class SlotRangeError(IndexError, ValueError):
     pass
 
 
-def checked_keys(keys: Iterable[bytes]) -> tuple[tuple[bytes, ...], bytes, bytes]:
-    """The keys, their lengths, and their bytes end to end."""
+class Keys(NamedTuple):
+    """A call's keys, and the same as `Submit` carries them."""
+
+    keys: tuple[bytes, ...]
+    lengths: bytes
+    joined: bytes
+    runs: bytes
+    generation: bytes | None  # that placed keys belong to; empty if they differ in that
+
+
+def checked_keys(keys: Iterable[bytes]) -> Keys:
     if isinstance(keys, (bytes, str)):
         raise TypeError("keys is a sequence of keys; write [key] for one")
     keys = tuple(keys)
     if not 0 < len(keys) <= MAX_KEYS:
         raise ValueError(f"an operation has 1 to {MAX_KEYS} keys, not {len(keys)}")
-    if packed := pack_keys(keys, MAX_KEY_BYTES):
-        return keys, *packed
-    return checked_keys(map(_plain_key, keys))
+    if packed := _pack(keys):
+        return packed
+    keys = tuple(map(_checked_key, keys))
+    if packed := _pack(keys):
+        return packed
+    if not all(map(is_placed, keys)):
+        raise ValueError("an operation takes placed keys or plain ones, not both")
+    return checked_keys(map(hash_of, keys))._replace(keys=keys, generation=b"")
 
 
-def _plain_key(key: object) -> bytes:
+def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
+    """Any number of block hashes."""
+    if isinstance(hashes, (bytes, str)):
+        raise TypeError("hashes is a sequence of hashes; write [hash] for one")
+    hashes = tuple(hashes)
+    if pack_keys(hashes, MAX_KEY_BYTES, b"") is None:
+        hashes = tuple(map(_checked_key, hashes))
+        if any(map(is_placed, hashes)):
+            raise ValueError(PLACED_HASH)
+    return hashes
+
+
+def _pack(keys: tuple[bytes, ...]) -> Keys | None:
+    first = keys[0]
+    prefix = first[: len(MARK) + ID_BYTES] if type(first) is bytes and is_placed(first) else b""
+    packed = pack_keys(keys, MAX_KEY_BYTES, prefix)
+    return packed and Keys(keys, *packed, prefix[len(MARK) :] or None)
+
+
+def _checked_key(key: object) -> bytes:
     if not isinstance(key, (bytes, bytearray, memoryview)):
         raise TypeError(f"a key is bytes, not {type(key).__name__}")
     view = memoryview(key)
-    if not 0 < view.nbytes <= MAX_KEY_BYTES:
-        raise ValueError(
-            f"a key is 1 to {MAX_KEY_BYTES} bytes, not {view.nbytes}; derive_key shortens one"
-        )
-    return view.tobytes()
+    if 0 < view.nbytes <= 2 * MAX_KEY_BYTES:
+        data = view.tobytes()
+        if len(data) <= MAX_KEY_BYTES or is_placed(data):
+            return data
+    raise ValueError(
+        f"a key is 1 to {MAX_KEY_BYTES} bytes, not {view.nbytes}; derive_key shortens one"
+    )
 
 
 def checked_slots(slots: Iterable[int], keys: int, limit: int) -> tuple[tuple[int, ...], bytes]:

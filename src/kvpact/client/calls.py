@@ -1,84 +1,80 @@
 """The calls that a scheduler has open, and the way to and from the executor process.
 
-One lock guards all of it, and is never held while waiting.
+One lock guards all of it, and is never held while waiting. No step does work in proportion to the
+number of open calls, except switching and closing, which may wait anyway.
 """
 
 import math
-import os
-import select
 import threading
-import time
 from collections import OrderedDict
 from collections.abc import Callable
 
 from msgspec import msgpack
 
 from kvpact import codes
-from kvpact.client.process import ExecutorProcess
+from kvpact.chains import Plan
+from kvpact.client.generations import Generations
 from kvpact.client.results import KINDS, Completion, GenerationError, Kind, Submission
 from kvpact.client.slots import SlotClaims
+from kvpact.client.system import Process, System
 from kvpact.ipc import records
+from kvpact.ipc.bells import Bell
 from kvpact.ipc.channel import (
     CODES,
+    GENERATION_RETIRED,
     HEARTBEAT_NS,
-    MAX_RECORD_BYTES,
     OUTCOMES,
     QUEUED,
     REQUESTS_READ,
-    RESTARTS,
     RESULTS_READ,
+    RETRY_AFTER_US,
     STATE,
     WATCHING_NS,
-    Channel,
-    clear_bell,
-    new_bell,
-    ring_bell,
-    wait_readable,
 )
-from kvpact.ipc.records import Cancel, Done, Named, Recovered, Request, Result, Stop
+from kvpact.ipc.records import Cancel, Done, Learned, Named, Recovered, Request, Result, Stop
 from kvpact.sizes import MAX_KEYS
 
 MAX_POLL_CALLS = 32
 MAX_POLL_BLOCKS = MAX_KEYS
 SILENCE_NS = 1_000_000_000  # an executor with no heartbeat for this long counts as down
 WAIT_STEP_S = 0.1
-RESPAWN_GAP_S = 1.0
 
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Result).decode
 _KIND_INDEX = {kind: index for index, kind in enumerate(KINDS)}
+_HIT, _ABSENT = codes.whole(codes.HIT), codes.whole(codes.ABSENT)
 
 
 class OpenCalls:
-    def __init__(self, channel: Channel, slots: int, spawn: Callable[[], ExecutorProcess]) -> None:
+    def __init__(self, system: System, process: Process, slots: int) -> None:
         self.lock = threading.Lock()
-        self.channel = channel
-        self.words = channel.words
+        self.channel = process.channel
+        self.words = self.channel.words
         self.slots = SlotClaims(slots)
-        self.left_generations: set[str] = set()
-        self.undecided: dict[int, Submission] = {}
+        self.generations = Generations(
+            self.channel, system.random_bytes, lambda: self.send(records.TokenChanged())
+        )
+        self.open_matches = 0
         self.closed = False
-        self._process = spawn()
-        self._spawn = spawn
-        self._spawned_s = time.monotonic()
-        self._written = self._read = 0
+        # An accepted call is in `undecided` until its verdict, then in `_ready` until it is taken.
+        self.undecided: OrderedDict[int, Submission] = OrderedDict()
         self._ready: OrderedDict[int, Submission] = OrderedDict()
         self._awaited: dict[int, Submission] = {}  # kept from `poll` for a thread in `result`
-        self._waiting_bells: set[int] = set()
-        self._spare_bells: list[int] = []
-        self._watch: select.epoll | None = None
-        self._ready_bell = -1
-        channel.touch_pages()
-        # Once glibc has freed a mapping this large it keeps such memory, so that the longest
-        # record is not built in fresh pages, at a fault each.
-        for _ in range(2):
-            bytearray(4 * MAX_RECORD_BYTES)
+        self._system = system
+        self._now_ns = system.now_ns
+        self._process = process
+        self._written = self._read = 0
+        self._learned: dict[tuple[int, int, int], Learned] = {}
+        self._recovering: Recovered | None = None  # a result that is not fully acted on yet
+        self._waiting_bells: dict[Bell, None] = {}
+        self._spare_bells: list[Bell] = []
+        self._ready_bell: Bell | None = None
+        self._fileno = -1
 
     def state(self) -> int:
-        alive = time.monotonic_ns() - self.words[HEARTBEAT_NS] < SILENCE_NS
-        if alive:
+        if self._now_ns() - self.words[HEARTBEAT_NS] < SILENCE_NS:
             return self.words[STATE]
-        self._respawn_if_gone()
+        self._process.revive()
         return records.DOWN
 
     def send(self, request: Request) -> int | None:
@@ -87,22 +83,21 @@ class OpenCalls:
         end = self.channel.requests.write(self._written, record, self.words[REQUESTS_READ])
         if end is not None:
             self._written = end
-            if time.monotonic_ns() >= self.words[WATCHING_NS]:
-                ring_bell(self.channel.request_bell)
+            if self._now_ns() >= self.words[WATCHING_NS]:
+                self.channel.request_bell.ring()
         return end
 
     def poll(self, timeout_s: float | None) -> list[Completion]:
-        completions: list[Completion] = []
-
-        def take_some() -> bool:
-            completions.extend(self._take_ready(MAX_POLL_CALLS, MAX_POLL_BLOCKS))
-            return bool(completions)
-
         with self.lock:
             self._collect()
-            if take_some() or timeout_s == 0:
-                return completions
-        self.wait(take_some, timeout_s)
+            completions = self._take_ready()
+
+        def take_some() -> bool:
+            completions.extend(self._take_ready())
+            return bool(completions)
+
+        if not completions and timeout_s != 0:
+            self.wait(take_some, timeout_s)
         return completions
 
     def take_all(self) -> list[Completion]:
@@ -136,7 +131,7 @@ class OpenCalls:
             if handle in self._ready or handle in self._awaited:
                 self._take(submission)
                 self._announce()
-            stale = submission.generation in self.left_generations
+            stale = submission.generation in self.generations.left
         if stale and submission.kind is not Kind.OFFLOAD and codes.HIT in submission._codes:
             raise GenerationError(
                 f"{submission!r} hit under generation {submission.generation!r}, which has been "
@@ -162,28 +157,28 @@ class OpenCalls:
 
     def wait(self, condition: Callable[[], bool], timeout_s: float | None) -> bool:
         """Collect results until `condition`, which runs under the lock, holds."""
-        deadline_s = math.inf if timeout_s is None else time.monotonic() + timeout_s
+        deadline_ns = self._now_ns() + (math.inf if timeout_s is None else timeout_s * 1e9)
         with self.lock:
             # Another thread may take our result and the doorbell with it; it then rings this one.
-            bell = self._spare_bells.pop() if self._spare_bells else new_bell()
+            bell = self._spare_bells.pop() if self._spare_bells else self._system.new_bell()
         try:
             while True:
                 with self.lock:
-                    self._waiting_bells.discard(bell)
+                    self._waiting_bells.pop(bell, None)
                     more = self._collect()
-                    left_s = deadline_s - time.monotonic()
+                    left_s = (deadline_ns - self._now_ns()) / 1e9
                     if (met := condition()) or (left_s <= 0 and not more) or self.closed:
                         return met
-                    self._waiting_bells.add(bell)
+                    self._waiting_bells[bell] = None
                     if self.words[REQUESTS_READ] < self._written:
-                        ring_bell(self.channel.request_bell)
-                wait_readable((self.channel.result_bell, bell), min(left_s, WAIT_STEP_S))
-                clear_bell(bell)
+                        self.channel.request_bell.ring()
+                self._system.wait((self.channel.result_bell, bell), min(left_s, WAIT_STEP_S))
+                bell.clear()
         finally:
             with self.lock:
-                self._waiting_bells.discard(bell)
+                self._waiting_bells.pop(bell, None)
                 if self.closed:
-                    os.close(bell)
+                    bell.close()
                 else:
                     self._spare_bells.append(bell)
 
@@ -191,23 +186,21 @@ class OpenCalls:
         with self.lock:
             if self.closed:
                 raise ValueError("the executor is closed")
-            if self._watch is None:
-                self._watch, self._ready_bell = select.epoll(), new_bell()
-                for fd in (self.channel.result_bell, self._ready_bell, self._process.lifeline):
-                    self._watch.register(fd, select.EPOLLIN)
+            if self._ready_bell is None:
+                self._ready_bell = self._system.new_bell()
+                self._fileno = self._process.watch(self._ready_bell)
                 self._announce()
-            return self._watch.fileno()
+            return self._fileno
 
     def stop(self, timeout_s: float) -> None:
         """Let the executor deliver its last verdicts to the store and its peers, and end."""
         with self.lock:
-            self._spawned_s = math.inf
+            self._process.wait_gone(0)
             self.send(Stop())
-        self._process.gone(timeout_s)
+        self._process.wait_gone(timeout_s)
 
     def close(self) -> list[Completion]:
         with self.lock:
-            self._spawned_s = math.inf
             self._process.kill()
             while self._collect():
                 pass
@@ -216,71 +209,98 @@ class OpenCalls:
             completions = self.take_all()
             self.closed = True
             for bell in self._waiting_bells:
-                ring_bell(bell)
-            if self._watch:
-                self._watch.close()
+                bell.ring()
+            if self._ready_bell:
                 self._spare_bells.append(self._ready_bell)
-                self._watch = None
+                self._ready_bell = None
             while self._spare_bells:
-                os.close(self._spare_bells.pop())
-            self.channel.close()
+                self._spare_bells.pop().close()
+            self._process.close()
             return completions
 
+    def disown(self) -> None:
+        """In a forked child: the executor, its ports and the open calls stay the parent's."""
+        self.lock, self.closed, self._ready_bell = threading.Lock(), True, None
+        self.words = memoryview(bytearray(self.words)).cast("Q")
+        for calls in (self.undecided, self._ready, self._awaited):
+            calls.clear()
+        self._process.close()
+
     def _collect(self) -> bool:
-        """Read some results. True if more may be waiting."""
+        """Act on some results. True if more may be waiting."""
         if self.closed:
             return False
         channel = self.channel
-        clear_bell(channel.result_bell)
+        channel.result_bell.clear()
         count = 0
-        while count < MAX_POLL_CALLS and (found := channel.results.read(self._read)):
-            record, self._read = found
-            self._on_result(_decode(record))
+        while count < MAX_POLL_CALLS:
+            if self._recovering:
+                self._recover_one(self._recovering)
+            elif found := channel.results.read(self._read):
+                record, self._read = found
+                self._on_result(_decode(record))
+            else:
+                break
             count += 1
         if not count:
             self.state()
             return False
         self.words[RESULTS_READ] = self._read
         if count == MAX_POLL_CALLS:
-            ring_bell(channel.result_bell)
+            channel.result_bell.ring()
         for bell in self._waiting_bells:
-            ring_bell(bell)
+            bell.ring()
         self._announce()
         return count == MAX_POLL_CALLS
 
     def _on_result(self, result: Result) -> None:
         if isinstance(result, Done):
-            self._decide(result.handle, result.codes)
+            self._decide(result.handle, result.codes, result.plan)
         elif isinstance(result, Named):
             if submission := self.undecided.get(result.handle):
                 submission._operation = result.operation
+        elif isinstance(result, Learned):
+            self._learned[result.operation] = result
         else:
-            self._recover(result)
+            self._recovering = result
 
-    def _recover(self, recovered: Recovered) -> None:
-        verdicts = dict(recovered.verdicts)
-        for handle, submission in list(self.undecided.items()):
-            if handle > recovered.handle:
-                break
-            operation = submission._operation
-            if submission.op_id is not None:
-                operation = (_KIND_INDEX[submission.kind], submission.op_id)
-            found = verdicts.get(operation) if operation else None
-            self._decide(handle, found or codes.whole(recovered.code))
+    def _recover_one(self, recovered: Recovered) -> None:
+        """End the oldest call that a dead executor had taken."""
+        submission = next(iter(self.undecided.values()), None)
+        if submission is None or submission._handle > recovered.handle:
+            self._recovering = None
+            self._learned.clear()
+            return
+        operation = submission._operation
+        if submission.op_id is not None:
+            operation = (0, _KIND_INDEX[submission.kind], submission.op_id)
+        if operation and (learned := self._learned.pop(operation, None)):
+            self._decide(submission._handle, learned.codes, learned.plan)
+        else:
+            self._decide(submission._handle, codes.whole(recovered.code))
 
-    def _decide(self, handle: int, verdict: bytes) -> None:
-        if submission := self.undecided.pop(handle, None):
-            count = len(submission.keys)
-            submission._codes = verdict if len(verdict) == count else verdict[:1] * count
-            if handle not in self._awaited:
-                self._ready[handle] = submission
+    def _decide(self, handle: int, verdict: bytes, plan: Plan | None = None) -> None:
+        submission = self.undecided.pop(handle, None)
+        if submission is None:
+            return
+        count = len(submission.keys)
+        if plan:
+            submission._plan, verdict = plan, _HIT * plan.hits + _ABSENT * (count - plan.hits)
+        elif verdict[0] == codes.OVERLOADED:
+            submission._retry_after_s = max(self.words[RETRY_AFTER_US], 1000) / 1e6
+        submission._codes = verdict if len(verdict) == count else verdict[:1] * count
+        if codes.RETIRED in verdict:
+            self.words[GENERATION_RETIRED] = 1
+        if handle not in self._awaited:
+            self._ready[handle] = submission
 
-    def _take_ready(self, max_calls: int, max_blocks: int) -> list[Completion]:
+    def _take_ready(self) -> list[Completion]:
         completions: list[Completion] = []
-        while self._ready and len(completions) < max_calls:
+        room = MAX_POLL_BLOCKS
+        while self._ready and len(completions) < MAX_POLL_CALLS:
             submission = next(iter(self._ready.values()))
-            max_blocks -= len(submission.keys)
-            if max_blocks < 0:
+            room -= len(submission.keys)
+            if room < 0:
                 break
             completions.append(self._take(submission))
         if completions:
@@ -293,26 +313,19 @@ class OpenCalls:
         kind, verdict, words = _KIND_INDEX[submission.kind], submission._codes, self.words
         if submission.slots:
             self.slots.release(submission.slots, kind == records.RELOAD)
+        self.open_matches -= kind == records.MATCH
         words[QUEUED + kind] -= len(verdict)
-        for code in set(verdict):
-            words[OUTCOMES + kind * CODES + code] += verdict.count(code)
+        while verdict:  # one pass in C for each different code
+            rest = verdict.translate(None, verdict[:1])
+            words[OUTCOMES + kind * CODES + verdict[0]] += len(verdict) - len(rest)
+            verdict = rest
         return Completion(submission)
 
     def _announce(self) -> None:
         """Keep `fileno` readable for as long as `poll` has something to return."""
-        if self._watch:
-            (ring_bell if self._ready else clear_bell)(self._ready_bell)
-
-    def _respawn_if_gone(self) -> None:
-        """The keeper replaces a dead executor. This is for when both were killed."""
-        if time.monotonic() - self._spawned_s < RESPAWN_GAP_S or not self._process.gone():
+        if self._ready_bell is None:
             return
-        self._spawned_s = time.monotonic()
-        try:
-            dead, self._process = self._process, self._spawn()
-        except OSError:
-            return
-        dead.kill()
-        self.words[RESTARTS] += 1
-        if self._watch:
-            self._watch.register(self._process.lifeline, select.EPOLLIN)
+        if self._ready:
+            self._ready_bell.ring()
+        else:
+            self._ready_bell.clear()

@@ -4,36 +4,61 @@ import math
 import operator
 import os
 import threading
-import time
 import weakref
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import ExitStack
-from functools import partial
 from typing import Self
 
 from msgspec import msgpack
 
 from kvpact import codes
-from kvpact.backends.locator import normalize_store
-from kvpact.client.arguments import checked_cpus, checked_id, checked_keys, checked_slots
+from kvpact.chains import NO_GENERATION, Cursor
+from kvpact.client.arguments import (
+    PLACED_HASH,
+    Keys,
+    checked_cpus,
+    checked_id,
+    checked_keys,
+    checked_slots,
+)
 from kvpact.client.calls import OpenCalls
-from kvpact.client.generations import Generations, check_name
+from kvpact.client.generations import check_name
 from kvpact.client.pool import HostPool
-from kvpact.client.process import ExecutorProcess
-from kvpact.client.rendezvous import find_peers
-from kvpact.client.results import KINDS, Completion, Pressure, ReplicaError, Submission
+from kvpact.client.process import Linux
+from kvpact.client.repeats import Repeats
+from kvpact.client.results import (
+    KINDS,
+    ChainEnd,
+    Completion,
+    Pressure,
+    ReplicaError,
+    Submission,
+)
 from kvpact.client.stats import Stats, read_stats
+from kvpact.client.system import Options, System
 from kvpact.identity import Namespace
 from kvpact.ipc import records
-from kvpact.ipc.channel import PRIVATE_SWITCHES, QUEUED, REFUSALS, Channel
-from kvpact.ipc.records import LOOKUP, OFFLOAD, RELOAD, Config, Outlook, Refused, Submit
-from kvpact.metrics.address import listen_for_scrapes
-from kvpact.sizes import MAX_KEYS
+from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, REFUSALS
+from kvpact.ipc.records import (
+    LOOKUP,
+    MATCH,
+    OFFLOAD,
+    RELOAD,
+    Config,
+    Readiness,
+    Refused,
+    Submit,
+    keys_digest,
+)
+from kvpact.sizes import MAX_KEYS, MAX_RANKS
+from kvpact.stores.locator import normalize_store
 from kvpact.wire.address import resolve_secret
 
 CLOSE_VERDICTS_S = 2.5
 CLOSE_EXIT_S = 1.0
-STARTING_NODES_S = 5.0  # after opening, `wait_ready` also waits for nodes that refuse so far
+STARTING_NODES_NS = 5 * 10**9  # after opening, `wait_ready` also waits for nodes that refuse so far
+# Matches hold no slots, so their queue is longer in blocks than the others, and shorter in calls.
+MATCH_BLOCKS_A_BLOCK = 16
+BLOCKS_A_MATCH = 4
 
 _PRESSURES = tuple(Pressure)
 _STATE_PRESSURE = {
@@ -42,6 +67,7 @@ _STATE_PRESSURE = {
     records.UNHEALTHY: Pressure.STORE_UNHEALTHY,
     records.READY: None,
 }
+_open_executors: "weakref.WeakSet[Executor]" = weakref.WeakSet()
 
 
 class Executor:
@@ -49,9 +75,12 @@ class Executor:
 
     Give either `ranks`, where each rank of the replica listens, or `exchange`, which gets this
     rank's address and returns every rank's. `generation` names the weights; None takes a fresh
-    private name. `cpus` keeps the executor process on those cores. `metrics`, a port or
-    HOST:PORT, is where that process serves Prometheus metrics. See docs/api.md.
+    private name. Ranks that give the same `shard` hold equal slices, of which one copy is stored.
+    `cpus` keeps the executor process on those cores. `metrics`, a port or HOST:PORT, is where that
+    process serves Prometheus metrics. See docs/api.md.
     """
+
+    _system: System = Linux()  # the simulation has its own
 
     def __init__(
         self,
@@ -65,6 +94,7 @@ class Executor:
         exchange: Callable[[str], Sequence[str]] | None = None,
         listen: str | None = None,
         secret: str | bytes | None = None,
+        shard: int | None = None,
         peer_timeout_s: float = 1.0,
         max_queued_blocks: int | None = None,
         cpus: Iterable[int] | None = None,
@@ -78,71 +108,91 @@ class Executor:
         self._limit = max(pool.slots, MAX_KEYS) if max_queued_blocks is None else max_queued_blocks
         if self._limit < 1:
             raise ValueError(f"max_queued_blocks must be at least 1, not {max_queued_blocks}")
-        cores = checked_cpus(cpus)
+        if shard is not None and not 0 <= operator.index(shard) < MAX_RANKS:
+            raise ValueError(f"shard is 0 to {MAX_RANKS - 1}, not {shard}")
         self.pool, self.rank = pool, operator.index(rank)
-        store, key = normalize_store(store), resolve_secret(secret)
-        with ExitStack() as undo:
-            listener, self.ranks = find_peers(self.rank, ranks, exchange, listen, key)
-            undo.callback(listener.close)
-            pool_fd = os.dup(pool.fileno())
-            undo.callback(os.close, pool_fd)
-            fds = [pool_fd, listener.fileno()]
-            self.metrics_address = metrics_fd = None
-            if metrics is not None:
-                scrapes, self.metrics_address = listen_for_scrapes(metrics)
-                fds.append(metrics_fd := undo.enter_context(scrapes).fileno())
-            config = Config(
-                rank=self.rank,
-                ranks=self.ranks,
-                store=store,
-                namespace=namespace.fields(),
-                secret=key,
-                peer_timeout_s=peer_timeout_s,
-                spans=list(pool.spans),
-                scheduler=int.from_bytes(os.urandom(7)),
-                rank_pid=os.getpid(),
-                pool_fd=pool_fd,
-                listener_fd=listener.fileno(),
-                metrics_fd=metrics_fd,
-                max_queued_blocks=self._limit,
-            )
-            channel = Channel.create(self._limit)
-            channel.config.put(msgpack.encode(config))
-            spawn = partial(ExecutorProcess, channel.fds, fds, cores)
-            self._calls = OpenCalls(channel, pool.slots, spawn)
-            self._close = weakref.finalize(self, _shut, self._calls, undo.pop_all(), os.getpid())
-        self._generations = Generations(generation, self._calls.left_generations)
+        system = self._system
+        config = Config(
+            rank=self.rank,
+            ranks=[],
+            store=normalize_store(store),
+            namespace=namespace.fields(),
+            secret=resolve_secret(secret),
+            peer_timeout_s=peer_timeout_s,
+            spans=list(pool.spans),
+            scheduler=int.from_bytes(system.random_bytes(7)),
+            max_queued_blocks=self._limit,
+            shard=self.rank if shard is None else operator.index(shard),
+        )
+        options = Options(ranks, exchange, listen, checked_cpus(cpus), metrics)
+        process = system.start(config, pool, options)
+        self.ranks, self.metrics_address = config.ranks, process.metrics_address
+        self._calls = OpenCalls(system, process, pool.slots)
+        self._close = weakref.finalize(self, _shut, self._calls)
+        self._generations = self._calls.generations
+        self._generations.switch(generation)
         self._switch_lock = threading.Lock()
         self._switching = False
         self._last_ids: list[int | None] = [None] * len(KINDS)
-        self._last_outlook = Outlook()
-        self._patient_until_s = time.monotonic() + STARTING_NODES_S
+        self._repeats = Repeats()
+        self._last_readiness = Readiness()
+        self._patient_until_ns = system.now_ns() + STARTING_NODES_NS
+        _open_executors.add(self)
 
     @property
     def generation(self) -> str | None:
-        """The current generation. A private one has its name once the replica has formed."""
+        """The current generation. None while a private one has not formed."""
         with self._calls.lock:
-            return self._generation()
+            return self._generations.name
 
     def wait_ready(self, timeout_s: float | None = 30) -> None:
         """Wait until the replica has formed and the store answers."""
+        calls = self._calls
+
+        def formed() -> bool:
+            return calls.state() == records.READY and self._generations.announced
 
         def known() -> bool:
-            outlook = self._outlook()
-            if outlook.turned_away:
+            readiness = self._readiness()
+            if readiness.turned_away or calls.words[GENERATION_RETIRED]:
                 return True
-            whole = all(outlook.nodes.values()) or time.monotonic() > self._patient_until_s
-            return whole and not outlook.obstacle and self._pressure() is None
+            impatient = self._system.now_ns() > self._patient_until_ns
+            whole = impatient or all(readiness.nodes.values())
+            return whole and not readiness.obstacle and formed() and not self._switching
 
-        self._calls.wait(known, timeout_s)
+        calls.wait(known, timeout_s)
         self._require_open()
-        with self._calls.lock:
-            outlook, pressure = self._outlook(), self._pressure()
-        if pressure is None:
-            return
-        if outlook.turned_away:
-            raise ReplicaError(f"rank {self.rank} was turned away: {outlook.obstacle}")
-        raise TimeoutError(f"rank {self.rank} is not ready: {outlook.obstacle or pressure}")
+        with calls.lock:
+            readiness = self._readiness()
+            if calls.words[GENERATION_RETIRED]:
+                name = self._generations.name
+                raise ReplicaError(f"the store has retired generation {name!r}; switch to another")
+            if formed() and not self._switching:
+                return
+            obstacle = readiness.obstacle or self._pressure()
+        if readiness.turned_away:
+            raise ReplicaError(f"rank {self.rank} was turned away: {obstacle}")
+        raise TimeoutError(f"rank {self.rank} is not ready: {obstacle}")
+
+    def match(
+        self,
+        op_id: int | None,
+        hashes: Iterable[bytes],
+        *,
+        after: Completion | ChainEnd | None = None,
+    ) -> Submission:
+        """Find the stored prefix of a chain of block hashes. The completion's `keys` say where each
+        block is, or is to go. `after` is an earlier match, whose chain this one continues."""
+        chain = checked_keys(hashes)
+        if chain.generation is not None:
+            raise ValueError(PLACED_HASH)
+        if after is None:
+            return self._submit(MATCH, op_id, chain, ())
+        end = after.end if isinstance(after, Completion) else after
+        if not isinstance(end, ChainEnd):
+            raise TypeError("after= takes the completion of a match, or its end")
+        chain = chain._replace(generation=end._generation_id)
+        return self._submit(MATCH, op_id, chain, (), after=end._cursor)
 
     def offload(
         self,
@@ -154,15 +204,17 @@ class Executor:
         generation: str | None = None,
     ) -> Submission:
         """Store the slots' slices. `generation`, if given, is the one they were computed under."""
-        return self._submit(OFFLOAD, op_id, keys, slots, bool(if_absent), generation)
+        checked = checked_keys(keys)
+        if_absent = bool(if_absent or checked.runs)  # a placed key is written once
+        return self._submit(OFFLOAD, op_id, checked, slots, if_absent, generation)
 
     def reload(self, op_id: int | None, keys: Iterable[bytes], slots: Iterable[int]) -> Submission:
         """Fill the slots. After a miss a slot's content is undefined."""
-        return self._submit(RELOAD, op_id, keys, slots, False, None)
+        return self._submit(RELOAD, op_id, checked_keys(keys), slots)
 
     def lookup(self, op_id: int | None, keys: Iterable[bytes]) -> Submission:
         """Ask which blocks the store holds. It reserves nothing."""
-        return self._submit(LOOKUP, op_id, keys, (), False, None)
+        return self._submit(LOOKUP, op_id, checked_keys(keys), ())
 
     def poll(self, timeout_s: float | None = 0) -> list[Completion]:
         """Take some completions, waiting up to `timeout_s` for the first."""
@@ -175,11 +227,11 @@ class Executor:
     def switch_generation(self, name: str | None, timeout_s: float = 10) -> list[Completion]:
         """Move to new weights, and return the completions of all earlier operations."""
         check_name(name)
-        calls = self._calls
+        calls, generations = self._calls, self._generations
         with self._switch_lock:
             with calls.lock:
                 self._require_open()
-                if name in calls.left_generations:
+                if name in generations.left:
                     raise ValueError(f"generation {name!r} was left; a rollback takes a new name")
                 self._switching = True
             if not calls.cancel_all(timeout_s):
@@ -187,22 +239,22 @@ class Executor:
                     f"earlier operations have no verdict after {timeout_s:g} s; work is refused "
                     "until switch_generation succeeds"
                 )
-            # A rank that is away would count this switch twice: as its peers' and as its own.
-            if name is None and not calls.wait(self._formed, timeout_s):
-                raise TimeoutError("a private generation needs the replica, and it has not formed")
             with calls.lock:
                 self._require_open()
-                self._generation()
-                self._generations.switch(name, self._outlook())
-                calls.words[PRIVATE_SWITCHES] = self._generations.private_switches
+                generations.switch(name)
+            # Once the last rank's switch has returned, every rank then knows the private name.
+            calls.wait(
+                lambda: generations.announced or calls.state() < records.UNHEALTHY, timeout_s
+            )
+            with calls.lock:
                 self._switching = False
                 return calls.take_all()
 
     def stats(self) -> Stats:
         with self._calls.lock:
             ready = not self._calls.closed and self._pressure() is None
-            words, outlook = self._calls.words, self._outlook()
-            return read_stats(words, outlook, ready, self._limit, self._generation())
+            words, readiness = self._calls.words, self._readiness()
+            return read_stats(words, readiness, ready, self._limit, self._generations.name)
 
     def close(self) -> list[Completion]:
         """Cancel what is open and end the executor process. Returns the completions not taken."""
@@ -218,75 +270,92 @@ class Executor:
         self,
         kind: int,
         op_id: int | None,
-        keys: Iterable[bytes],
+        checked: Keys,
         slots: Iterable[int],
-        if_absent: bool,
-        computed_under: str | None,
+        if_absent: bool = False,
+        computed_under: str | None = None,
+        after: Cursor | None = None,
     ) -> Submission:
-        keys, lengths, joined = checked_keys(keys)
-        slots, packed = checked_slots(slots, 0 if kind == LOOKUP else len(keys), self.pool.slots)
-        calls, words = self._calls, self._calls.words
+        keys, lengths, joined, runs, placed_under = checked
+        slots, packed = checked_slots(slots, len(keys) if kind <= RELOAD else 0, self.pool.slots)
+        calls, words, generations = self._calls, self._calls.words, self._generations
         with calls.lock:
             self._require_open()
             if op_id is not None:
                 op_id = checked_id(op_id, self._last_ids[kind])
             calls.slots.take(slots, kind == RELOAD)
-            if op_id is not None:
+            # From here on the call counts, whether it is accepted or refused.
+            digest, repeats = b"", 0
+            if op_id is None:
+                digest = keys_digest(lengths, joined, runs)
+                repeats = self._repeats.count(kind, digest)
+            else:
                 self._last_ids[kind] = op_id
-            pressure, generations = self._pressure(), self._generations
-            submission = Submission(calls, KINDS[kind], op_id, keys, slots, generations.name or "")
-            if computed_under is not None and computed_under != generations.name:
+            if generations.in_use is None and not self._switching:
+                generations.use()
+            name = generations.in_use
+            submission = Submission(calls, KINDS[kind], op_id, keys, slots, name or "")
+            pressure = self._pressure() if name else self._pressure() or Pressure.REPLICA_INCOMPLETE
+            if placed_under == NO_GENERATION:
+                pressure = pressure or Pressure.NOT_PLACED
+            elif computed_under not in (None, name) or placed_under not in (None, generations.id):
                 pressure = pressure or Pressure.WRONG_GENERATION
-            queued = words[QUEUED + kind]
-            if pressure is None and (not queued or queued + len(keys) <= self._limit):
-                call = Submit(kind, op_id, generations.id, lengths, joined, packed, if_absent)
-                handle = calls.send(call)
+            if pressure is None and self._has_room(kind, len(keys)):
+                call = (generations.id, lengths, joined, runs, packed, if_absent, after)
+                handle = calls.send(Submit(kind, op_id, repeats, *call))
                 if handle is not None:
                     submission._handle = handle
                     calls.undecided[handle] = submission
-                    words[QUEUED + kind] = queued + len(keys)
+                    calls.open_matches += kind == MATCH
+                    words[QUEUED + kind] += len(keys)
                     return submission
             calls.slots.release(slots, kind == RELOAD)
             submission.pressure = pressure or Pressure.QUEUE_FULL
+            submission._retry_after_s = 0.25 if pressure else 0.01
             submission._codes = codes.whole(codes.REFUSED) * len(keys)
             words[REFUSALS + _PRESSURES.index(submission.pressure)] += 1
-            if op_id is not None and pressure is not Pressure.EXECUTOR_DOWN:
-                calls.send(Refused(kind, op_id))
+            if pressure is not Pressure.EXECUTOR_DOWN:
+                calls.send(Refused(kind, op_id, repeats, digest))
             return submission
+
+    def _has_room(self, kind: int, blocks: int) -> bool:
+        queued, limit = self._calls.words[QUEUED + kind], self._limit
+        if kind == MATCH and queued:
+            few = self._calls.open_matches * BLOCKS_A_MATCH < limit
+            return few and queued + blocks <= limit * MATCH_BLOCKS_A_BLOCK
+        return not queued or queued + blocks <= limit
 
     def _require_open(self) -> None:
         if not self._close.alive:
-            raise RuntimeError("the executor is closed")
-
-    def _formed(self) -> bool:
-        running = self._calls.state() in (records.UNHEALTHY, records.READY)
-        return running and bool(self._outlook().lineage)
+            raise RuntimeError("the executor is closed, or belongs to this process's parent")
 
     def _pressure(self) -> Pressure | None:
         if pressure := _STATE_PRESSURE[self._calls.state()]:
             return pressure
         if self._switching:
             return Pressure.WRONG_GENERATION
-        return None if self._generation() else Pressure.REPLICA_INCOMPLETE
+        return None if self._generations.name else Pressure.REPLICA_INCOMPLETE
 
-    def _generation(self) -> str | None:
-        if self._generations.name is None and (lineage := self._outlook().lineage):
-            self._generations.name_first(lineage)
-        return self._generations.name
-
-    def _outlook(self) -> Outlook:
-        if data := self._calls.channel.outlook.get():
-            self._last_outlook = msgpack.decode(data, type=Outlook)
-        return self._last_outlook
+    def _readiness(self) -> Readiness:
+        if data := self._calls.channel.readiness.get():
+            self._last_readiness = msgpack.decode(data, type=Readiness)
+        return self._last_readiness
 
 
-def _shut(calls: OpenCalls, resources: ExitStack, owner_pid: int) -> list[Completion]:
-    if os.getpid() != owner_pid:  # a forked child must not end its parent's executor
-        return []
-    with resources:
-        try:
-            calls.cancel_all(CLOSE_VERDICTS_S)
-            calls.stop(CLOSE_EXIT_S)
-        finally:
-            completions = calls.close()
+def _shut(calls: OpenCalls) -> list[Completion]:
+    try:
+        calls.cancel_all(CLOSE_VERDICTS_S)
+        calls.stop(CLOSE_EXIT_S)
+    finally:
+        completions = calls.close()
     return completions
+
+
+def _disown_executors() -> None:
+    """A forked child must not hold its parent's ports, use its executors or end them."""
+    for executor in list(_open_executors):
+        if executor._close.detach():
+            executor._calls.disown()
+
+
+os.register_at_fork(after_in_child=_disown_executors)

@@ -1,9 +1,21 @@
-"""Which weights a rank's blocks belong to."""
+"""Which weights a rank's blocks belong to.
 
-from kvpact.identity import digest, generation_id
-from kvpact.ipc.records import Outlook
+A private name is a digest of one random token from each rank, drawn when the rank opened or last
+switched. Once any rank has made a call under a name, its tokens are spent and make no other name.
+So the next name forms only after every rank has switched or opened again, and nothing is counted.
+"""
+
+from collections.abc import Callable
+
+from msgspec import msgpack
+
+from kvpact.identity import ID_BYTES, digest, generation_id
+from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, Channel
+from kvpact.ipc.records import PrivateName, Token
 
 MAX_NAME_CHARS = 1024
+
+_decode = msgpack.Decoder(PrivateName).decode
 
 
 def check_name(name: str | None) -> None:
@@ -14,33 +26,55 @@ def check_name(name: str | None) -> None:
 
 
 class Generations:
-    """The current name, and private names that all ranks derive alike without asking each other.
+    def __init__(
+        self, channel: Channel, random_bytes: Callable[[int], bytes], changed: Callable[[], object]
+    ) -> None:
+        """`changed` tells the executor to read the token again."""
+        self.in_use: str | None = None  # None until a private name has formed and been used
+        self.id = b""  # of that name
+        self.left: set[str] = set()
+        self._channel = channel
+        self._random_bytes = random_bytes
+        self._changed = changed
+        self._token = Token()
 
-    A private name comes from the replica's lineage, which is new whenever any rank is, and from
-    the count of private switches. A restarted rank takes that count over from its peers, but not
-    their name, since it may hold other weights.
-    """
+    @property
+    def name(self) -> str | None:
+        """The name that a call would be made under now."""
+        return self.in_use or _private_name(self._offered().tokens)
 
-    def __init__(self, name: str | None, left: set[str]) -> None:
-        self.name = name
-        self.id = generation_id(name or "")
-        self.private_switches = 0
-        self._left = left
+    @property
+    def announced(self) -> bool:
+        """Whether the ranks have told each other all that a private name depends on."""
+        return self.in_use is not None or self._offered().known
 
-    def name_first(self, lineage: bytes) -> None:
-        self._enter(_private_name(lineage, 0))
+    def use(self) -> None:
+        """A call is being made, so a private name that has formed stays until the next switch."""
+        tokens = self._offered().tokens
+        if name := _private_name(tokens):
+            self._enter(name, self._token.own, tokens)
 
-    def switch(self, name: str | None, outlook: Outlook) -> None:
-        if name is None:
-            self.private_switches += 1
-            name = _private_name(outlook.lineage, outlook.earlier_switches + self.private_switches)
-        self._enter(name)
+    def switch(self, name: str | None) -> None:
+        if name is not None and name == self.in_use:
+            return
+        if self.in_use is not None:
+            self.left.add(self.in_use)
+        self._channel.words[GENERATION_PRIVATE] = name is None
+        self._channel.words[GENERATION_RETIRED] = 0
+        self._enter(name, b"" if name else self._random_bytes(ID_BYTES), self._token.spent)
 
-    def _enter(self, name: str) -> None:
-        if self.name is not None and name != self.name:
-            self._left.add(self.name)
-        self.name, self.id = name, generation_id(name)
+    def _enter(self, name: str | None, own: bytes, spent: tuple[bytes, ...]) -> None:
+        self.in_use, self.id = name, generation_id(name or "")
+        label = (name or "")[:200].encode(errors="replace").decode()
+        self._token = Token(label, own, spent)
+        self._channel.token.put(msgpack.encode(self._token))
+        self._changed()
+
+    def _offered(self) -> PrivateName:
+        data = self._channel.private_name.get()
+        offered = _decode(data) if data else PrivateName()
+        return offered if offered.own == self._token.own else PrivateName()
 
 
-def _private_name(lineage: bytes, switches: int) -> str:
-    return "private-" + digest(lineage, switches).hex()
+def _private_name(tokens: tuple[bytes, ...]) -> str | None:
+    return "private-" + digest(*tokens).hex() if tokens else None

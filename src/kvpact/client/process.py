@@ -1,52 +1,161 @@
-"""Starting and ending a rank's executor process."""
+"""Starting and ending a rank's executor process on Linux."""
 
+import mmap
 import os
+import select
 import signal
 import subprocess
 import sys
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+import threading
+import time
+from collections.abc import Sequence
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from kvpact.ipc.channel import wait_readable
+from msgspec import msgpack
+
+from kvpact.client.pool import HostPool
+from kvpact.client.rendezvous import find_peers
+from kvpact.client.system import Options
+from kvpact.ipc.bells import Bell, EventBell, wait_readable
+from kvpact.ipc.channel import MAX_RECORD_BYTES, RINGS_AT, Channel, channel_bytes
+from kvpact.ipc.records import Config
+from kvpact.linux import memfd_create
+from kvpact.metrics.address import listen_for_scrapes
+
+REVIVE_GAP_S = 1.0
+
+
+class Linux:
+    def now_ns(self) -> int:
+        return time.monotonic_ns()
+
+    def random_bytes(self, count: int) -> bytes:
+        return os.urandom(count)
+
+    def new_bell(self) -> Bell:
+        return EventBell()
+
+    def wait(self, bells: Sequence[Bell], timeout_s: float) -> None:
+        wait_readable([bell.fileno() for bell in bells], timeout_s)
+
+    def start(self, config: Config, pool: HostPool, options: Options) -> "ExecutorProcess":
+        return ExecutorProcess(config, pool, options)
 
 
 class ExecutorProcess:
+    """Holds what each new executor process inherits: the channel, the pool and the ports."""
+
+    def __init__(self, config: Config, pool: HostPool, options: Options) -> None:
+        self.metrics_address: str | None = None
+        with ExitStack() as held:
+            listener, config.ranks = find_peers(
+                config.rank, options.ranks, options.exchange, options.listen, config.secret
+            )
+            held.enter_context(listener)
+            held.callback(os.close, pool_fd := os.dup(pool.fileno()))
+            held.callback(os.close, channel_fd := memfd_create("kvpact-channel"))
+            held.callback((request_bell := EventBell()).close)
+            held.callback((result_bell := EventBell()).close)
+            self._fds = [channel_fd, request_bell.fileno(), result_bell.fileno()]
+            self._fds += [pool_fd, listener.fileno()]
+            if options.metrics is not None:
+                scrapes, self.metrics_address = listen_for_scrapes(options.metrics)
+                self._fds.append(held.enter_context(scrapes).fileno())
+            limit = config.max_queued_blocks
+            os.posix_fallocate(channel_fd, RINGS_AT, channel_bytes(limit) - RINGS_AT)
+            memory = memoryview(mmap.mmap(channel_fd, 0))
+            self.channel = Channel(memory, request_bell, result_bell, limit)
+            self.channel.config.put(msgpack.encode(config))
+            self._epoll = held.enter_context(select.epoll())
+            self._epoll.register(result_bell, select.EPOLLIN)
+            self._cpus = options.cpus
+            self._start_keeper()
+            self._held = held.pop_all()
+        self._reviver: threading.Thread | None = None
+        self._revive_s = time.monotonic() + REVIVE_GAP_S
+        self.channel.touch_pages()
+        # Once glibc has freed a mapping this large it keeps such memory, so that the longest
+        # record is not built in fresh pages, at a fault each.
+        for _ in range(2):
+            bytearray(4 * MAX_RECORD_BYTES)
+
+    def revive(self) -> None:
+        """The keeper replaces a dead executor. This is for when both were killed. Starting a
+        process takes longer than a submit may, so a thread does it and ends."""
+        if time.monotonic() < self._revive_s or (self._reviver and self._reviver.is_alive()):
+            return
+        if self._keeper.gone(0):
+            self._revive_s = time.monotonic() + REVIVE_GAP_S
+            self._reviver = threading.Thread(target=self._replace_keeper, name="kvpact-revive")
+            self._reviver.start()
+
+    def wait_gone(self, timeout_s: float) -> None:
+        self._stop_reviving()
+        self._keeper.gone(timeout_s)
+
+    def kill(self) -> None:
+        self._stop_reviving()
+        self._keeper.kill()
+
+    def watch(self, bell: Bell) -> int:
+        self._epoll.register(bell, select.EPOLLIN)
+        return self._epoll.fileno()
+
+    def close(self) -> None:
+        self._held.close()
+
+    def _start_keeper(self) -> None:
+        self._keeper = _Keeper(self._fds, self._cpus)
+        self._epoll.register(self._keeper.lifeline, select.EPOLLIN)
+
+    def _replace_keeper(self) -> None:
+        dead = self._keeper
+        with suppress(OSError):  # the next call tries again
+            self._start_keeper()
+            self.channel.note_executor_death()
+            self._epoll.unregister(dead.lifeline)
+            dead.kill()
+
+    def _stop_reviving(self) -> None:
+        self._revive_s = float("inf")
+        if self._reviver:
+            self._reviver.join()
+
+
+class _Keeper:
     """The keeper and the executor that it forks. They form a process group, out of Ctrl-C's way."""
 
-    def __init__(
-        self, channel_fds: Sequence[int], other_fds: Sequence[int], cpus: Iterable[int] | None
-    ) -> None:
+    def __init__(self, fds: Sequence[int], cpus: set[int] | None) -> None:
         self.lifeline, held = os.pipe()
         """Readable once both processes are gone."""
         paths = [str(Path(__file__).parents[2]), *filter(None, sys.path)]
-        command = [sys.executable, "-S", "-P", "-m", "kvpact.executor", *map(str, channel_fds)]
+        arguments = map(str, (os.getpid(), *fds))
         try:
-            self._keeper = subprocess.Popen(
-                command,
+            self._process = subprocess.Popen(
+                [sys.executable, "-S", "-P", "-m", "kvpact.executor", *arguments],
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
                 env=os.environ | {"PYTHONPATH": os.pathsep.join(paths)},
-                pass_fds=[*channel_fds, *other_fds, held],
+                pass_fds=[*fds, held],
                 process_group=0,
             )
         finally:
             os.close(held)
         if cpus is not None:
             try:
-                os.sched_setaffinity(self._keeper.pid, cpus)
+                os.sched_setaffinity(self._process.pid, cpus)
             except OSError as error:  # as when the container may use none of them
                 self.kill()
                 raise OSError(error.errno, f"cannot run on cpus {sorted(cpus)}") from error
 
-    def gone(self, timeout_s: float | None = 0) -> bool:
+    def gone(self, timeout_s: float | None) -> bool:
         return wait_readable([self.lifeline], timeout_s)
 
     def kill(self) -> None:
-        """Once this returns, nothing of them touches the pool."""
-        if not self.gone():
+        if not self.gone(0):
             with suppress(ProcessLookupError):
-                os.killpg(self._keeper.pid, signal.SIGKILL)
+                os.killpg(self._process.pid, signal.SIGKILL)
             self.gone(None)
-        self._keeper.wait()
+        self._process.wait()
         os.close(self.lifeline)

@@ -1,9 +1,14 @@
 """What the scheduler gets back."""
 
+from collections.abc import Iterable
+from dataclasses import dataclass
 from enum import StrEnum, auto
 from typing import TYPE_CHECKING, NoReturn
 
 from kvpact import codes
+from kvpact.chains import NO_GENERATION, Cursor, Plan, Run, placed_keys
+from kvpact.client.arguments import checked_hashes
+from kvpact.identity import generation_id
 
 if TYPE_CHECKING:
     from kvpact.client.calls import OpenCalls
@@ -21,6 +26,7 @@ class Kind(StrEnum):
     OFFLOAD = auto()
     RELOAD = auto()
     LOOKUP = auto()
+    MATCH = auto()
 
 
 class Verdict(StrEnum):
@@ -32,6 +38,15 @@ class Verdict(StrEnum):
 
     def __bool__(self) -> NoReturn:
         raise TypeError("a verdict is neither true nor false; use completion.ok or compare it")
+
+
+class PerBlock(tuple[bool, ...]):
+    """One boolean for each block. As a plain tuple it would be true even if all were false."""
+
+    __slots__ = ()
+
+    def __bool__(self) -> NoReturn:
+        raise TypeError("ok has one boolean for each block; use all(ok), any(ok) or ok[i]")
 
 
 class Reason(StrEnum):
@@ -53,16 +68,19 @@ class Reason(StrEnum):
     EXECUTOR_DOWN = auto()
     UNDECIDED = auto()
     REFUSED = auto()
+    OVERLOADED = auto()
 
 
 class Pressure(StrEnum):
-    """Why a submit was refused."""
+    """Why a submit was refused, or an operation shed."""
 
     QUEUE_FULL = auto()
     STORE_UNHEALTHY = auto()
     REPLICA_INCOMPLETE = auto()
     EXECUTOR_DOWN = auto()
     WRONG_GENERATION = auto()
+    NOT_PLACED = auto()  # the keys come from a match that was refused, failed or undecided
+    OVERLOADED = auto()
 
 
 KINDS = tuple(Kind)
@@ -76,27 +94,92 @@ VERDICTS = {
 _OK = [code in (codes.STORED, codes.HIT) for code in _CODES]
 
 
+@dataclass(frozen=True, slots=True)
+class ChainEnd:
+    """All that is needed to place the blocks that follow a matched chain, in any process."""
+
+    generation: str
+    _cursor: Cursor | None
+
+    @property
+    def placed(self) -> bool:
+        """False if the match was refused, failed or undecided, so that its keys are refused."""
+        return self._cursor is not None
+
+    def extend(self, hashes: Iterable[bytes]) -> tuple[bytes, ...]:
+        """Placed keys for the blocks that follow."""
+        return self.grow(hashes)[0]
+
+    def grow(self, hashes: Iterable[bytes]) -> "tuple[tuple[bytes, ...], ChainEnd]":
+        """The same keys, and the end of the chain with those blocks added."""
+        hashes = checked_hashes(hashes)
+        if self._cursor is None or not hashes:
+            return self._keys(hashes, []), self
+        runs = self._cursor.tail.runs(hashes)
+        cursor = Cursor.at(hashes[-1], self._cursor.tail.after(runs))
+        return self._keys(hashes, runs), ChainEnd(self.generation, cursor)
+
+    @property
+    def _generation_id(self) -> bytes:
+        return generation_id(self.generation) if self.placed else NO_GENERATION
+
+    def _keys(self, hashes: tuple[bytes, ...], runs: list[Run]) -> tuple[bytes, ...]:
+        return tuple(placed_keys(self._generation_id, runs or [(0, len(hashes))], hashes))
+
+
 class Completion:
     """An operation's agreed outcome, with one entry for each key."""
 
-    __slots__ = ("_codes", "generation", "keys", "kind", "op_id", "slots", "submission")
+    __slots__ = ("_codes", "_keys", "generation", "kind", "op_id", "slots", "submission")
 
     def __init__(self, submission: "Submission") -> None:
         self.submission = submission
         self.op_id = submission.op_id
         self.kind = submission.kind
-        self.keys = submission.keys
         self.slots = submission.slots
         self.generation = submission.generation
         self._codes = submission._codes
+        self._keys = None if self.kind is Kind.MATCH else submission.keys
+
+    @property
+    def keys(self) -> tuple[bytes, ...]:
+        """The keys that were submitted. For a match, a placed key for each hash."""
+        if self._keys is None:
+            hashes, plan = self.submission.keys, self.submission._plan
+            self._keys = self.end._keys(hashes, plan.runs if plan else [])
+        return self._keys
+
+    @property
+    def end(self) -> "ChainEnd":
+        """Where a match's chain ends, in a form that can be pickled."""
+        if self.kind is not Kind.MATCH:
+            raise TypeError(f"only a match has a chain, and this is of kind {self.kind}")
+        plan = self.submission._plan
+        return ChainEnd(self.generation, plan.cursor if plan else None)
+
+    def extend(self, hashes: Iterable[bytes]) -> tuple[bytes, ...]:
+        """Placed keys for blocks that follow a match's chain. Give them from the first that
+        follows, each time: this changes nothing, and asks nobody."""
+        return self.end.extend(hashes)
+
+    @property
+    def pressure(self) -> Pressure | None:
+        """Why the operation was refused or shed, if it was."""
+        shed = self._codes[0] == codes.OVERLOADED
+        return Pressure.OVERLOADED if shed else self.submission.pressure
+
+    @property
+    def retry_after_s(self) -> float:
+        """When new work is worth offering again; 0 without `pressure`."""
+        return self.submission._retry_after_s
 
     @property
     def verdicts(self) -> tuple[Verdict, ...]:
         return tuple(map(VERDICTS[self.kind].__getitem__, self._codes))
 
     @property
-    def ok(self) -> tuple[bool, ...]:
-        return tuple(map(_OK.__getitem__, self._codes))
+    def ok(self) -> PerBlock:
+        return PerBlock(map(_OK.__getitem__, self._codes))
 
     @property
     def reasons(self) -> tuple[Reason | None, ...]:
@@ -133,6 +216,8 @@ class Submission:
         "_codes",
         "_handle",
         "_operation",
+        "_plan",
+        "_retry_after_s",
         "generation",
         "keys",
         "kind",
@@ -158,8 +243,10 @@ class Submission:
         self.pressure: Pressure | None = None
         self._calls = calls
         self._handle = 0
-        self._operation: tuple[int, int] | None = None
-        self._codes = b""
+        self._operation: tuple[int, int, int] | None = None  # as `Named` gave it
+        self._codes = b""  # one a block, once there is a verdict
+        self._plan: Plan | None = None
+        self._retry_after_s = 0.0
 
     @property
     def accepted(self) -> bool:
@@ -168,9 +255,7 @@ class Submission:
     @property
     def retry_after_s(self) -> float:
         """When new work is worth offering again; 0 if this was accepted."""
-        if self.pressure is None:
-            return 0.0
-        return 0.01 if self.pressure is Pressure.QUEUE_FULL else 0.25
+        return 0.0 if self.pressure is None else self._retry_after_s
 
     def done(self) -> bool:
         """Whether `result` would return at once."""

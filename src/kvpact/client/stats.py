@@ -4,9 +4,20 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from kvpact import codes
 from kvpact.client.results import KINDS, REASONS, VERDICTS, Kind, Pressure
-from kvpact.ipc.channel import CODES, EXECUTOR_PID, OUTCOMES, QUEUED, REFUSALS, RESTARTS
-from kvpact.ipc.records import Outlook
+from kvpact.ipc.channel import (
+    CODES,
+    EXECUTOR_PID,
+    GENERATION_PRIVATE,
+    GENERATION_RETIRED,
+    LOAD,
+    OUTCOMES,
+    QUEUED,
+    REFUSALS,
+    RESTARTS,
+)
+from kvpact.ipc.records import MATCH, Readiness
 
 
 @dataclass(frozen=True, slots=True)
@@ -19,7 +30,11 @@ class Stats:
     verdicts: Counter[str]  # blocks
     reasons: Counter[str]  # blocks
     refusals: Counter[str]  # submits
+    prefix_blocks: int  # in the chains of all matches
+    prefix_hits: int  # those that were found
     generation: str | None
+    generation_private: bool
+    generation_retired: bool  # the store refuses it, so the rank is not ready until it switches
     leader: int
     epoch: int
     executor_pid: int
@@ -27,7 +42,7 @@ class Stats:
 
 
 def read_stats(
-    words: Sequence[int], outlook: Outlook, ready: bool, limit: int, generation: str | None
+    words: Sequence[int], readiness: Readiness, ready: bool, limit: int, generation: str | None
 ) -> Stats:
     verdicts: Counter[str] = Counter()
     reasons: Counter[str] = Counter()
@@ -38,19 +53,26 @@ def read_stats(
                 if code in REASONS:
                     reasons[REASONS[code].value] += count
     queued = {kind: words[QUEUED + index] for index, kind in enumerate(KINDS)}
-    sick = 1 - sum(outlook.nodes.values()) / max(len(outlook.nodes), 1)
+    sick = 1 - sum(readiness.nodes.values()) / max(len(readiness.nodes), 1)
+    fullest = max(count for kind, count in queued.items() if kind is not Kind.MATCH) / limit
+    ready = ready and not words[GENERATION_RETIRED]
+    matched = words[OUTCOMES + MATCH * CODES : OUTCOMES + (MATCH + 1) * CODES]
     return Stats(
         ready=ready,
-        pressure=min(max(max(queued.values()) / limit, sick), 1.0) if ready else 1.0,
+        pressure=min(max(fullest, sick, words[LOAD] / 1000), 1.0) if ready else 1.0,
         queued_blocks=queued,
         max_queued_blocks=limit,
-        nodes=dict(outlook.nodes),
+        nodes=dict(readiness.nodes),
         verdicts=verdicts,
         reasons=reasons,
         refusals=+Counter({p.value: words[REFUSALS + i] for i, p in enumerate(Pressure)}),
+        prefix_blocks=sum(matched),
+        prefix_hits=matched[codes.HIT],
         generation=generation,
+        generation_private=bool(words[GENERATION_PRIVATE]),
+        generation_retired=bool(words[GENERATION_RETIRED]),
         leader=0,
-        epoch=outlook.epoch,
+        epoch=readiness.epoch,
         executor_pid=words[EXECUTOR_PID],
         executor_restarts=words[RESTARTS],
     )

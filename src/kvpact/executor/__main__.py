@@ -4,6 +4,7 @@ It exists so that the scheduler need not start a process while it serves request
 """
 
 import logging
+import mmap
 import os
 import signal
 import sys
@@ -13,9 +14,11 @@ from contextlib import suppress
 from msgspec import msgpack
 
 from kvpact import crashpoints
-from kvpact.executor.service import Service
+from kvpact.executor.process import Inheritance, serve
 from kvpact.ipc import records
-from kvpact.ipc.channel import RESTARTS, STATE, Channel, wait_readable
+from kvpact.ipc.bells import EventBell, wait_readable
+from kvpact.ipc.channel import STATE, Channel
+from kvpact.linux import pidfd_open
 from kvpact.logs import log_to_stderr
 from kvpact.wire.loop import spare_the_collector
 
@@ -24,29 +27,31 @@ RESTART_GAP_S = 0.2
 log = logging.getLogger(__name__)
 
 
-def keep(channel: Channel, config: records.Config) -> None:
-    rank_fd = os.pidfd_open(config.rank_pid)
-    while os.getppid() == config.rank_pid:
+def keep(channel: Channel, config: records.Config, fds: Inheritance, rank_pid: int) -> None:
+    rank_fd = pidfd_open(rank_pid)
+    while os.getppid() == rank_pid:
         started_s = time.monotonic()
         child = os.fork()
         if not child:
-            os._exit(run_executor(channel, config, rank_fd))
-        child_fd = os.pidfd_open(child)
+            os._exit(run_executor(channel, config, fds, rank_fd))
+        child_fd = pidfd_open(child)
         wait_readable((rank_fd, child_fd), None)
         os.kill(child, signal.SIGKILL)
         status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
         os.close(child_fd)
-        channel.words[STATE] = records.DOWN
-        if not status or wait_readable((rank_fd,), started_s + RESTART_GAP_S - time.monotonic()):
+        if not status:
+            channel.words[STATE] = records.DOWN
+            return
+        channel.note_executor_death()
+        if wait_readable((rank_fd,), started_s + RESTART_GAP_S - time.monotonic()):
             return
         log.warning("the executor process ended with status %d; starting another", status)
-        channel.words[RESTARTS] += 1
 
 
-def run_executor(channel: Channel, config: records.Config, rank_fd: int) -> int:
+def run_executor(channel: Channel, config: records.Config, fds: Inheritance, rank_fd: int) -> int:
     try:
         crashpoints.listen()
-        Service(channel, config, rank_fd).run()
+        serve(channel, config, fds, rank_fd)
     except BaseException:
         log.exception("the executor process failed")
         return 1
@@ -54,7 +59,10 @@ def run_executor(channel: Channel, config: records.Config, rank_fd: int) -> int:
 
 
 def main() -> None:
-    channel = Channel(*map(int, sys.argv[1:]))
+    rank_pid, memory, request_bell, result_bell, *fds = map(int, sys.argv[1:])
+    channel = Channel(
+        memoryview(mmap.mmap(memory, 0)), EventBell(request_bell), EventBell(result_bell)
+    )
     config = msgpack.decode(channel.config.get() or b"", type=records.Config)
     log_to_stderr(f"rank {config.rank}", "WARNING")
     # A batch process does not preempt the scheduler that wakes it.
@@ -62,7 +70,7 @@ def main() -> None:
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     spare_the_collector()
     with suppress(ProcessLookupError):  # the rank has ended already
-        keep(channel, config)
+        keep(channel, config, Inheritance(*fds), rank_pid)
     os._exit(0)
 
 

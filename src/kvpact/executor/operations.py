@@ -4,30 +4,54 @@ A result goes out only when the verdict is known and no I/O can touch the slots 
 """
 
 from array import array
-from collections import deque
-from collections.abc import Callable, Sequence
-from hashlib import blake2b
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import count
 
 from msgspec import Struct, msgpack
+from xxhash import xxh3_128_digest
 
 from kvpact import codes, crashpoints
+from kvpact.agreement import messages
 from kvpact.agreement.member import Member
-from kvpact.agreement.messages import Decided, Started
-from kvpact.backends.base import Step, Task
+from kvpact.agreement.messages import COPY_SERIES, Decided, Offer, Operation, Started, Vote
+from kvpact.backends.base import Slots, Task
+from kvpact.executor.copier import Copier, CopyStep
 from kvpact.executor.dispatch import Dispatcher
-from kvpact.identity import ID_BYTES, block_ids, digest
-from kvpact.ipc.records import LOOKUP, OFFLOAD, RELOAD, Done, Named, Result, Submit
-from kvpact.wire.store_messages import Offload, Part
+from kvpact.executor.layout import Layout
+from kvpact.executor.tasks import StoreView, Tasks, checksums
+from kvpact.executor.walk import Finding, Walk
+from kvpact.ipc.records import (
+    LOOKUP,
+    MATCH,
+    OFFLOAD,
+    Config,
+    Done,
+    Learned,
+    Named,
+    Result,
+    Submit,
+    keys_digest,
+)
+from kvpact.wire.links import EventLoop
 
 REPUBLISH_S = 2.5  # long enough to notice that a publisher has gone silent
 
 _encode = msgpack.Encoder().encode
+_decode_finding = msgpack.Decoder(Finding).decode
+_YES = codes.whole(codes.HIT)
 
 
 class _Operation(Struct, gc=False):
-    submit: Submit
-    digest: bytes
+    call: Submit | CopyStep
+    digest: bytes  # of all that the ranks' calls must have in common
+    epoch: int
+    id: Operation = (0, 0)  # once it has started
     task: Task | None = None
+    moving: bool = False  # the dispatcher has the task
+    sums: "array[int] | None" = None  # of its slices, where other ranks hold the same ones
+    publisher: int | None = None  # the rank that tells the store the verdict, if it cannot be any
     verdict: Decided | None = None
 
 
@@ -36,80 +60,85 @@ class Operations:
         self,
         member: Member,
         dispatcher: Dispatcher,
-        namespace: Sequence[str],
+        loop: EventLoop,
+        config: Config,
+        pool: Slots,
+        new_buffer: Callable[[int], Slots],
         deliver: Callable[[Result], None],
     ) -> None:
-        self.open: dict[int, _Operation] = {}
+        self.open: dict[int, _Operation] = {}  # by handle; the copier's are negative
+        self.taken_bytes = 0  # of all calls so far
         self._member = member
         self._dispatcher = dispatcher
-        self._namespace = namespace
+        self._loop = loop
+        self._pool = pool
         self._deliver = deliver
-        self._slice_sizes: Sequence[int] = ()
-        self._part = Part(0, 0, 1)
-        self._scope = ((b"", ""), b"")
-        self._stored: deque[tuple[float, Task, bytes]] = deque()
-        self._now = 0.0
+        self._store = StoreView(dispatcher)
+        self._tasks = Tasks(config.namespace, dispatcher)
+        self._copier = Copier(new_buffer, self._take_copy)
+        self._copy_handles = count(-1, -1)
+        self._walks: dict[int, Walk] = {}
+        self._summing: OrderedDict[int, Iterator[None]] = OrderedDict()
+        self._stored: deque[tuple[float, Task, bytes]] = deque()  # lately, and published by another
 
-    def join(self, slice_sizes: Sequence[int]) -> None:
-        rank = self._member.rank
-        self._slice_sizes = slice_sizes
-        self._part = Part(rank, sum(slice_sizes[:rank]), slice_sizes[rank])
-        self._scope = ((b"", ""), b"")
+    def join(self, layout: Layout) -> None:
+        self._tasks.join(layout)
 
-    def take(self, handle: int, submit: Submit, now: float) -> None:
-        call = _encode(
-            (submit.kind, submit.if_absent, submit.generation, submit.lengths, submit.keys)
-        )
-        operation = _Operation(submit, blake2b(call, digest_size=ID_BYTES).digest())
-        self.open[handle] = operation
-        self._member.open(handle, submit.kind, submit.op_id, operation.digest, now)
+    def take(self, handle: int, submit: Submit) -> None:
+        keys = keys_digest(submit.lengths, submit.keys, submit.runs)
+        call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after)
+        self.open[handle] = _Operation(submit, xxh3_128_digest(_encode(call)), self._member.epoch)
+        self.taken_bytes += len(submit.slots) // 4 * self._pool.slice_bytes
+        if submit.op_id is None:
+            self._member.open(handle, Offer(submit.kind, keys, submit.repeats), self._loop.now)
+        else:
+            self._member.open(handle, (submit.kind, submit.op_id), self._loop.now)
 
     def start(self, started: Started) -> None:
         handle, member = started.handle, self._member
         operation = self.open[handle]
-        submit, count = operation.submit, len(operation.submit.lengths)
+        call, operation.id = operation.call, started.operation
         crashpoints.reach("taken")
-        if submit.op_id is None:
-            self._deliver(Named(handle, started.operation))
-        if submit.kind == LOOKUP and operation.digest[0] % member.size != member.rank:
+        if isinstance(call, Submit) and call.op_id is None:
+            self._deliver(Named(handle, (operation.epoch, *started.operation)))
+        if isinstance(call, CopyStep) or call.kind not in (LOOKUP, MATCH):
+            self._move(handle, operation)
+        elif operation.digest[0] % member.size != member.rank:
             # One rank asks for all.
-            member.vote(handle, operation.digest, codes.whole(codes.HIT) * count, b"")
-            return
-        offload, step = None, Step.GET if submit.kind == RELOAD else Step.LOOKUP
-        if submit.kind == OFFLOAD:
-            name = _encode((member.epoch, started.operation, operation.digest))
-            tag = blake2b(name, digest_size=ID_BYTES).digest()
-            offload = Offload(tag, submit.generation, count, member.size, sum(self._slice_sizes))
-            step = Step.CLAIM if submit.if_absent else Step.PUT
-        blocks = block_ids(self._scope_of(submit.generation), submit.lengths, submit.keys)
-        operation.task = Task(
-            handle,
-            self._part,
-            blocks,
-            hashes=array("Q", b"".join(blocks))[::2],
-            slots=array("I", submit.slots),
-            offload=offload,
-            codes=bytearray(codes.whole(codes.NODE_UNHEALTHY) * count),
-            stamps=array("Q", bytes(8 * count) if step in (Step.GET, Step.CLAIM) else b""),
-        )
-        self._dispatcher.start(operation.task, step)
+            yes = _YES if call.kind == MATCH else _YES * len(call.lengths)
+            member.vote(handle, Vote(operation.id, operation.digest, yes))
+        elif call.kind == MATCH:
+            self._walk(handle, call)
+        else:
+            self._move(handle, operation)
 
     def transferred(self, task: Task) -> None:
         operation = self.open[task.handle]
+        operation.moving = False
         if operation.verdict:
             self._finish(operation, operation.verdict)
-        else:
-            crashpoints.reach("transferred")
-            stamps = task.stamps.tobytes()
-            self._member.vote(task.handle, operation.digest, bytes(task.codes), stamps)
+        elif task.handle not in self._summing:
+            self._vote(operation, task)
 
     def decide(self, verdict: Decided) -> None:
         operation = self.open[verdict.handle]
         operation.verdict = verdict
-        if operation.task and operation.task.batches:
+        self._summing.pop(verdict.handle, None)
+        if walk := self._walks.pop(verdict.handle, None):
+            walk.over = True
+        if operation.task and operation.moving:
             self._dispatcher.cancel(operation.task)
         else:
             self._finish(operation, verdict)
+
+    def learn(self, learned: messages.Learned) -> None:
+        """Pass on a verdict that this rank's dead executor may not have delivered."""
+        entry = learned.entry
+        series, op_id = entry.operation
+        if series != COPY_SERIES:
+            epoch = learned.epoch if series > COPY_SERIES else 0
+            plan = _decode_finding(entry.plan).plan if entry.plan else None
+            self._deliver(Learned((epoch, series, op_id), entry.codes, plan))
 
     def republish(self) -> None:
         """The rank that was to publish these may be gone."""
@@ -117,31 +146,101 @@ class Operations:
             _, task, verdict = self._stored.popleft()
             self._dispatcher.settle(task, verdict)
 
-    def tick(self, now: float) -> None:
-        self._now = now
+    def work(self) -> bool:
+        """Take a few more checksums. True if others are still to be taken."""
+        if self._summing:
+            handle, steps = next(iter(self._summing.items()))
+            if next(steps, self) is self:
+                del self._summing[handle]
+                operation = self.open[handle]
+                if operation.task and not operation.moving:
+                    self._vote(operation, operation.task)
+        return bool(self._summing)
+
+    def tick(self) -> None:
+        now = self._loop.now
         while self._stored and now - self._stored[0][0] > REPUBLISH_S:
             self._stored.popleft()
+        for walk in list(self._walks.values()):
+            walk.tick(now)
+
+    def _take_copy(self, step: CopyStep) -> None:
+        handle = next(self._copy_handles)
+        digest = xxh3_128_digest(_encode((step.kind, step.generation, step.places, step.names)))
+        self.open[handle] = _Operation(step, digest, self._member.epoch)
+        self._member.open(handle, (COPY_SERIES, step.op_id), self._loop.now)
+
+    def _walk(self, handle: int, submit: Submit) -> None:
+        if not self._dispatcher.backend.nodes:
+            self._member.cancel(handle, codes.NODE_UNHEALTHY)
+            return
+        hashes, names = self._tasks.chain(submit)
+        block_bytes, done = self._tasks.layout.block_bytes, partial(self._walked, handle)
+        walk = self._walks[handle] = Walk(
+            self._store, hashes, names, submit.after, block_bytes, done
+        )
+        walk.start()
+
+    def _walked(self, handle: int, finding: Finding) -> None:
+        del self._walks[handle]
+        operation = self.open[handle]
+        crashpoints.reach("transferred")
+        self._member.vote(handle, Vote(operation.id, operation.digest, _YES, plan=_encode(finding)))
+
+    def _move(self, handle: int, operation: _Operation) -> None:
+        name = _encode((operation.epoch, operation.id, operation.digest))
+        task, step = self._tasks.build(handle, operation.call, name)
+        operation.task, layout = task, self._tasks.layout
+        if task.offload and layout.shared:
+            # Plain keys keep to one sender, so that their offloads stay in order.
+            turn = operation.digest[0] if task.placed else 0
+            operation.publisher = layout.sender(0, turn)
+            if len(layout.twins) > 1:
+                operation.sums = array("Q")
+                self._summing[handle] = checksums(
+                    task.pool or self._pool, task.slots, operation.sums
+                )
+            if layout.sender(layout.part.rank, turn) != layout.rank:
+                task.codes[:] = codes.whole(codes.STAGED) * len(task.codes)
+                task.offload, task.stamps = None, array("Q")
+                return
+        operation.moving = True
+        self._dispatcher.start(task, step)
+
+    def _vote(self, operation: _Operation, task: Task) -> None:
+        crashpoints.reach("transferred")
+        vote = Vote(operation.id, operation.digest, bytes(task.codes), task.stamps.tobytes())
+        if operation.sums:
+            vote.shard, vote.checksums = task.part.rank, operation.sums.tobytes()
+        self._member.vote(task.handle, vote)
 
     def _finish(self, operation: _Operation, verdict: Decided) -> None:
         del self.open[verdict.handle]
-        task, positive = operation.task, codes.any_yes(verdict.codes)
-        if positive:
-            crashpoints.reach("committed")
-        self._deliver(Done(verdict.handle, verdict.codes))
-        if positive:
-            crashpoints.reach("reported")
-        if task is None:
-            return
+        call, task, positive = operation.call, operation.task, codes.any_yes(verdict.codes)
+        finding = _decode_finding(verdict.plan) if verdict.plan else None
+        if isinstance(call, Submit):
+            if positive:
+                crashpoints.reach("committed")
+            self._deliver(Done(verdict.handle, verdict.codes, finding.plan if finding else None))
+            if positive:
+                crashpoints.reach("reported")
+        if task and (task.offload or call.kind != OFFLOAD):
+            self._tell_store(operation, task, verdict)
+        same_epoch = operation.epoch == self._member.epoch
+        if isinstance(call, CopyStep):
+            self._copier.ended(verdict.codes if same_epoch else codes.whole(codes.CANCELLED))
+        elif finding and finding.copies and same_epoch and verdict.index is not None:
+            names, widest = self._tasks.chain(call)[1], max(self._tasks.layout.sizes)
+            self._copier.offer(verdict.index, call.generation, names, finding.copies, widest)
+
+    def _tell_store(self, operation: _Operation, task: Task, verdict: Decided) -> None:
         if task.offload and verdict.codes[0] != codes.UNDECIDED:
+            publisher = operation.publisher
+            if publisher is None:
+                publisher = (verdict.index or 0) % self._member.size
             # Every rank aborts for itself, since the others may never have seen the operation.
-            if verdict.publisher or not positive:
+            if publisher == self._member.rank or not codes.any_yes(verdict.codes):
                 self._dispatcher.settle(task, verdict.codes)
             else:
-                self._stored.append((self._now, task, verdict.codes))
+                self._stored.append((self._loop.now, task, verdict.codes))
         self._dispatcher.decided(task)
-
-    def _scope_of(self, generation: bytes) -> bytes:
-        key = (generation, self._dispatcher.backend.scope)
-        if self._scope[0] != key:
-            self._scope = (key, digest("blocks", *self._namespace, *key, *self._slice_sizes))
-        return self._scope[1]

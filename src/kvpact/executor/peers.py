@@ -1,19 +1,17 @@
 """The links between a replica's ranks. Each rank dials those below it."""
 
-import socket
 from array import array
 from collections.abc import Sequence
 from functools import partial
-from random import Random
-from typing import Protocol
+from typing import Any, Protocol
 
-from msgspec import Struct, msgpack, structs
+from msgspec import Struct, msgpack
 
 from kvpact.agreement.messages import Message
-from kvpact.executor.sense import makes_sense
+from kvpact.executor.private_names import TokenNews
+from kvpact.executor.validation import is_valid
 from kvpact.health.tracker import Healed, Trouble, View
-from kvpact.wire.connection import Connection, ProtocolError
-from kvpact.wire.handshake import Dial, Door, Network, Refusal
+from kvpact.wire.links import Attempt, Link, Network, ProtocolError, Refusal
 
 PURPOSE = "rank"
 MAX_MESSAGE_BYTES = 32 << 20
@@ -26,7 +24,7 @@ class Leaving(Struct, array_like=True, tag=30):
     """This rank is being closed. It matters only to the logs."""
 
 
-PeerMessage = Message | Trouble | Healed | View | Leaving
+PeerMessage = Message | Trouble | Healed | View | Leaving | TokenNews
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(PeerMessage).decode
 
@@ -39,18 +37,17 @@ class Greeting(Struct):
     incarnation: int
     scheduler: int
     slice_bytes: int
-    private_switches: int = 0
+    shard: int
 
 
 class Listener(Protocol):
-    def private_switches(self) -> int: ...
     def link_up(self, greeting: Greeting) -> None: ...
     def link_down(self, peer: int) -> None: ...
     def receive(self, peer: int, message: PeerMessage) -> None: ...
 
 
-class _Link:
-    def __init__(self, peers: "Peers", peer: int, connection: Connection) -> None:
+class _PeerLink:
+    def __init__(self, peers: "Peers", peer: int, connection: Link) -> None:
         self.connection = connection
         self.heard_s = peers.loop.now
         self._peers = peers
@@ -60,7 +57,7 @@ class _Link:
     def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> None:
         self.heard_s = self._peers.loop.now
         decoded = _decode(message)
-        if not makes_sense(decoded, self._peers.size):
+        if not is_valid(decoded, self._peers.size):
             raise ProtocolError("a message that makes no sense")
         self._peers.listener.receive(self._peer, decoded)
 
@@ -71,27 +68,21 @@ class _Link:
 
 
 class Peers:
-    def __init__(
-        self, network: Network, sock: socket.socket, own: Greeting, listener: Listener
-    ) -> None:
+    def __init__(self, network: Network, sock: Any, own: Greeting, listener: Listener) -> None:
         self.loop = network.loop
         self.listener = listener
         self.size = len(own.ranks)
-        self.links: dict[int, _Link] = {}
+        self.links: dict[int, _PeerLink] = {}
         self.troubles: dict[int, Refusal] = {}  # why a peer has no link
         self._network = network
         self._own = own
-        self._door = Door(network, sock, PURPOSE, self._admit, self._called)
-        self._dials: dict[int, Dial] = {}
+        self._greeting = _encode(own)
+        self._dials: dict[int, Attempt] = {}
         self._redial_s = [0.0] * own.rank
         self._found: dict[int, int] = {}  # the incarnation last found at a peer's address
         self._checked: set[int] = set()  # incarnations that were looked for there
-        self._rng = Random()
-
-    @property
-    def _greeting(self) -> bytes:
-        switches = self.listener.private_switches()
-        return _encode(structs.replace(self._own, private_switches=switches))
+        self._rng = network.rng
+        network.accept(sock, PURPOSE, self._admit, self._called, [own.ranks[own.rank]])
 
     @property
     def missing(self) -> list[int]:
@@ -111,7 +102,6 @@ class Peers:
 
     def tick(self) -> None:
         now = self.loop.now
-        self._door.tick()
         for peer, dial in list(self._dials.items()):
             if now - dial.started_s > DIAL_TIMEOUT_S:
                 dial.abandon()
@@ -124,9 +114,9 @@ class Peers:
         if peer not in self._dials:
             opened, failed = partial(self._opened, peer), partial(self._failed, peer)
             address = self._own.ranks[peer]
-            self._dials[peer] = Dial(self._network, address, PURPOSE, greeting, opened, failed)
+            self._dials[peer] = self._network.dial(address, PURPOSE, greeting, opened, failed)
 
-    def _opened(self, peer: int, connection: Connection, data: bytes) -> None:
+    def _opened(self, peer: int, connection: Link, data: bytes) -> None:
         greeting = msgpack.decode(data, type=Greeting)
         if peer > self._own.rank:
             self._found[peer] = greeting.incarnation
@@ -144,10 +134,10 @@ class Peers:
             self.troubles[peer] = refusal
             self._redial_s[peer] = self.loop.now + self._rng.uniform(*REDIAL_GAP_S)
 
-    def _link(self, greeting: Greeting, connection: Connection) -> None:
+    def _link(self, greeting: Greeting, connection: Link) -> None:
         if old := self.links.get(greeting.rank):
             old.connection.close("replaced")
-        self.links[greeting.rank] = _Link(self, greeting.rank, connection)
+        self.links[greeting.rank] = _PeerLink(self, greeting.rank, connection)
         self.troubles.pop(greeting.rank, None)
         self.listener.link_up(greeting)
 
@@ -161,7 +151,7 @@ class Peers:
             return refusal
         return self._greeting
 
-    def _called(self, connection: Connection, data: bytes) -> None:
+    def _called(self, connection: Link, data: bytes) -> None:
         if data:
             self._link(msgpack.decode(data, type=Greeting), connection)
         else:
@@ -179,6 +169,9 @@ class Peers:
                 return Refusal(f"another {what}: {has}")
         if own.store != other.store:
             return Refusal(f"another store: ranks {own.rank} and {other.rank} differ in store=")
+        if own.shard == other.shard and own.slice_bytes != other.slice_bytes:
+            ranks = f"ranks {own.rank} and {other.rank}"
+            return Refusal(f"{ranks} give the same shard, but their slices differ in size")
         if not own.rank < other.rank < len(own.ranks):
             return Refusal(f"another replica or order of ranks: rank {own.rank} listens there")
         return None

@@ -1,88 +1,76 @@
 """The layout of the shared memory, and its two doorbells. It outlives any executor process."""
 
-import ctypes
 import mmap
-import os
-import select
-import struct
-from collections.abc import Iterable
 
+from kvpact.ipc.bells import Bell
+from kvpact.ipc.records import DOWN
 from kvpact.ipc.ring import Cell, Ring
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
-# Words of 8 bytes, each written by one side.
+# Words of 8 bytes. The executor's side writes these:
 REQUESTS_READ, STATE, HEARTBEAT_NS, APPLIED, EXECUTOR_PID, RESTARTS = range(6)
 WATCHING_NS = 6  # until this time the executor reads the request ring without being rung
-RESULTS_READ, REQUEST_BYTES, PRIVATE_SWITCHES = 8, 9, 10
+LOAD = 7  # in thousandths: how near the replica is to shedding work
+RETRY_AFTER_US = 8  # for an operation that was shed
+# The scheduler's side writes these:
+RESULTS_READ, REQUEST_BYTES = 12, 13
+GENERATION_PRIVATE, GENERATION_RETIRED = 14, 15  # 0 or 1
 QUEUED = 16  # blocks, by kind
 REFUSALS = 24  # submits, by pressure
 OUTCOMES = 32  # blocks, by kind and then code
 CODES = 32
-MAX_RECORD_BYTES = MAX_KEYS * (MAX_KEY_BYTES + 8)
+MAX_RECORD_BYTES = MAX_KEYS * (MAX_KEY_BYTES + 16)
 
 _WORDS_BYTES = 4 << 10
-_ROSTER_BYTES = 4 << 10
-_CONFIG_BYTES = _OUTLOOK_BYTES = 512 << 10
-_RINGS_AT = _WORDS_BYTES + _ROSTER_BYTES + _CONFIG_BYTES + _OUTLOOK_BYTES
-_MIN_REQUEST_BYTES = 2 * MAX_RECORD_BYTES
+_SMALL_CELL_BYTES = 4 << 10
+_LARGE_CELL_BYTES = 512 << 10
+_NOTES_BYTES = 64 << 10
+_PARTS = (_WORDS_BYTES, *[_SMALL_CELL_BYTES] * 3, *[_LARGE_CELL_BYTES] * 2, _NOTES_BYTES)
+RINGS_AT = sum(_PARTS)
 _REQUEST_BYTES_A_BLOCK = 128
-# Each of three kinds can have a call open for every block, and a successor may repeat a result.
-_RESULT_BYTES_A_BLOCK = 3 * 80
-
-# Called with the GIL held: giving it up could cost the scheduler a 5 ms wait to get it back.
-_libc = ctypes.PyDLL(None)
-_ONE = struct.pack("Q", 1)
-_SCRATCH = ctypes.create_string_buffer(8)
+# Three kinds can each have a call open for every block of the limit, and a call has up to three
+# results. The rest is for the plans of matches.
+_RESULT_BYTES_A_BLOCK = 3 * 128 + 256
+_MIN_RESULT_BYTES = 32 * MAX_KEYS
 
 
-def ring_bell(fd: int) -> None:
-    _libc.write(fd, _ONE, 8)
+def _request_bytes(queue_blocks: int) -> int:
+    return 2 * MAX_RECORD_BYTES + queue_blocks * _REQUEST_BYTES_A_BLOCK
 
 
-def clear_bell(fd: int) -> None:
-    _libc.read(fd, _SCRATCH, 8)
-
-
-def new_bell() -> int:
-    return os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
-
-
-def wait_readable(fds: Iterable[int], timeout_s: float | None) -> bool:
-    poller = select.poll()
-    for fd in fds:
-        poller.register(fd, select.POLLIN)
-    return bool(poller.poll(None if timeout_s is None else max(timeout_s, 0) * 1000))
+def channel_bytes(queue_blocks: int) -> int:
+    result_bytes = _MIN_RESULT_BYTES + queue_blocks * _RESULT_BYTES_A_BLOCK
+    return RINGS_AT + _request_bytes(queue_blocks) + result_bytes
 
 
 class Channel:
-    def __init__(self, fd: int, request_bell: int, result_bell: int) -> None:
-        self.fds = (fd, request_bell, result_bell)
+    def __init__(
+        self, memory: memoryview, request_bell: Bell, result_bell: Bell, queue_blocks: int = 0
+    ) -> None:
+        """`queue_blocks` is given by the side that sets up `channel_bytes` of zeroed memory."""
         self.request_bell = request_bell
         self.result_bell = result_bell
-        memory = memoryview(mmap.mmap(fd, 0))
-        self.words = memory[:_WORDS_BYTES].cast("Q")
-        config_at = _WORDS_BYTES + _ROSTER_BYTES
-        self.roster = Cell(memory[_WORDS_BYTES:config_at])
-        self.config = Cell(memory[config_at : config_at + _CONFIG_BYTES])
-        self.outlook = Cell(memory[config_at + _CONFIG_BYTES : _RINGS_AT])
-        results_at = _RINGS_AT + self.words[REQUEST_BYTES]
-        self.requests = Ring(memory[_RINGS_AT:results_at])
-        self.results = Ring(memory[results_at:])
-        self._rings = memory[_RINGS_AT:]
-
-    @classmethod
-    def create(cls, queue_blocks: int) -> "Channel":
-        request_bytes = _MIN_REQUEST_BYTES + queue_blocks * _REQUEST_BYTES_A_BLOCK
-        result_bytes = queue_blocks * _RESULT_BYTES_A_BLOCK + 8 * MAX_KEYS
-        fd = os.memfd_create("kvpact-channel")
-        os.posix_fallocate(fd, _RINGS_AT, request_bytes + result_bytes)
-        os.pwrite(fd, struct.pack("Q", request_bytes), 8 * REQUEST_BYTES)
-        return cls(fd, new_bell(), new_bell())
+        parts = []
+        for size in _PARTS:
+            parts.append(memory[:size])
+            memory = memory[size:]
+        words, roster, token, private_name, config, readiness, self.notes = parts
+        self.words = words.cast("Q")
+        self.config = Cell(config)
+        self.token = Cell(token)  # the scheduler's `Token`
+        self.private_name = Cell(private_name)  # the executor's `PrivateName`
+        self.readiness = Cell(readiness)
+        self.roster = Cell(roster)  # of the epoch that this rank has not settled
+        if queue_blocks:
+            self.words[REQUEST_BYTES] = _request_bytes(queue_blocks)
+        self.requests = Ring(memory[: self.words[REQUEST_BYTES]])
+        self.results = Ring(memory[self.words[REQUEST_BYTES] :])
+        self._rings = memory
 
     def touch_pages(self) -> None:
         """Take the page faults now, and not in a submit."""
         self._rings[:: mmap.PAGESIZE].tobytes()
 
-    def close(self) -> None:
-        for fd in self.fds:
-            os.close(fd)
+    def note_executor_death(self) -> None:
+        self.words[STATE] = DOWN
+        self.words[RESTARTS] += 1

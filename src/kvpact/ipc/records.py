@@ -4,11 +4,18 @@ A call's handle is the position after its record in the request ring.
 """
 
 from msgspec import Struct, field
+from xxhash import xxh3_128_digest
 
-OFFLOAD, RELOAD, LOOKUP = range(3)
+from kvpact.chains import Cursor, Plan
+
+OFFLOAD, RELOAD, LOOKUP, MATCH = range(4)
 
 DOWN, INCOMPLETE, UNHEALTHY, READY = range(4)
 """The executor's state. Only READY takes work."""
+
+
+def keys_digest(lengths: bytes, keys: bytes, runs: bytes) -> bytes:
+    return xxh3_128_digest(b"".join((len(lengths).to_bytes(2), lengths, keys, runs)))
 
 
 class Record(Struct, array_like=True, gc=False, tag=True):
@@ -18,16 +25,21 @@ class Record(Struct, array_like=True, gc=False, tag=True):
 class Submit(Record, tag=0):
     kind: int
     op_id: int | None
+    repeats: int  # without an id: how often this scheduler has made the same call before
     generation: bytes
-    lengths: bytes  # of the keys
-    keys: bytes  # end to end
+    lengths: bytes  # of the plain keys or block hashes
+    keys: bytes  # those, end to end
+    runs: bytes  # for placed keys, a packed `chains.RUN` for each stretch with one place
     slots: bytes  # four bytes each
     if_absent: bool
+    after: Cursor | None = None
 
 
 class Refused(Record, tag=1):
     kind: int
-    op_id: int
+    op_id: int | None
+    repeats: int
+    keys: bytes  # without an id: their digest
 
 
 class Cancel(Record, tag=2):
@@ -38,29 +50,40 @@ class Stop(Record, tag=3):
     pass
 
 
-class Done(Record, tag=4):
+class TokenChanged(Record, tag=4):
+    """The channel's `token` cell is worth reading."""
+
+
+class Done(Record, tag=10):
     handle: int
     codes: bytes  # one a block, or one negative code for all
+    plan: Plan | None = None  # of a match, which then has one positive code
 
 
-class Named(Record, tag=5):
-    """The lane and id that the replica gave a call without an id."""
-
-    handle: int
-    operation: tuple[int, int]
-
-
-class Recovered(Record, tag=6):
-    """A new executor has learned its predecessor's positive verdicts from the peers. Every other
-    call up to `handle` ends with `code`."""
+class Named(Record, tag=11):
+    """The epoch, series and id that the replica gave a call without an id."""
 
     handle: int
-    verdicts: list[tuple[tuple[int, int], bytes]]
+    operation: tuple[int, int, int]
+
+
+class Learned(Record, tag=12):
+    """A positive verdict of a dead executor, which its successor has from the peers."""
+
+    operation: tuple[int, int, int]  # as in `Named`; the epoch is 0 for a scheduler's own id
+    codes: bytes
+    plan: Plan | None
+
+
+class Recovered(Record, tag=13):
+    """All such verdicts have been told. Every other call up to `handle` ends with `code`."""
+
+    handle: int
     code: int
 
 
-Request = Submit | Refused | Cancel | Stop
-Result = Done | Named | Recovered
+Request = Submit | Refused | Cancel | Stop | TokenChanged
+Result = Done | Named | Learned | Recovered
 
 
 class Config(Struct):
@@ -72,19 +95,33 @@ class Config(Struct):
     peer_timeout_s: float
     spans: list[tuple[int, int, int]]
     scheduler: int  # a random name for this run of the rank
-    rank_pid: int
-    pool_fd: int
-    listener_fd: int
-    metrics_fd: int | None
     max_queued_blocks: int
+    shard: int
 
 
-class Outlook(Struct):
+class Readiness(Struct):
     """What the executor knows of its replica and the store."""
 
-    lineage: bytes = b""  # the same on all ranks, and new whenever a rank is
     epoch: int = 0
-    nodes: dict[str, float] = field(default_factory=dict)
+    nodes: dict[str, float] = field(default_factory=dict)  # the share of its blocks that each gets
     obstacle: str = "the executor process has not started"  # to `wait_ready`
     turned_away: bool = False
-    earlier_switches: int = 0  # private ones, that the peers made before this rank joined
+
+
+Outlook = Readiness
+
+
+class Token(Struct, array_like=True):
+    """A rank's weights: their name, or the rank's part in a private one."""
+
+    name: str = ""  # empty until a private name has been used
+    own: bytes = b""  # random, and new at each switch to a private generation; else empty
+    spent: tuple[bytes, ...] = ()  # every rank's token, in the private name that was last used
+
+
+class PrivateName(Struct, array_like=True):
+    """What the ranks' tokens add up to."""
+
+    own: bytes = b""  # the token that this is about
+    known: bool = False  # every rank has it, and this rank has theirs
+    tokens: tuple[bytes, ...] = ()  # every rank's, if they make a name

@@ -17,7 +17,7 @@ CLOSING_S = 5.0
 log = logging.getLogger(__name__)
 
 
-class Chronicle:
+class BreakLog:
     def __init__(self, rank: int, peers: Peers, has_joined: bool) -> None:
         self._rank = rank
         self._peers = peers
@@ -46,8 +46,8 @@ class Chronicle:
 
     def joined(self, epoch: int, schedulers: Sequence[int]) -> None:
         """`schedulers` names each rank's run."""
-        elders = set(schedulers[: self._rank]).intersection(self._schedulers or schedulers)
-        speaks = self._has_joined and not elders
+        lower_survivors = set(schedulers[: self._rank]).intersection(self._schedulers or schedulers)
+        speaks = self._has_joined and not lower_survivors
         log.log(
             logging.WARNING if speaks else logging.INFO,
             "the replica has formed epoch %016x, led by rank 0 (%s)",

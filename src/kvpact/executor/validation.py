@@ -3,10 +3,12 @@
 from kvpact import codes
 from kvpact.agreement.messages import (
     KINDS,
-    LANES,
+    PAIRED_SERIES,
+    SERIES,
     Accept,
     Append,
     Entry,
+    Pairing,
     Prepare,
     Promise,
     Report,
@@ -17,23 +19,22 @@ from kvpact.agreement.messages import (
 
 MAX_ROUND = 1 << 48
 
-_VOTES = bytes(range(codes.STAGED, codes.UNDECIDED))
-_VERDICTS = bytes(range(codes.STORED, codes.UNDECIDED))
+_VOTES = bytes(range(codes.STAGED, codes.UNDECIDED)) + codes.whole(codes.OVERLOADED)
+_VERDICTS = bytes(range(codes.STORED, codes.UNDECIDED)) + codes.whole(codes.OVERLOADED)
 
 
-def makes_sense(message: object, size: int) -> bool:
+def is_valid(message: object, size: int) -> bool:
     match message:
         case Report():
             return (
-                len(message.seen) == len(message.floors) == LANES
-                and all(KINDS <= lane < LANES for _, lane, _ in message.offers)
+                len(message.seen) == len(message.floors) == SERIES
+                and all(0 <= offer.kind < KINDS for offer in message.offers)
                 and all(_coded(vote, _VOTES) for vote in message.votes)
             )
         case Append():
             return all(_coded(entry, _VERDICTS) for entry in message.entries) and all(
-                len(match.handles) == size
-                and (match.operation is None or KINDS <= match.operation[0] < LANES)
-                for match in message.matches
+                len(pairing.handles) == size and _names_or_fails(pairing)
+                for pairing in message.pairings
             )
         case Status():
             return message.promised[0] < MAX_ROUND
@@ -44,5 +45,11 @@ def makes_sense(message: object, size: int) -> bool:
     return True
 
 
+def _names_or_fails(pairing: Pairing) -> bool:
+    if pairing.operation is None:
+        return codes.HIT < pairing.code < codes.UNDECIDED
+    return PAIRED_SERIES <= pairing.operation[0] < SERIES
+
+
 def _coded(item: Vote | Entry, allowed: bytes) -> bool:
-    return 0 <= item.operation[0] < LANES and bool(item.codes) and not item.codes.strip(allowed)
+    return 0 <= item.operation[0] < SERIES and bool(item.codes) and not item.codes.strip(allowed)

@@ -1,0 +1,164 @@
+"""The leader's pairing of calls that came without an id.
+
+Calls with the same kind and keys are paired in the order made. That is right only while every rank
+makes every such call, and a wrong pair would store slices of two writes as one block. So:
+
+- A refusal takes its place in line, and fails the call that it is paired with.
+- Each offer says how often its scheduler has made the call before. That count survives lost
+  messages, executors and epochs, and calls whose counts differ are not paired.
+- An offload is not `stored` while some ranks have made the call once more than the others, since
+  one of those may have skipped the earlier call and not be late for the later one.
+- Once a call has failed without some rank, or counts have differed, these keys are in doubt. Their
+  calls then fail at once, which lets a late rank catch up, until the ranks are seen in step again.
+
+Doubt about some keys never touches calls with other keys.
+"""
+
+from collections import OrderedDict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from math import inf
+from typing import TypeVar
+
+from kvpact import codes
+from kvpact.agreement.messages import PAIRED_SERIES, Entry, Offer, Operation, Pairing
+
+OFFLOAD = 0  # the kind whose calls carry bytes that may differ
+ROUNDS_IN_STEP = 2  # that end a doubt
+MAX_REMEMBERED = 1 << 14  # calls whose ranks are, or have been, out of step
+
+_Call = tuple[int, bytes]  # the kind, and the digest of the keys
+_T = TypeVar("_T")
+
+
+@dataclass(slots=True)
+class _Line:
+    """One call's unpaired offers."""
+
+    queues: list[deque[tuple[Offer, float]]]  # by rank, with the time of arrival
+    # Positive verdicts on earlier such calls, which wait until the queues are empty.
+    held: dict[Operation, tuple[Entry, float]] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class _Doubt:
+    """Watches the calls that fail, for rounds: one call from every rank, closer to each other than
+    to the round before. Rounds in a row whose counts differ alike show which calls go together."""
+
+    last_s: float
+    round: dict[int, int] = field(default_factory=dict)  # each rank's count
+    round_s: float = -inf  # when it began
+    gap_s: float = 0.0  # between the call before and its first
+    offsets: list[int] = field(default_factory=list)  # as the last round showed them
+    rounds: int = 0
+
+    def observe(self, rank: int, repeats: int, size: int, now: float) -> None:
+        if rank in self.round:
+            self.rounds *= len(self.round) == size
+            self.round = {}
+        if not self.round:
+            self.round_s, self.gap_s = now, now - self.last_s
+        self.round[rank], self.last_s = repeats, now
+        if len(self.round) == size:
+            offsets = [self.round[r] - self.round[0] for r in range(size)]
+            together = now - self.round_s <= self.gap_s
+            self.rounds = together * (1 + self.rounds * (offsets == self.offsets))
+            self.offsets = offsets
+
+
+class Pairer:
+    def __init__(self, size: int, peer_timeout_s: float, append: Callable[[Entry], None]) -> None:
+        self.pairings: list[Pairing] = []  # not yet sent
+        self.waiting: dict[_Call, _Line] = {}  # some ranks have made these, and some have not
+        self._size = size
+        self._peer_timeout_s = peer_timeout_s
+        self._append = append
+        self._last_id = 0
+        self._open_offloads: dict[Operation, _Call] = {}
+        self._doubts: OrderedDict[_Call, _Doubt] = OrderedDict()
+        # By how much each rank's count is ahead of rank 0's for the same call, where it is not 0.
+        self._offsets: OrderedDict[_Call, list[int]] = OrderedDict()
+
+    def take(self, rank: int, offer: Offer, now: float) -> None:
+        call = (offer.kind, offer.keys)
+        if call in self._doubts and self._still_in_doubt(call, rank, offer, now):
+            handles = [offer.handle if r == rank else None for r in range(self._size)]
+            self._fail(handles, codes.PEER_LATE)
+            return
+        line = self.waiting.get(call)
+        if line is None:
+            line = self.waiting[call] = _Line([deque() for _ in range(self._size)])
+        line.queues[rank].append((offer, now))
+        if all(line.queues):
+            self._pair(call, line)
+
+    def conclude(self, entry: Entry, now: float) -> None:
+        """Append a verdict to the log, as soon as no doubt can arise about its pairing."""
+        call = self._open_offloads.get(entry.operation)
+        if call and (line := self.waiting.get(call)):
+            if codes.any_yes(entry.codes):
+                line.held[entry.operation] = (entry, now)
+                return
+            line.held.pop(entry.operation, None)
+        self._open_offloads.pop(entry.operation, None)
+        if call in self._doubts:
+            entry = Entry(entry.operation, codes.whole(codes.PEER_SKIPPED))
+        self._append(entry)
+
+    def expire(self, now: float) -> None:
+        """Fail the calls that some rank has not made in time."""
+        for call, line in list(self.waiting.items()):
+            waiting = [*(queue[0] for queue in line.queues if queue), *line.held.values()]
+            if now - min(since_s for _, since_s in waiting) > self._peer_timeout_s:
+                self._doubt(call, line)
+
+    def _pair(self, call: _Call, line: _Line) -> None:
+        offers = [queue[0][0] for queue in line.queues]
+        offsets = [offer.repeats - offers[0].repeats for offer in offers]
+        if offsets != self._offsets.get(call, [0] * self._size):
+            self._doubt(call, line)
+            return
+        handles = [queue.popleft()[0].handle for queue in line.queues]
+        if None in handles:
+            self._fail(handles, codes.PEER_REFUSED)
+        else:
+            self._last_id += 1
+            operation = (PAIRED_SERIES + call[0], self._last_id)
+            self.pairings.append(Pairing(operation, handles))
+            if call[0] == OFFLOAD:
+                self._open_offloads[operation] = call
+        if not any(line.queues):
+            self._end(call, line)
+
+    def _doubt(self, call: _Call, line: _Line) -> None:
+        last_s = max(queue[-1][1] for queue in line.queues if queue)
+        _remember(self._doubts, call, _Doubt(last_s))
+        while any(line.queues):
+            handles = [queue.popleft()[0].handle if queue else None for queue in line.queues]
+            self._fail(handles, codes.PEER_LATE)
+        self._end(call, line)
+
+    def _end(self, call: _Call, line: _Line) -> None:
+        del self.waiting[call]
+        for entry, since_s in line.held.values():
+            self.conclude(entry, since_s)
+
+    def _still_in_doubt(self, call: _Call, rank: int, offer: Offer, now: float) -> bool:
+        doubt = self._doubts[call]
+        in_step = doubt.rounds >= ROUNDS_IN_STEP and len(doubt.round) == self._size
+        if not in_step or call in self._open_offloads.values():
+            doubt.observe(rank, offer.repeats, self._size, now)
+            return True
+        del self._doubts[call]
+        _remember(self._offsets, call, doubt.offsets)
+        return False
+
+    def _fail(self, handles: list[int | None], code: int) -> None:
+        if any(handle is not None for handle in handles):
+            self.pairings.append(Pairing(None, handles, code))
+
+
+def _remember(memory: OrderedDict[_Call, _T], call: _Call, value: _T) -> None:
+    memory[call] = value
+    if len(memory) > MAX_REMEMBERED:
+        memory.popitem(last=False)

@@ -1,0 +1,101 @@
+"""Stores the blocks of a hot prefix again, at the places that a match has named.
+
+It is a reload into a private buffer and an offload from there, each agreed like a scheduler's own.
+So a copy is whole, has passed its first writer's checksums, and keeps its generation. No slot of
+the pool takes part, since those are the scheduler's again once their completion is taken.
+
+Every rank starts on the same log entry and goes on by the same verdicts. If ranks ever differ, an
+operation fails and the job ends; a later match asks again.
+"""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from kvpact import codes
+from kvpact.backends.base import Slots
+from kvpact.executor.walk import Copy
+from kvpact.ipc.records import OFFLOAD, RELOAD
+
+BUFFER_BYTES = 8 << 20
+MAX_BUFFER_SLOTS = 256
+STEP_BITS = 16  # an operation's id is its job's log index, and then its step
+
+
+@dataclass(frozen=True, slots=True)
+class CopyStep:
+    """One operation on the private buffer."""
+
+    op_id: int
+    kind: int
+    generation: bytes
+    places: list[int]
+    names: list[bytes]
+    slots: list[int]
+    buffer: Slots
+
+
+@dataclass(slots=True)
+class _Job:
+    op_id: int
+    generation: bytes
+    names: Sequence[bytes]  # by position in the chain
+    slots: int  # as many on every rank
+    left: deque[Copy]
+    loading: dict[int, list[Copy]]  # by position, in the order of the slots
+
+
+class Copier:
+    def __init__(self, new_buffer: Callable[[int], Slots], run: Callable[[CopyStep], None]) -> None:
+        """`new_buffer` is given a count of slots. `run` must lead to one call of `ended`."""
+        self._new_buffer = new_buffer
+        self._run = run
+        self._buffers: dict[int, Slots] = {}  # at most one, by its slots
+        self._job: _Job | None = None
+
+    def offer(
+        self, index: int, generation: bytes, names: Sequence[bytes], copies: list[Copy], widest: int
+    ) -> None:
+        """Start on the copies, unless others are under way. `widest` is the largest slice size."""
+        if self._job is None:
+            slots = max(1, min(BUFFER_BYTES // widest, MAX_BUFFER_SLOTS))
+            self._job = _Job(index << STEP_BITS, generation, names, slots, deque(copies), {})
+            self._load(self._job)
+
+    def ended(self, verdict: bytes) -> None:
+        job = self._job
+        assert job
+        if not codes.any_yes(verdict):
+            self._job = None
+        elif job.loading:
+            self._store(job, verdict)
+        elif job.left:
+            self._load(job)
+        else:
+            self._job = None
+
+    def _load(self, job: _Job) -> None:
+        while job.left and (len(job.loading) < job.slots or job.left[0].position in job.loading):
+            copy = job.left.popleft()
+            job.loading.setdefault(copy.position, []).append(copy)
+        sources = [copies[0] for copies in job.loading.values()]
+        self._step(job, RELOAD, [(c.source, c.position, slot) for slot, c in enumerate(sources)])
+
+    def _store(self, job: _Job, verdict: bytes) -> None:
+        loaded, job.loading = enumerate(job.loading.values()), {}
+        blocks = [
+            (copy.target, copy.position, slot)
+            for slot, copies in loaded
+            if verdict[slot] == codes.HIT
+            for copy in copies
+        ]
+        self._step(job, OFFLOAD, sorted(set(blocks)))
+
+    def _step(self, job: _Job, kind: int, blocks: list[tuple[int, int, int]]) -> None:
+        """`blocks` has each one's place, position and slot."""
+        if job.slots not in self._buffers:
+            self._buffers = {job.slots: self._new_buffer(job.slots)}
+        job.op_id += 1
+        places, positions, slots = map(list, zip(*blocks, strict=True))
+        names, buffer = [job.names[position] for position in positions], self._buffers[job.slots]
+        self._run(CopyStep(job.op_id, kind, job.generation, places, names, slots, buffer))

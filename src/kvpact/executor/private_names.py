@@ -1,0 +1,69 @@
+"""Passes the ranks' tokens around, and tells the scheduler which private name they make.
+
+`client/generations.py` has the rule. A name that is out of date here costs a failed operation and
+nothing else, since a verdict needs the same generation in every vote.
+"""
+
+from collections.abc import Callable, Sequence
+
+from msgspec import Struct, msgpack
+
+from kvpact.ipc.records import PrivateName, Token
+
+
+class TokenNews(Struct, array_like=True, tag=31):
+    token: Token
+    seen: bytes | None  # the receiver's token, as far as the sender knows it
+
+
+class PrivateNames:
+    def __init__(
+        self,
+        rank: int,
+        size: int,
+        send: Callable[[Sequence[int], TokenNews], None],
+        publish: Callable[[bytes], None],
+    ) -> None:
+        self.token = Token()
+        self._rank = rank
+        self._size = size
+        self._send = send
+        self._publish = publish
+        self._news: dict[int, TokenNews] = {}  # each linked peer's last
+        self._published: PrivateName | None = None
+
+    def own_changed(self, token: Token) -> None:
+        if token != self.token:
+            self.token = token
+            self._update()
+            for peer in range(self._size):
+                self.tell(peer)
+
+    def tell(self, peer: int) -> None:
+        news = self._news.get(peer)
+        self._send((peer,), TokenNews(self.token, news.token.own if news else None))
+
+    def receive(self, peer: int, news: TokenNews) -> None:
+        last, self._news[peer] = self._news.get(peer), news
+        self._update()  # first, so that a rank whose switch has returned finds its peers ready
+        if last is None or last.token.own != news.token.own:
+            self.tell(peer)
+
+    def link_down(self, peer: int) -> None:
+        self._news.pop(peer, None)
+        self._update()
+
+    def _update(self) -> None:
+        own, name = self.token.own, PrivateName(self.token.own)
+        if own and len(self._news) == self._size - 1:
+            name.known = all(news.seen == own for news in self._news.values())
+            ranks = [
+                self._news[r].token if r != self._rank else self.token for r in range(self._size)
+            ]
+            tokens = tuple(token.own for token in ranks)
+            spent = {t for token in ranks if token.spent != tokens for t in token.spent}
+            if all(tokens) and spent.isdisjoint(tokens):
+                name.tokens = tokens
+        if name != self._published:
+            self._published = name
+            self._publish(msgpack.encode(name))

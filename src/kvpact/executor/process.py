@@ -1,0 +1,79 @@
+"""The executor process's loop on Linux: when it sleeps, and what wakes it."""
+
+import os
+import socket
+import time
+from functools import partial
+from select import EPOLLIN
+from typing import NamedTuple
+
+from kvpact.executor.service import Service
+from kvpact.ipc.channel import EXECUTOR_PID, WATCHING_NS, Channel
+from kvpact.ipc.records import Config
+from kvpact.memory import Region
+from kvpact.wire.loop import Loop
+from kvpact.wire.pump import Pump
+from kvpact.wire.tcp import TcpNetwork
+
+WORKER_THREADS = 2
+# With this many operations open, a short sleep lets one turn carry several answers and votes.
+CROWD = 6
+GATHER_S = 0.0005
+# Waking an idle core can stall the scheduler for a millisecond on a virtual machine. So after work
+# that takes a while anyway, the executor looks for requests by itself, and submits need not ring.
+WATCH_BYTES = 1 << 20
+WATCH_NS = 20_000_000
+WATCH_STEP_S = 0.001
+
+
+class Inheritance(NamedTuple):
+    """The descriptors that the rank hands to each of its executor processes."""
+
+    pool: int
+    listener: int
+    metrics: int | None = None
+
+
+def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> None:
+    """Until the scheduler asks it to stop, or `rank_fd` says that the rank has ended."""
+    loop, words = Loop(), channel.words
+    channel.touch_pages()
+    network = TcpNetwork(loop, Pump(loop, WORKER_THREADS, sends_offloads=True), config.secret)
+    listener = socket.socket(fileno=fds.listener)
+    new_region = partial(Region.create, "kvpact-copies")
+    service = Service(
+        network, channel, config, Region(fds.pool), listener, time.monotonic_ns, new_region
+    )
+    if fds.metrics is not None:
+        from kvpact.metrics.executor import ExecutorMetrics
+        from kvpact.metrics.server import serve_scrapes
+
+        service.observer = metrics = ExecutorMetrics(
+            config, words, lambda: service.scheduler.readiness
+        )
+        serve_scrapes(socket.socket(fileno=fds.metrics), metrics)
+    loop.watch(rank_fd, EPOLLIN, lambda _: os._exit(0))
+    loop.watch(channel.request_bell.fileno(), EPOLLIN, lambda _: channel.request_bell.clear())
+    words[EXECUTOR_PID] = os.getpid()
+
+    operations, taken_bytes = service.operations, 0
+    while (sleep_s := service.turn()) is not None:
+        crowded = len(operations.open) >= CROWD
+        if crowded or operations.taken_bytes - taken_bytes >= WATCH_BYTES:
+            words[WATCHING_NS] = time.monotonic_ns() + WATCH_NS
+        taken_bytes = operations.taken_bytes
+        if crowded and sleep_s:
+            time.sleep(GATHER_S)
+        _wait(loop, service, words, loop.now + sleep_s)
+
+
+def _wait(loop: Loop, service: Service, words: memoryview, until_s: float) -> None:
+    """Run the loop until something has happened. The ring is always looked at after the time, so
+    a request that did not ring is seen."""
+    while True:
+        watching = time.monotonic_ns() < words[WATCHING_NS]
+        sleep_s = 0 if service.scheduler.has_requests else until_s - loop.now
+        if loop.run_once(min(sleep_s, WATCH_STEP_S) if watching else sleep_s):
+            return
+        if not watching or sleep_s <= WATCH_STEP_S:
+            return

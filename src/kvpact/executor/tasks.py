@@ -1,0 +1,147 @@
+"""Turns a call into what the store understands: block ids, runs and the name of its write."""
+
+from array import array
+from collections.abc import Callable, Iterator, Sequence
+from hashlib import blake2b
+from itertools import accumulate, groupby, pairwise
+
+from kvpact import codes
+from kvpact.backends.base import Run, Slots, Step, Task
+from kvpact.chains import RUN
+from kvpact.executor.copier import CopyStep
+from kvpact.executor.dispatch import Dispatcher
+from kvpact.executor.layout import Layout
+from kvpact.identity import ID_BYTES, block_ids
+from kvpact.ipc.records import OFFLOAD, RELOAD, Submit
+from kvpact.wire.store_messages import Offload, Reach
+
+NAME_BYTES = ID_BYTES - 4  # a placed block's id is its place and then its name
+SUM_STEP_BYTES = 4 << 20
+
+
+class Tasks:
+    def __init__(self, namespace: Sequence[str], dispatcher: Dispatcher) -> None:
+        self.layout = Layout(0, [0], [1])  # until the replica has formed
+        self._namespace = namespace
+        self._dispatcher = dispatcher
+        self._scopes: dict[tuple[bytes, str], bytes] = {}  # the last one used
+
+    def join(self, layout: Layout) -> None:
+        self.layout, self._scopes = layout, {}
+
+    def chain(self, match: Submit) -> tuple[list[bytes], list[bytes]]:
+        """A match's hashes, and their names followed by that of the block before them."""
+        lengths, keys = match.lengths, match.keys
+        hashes = [keys[start:end] for start, end in pairwise(accumulate(lengths, initial=0))]
+        if match.after:
+            last = match.after.last_hash
+            lengths, keys = lengths + bytes((len(last),)), keys + last
+        return hashes, block_ids(self._scope(match.generation), lengths, keys, NAME_BYTES)
+
+    def build(self, handle: int, call: Submit | CopyStep, name: bytes) -> tuple[Task, Step]:
+        """`name` is the same on all ranks, and belongs to no other operation."""
+        layout, pool = self.layout, None
+        slots: Sequence[int]
+        if isinstance(call, CopyStep):
+            stretches = [(place, len(list(same))) for place, same in groupby(call.places)]
+            blocks, runs = _placed(call.names, stretches)
+            slots, pool, if_absent = array("I", call.slots), call.buffer, True
+        else:
+            size = NAME_BYTES if call.runs else ID_BYTES
+            blocks, runs = (
+                block_ids(self._scope(call.generation), call.lengths, call.keys, size),
+                [],
+            )
+            if call.runs:
+                blocks, runs = _placed(blocks, list(RUN.iter_unpack(call.runs)))
+            slots, if_absent = array("I", call.slots), call.if_absent
+        offload, step, count = None, Step.GET if call.kind == RELOAD else Step.LOOKUP, len(blocks)
+        if call.kind == OFFLOAD:
+            tag = blake2b(name, digest_size=ID_BYTES).digest()
+            offload = Offload(tag, call.generation, count, len(layout.sizes), layout.block_bytes)
+            step = Step.CLAIM if if_absent else Step.PUT
+        task = Task(
+            handle,
+            layout.part,
+            blocks,
+            hashes=array("Q", b"".join(blocks))[::2],
+            slots=slots,
+            offload=offload,
+            codes=bytearray(codes.whole(codes.NODE_UNHEALTHY) * count),
+            stamps=array("Q", bytes(8 * count) if step in (Step.GET, Step.CLAIM) else b""),
+            runs=runs,
+            placed=bool(runs),
+            pool=pool,
+            counts=layout.rank == 0 and pool is None,
+        )
+        return task, step
+
+    def _scope(self, generation: bytes) -> bytes:
+        key = (generation, self._dispatcher.backend.scope)
+        if key not in self._scopes:
+            self._scopes = {key: self.layout.scope(self._namespace, *key)}
+        return self._scopes[key]
+
+
+def _placed(names: list[bytes], stretches: list[tuple[int, int]]) -> tuple[list[bytes], list[Run]]:
+    blocks: list[bytes] = []
+    runs = []
+    for place, count in stretches:
+        start, prefix = len(blocks), place.to_bytes(4, "little")
+        blocks += [prefix + name for name in names[start : start + count]]
+        runs.append((place, start, start + count))
+    return blocks, runs
+
+
+def checksums(pool: Slots, slots: Sequence[int], sums: "array[int]") -> Iterator[None]:
+    """Append each slot's checksum to `sums`, a few milliseconds' worth at a step."""
+    step = max(1, SUM_STEP_BYTES // pool.slice_bytes)
+    for start in range(0, len(slots), step):
+        if start:
+            yield
+        some = slots[start : start + step]
+        payload = pool.payload(some, array("Q", bytes(8 * len(some))))
+        payload.mix_checksums()
+        sums += payload.sums
+
+
+class StoreView:
+    """The store as a walk sees it."""
+
+    def __init__(self, dispatcher: Dispatcher) -> None:
+        self._dispatcher = dispatcher
+        self._indexed: Sequence[str] = ()  # the table that `_entries` was made from
+        self._entries: dict[str, list[int]] = {}
+        self._first_entries: list[int] = []
+
+    @property
+    def owners(self) -> Sequence[str]:
+        return self._dispatcher.backend.owners
+
+    @property
+    def entries(self) -> Sequence[int]:
+        self._index()
+        return self._first_entries
+
+    def usable(self, place: int) -> bool:
+        return self._dispatcher.usable(place)
+
+    def unusable_entries(self, most: int) -> tuple[int, ...]:
+        sick = [node for node, trouble in self._dispatcher.troubles().items() if trouble.share < 1]
+        if not sick:
+            return ()
+        self._index()
+        lists = [self._entries.get(node, []) for node in sick]
+        if sum(map(len, lists)) > most:
+            return ()
+        return tuple(entry for entries in lists for entry in entries)
+
+    def walk(self, place: int, blocks: list[bytes], done: Callable[[Reach | None], None]) -> None:
+        self._dispatcher.walk(place, blocks, done)
+
+    def _index(self) -> None:
+        if self.owners is not self._indexed:
+            self._indexed, self._entries = self.owners, {}
+            for entry, node in enumerate(self._indexed):
+                self._entries.setdefault(node, []).append(entry)
+            self._first_entries = [self._entries[node][0] for node in sorted(self._entries)]
