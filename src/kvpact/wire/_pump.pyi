@@ -1,27 +1,36 @@
 from array import array
-from collections.abc import Callable
+from collections.abc import Sequence
+from typing import TypeAlias
 
-def gather(memory: memoryview, extents: list[tuple[int, int]], size: int, /) -> bytes:
+_Extents: TypeAlias = list[tuple[int, int]] | tuple[bytes, Sequence[int]]  # see transfer.py
+
+def gather(memory: memoryview, extents: _Extents, size: int, /) -> bytes:
     """The first `size` bytes of the extents."""
 
-def scatter(memory: memoryview, extents: list[tuple[int, int]], data: memoryview, /) -> None:
+def scatter(memory: memoryview, extents: _Extents, data: memoryview, /) -> None:
     """Copy `data` to the start of the extents. A negative offset discards."""
 
+def mix_checksums(
+    memory: memoryview, extents: _Extents, slice_bytes: int, sums: array[int], /
+) -> None:
+    """XOR the XXH3-64 of each slice in the extents into its sum."""
+
 class Transfer:
-    """Sends `head`, `sums` and the extents of `memory`, which maps `file`. With a negative `file`
-    it receives the extents instead. The first `skip` bytes count as moved. `hook` is called once:
-    before the first byte is sent, or after the last has arrived."""
+    """Sends `head`, the extents of `memory`, which maps `file`, and `sums` if `sums_follow`. With
+    a negative `file` it receives them instead, and has no head. Unless `slice_bytes` is 0 it does
+    what `mix_checksums` does on the way. The first `skip` bytes count as moved."""
 
     def __init__(
         self,
         socket: int,
         file: int,
-        memory: memoryview,
         head: bytes,
-        sums: array[int] | bytes,
-        extents: list[tuple[int, int]],
+        memory: memoryview,
+        extents: _Extents,
+        sums: array[int],
+        slice_bytes: int,
+        sums_follow: bool,
         skip: int,
-        hook: Callable[[], None] | None,
         /,
     ) -> None: ...
     @property
@@ -33,13 +42,13 @@ class Transfer:
     def step(self) -> int | None:
         """Move what the socket allows, on this thread. Returns `outcome`."""
 
-class Crew:
+class Workers:
     """Transfers in one direction, in order for each socket. A socket's number is written to the
-    pipe `bell` when a transfer on it fails, or has been received."""
+    pipe `notices` when a transfer on it fails, or has been received."""
 
-    def __init__(self, epoll: int, bell: int, sending: bool, sockets: int, /) -> None: ...
+    def __init__(self, epoll: int, notices: int, sending: bool, sockets: int, /) -> None: ...
     def work(self) -> None:
-        """Take turns on this thread, until `bell` is added to `epoll`."""
+        """Take turns on this thread, until `notices` is added to `epoll`."""
 
     def add(self, transfer: Transfer, /) -> None: ...
     def forget(self, socket: int, /) -> None:

@@ -2,7 +2,8 @@
 
 A frame is three lengths, a message, one 8-byte sum for each slice, and the slices. Small slices
 are copied through a buffer with their neighbours; large ones go straight between the socket and
-shared memory, on a worker thread if there is enough to move.
+shared memory, on a worker thread if there is enough to move. A sender that takes large slices'
+checksums does so as it sends them, so there the sums follow the slices, and a flag says so.
 """
 
 import fcntl
@@ -25,6 +26,7 @@ from kvpact.wire.pump import Pump
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload, sending_bytes
 
 PREFIX = struct.Struct("<III")  # bytes of message, slices, bytes a slice
+SUMS_FOLLOW = 1 << 31  # added to the number of slices
 MAX_SLICES = 1024
 MAX_QUEUED_BYTES = 32 << 20
 MAX_QUEUED_TRANSFERS = 1024
@@ -54,7 +56,8 @@ class Connection:
         self._fd = sock.fileno()
         self.written = 0  # bytes given to `send`
         self._sent = self._received = 0
-        self._partial = bytearray()
+        self._partial = bytearray()  # the start of a frame's head
+        self._wanted_bytes = 0  # of `_partial`, before there is any use in parsing it
         self._read_bytes = HEAD_READ_BYTES
         self._receiving: tuple[Transfer, Payload] | None = None
         self._reading = True  # the loop, and no worker, reads
@@ -106,23 +109,23 @@ class Connection:
             self._unsent.append(frame(message))
             return
         sums, slice_bytes = payload.sums, payload.slice_bytes
-        head, size = (
-            PREFIX.pack(len(message), len(sums), slice_bytes) + message,
-            len(sums) * slice_bytes,
+        size = len(sums) * slice_bytes
+        self.written += PREFIX.size + len(message) + 8 * len(sums) + size
+        copied = slice_bytes < ZERO_COPY_BYTES
+        sums_follow = bool(payload.checksummed) and not copied
+        if copied and payload.checksummed:
+            payload.mix_checksums()
+        self._unsent += (
+            PREFIX.pack(len(message), len(sums) + SUMS_FOLLOW * sums_follow, slice_bytes),
+            message,
+            b"" if sums_follow else sums.tobytes(),
         )
-        self.written += len(head) + 8 * len(sums) + size
-        if slice_bytes < ZERO_COPY_BYTES:
-            if payload.extents_a_slice:
-                payload.mix_checksums()
-            self._unsent += (
-                head,
-                sums.tobytes(),
-                gather(payload.region.view, payload.extents, size),
-            )
+        if copied:
+            self._unsent.append(gather(payload.region.view, payload.extents, size))
             self._copied_bytes += size
         else:
-            head, self._unsent = b"".join([*self._unsent, head]), []
-            self._start_sending(payload.sending(self._fd, head), len(head), size)
+            head, self._unsent = b"".join(self._unsent), []
+            self._start_sending(payload.transfer(self._fd, head, sums_follow), len(head), size)
 
     def flush(self) -> None:
         if self.closed:
@@ -210,42 +213,34 @@ class Connection:
         self._received += len(data)
         if self._partial:
             self._partial += data
-            if len(self._partial) < self._head_bytes(self._partial):
+            if len(self._partial) < self._wanted_bytes:
                 return
             data, self._partial = bytes(self._partial), bytearray()
         self._parse(memoryview(data))
 
-    def _head_bytes(self, data: bytearray) -> int:
-        if len(data) < PREFIX.size:
-            return PREFIX.size
-        message_bytes, slices, _ = self._prefix(data, 0)
-        return PREFIX.size + message_bytes + 8 * slices
-
-    def _prefix(self, data: bytearray | memoryview, start: int) -> tuple[int, int, int]:
-        prefix = PREFIX.unpack_from(data, start)
-        if prefix[0] > self.max_message or prefix[1] > MAX_SLICES:
-            raise ProtocolError("oversized frame")
-        return prefix
-
     def _parse(self, data: memoryview) -> None:
         start, end = 0, len(data)
+        self._wanted_bytes = PREFIX.size
         while end - start >= PREFIX.size and not self.closed:
-            message_bytes, slices, slice_bytes = self._prefix(data, start)
+            message_bytes, flagged, slice_bytes = PREFIX.unpack_from(data, start)
+            sums_follow, slices = divmod(flagged, SUMS_FOLLOW)
+            if message_bytes > self.max_message or slices > MAX_SLICES:
+                raise ProtocolError("oversized frame")
             sums_at = start + PREFIX.size + message_bytes
-            slices_at = sums_at + 8 * slices
+            slices_at = sums_at if sums_follow else sums_at + 8 * slices
             if slices_at > end:
+                self._wanted_bytes = slices_at - start
                 break
             sums = _NO_SUMS
             if slices:
-                sums = array("Q")
-                sums.frombytes(data[sums_at:slices_at])
+                sums = array("Q", bytes(8 * slices if sums_follow else data[sums_at:slices_at]))
                 self._read_bytes = READ_BYTES if slice_bytes < ZERO_COPY_BYTES else HEAD_READ_BYTES
             elif end == HEAD_READ_BYTES:
                 self._read_bytes = READ_BYTES
             payload = self.handler.on_frame(data[start + PREFIX.size : sums_at], sums, slice_bytes)
-            start = slices_at + slices * slice_bytes
+            start = sums_at + slices * (8 + slice_bytes)
             if payload is not None:
-                self._receive(payload, data[slices_at:start], start <= end)
+                self._receive(payload, data[slices_at:start], start <= end, bool(sums_follow))
             elif slices:
                 raise ProtocolError("slices where none belong")
             if self._copied_bytes > FLUSH_BYTES:
@@ -253,18 +248,24 @@ class Connection:
         if start < end:
             self._partial += data[start:]
 
-    def _receive(self, payload: Payload, data: memoryview, whole: bool) -> None:
-        scatter(payload.region.view, payload.extents, data)
+    def _receive(self, payload: Payload, data: memoryview, whole: bool, sums_follow: bool) -> None:
+        """`data` is as much of what follows the frame's head as has been read."""
+        size = len(payload.sums) * payload.slice_bytes
+        if sums_follow and payload.checksummed:
+            raise ProtocolError("sums that come too late to be checked")
+        scatter(payload.region.view, payload.extents, data[:size])
+        if len(data) > size:
+            memoryview(payload.sums).cast("B")[: len(data) - size] = data[size:]
         if whole:
-            if payload.extents_a_slice:
+            if payload.checksummed:
                 payload.mix_checksums()
             if payload.arrived:
                 payload.arrived(True)
             return
         self._received -= len(data)
-        transfer = payload.receiving(self._fd, len(data))
+        transfer = payload.transfer(self._fd, None, sums_follow, len(data))
         self._receiving = (transfer, payload)
-        if len(payload.sums) * payload.slice_bytes < WORKER_BYTES:
+        if size < WORKER_BYTES:
             self._after_receiving(transfer.step())
             return
         # epoll reports a hang-up whatever the mask, and the loop then closes the connection.

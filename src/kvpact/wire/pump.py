@@ -1,7 +1,7 @@
 """Worker threads for transfers that are large or have to wait.
 
 A thread takes whichever socket is ready and gives it back when it would block, so a paused peer
-never holds one. The threads run in `_pump.c`, and take the GIL only to ask for checksums.
+never holds one. The threads run in `native/workers.c`, and never take the GIL.
 """
 
 import os
@@ -10,20 +10,20 @@ import select
 import threading
 from collections.abc import Callable
 
-from kvpact.wire._pump import Crew, Transfer
+from kvpact.wire._pump import Transfer, Workers
 from kvpact.wire.loop import Loop
 
 MAX_SOCKETS = 1 << 20
-BELL_READ_BYTES = 4096
+NOTICES_READ_BYTES = 4096
 OFFLOAD_NICENESS = 5  # when cores are short, reloads and verdicts get them first
 
 
-class _Workers:
-    def __init__(self, bell: int, sending: bool, threads: int, niceness: int) -> None:
+class _Threads:
+    def __init__(self, notices: int, sending: bool, threads: int, niceness: int) -> None:
         self._epoll = select.epoll()
         sockets = min(resource.getrlimit(resource.RLIMIT_NOFILE)[1], MAX_SOCKETS)
-        self.crew = Crew(self._epoll.fileno(), bell, sending, sockets)
-        self._bell = bell
+        self.workers = Workers(self._epoll.fileno(), notices, sending, sockets)
+        self._notices = notices
         self._most_threads = threads
         self._threads: list[threading.Thread] = []
         self._niceness = niceness
@@ -32,44 +32,44 @@ class _Workers:
         if len(self._threads) < self._most_threads:
             self._threads.append(threading.Thread(target=self._work, name="pump", daemon=True))
             self._threads[-1].start()
-        self.crew.add(transfer)
+        self.workers.add(transfer)
 
     def close(self) -> None:
-        self._epoll.register(self._bell, select.EPOLLOUT)
+        self._epoll.register(self._notices, select.EPOLLOUT)
         for thread in self._threads:
             thread.join()
         self._epoll.close()
 
     def _work(self) -> None:
         os.nice(self._niceness)  # on Linux, of this thread alone
-        self.crew.work()
+        self.workers.work()
 
 
 class Pump:
     def __init__(self, loop: Loop, threads: int, sends_offloads: bool = False) -> None:
         """An executor sends offloads and receives reloads. A node does the opposite."""
-        self._bell, self._bell_pull = os.pipe()
-        self.sending = _Workers(self._bell_pull, True, threads, OFFLOAD_NICENESS * sends_offloads)
-        self.receiving = _Workers(
-            self._bell_pull, False, threads, OFFLOAD_NICENESS * (not sends_offloads)
+        self._notices_out, self._notices_in = os.pipe()
+        self.sending = _Threads(self._notices_in, True, threads, OFFLOAD_NICENESS * sends_offloads)
+        self.receiving = _Threads(
+            self._notices_in, False, threads, OFFLOAD_NICENESS * (not sends_offloads)
         )
         self.listeners: dict[int, Callable[[], None]] = {}
         """By socket: called when one of its transfers may have failed or been received."""
-        loop.watch(self._bell, select.EPOLLIN, self._on_bell)
+        loop.watch(self._notices_out, select.EPOLLIN, self._on_notices)
 
     def forget(self, fd: int) -> None:
         """Drop the socket's transfers. Once this returns no thread touches their memory."""
         del self.listeners[fd]
-        self.sending.crew.forget(fd)
-        self.receiving.crew.forget(fd)
+        self.sending.workers.forget(fd)
+        self.receiving.workers.forget(fd)
 
     def close(self) -> None:
         self.sending.close()
         self.receiving.close()
-        os.close(self._bell)
-        os.close(self._bell_pull)
+        os.close(self._notices_out)
+        os.close(self._notices_in)
 
-    def _on_bell(self, _: int) -> None:
-        for fd in memoryview(os.read(self._bell, BELL_READ_BYTES)).cast("i"):
+    def _on_notices(self, _: int) -> None:
+        for fd in memoryview(os.read(self._notices_out, NOTICES_READ_BYTES)).cast("i"):
             if listener := self.listeners.get(fd):
                 listener()

@@ -1,60 +1,62 @@
 """Slices on their way between a socket and shared memory."""
 
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
+from itertools import chain
 
 from msgspec import Struct
-from xxhash import xxh3_64, xxh3_64_intdigest
 
 from kvpact.memory import Region
 from kvpact.sizes import Extent
-from kvpact.wire._pump import Transfer, gather
+from kvpact.wire._pump import Transfer, mix_checksums
 
 DISCARD = -1
 """The offset of bytes that are read and thrown away."""
 ZERO_COPY_BYTES = 32 << 10
-SHORT_EXTENT_BYTES = 4 << 10  # copying one costs less than a call to hash it
 _NO_MEMORY = memoryview(bytearray())
+_NO_SUMS = array("Q")
+
+Extents = list[Extent] | tuple[bytes, Sequence[int]]
+"""Where bytes lie: listed one by one, or as a pool's `pack_spans` and some of its slots."""
+
+
+def pack_spans(spans: Iterable[tuple[int, int, int]]) -> bytes:
+    """Each span is an offset, a length, and the stride from one slot to the next."""
+    return array("q", chain.from_iterable(spans)).tobytes()
 
 
 class Payload(Struct, gc=False):
     """Equal slices and one sum for each.
 
-    With `extents_a_slice` set, each slice's checksum is XORed into its sum before it is sent or
-    after it has arrived, so what the writer put there comes out at the reader if the bytes did.
+    If it is `checksummed`, each slice's checksum is XORed into its sum as it is sent or arrives,
+    so what the writer put there comes out at the reader if the bytes did. A receiver may read
+    `sums` only once the payload has `arrived`.
     """
 
     region: Region
-    extents: list[Extent]
+    extents: Extents
     slice_bytes: int
     sums: "array[int]"
-    extents_a_slice: int = 0
+    checksummed: int = False
     arrived: Callable[[bool], None] | None = None  # told whether all of it came
 
+    @property
+    def extents_a_slice(self) -> int:
+        """The old name of `checksummed`."""
+        return self.checksummed
+
     def mix_checksums(self) -> None:
-        step, sums, memory = self.extents_a_slice, self.sums, self.region.view
-        if step == 1:
-            for i, (offset, length) in enumerate(self.extents):
-                sums[i] ^= xxh3_64_intdigest(memory[offset : offset + length])
-        elif self.slice_bytes < step * SHORT_EXTENT_BYTES:
-            for i in range(len(sums)):
-                extents = self.extents[i * step : (i + 1) * step]
-                sums[i] ^= xxh3_64_intdigest(gather(memory, extents, self.slice_bytes))
-        elif step:
-            for i in range(len(sums)):
-                state = xxh3_64()
-                for offset, length in self.extents[i * step : (i + 1) * step]:
-                    state.update(memory[offset : offset + length])
-                sums[i] ^= state.intdigest()
+        mix_checksums(self.region.view, self.extents, self.slice_bytes, self.sums)
 
-    def sending(self, fd: int, head: bytes) -> Transfer:
-        region, hook = self.region, self.mix_checksums if self.extents_a_slice else None
-        return Transfer(fd, region.fd, region.view, head, self.sums, self.extents, 0, hook)
-
-    def receiving(self, fd: int, filled: int) -> Transfer:
-        hook = self.mix_checksums if self.extents_a_slice else None
-        return Transfer(fd, -1, self.region.view, b"", b"", self.extents, filled, hook)
+    def transfer(self, fd: int, head: bytes | None, sums_follow: bool, skip: int = 0) -> Transfer:
+        """Sends after a head, or receives if there is none."""
+        file = -1 if head is None else self.region.fd
+        hashed_bytes = self.slice_bytes if self.checksummed else 0
+        memory, extents, sums = self.region.view, self.extents, self.sums
+        return Transfer(
+            fd, file, head or b"", memory, extents, sums, hashed_bytes, sums_follow, skip
+        )
 
 
 def sending_bytes(fd: int, data: bytes) -> Transfer:
-    return Transfer(fd, 0, _NO_MEMORY, data, b"", [], 0, None)
+    return Transfer(fd, 0, data, _NO_MEMORY, [], _NO_SUMS, 0, False, 0)

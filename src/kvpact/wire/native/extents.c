@@ -1,0 +1,191 @@
+/* Where a payload's bytes lie in memory, and what is done to them there: copies and checksums. */
+
+#include "pump.h"
+
+#include <string.h>
+
+#define UNLOCKED_BYTES (256 << 10) /* from here on, hashing lets other Python threads run */
+
+static int fail(const char *message) {
+    PyErr_SetString(PyExc_ValueError, message);
+    return -1;
+}
+
+static int read_integers(PyObject *tuple, int count, int64_t *to) {
+    for (int i = 0; i < count; i++) {
+        PyObject *item = PyTuple_GetItem(tuple, i);
+        if (!item || ((to[i] = PyLong_AsLongLong(item)) == -1 && PyErr_Occurred())) return -1;
+    }
+    return 0;
+}
+
+static int reserve(Extents *extents, Py_ssize_t count) {
+    extents->items = PyMem_New(Extent, count);
+    return extents->items ? 0 : (PyErr_NoMemory(), -1);
+}
+
+/* Neighbours are joined, since each extent may cost a system call. */
+static int append(Extents *extents, int64_t offset, int64_t length, int may_discard) {
+    int inside = offset < 0 ? may_discard : length <= extents->memory.len - offset;
+    if (length < 0 || !inside || __builtin_add_overflow(extents->size, length, &extents->size))
+        return fail("an extent lies outside the memory");
+    Extent *last = extents->count ? &extents->items[extents->count - 1] : NULL;
+    if (last && last->offset >= 0 && last->offset + last->length == offset) last->length += length;
+    else if (length) extents->items[extents->count++] = (Extent){offset, length};
+    return 0;
+}
+
+static int read_list(Extents *extents, PyObject *list, int may_discard) {
+    Py_ssize_t count = PyList_Size(list);
+    if (reserve(extents, count)) return -1;
+    for (Py_ssize_t i = 0; i < count; i++) {
+        int64_t pair[2];
+        PyObject *item = PyList_GetItem(list, i);
+        if (!item || read_integers(item, 2, pair)) return -1;
+        if (append(extents, pair[0], pair[1], may_discard)) return -1;
+    }
+    return 0;
+}
+
+typedef struct { int64_t offset, length, stride; } Span;
+
+static int append_slots(Extents *extents, const Py_buffer *packed, PyObject *slots) {
+    Py_ssize_t span_count = packed->len / sizeof(Span), slot_count = PySequence_Size(slots), count;
+    if (slot_count < 0) return -1;
+    if (__builtin_mul_overflow(span_count, slot_count, &count)) return fail("too many extents");
+    if (reserve(extents, count)) return -1;
+    for (Py_ssize_t i = 0; i < slot_count; i++) {
+        PyObject *item = PySequence_GetItem(slots, i);
+        int64_t slot = item ? PyLong_AsLongLong(item) : -1, offset;
+        Py_XDECREF(item);
+        if (slot < 0) return PyErr_Occurred() ? -1 : fail("a negative slot");
+        for (Py_ssize_t j = 0; j < span_count; j++) {
+            Span span;
+            memcpy(&span, (char *)packed->buf + j * sizeof span, sizeof span);
+            if (__builtin_mul_overflow(slot, span.stride, &offset)
+                || __builtin_add_overflow(offset, span.offset, &offset))
+                offset = -1;
+            if (append(extents, offset, span.length, 0)) return -1;
+        }
+    }
+    return 0;
+}
+
+int extents_open(Extents *extents, PyObject *description, int may_discard) {
+    if (PyList_Check(description)) return read_list(extents, description, may_discard);
+    if (!PyTuple_Check(description)) return fail("extents are a list, or spans and slots");
+    Py_buffer spans;
+    PyObject *slots;
+    if (!PyArg_ParseTuple(description, "y*O", &spans, &slots)) return -1;
+    int failed = append_slots(extents, &spans, slots);
+    PyBuffer_Release(&spans);
+    return failed;
+}
+
+void extents_close(Extents *extents) {
+    PyBuffer_Release(&extents->memory);
+    PyMem_Free(extents->items);
+}
+
+void cursor_advance(Cursor *cursor, const Extents *extents, int64_t count) {
+    cursor->passed += count;
+    cursor->within += count;
+    while (cursor->index < extents->count && cursor->within >= extents->items[cursor->index].length)
+        cursor->within -= extents->items[cursor->index++].length;
+}
+
+int mixer_open(Mixer *mixer, const Extents *extents) {
+    int64_t slice_bytes = mixer->slice_bytes;
+    if (slice_bytes <= 0 || extents->size % slice_bytes
+        || extents->size / slice_bytes != mixer->sums.len / 8)
+        return fail("the extents are not one slice for each sum");
+    return (mixer->partial = checksum_new()) ? 0 : (PyErr_NoMemory(), -1);
+}
+
+void mixer_close(Mixer *mixer) {
+    PyBuffer_Release(&mixer->sums);
+    free(mixer->partial);
+}
+
+/* No extent may be one that discards. */
+void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end) {
+    Cursor *cursor = &mixer->cursor;
+    int64_t slice_bytes = mixer->slice_bytes;
+    while (cursor->passed < end) {
+        Extent extent = extents->items[cursor->index];
+        char *data = (char *)extents->memory.buf + extent.offset + cursor->within;
+        char *sum_at = (char *)mixer->sums.buf + cursor->passed / slice_bytes * 8;
+        int64_t rest_of_slice = slice_bytes - cursor->passed % slice_bytes;
+        int64_t count = Py_MIN(extent.length - cursor->within, end - cursor->passed);
+        count = Py_MIN(count, rest_of_slice);
+        cursor_advance(cursor, extents, count);
+        if (count < slice_bytes) checksum_add(mixer->partial, data, count);
+        if (count == rest_of_slice) {
+            uint64_t sum;
+            memcpy(&sum, sum_at, sizeof sum);
+            sum ^= count < slice_bytes ? checksum_take(mixer->partial) : checksum_of(data, count);
+            memcpy(sum_at, &sum, sizeof sum);
+        }
+    }
+}
+
+/* Copies between the extents and `data`, as far as `data` goes. */
+static int copy(const Extents *extents, char *data, Py_ssize_t size, int inward) {
+    if (size > extents->size) return fail("more bytes than the extents hold");
+    for (const Extent *extent = extents->items; size > 0; extent++) {
+        Py_ssize_t count = Py_MIN(extent->length, size);
+        if (!inward) memcpy(data, (char *)extents->memory.buf + extent->offset, count);
+        else if (extent->offset >= 0) memcpy((char *)extents->memory.buf + extent->offset, data, count);
+        data += count;
+        size -= count;
+    }
+    return 0;
+}
+
+static PyObject *gather(PyObject *module, PyObject *args) {
+    Extents extents = {0};
+    PyObject *description, *data = NULL;
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(args, "y*On", &extents.memory, &description, &size)) return NULL;
+    if (!extents_open(&extents, description, 0)) data = PyBytes_FromStringAndSize(NULL, size);
+    if (data && copy(&extents, PyBytes_AsString(data), size, 0)) Py_CLEAR(data);
+    extents_close(&extents);
+    return data;
+}
+
+static PyObject *scatter(PyObject *module, PyObject *args) {
+    Extents extents = {0};
+    Py_buffer data;
+    PyObject *description;
+    if (!PyArg_ParseTuple(args, "w*Oy*", &extents.memory, &description, &data)) return NULL;
+    int failed = extents_open(&extents, description, 1) || copy(&extents, data.buf, data.len, 1);
+    extents_close(&extents);
+    PyBuffer_Release(&data);
+    return failed ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *mix_checksums(PyObject *module, PyObject *args) {
+    Extents extents = {0};
+    Mixer mixer = {0};
+    PyObject *description;
+    long long slice_bytes;
+    if (!PyArg_ParseTuple(args, "y*OLw*", &extents.memory, &description, &slice_bytes, &mixer.sums))
+        return NULL;
+    mixer.slice_bytes = slice_bytes;
+    int failed = extents_open(&extents, description, 0) || mixer_open(&mixer, &extents);
+    if (!failed) {
+        PyThreadState *thread = extents.size < UNLOCKED_BYTES ? NULL : PyEval_SaveThread();
+        mix_up_to(&mixer, &extents, extents.size);
+        if (thread) PyEval_RestoreThread(thread);
+    }
+    extents_close(&extents);
+    mixer_close(&mixer);
+    return failed ? NULL : Py_NewRef(Py_None);
+}
+
+PyMethodDef extent_functions[] = {
+    {"gather", gather, METH_VARARGS},
+    {"scatter", scatter, METH_VARARGS},
+    {"mix_checksums", mix_checksums, METH_VARARGS},
+    {0},
+};

@@ -1,0 +1,141 @@
+"""Slices cross a link whole, with the checksums that stored data has, however TCP cuts them."""
+
+import socket
+from array import array
+from contextlib import ExitStack
+from itertools import pairwise
+from random import Random
+
+import pytest
+from xxhash import xxh3_64_intdigest
+
+from kvpact.memory import Region
+from kvpact.wire._pump import gather, mix_checksums, scatter
+from kvpact.wire.address import tune
+from kvpact.wire.connection import Connection
+from kvpact.wire.loop import Loop
+from kvpact.wire.pump import Pump
+from kvpact.wire.transfer import DISCARD, Payload, pack_spans
+
+SLOTS = 6
+
+
+class End:
+    """A connection whose other end is the test's own socket, `far`."""
+
+    def __init__(self, stack, loop, pump):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            self.far = stack.enter_context(socket.create_connection(listener.getsockname()))
+            near = listener.accept()[0]
+        tune(near), tune(self.far)
+        self.link = Connection(loop, pump, near, self, 100)
+        stack.callback(self.link.close, "done")
+        self.expected, self.messages = [], []
+
+    def on_frame(self, message, sums, slice_bytes):
+        if not sums:
+            return self.messages.append(bytes(message))
+        payload, message = self.expected.pop(0), bytes(message)
+        payload.sums, payload.arrived = sums, lambda whole: self.messages.append(message)
+        return payload
+
+    def on_close(self, cause):
+        assert cause == "done"
+
+
+def carry(rng, sent, received):
+    """Sends a payload between two small frames, and passes the bytes on in random pieces."""
+    with ExitStack() as stack:
+        stack.callback((loop := Loop()).close)
+        stack.callback((pump := Pump(loop, 2)).close)
+        sender, receiver = End(stack, loop, pump), End(stack, loop, pump)
+        receiver.expected.append(received)
+        for message, payload in ((b"before", None), (b"slices", sent), (b"after", None)):
+            sender.link.send(message, payload)
+        held, left = b"", sender.link.written
+        while len(receiver.messages) < 3:
+            loop.flush()
+            loop.run_once(0 if left else 0.01)
+            near_an_end = min(left, sender.link.written - left) < 100
+            most = rng.randint(1, 9) if near_an_end else min(rng.randint(1, 300_000), left - 90)
+            try:
+                held = held or sender.far.recv(most)
+                count = receiver.far.send(held)
+            except BlockingIOError:
+                continue
+            held, left = held[count:], left - count
+        assert receiver.messages == [b"before", b"slices", b"after"]
+        assert receiver.link.received == sender.link.written
+
+
+def random_pool(rng, slice_bytes):
+    cuts = sorted({0, slice_bytes, *rng.choices(range(slice_bytes), k=rng.choice([0, 2, 200]))})
+    spans = [(SLOTS * a, b - a, b - a) for a, b in pairwise(cuts)]
+    region = Region.create("test", SLOTS * slice_bytes)
+    region.view[:] = rng.randbytes(SLOTS * slice_bytes)
+    return region, spans
+
+
+def slice_in(region, spans, slot):
+    return b"".join(region.view[at + slot * step :][:length] for at, length, step in spans)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_slices_and_sums_survive_the_way_to_a_node_and_back(seed):
+    rng = Random(seed)
+    size = [1, 239, 4096, 32767, 32768, 100_001, 300_000, 700_003][seed % 8]
+    (writer, writer_spans), (reader, reader_spans) = (random_pool(rng, size) for _ in range(2))
+    count, arena = rng.randint(1, SLOTS), Region.create("test", SLOTS * size)
+    sources, targets = (sorted(rng.sample(range(SLOTS), count))[:: rng.choice([1, -1])] for _ in "ab")
+    slices = [slice_in(writer, writer_spans, slot) for slot in sources]
+    salts = [rng.getrandbits(64) for _ in slices]
+
+    stored = Payload(arena, [(i * size, size) for i in range(count)], size, array("Q"))
+    extents = (pack_spans(writer_spans), sources)
+    carry(rng, Payload(writer, extents, size, array("Q", salts), True), stored)
+    assert arena.view[: count * size] == b"".join(slices)
+    assert list(stored.sums) == [s ^ xxh3_64_intdigest(x) for s, x in zip(salts, slices, strict=True)]
+
+    damaged = rng.randrange(count)
+    arena.view[damaged * size + rng.randrange(size)] ^= 1
+    reloaded = Payload(reader, (pack_spans(reader_spans), targets), size, array("Q"), True)
+    carry(rng, stored, reloaded)
+    for i, slot in enumerate(targets):
+        same = slice_in(reader, reader_spans, slot) == slices[i]
+        assert same == (reloaded.sums[i] == salts[i]) == (i != damaged)
+    for region in (writer, reader, arena):
+        region.close()
+
+
+def test_a_discarded_slice_touches_no_memory():
+    rng, size = Random(0), 400_000
+    (writer, spans), arena = random_pool(rng, size), Region.create("test", 2 * size)
+    stored = Payload(arena, [(DISCARD, size), (0, size), (DISCARD, size)], size, array("Q"))
+    carry(rng, Payload(writer, (pack_spans(spans), range(3)), size, array("Q", [0] * 3), True), stored)
+    assert arena.view == slice_in(writer, spans, 1) + bytes(size)
+    assert stored.sums[1] == xxh3_64_intdigest(slice_in(writer, spans, 1))
+    writer.close(), arena.close()
+
+
+@pytest.mark.parametrize(
+    "extents",
+    [
+        [(97, 4)],
+        [(0, -1), (0, 5)],
+        [(2**63 - 1, 4)],
+        [(0, 3)],
+        (pack_spans([(0, 4, 4)]), [25]),
+        (pack_spans([(0, 4, 4)]), [-1]),
+        (pack_spans([(0, 4, 2**62)]), [4]),
+    ],
+)
+def test_the_native_code_stays_inside_the_memory_that_it_is_given(extents):
+    memory = memoryview(bytearray(100))
+    for call in (
+        lambda: gather(memory, extents, 4),
+        lambda: scatter(memory, extents, b"abcd"),
+        lambda: mix_checksums(memory, extents, 4, array("Q", [0])),
+    ):
+        with pytest.raises(ValueError):
+            call()
+    assert memory == bytes(100)
