@@ -86,7 +86,9 @@ def test_slices_and_sums_survive_the_way_to_a_node_and_back(seed):
     size = [1, 239, 4096, 32767, 32768, 100_001, 300_000, 700_003][seed % 8]
     (writer, writer_spans), (reader, reader_spans) = (random_pool(rng, size) for _ in range(2))
     count, arena = rng.randint(1, SLOTS), Region.create("test", SLOTS * size)
-    sources, targets = (sorted(rng.sample(range(SLOTS), count))[:: rng.choice([1, -1])] for _ in "ab")
+    sources, targets = (
+        sorted(rng.sample(range(SLOTS), count))[:: rng.choice([1, -1])] for _ in "ab"
+    )
     slices = [slice_in(writer, writer_spans, slot) for slot in sources]
     salts = [rng.getrandbits(64) for _ in slices]
 
@@ -94,7 +96,9 @@ def test_slices_and_sums_survive_the_way_to_a_node_and_back(seed):
     extents = (pack_spans(writer_spans), sources)
     carry(rng, Payload(writer, extents, size, array("Q", salts), True), stored)
     assert arena.view[: count * size] == b"".join(slices)
-    assert list(stored.sums) == [s ^ xxh3_64_intdigest(x) for s, x in zip(salts, slices, strict=True)]
+    assert list(stored.sums) == [
+        s ^ xxh3_64_intdigest(x) for s, x in zip(salts, slices, strict=True)
+    ]
 
     damaged = rng.randrange(count)
     arena.view[damaged * size + rng.randrange(size)] ^= 1
@@ -111,7 +115,9 @@ def test_a_discarded_slice_touches_no_memory():
     rng, size = Random(0), 400_000
     (writer, spans), arena = random_pool(rng, size), Region.create("test", 2 * size)
     stored = Payload(arena, [(DISCARD, size), (0, size), (DISCARD, size)], size, array("Q"))
-    carry(rng, Payload(writer, (pack_spans(spans), range(3)), size, array("Q", [0] * 3), True), stored)
+    carry(
+        rng, Payload(writer, (pack_spans(spans), range(3)), size, array("Q", [0] * 3), True), stored
+    )
     assert arena.view == slice_in(writer, spans, 1) + bytes(size)
     assert stored.sums[1] == xxh3_64_intdigest(slice_in(writer, spans, 1))
     writer.close(), arena.close()

@@ -104,6 +104,9 @@ class Network(Protocol):
     @property
     def rng(self) -> Random: ...
 
+    def clock(self) -> float:
+        """Seconds on a clock that runs through pauses, and that all of a machine shares."""
+
     def dial(
         self,
         address: str,

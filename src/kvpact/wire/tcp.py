@@ -1,6 +1,7 @@
 """The network of a real process."""
 
 import socket
+import time
 from collections.abc import Callable, Sequence
 from random import Random
 
@@ -22,6 +23,9 @@ class TcpNetwork:
         self.secrets = [secret, *other_secrets()]  # two sides need only one in common
         self.names = Names(loop)
         self.rng = Random()
+
+    def clock(self) -> float:
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
 
     def dial(
         self,

@@ -8,8 +8,6 @@
 #include <stdint.h>
 #include <stdlib.h>
 
-#pragma GCC visibility push(hidden)
-
 /* checksum.c: XXH3-64, of bytes that lie together or come in pieces */
 
 typedef struct Checksum Checksum;
@@ -73,5 +71,3 @@ typedef struct Transfer {
 
 int transfer_step(Transfer *transfer); /* call it without the GIL */
 extern PyType_Spec transfer_spec;
-
-#pragma GCC visibility pop
