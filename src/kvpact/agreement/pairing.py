@@ -1,12 +1,12 @@
 """The leader's pairing of calls that came without an id.
 
 Calls with the same kind and keys are paired in the order made. That is right only while every rank
-makes every such call, and a wrong pair would store slices of two writes as one block. So:
+makes every such call, and a wrong pair could store slices of two writes as one block. So:
 
 - A refusal takes its place in line, and fails the call that it is paired with.
 - Each offer says how often its scheduler has made the call before. That count survives lost
   messages, executors and epochs, and calls whose counts differ are not paired.
-- An offload is not `stored` while some ranks have made the call once more than the others, since
+- A positive verdict waits while some ranks have made the call more often than the others, since
   one of those may have skipped the earlier call and not be late for the later one.
 - Once a call has failed without some rank, or counts have differed, these keys are in doubt. Their
   calls then fail at once, which lets a late rank catch up, until the ranks are seen in step again.
@@ -23,7 +23,6 @@ from typing import TypeVar
 from kvpact import codes
 from kvpact.agreement.messages import PAIRED_SERIES, Entry, Offer, Operation, Pairing
 
-OFFLOAD = 0  # the kind whose calls carry bytes that may differ
 ROUNDS_IN_STEP = 2  # that end a doubt
 MAX_REMEMBERED = 1 << 14  # calls whose ranks are, or have been, out of step
 
@@ -74,7 +73,7 @@ class Pairer:
         self._peer_timeout_s = peer_timeout_s
         self._append = append
         self._last_id = 0
-        self._open_offloads: dict[Operation, _Call] = {}
+        self._undecided: dict[Operation, _Call] = {}
         self._doubts: OrderedDict[_Call, _Doubt] = OrderedDict()
         # By how much each rank's count is ahead of rank 0's for the same call, where it is not 0.
         self._offsets: OrderedDict[_Call, list[int]] = OrderedDict()
@@ -94,13 +93,13 @@ class Pairer:
 
     def conclude(self, entry: Entry, now: float) -> None:
         """Append a verdict to the log, as soon as no doubt can arise about its pairing."""
-        call = self._open_offloads.get(entry.operation)
+        call = self._undecided.get(entry.operation)
         if call and (line := self.waiting.get(call)):
             if codes.any_yes(entry.codes):
                 line.held[entry.operation] = (entry, now)
                 return
             line.held.pop(entry.operation, None)
-        self._open_offloads.pop(entry.operation, None)
+        self._undecided.pop(entry.operation, None)
         if call in self._doubts:
             entry = Entry(entry.operation, codes.whole(codes.PEER_SKIPPED))
         self._append(entry)
@@ -125,8 +124,7 @@ class Pairer:
             self._last_id += 1
             operation = (PAIRED_SERIES + call[0], self._last_id)
             self.pairings.append(Pairing(operation, handles))
-            if call[0] == OFFLOAD:
-                self._open_offloads[operation] = call
+            self._undecided[operation] = call
         if not any(line.queues):
             self._end(call, line)
 
@@ -146,7 +144,7 @@ class Pairer:
     def _still_in_doubt(self, call: _Call, rank: int, offer: Offer, now: float) -> bool:
         doubt = self._doubts[call]
         in_step = doubt.rounds >= ROUNDS_IN_STEP and len(doubt.round) == self._size
-        if not in_step or call in self._open_offloads.values():
+        if not in_step or call in self._undecided.values():
             doubt.observe(rank, offer.repeats, self._size, now)
             return True
         del self._doubts[call]

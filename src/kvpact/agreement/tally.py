@@ -29,7 +29,7 @@ def combine(votes: list[Vote]) -> bytes:
     verdict = verdict.translate(_UNPROVEN)
     verdict = _require_equal(verdict, {v.stamps for v in votes if v.stamps}, codes.RIVAL_WRITE)
     for shard in sorted({v.shard for v in votes if v.checksums}):
-        checksums = {v.checksums for v in votes if v.shard == shard}
+        checksums = {v.checksums for v in votes if v.checksums and v.shard == shard}
         verdict = _require_equal(verdict, checksums, codes.PEER_MISMATCH)
     return verdict
 
