@@ -119,6 +119,7 @@ class Executor:
             namespace=namespace.fields(),
             secret=resolve_secret(secret),
             peer_timeout_s=peer_timeout_s,
+            slots=pool.slots,
             spans=list(pool.spans),
             scheduler=int.from_bytes(system.random_bytes(7)),
             max_queued_blocks=self._limit,

@@ -19,6 +19,7 @@ from kvpact.agreement.messages import COPY_SERIES, Decided, Offer, Operation, St
 from kvpact.backends.base import Slots, Task
 from kvpact.executor.copier import Copier, CopyStep
 from kvpact.executor.dispatch import Dispatcher
+from kvpact.executor.gate import Gate, GateNews
 from kvpact.executor.layout import Layout
 from kvpact.executor.tasks import StoreView, Tasks, checksums
 from kvpact.executor.walk import Finding, Walk
@@ -65,16 +66,25 @@ class Operations:
         pool: Slots,
         new_buffer: Callable[[int], Slots],
         deliver: Callable[[Result], None],
+        announce: Callable[[GateNews], None],
+        generation_name: Callable[[], str],
     ) -> None:
         self.open: dict[int, _Operation] = {}  # by handle; the copier's are negative
         self.taken_bytes = 0  # of all calls so far
+        self.gate = Gate(
+            config.rank,
+            min(config.slots, config.max_queued_blocks),
+            config.peer_timeout_s,
+            self,
+            announce,
+        )
         self._member = member
         self._dispatcher = dispatcher
         self._loop = loop
         self._pool = pool
         self._deliver = deliver
         self._store = StoreView(dispatcher)
-        self._tasks = Tasks(config.namespace, dispatcher)
+        self._tasks = Tasks(config, dispatcher, generation_name)
         self._copier = Copier(new_buffer, self._take_copy)
         self._copy_handles = count(-1, -1)
         self._walks: dict[int, Walk] = {}
@@ -83,6 +93,7 @@ class Operations:
 
     def join(self, layout: Layout) -> None:
         self._tasks.join(layout)
+        self.gate.join(self._member.epoch)
 
     def take(self, handle: int, submit: Submit) -> None:
         keys = keys_digest(submit.lengths, submit.keys, submit.runs)
@@ -102,7 +113,8 @@ class Operations:
         if isinstance(call, Submit) and call.op_id is None:
             self._deliver(Named(handle, (operation.epoch, *started.operation)))
         if isinstance(call, CopyStep) or call.kind not in (LOOKUP, MATCH):
-            self._move(handle, operation)
+            blocks = len(call.names if isinstance(call, CopyStep) else call.lengths)
+            self.gate.enter(handle, operation.id, call.kind != OFFLOAD, blocks, self._loop.now)
         elif operation.digest[0] % member.size != member.rank:
             # One rank asks for all.
             yes = _YES if call.kind == MATCH else _YES * len(call.lengths)
@@ -110,7 +122,16 @@ class Operations:
         elif call.kind == MATCH:
             self._walk(handle, call)
         else:
-            self._move(handle, operation)
+            self.move(handle)
+
+    def drop(self, handle: int, code: int) -> None:
+        self._member.cancel(handle, code)
+
+    def is_moving(self, handle: int) -> bool:
+        operation = self.open[handle]
+        if operation.task and operation.moving and self._dispatcher.stalled(operation.task):
+            return False
+        return self._member.all_have_called(operation.id)
 
     def transferred(self, task: Task) -> None:
         operation = self.open[task.handle]
@@ -123,6 +144,8 @@ class Operations:
     def decide(self, verdict: Decided) -> None:
         operation = self.open[verdict.handle]
         operation.verdict = verdict
+        moved = verdict.codes.count(codes.STORED if operation.call.kind == OFFLOAD else codes.HIT)
+        self.gate.leave(verdict.handle, moved, self._loop.now)
         self._summing.pop(verdict.handle, None)
         if walk := self._walks.pop(verdict.handle, None):
             walk.over = True
@@ -163,6 +186,7 @@ class Operations:
             self._stored.popleft()
         for walk in list(self._walks.values()):
             walk.tick(now)
+        self.gate.tick(now)
 
     def _take_copy(self, step: CopyStep) -> None:
         handle = next(self._copy_handles)
@@ -187,7 +211,9 @@ class Operations:
         crashpoints.reach("transferred")
         self._member.vote(handle, Vote(operation.id, operation.digest, _YES, plan=_encode(finding)))
 
-    def _move(self, handle: int, operation: _Operation) -> None:
+    def move(self, handle: int) -> None:
+        """Start the operation's I/O."""
+        operation = self.open[handle]
         name = _encode((operation.epoch, operation.id, operation.digest))
         task, step = self._tasks.build(handle, operation.call, name)
         operation.task, layout = task, self._tasks.layout

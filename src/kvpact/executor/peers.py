@@ -8,6 +8,7 @@ from typing import Any, Protocol
 from msgspec import Struct, msgpack
 
 from kvpact.agreement.messages import Message
+from kvpact.executor.gate import GateNews
 from kvpact.executor.private_names import TokenNews
 from kvpact.executor.validation import is_valid
 from kvpact.health.tracker import Healed, Trouble, View
@@ -24,7 +25,7 @@ class Leaving(Struct, array_like=True, tag=30):
     """This rank is being closed. It matters only to the logs."""
 
 
-PeerMessage = Message | Trouble | Healed | View | Leaving | TokenNews
+PeerMessage = Message | Trouble | Healed | View | Leaving | TokenNews | GateNews
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(PeerMessage).decode
 

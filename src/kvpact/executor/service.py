@@ -10,6 +10,7 @@ from typing import Any, Protocol
 from msgspec import msgpack
 
 from kvpact import codes, crashpoints
+from kvpact.agreement.log import LEADER
 from kvpact.agreement.member import HEARTBEAT_S, Member
 from kvpact.agreement.messages import (
     Append,
@@ -29,6 +30,7 @@ from kvpact.agreement.messages import (
 from kvpact.backends.base import Slots
 from kvpact.executor.break_log import BreakLog
 from kvpact.executor.dispatch import TIMEOUT_S, Dispatcher
+from kvpact.executor.gate import GateNews
 from kvpact.executor.health import SharedHealth
 from kvpact.executor.layout import Layout
 from kvpact.executor.operations import Operations
@@ -38,7 +40,7 @@ from kvpact.executor.readiness import assess
 from kvpact.executor.scheduler import SchedulerLink
 from kvpact.health.tracker import HealthMessage
 from kvpact.identity import digest
-from kvpact.ipc.channel import APPLIED, HEARTBEAT_NS, Channel
+from kvpact.ipc.channel import APPLIED, HEARTBEAT_NS, LOAD, RETRY_AFTER_US, Channel
 from kvpact.ipc.records import Cancel, Config, Done, Refused, Request, Result, Stop, Submit
 from kvpact.memory import Region
 from kvpact.wire.links import Network
@@ -113,7 +115,15 @@ class Service:
             return Slots(new_region(count * width), [(0, width, width)])
 
         self.operations: Operations = Operations(
-            self.member, self._dispatcher, self._loop, config, slots, new_buffer, self._deliver
+            self.member,
+            self._dispatcher,
+            self._loop,
+            config,
+            slots,
+            new_buffer,
+            self._deliver,
+            self._announce,
+            lambda: self._names.token.name,
         )
         has_joined = bool(self.scheduler.readiness.epoch)
         self._break_log = BreakLog(rank, self._peers, has_joined)
@@ -152,6 +162,8 @@ class Service:
     def receive(self, peer: int, message: PeerMessage) -> None:
         if isinstance(message, HealthMessage):
             self._health.receive(peer, message)
+        elif isinstance(message, GateNews):
+            self.operations.gate.receive(message, self._loop.now)
         elif isinstance(message, Leaving):
             self._break_log.closing(peer)
         elif isinstance(message, TokenNews):
@@ -191,6 +203,7 @@ class Service:
             if self._readiness_due or self._dispatcher.changed:
                 self._readiness_due = self._dispatcher.changed = False
                 self.scheduler.publish(*assess(member, self._peers, self._dispatcher))
+            self.operations.gate.flush()
             outbox, member.outbox = member.outbox, []
             for peers, message in outbox:
                 self._peers.send(peers, message)
@@ -247,10 +260,9 @@ class Service:
                 if self.observer:
                     self.observer.taken(handle, request.kind)
                 self.operations.take(handle, request)
-            case Refused(kind, None):
-                self.member.decline(Offer(kind, request.keys, request.repeats))
-            case Refused(kind, int(op_id)):
-                self.member.decline((kind, op_id))
+            case Refused(kind, op_id):
+                offer = Offer(kind, request.keys, request.repeats)
+                self.member.decline(offer if op_id is None else (kind, op_id))
             case Cancel():
                 for call in self.operations.open if request.handle is None else [request.handle]:
                     self.member.cancel(call)
@@ -261,6 +273,12 @@ class Service:
                 self.operations.republish()
             case _:
                 self._read_token()
+
+    def _announce(self, news: GateNews) -> None:
+        self._words[LOAD] = int(1000 * news.pressure)
+        self._words[RETRY_AFTER_US] = int(1e6 * news.retry_after_s)
+        if self.member.rank == LEADER:
+            self._peers.send(range(1, self.member.size), news)
 
     def _read_token(self) -> None:
         if token := self.scheduler.token():

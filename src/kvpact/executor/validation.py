@@ -16,6 +16,7 @@ from kvpact.agreement.messages import (
     Status,
     Vote,
 )
+from kvpact.executor.gate import GateNews
 
 MAX_ROUND = 1 << 48
 
@@ -36,6 +37,9 @@ def is_valid(message: object, size: int) -> bool:
                 len(pairing.handles) == size and _names_or_fails(pairing)
                 for pairing in message.pairings
             )
+        case GateNews():
+            shares = 0 <= message.pressure <= 1 and 0 <= message.retry_after_s <= 1
+            return shares and len(message.judged) == SERIES
         case Status():
             return message.promised[0] < MAX_ROUND
         case Prepare() | Accept() if message.ballot[0] >= MAX_ROUND:

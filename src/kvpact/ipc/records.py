@@ -93,6 +93,7 @@ class Config(Struct):
     namespace: tuple[str, str, str, str]
     secret: bytes
     peer_timeout_s: float
+    slots: int
     spans: list[tuple[int, int, int]]
     scheduler: int  # a random name for this run of the rank
     max_queued_blocks: int
