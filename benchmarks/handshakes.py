@@ -4,19 +4,17 @@ python benchmarks/handshakes.py [CONNECTIONS]
 """
 
 import resource
-import subprocess
 import sys
 import time
 
 import psutil
 
+from kvpact.harness.cluster import local_store
 from kvpact.wire.links import Link, Refusal
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.store_messages import PURPOSE
 from kvpact.wire.tcp import TcpNetwork
-
-STORE = "kvpact store --listen 127.0.0.1:0 --capacity 1MiB --exit-with-parent"
 
 
 def refused(refusal: Refusal) -> None:
@@ -41,18 +39,17 @@ def usage(process: psutil.Process) -> tuple[float, int]:
 def main(count: int) -> None:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    with subprocess.Popen([sys.executable, "-m", *STORE.split()], stdout=subprocess.PIPE) as node:
-        address = node.stdout.readline().split()[-1].decode()
-        sides = {"node": psutil.Process(node.pid), "callers": psutil.Process()}
+    with local_store(capacity="1MiB") as store:
+        (node,) = store.nodes
+        sides = {"node": psutil.Process(node.process.pid), "callers": psutil.Process()}
         before, began_s = {name: usage(side) for name, side in sides.items()}, time.monotonic()
-        links = connect(address, count)
+        links = connect(node.address, count)
         print(f"{len(links):,} connections in {time.monotonic() - began_s:.2f} s")
         for name, side in sides.items():
             cpu_s, grown = (now - then for now, then in zip(usage(side), before[name], strict=True))
             print(
                 f"{name}: {cpu_s / count * 1e6:.0f} us of CPU and {grown / count:,.0f} bytes each"
             )
-        node.terminate()
 
 
 if __name__ == "__main__":

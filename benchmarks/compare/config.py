@@ -44,6 +44,9 @@ class Config:
     chunk_bytes: int
     client: str
     policy: str
+    keys: str
+    grouping: str
+    staged: bool
 
     @property
     def block_bytes(self) -> int:
@@ -117,11 +120,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
     add = parser.add_argument_group("work").add_argument
     add("--slice-bytes", type=size, default=2 << 20, help="default 2MiB")
-    add("--spans", type=count, default=1, help="spans a slice, for kvpact (default 1)")
+    add("--spans", type=count, default=1, help="spans a slice (default 1)")
     add("--blocks", type=count, default=16, help="blocks an operation (default 16)")
     add("--reload-blocks", type=count, help="blocks a reload, a multiple of --blocks")
     add("--mix", type=mix, default=(60.0, 25.0), help="blocks offloaded:reloaded (default 60:25)")
     add("--skew", type=number, default=0.0, help="Zipf exponent of reloads (default: uniform)")
+    add(
+        "--keys",
+        choices=("placed", "plain"),
+        default="placed",
+        help="for kvpact: placed (the default) puts a match before every operation",
+    )
     add("--depth", type=count, default=2, help="operations a rank has under way (default 2)")
     add("--rate", type=number, help="open loop: blocks a second offered by all replicas")
     add("--backlog", type=count, default=8, help="open loop: chains of each kind that a pool holds")
@@ -132,6 +141,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--send", choices=("sendfile", "send"), default="sendfile", help="for bare")
     add("--socket-bytes", type=size, help="for bare: socket buffers (default: the kernel's)")
     add("--chunk-bytes", type=size, default=2 << 20, help="for bare: bytes moved in one call")
+    add(
+        "--grouping",
+        choices=("chain", "chain-and-rank", "key"),
+        default="chain",
+        help="what chooses a peer's server (default: the chain, as for kvpact)",
+    )
+    add("--staged", action="store_true", help="for Valkey: copy spans through a buffer")
     add("--client", choices=("direct", "redis-py"), default="direct", help="for Valkey")
     add(
         "--policy", choices=("volatile-ttl", "allkeys-lru"), default="volatile-ttl", help="likewise"
@@ -159,8 +175,8 @@ def from_arguments(arguments: argparse.Namespace) -> Config:
         raise ValueError(f"reloads of this length need a --capacity of {least_bytes} or more")
     if reload_blocks % config.blocks:
         raise ValueError("--reload-blocks must be a multiple of --blocks")
-    if config.spans > 1 and config.system != "kvpact":
-        raise ValueError("only kvpact takes --spans")
+    if config.spans > 1 and config.system == "bare":
+        raise ValueError("bare sockets take no --spans")
     if config.slice_bytes % config.spans or config.slice_bytes < config.spans * MIN_SPAN_BYTES:
         raise ValueError(f"a slice must divide into spans of {MIN_SPAN_BYTES} bytes or more")
     return config

@@ -6,9 +6,11 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, ExitStack
 
 import psutil
 
+from kvpact.harness.cluster import LocalStore
 from kvpact.lifetime import exit_with_parent
 
 HOST = "127.0.0.1"
@@ -22,11 +24,13 @@ class Processes:
         self._cores = cores
         self._forked: list[multiprocessing.Process] = []
         self._spawned: list[subprocess.Popen] = []
+        self._stores = ExitStack()
 
     def __enter__(self):
         return self
 
     def __exit__(self, *_):
+        self._stores.close()
         for child in (*self._forked, *self._spawned):
             child.kill()
         for forked in self._forked:
@@ -49,6 +53,15 @@ class Processes:
         words = ["setpriv", "--pdeathsig", "KILL", "taskset", "-c", cores, *map(str, command)]
         self._spawned.append(subprocess.Popen(words, stdout=stdout, **options))
         return self._spawned[-1]
+
+    def adopt(self, starting: AbstractContextManager[LocalStore]) -> LocalStore:
+        """Starts a local store, whose processes inherit these cores."""
+        own_cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, self._cores)
+        store = self._stores.enter_context(starting)
+        os.sched_setaffinity(0, own_cores)
+        self._spawned += [node.process for node in store.nodes]
+        return store
 
     def children(self) -> list[int]:
         return [child.pid for child in (*self._forked, *self._spawned)]

@@ -13,7 +13,7 @@ from nonsense import Nonsense, mangle
 from raw import RawLink, encode_frame
 
 from kvpact.agreement.member import epoch_id
-from kvpact.agreement.messages import LANES, NO_BALLOT, Match, Phase, Status
+from kvpact.agreement.messages import NO_BALLOT, SERIES, Offer, Pairing, Phase, Status
 from kvpact.executor.peers import PURPOSE, Greeting, PeerMessage
 from kvpact.wire.address import split_address
 from kvpact.wire.proofs import Challenge, Hello, Proof, prove
@@ -107,12 +107,12 @@ def test_a_peer_that_talks_nonsense_never_stops_an_executor(cluster, victim, rou
         PeerMessage,
         epoch=lambda: epoch_id(roster),
         roster=lambda: roster,
-        operation=lambda: rng.choice([(0, op_id), (0, op_id), (5, 1), (3, rng.randrange(3))]),
+        operation=lambda: rng.choice([(0, op_id), (0, op_id), (7, 1), (5, rng.randrange(3))]),
         codes=lambda: bytes(rng.choices([2, 3, 4, 17], k=rng.randint(1, 3))),
-        offers=lambda: [(rng.randrange(3), 5, b"")],
-        matches=lambda: [Match((rng.choice([3, 5]), 1), [None, rng.randrange(1 << 14)])],
-        seen=lambda: [op_id] * LANES,
-        floors=lambda: [0] * LANES,
+        offers=lambda: [Offer(rng.randrange(3), b"", rng.randrange(2), rng.choice([5, None]))],
+        pairings=lambda: [Pairing((rng.choice([5, 7]), 1), [None, rng.randrange(1 << 14)])],
+        seen=lambda: [op_id] * SERIES,
+        floors=lambda: [0] * SERIES,
         start=lambda: 0,
         node=lambda: cluster.store,
     )

@@ -1,16 +1,18 @@
 """kvpact with its default settings, through its public API."""
 
+import itertools
 import multiprocessing
-import subprocess
-import sys
+from collections import deque
+from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 from kvpact import Executor, HostPool, Namespace, Span
-from kvpact.wire.query import node_stats
+from kvpact.harness.cluster import LocalStore, local_store
 
 from ..config import Config
 from ..memory import shared_file
-from ..processes import HOST, START_TIMEOUT_S, Processes
+from ..processes import START_TIMEOUT_S, Processes
 from ..schedule import OFFLOAD
 from .base import Operation
 
@@ -19,19 +21,13 @@ class Kvpact:
     def __init__(self, config: Config, stores: Processes, scratch: Path):
         self.config, self._scratch = config, scratch
         self._barrier = multiprocessing.Barrier(config.replicas * config.ranks)
-        self._store = self.start_store(config, stores)
+        self._store = stores.adopt(self.start_store(config))
 
-    def start_store(self, config: Config, stores: Processes) -> str:
-        command = [sys.executable, "-m", "kvpact", "store", "--listen", f"{HOST}:0"]
-        command += ["--capacity", config.capacity // config.stores]
-        command += ["--threads", config.threads] if config.threads else []
-        nodes = [
-            stores.spawn(*command, stdout=subprocess.PIPE, text=True) for _ in range(config.stores)
-        ]
-        self._addresses = [_address(node) for node in nodes]
-        return ",".join(self._addresses)
+    def start_store(self, config: Config) -> AbstractContextManager[LocalStore]:
+        flags = ["--threads", config.threads] if config.threads else []
+        return local_store(config.stores, config.capacity // config.stores, flags)
 
-    def connect(self, replica: int, rank: int) -> "KvpactClient":
+    def connect(self, replica: int, rank: int) -> "PlainClient":
         def exchange(address: str) -> list[str]:
             files = [self._scratch / f"{replica}.{peer}" for peer in range(self.config.ranks)]
             files[rank].write_text(address)
@@ -41,45 +37,79 @@ class Kvpact:
         pool = _pool(self.config)
         executor = Executor(
             pool,
-            store=self._store,
+            store=self._store.url,
             rank=rank,
             exchange=exchange,
             namespace=Namespace(model="compare", dtype="uint8"),
             generation="compare",
         )
         executor.wait_ready(START_TIMEOUT_S)
-        return KvpactClient(executor, pool.memory)
+        if self.config.keys == "plain":
+            return PlainClient(executor, pool.memory)
+        return MatchingClient(executor, pool.memory, self.config.blocks)
 
     def evicting(self) -> bool:
-        return all(node_stats(address).evicted for address in self._addresses)
-
-
-def _address(node: subprocess.Popen) -> str:
-    line = node.stdout.readline()
-    if not line.startswith("listening on "):
-        raise RuntimeError("a store node did not start; its own message is above")
-    return line.split()[2]
+        return all(node.stats().evicted for node in self._store.nodes)
 
 
 def _pool(config: Config) -> HostPool:
     if config.spans == 1:
         return HostPool(config.slots, config.slice_bytes)
     size = config.slice_bytes // config.spans
-    file, _ = shared_file(config.slots * config.slice_bytes, huge_pages=False)  # an engine's own
+    file, _ = shared_file(config.slots * config.slice_bytes, config.huge_pages)
     spans = [Span(span * config.slots * size, size, size) for span in range(config.spans)]
     return HostPool.wrap(file, config.slots, spans)
 
 
-class KvpactClient:
+class PlainClient:
     def __init__(self, executor: Executor, memory: memoryview):
         self._executor, self.memory = executor, memory
 
     def submit(self, operation: Operation) -> bool:
-        call = self._executor.offload if operation.kind == OFFLOAD else self._executor.reload
-        return call(operation.index, operation.keys, operation.slots).accepted
+        return self._move(operation, operation.keys)
 
     def poll(self, timeout_s: float) -> list[tuple[int, bytes]]:
         return [(done.op_id, bytes(done.ok)) for done in self._executor.poll(timeout_s)]
 
     def close(self) -> None:
         self._executor.close()
+
+    def _move(self, operation: Operation, keys: list[bytes]) -> bool:
+        call = self._executor.offload if operation.kind == OFFLOAD else self._executor.reload
+        return call(operation.index, keys, operation.slots).accepted
+
+
+class MatchingClient(PlainClient):
+    """Every offload and every reload pays for a match of each of its chains. An engine pays less,
+    since one match serves both a request's reload and its offload."""
+
+    def __init__(self, executor: Executor, memory: memoryview, chain_blocks: int):
+        super().__init__(executor, memory)
+        self._chain_blocks = chain_blocks
+        self._match_ids = itertools.count()
+        self._waiting: deque[tuple[Operation, list[int]]] = deque()  # in order, as ids must rise
+        self._keys: dict[int, Sequence[bytes]] = {}  # by finished match
+
+    def submit(self, operation: Operation) -> bool:
+        match_ids, accepted = [], True
+        for start in range(0, len(operation.keys), self._chain_blocks):
+            match_ids.append(match_id := next(self._match_ids))
+            chain = operation.keys[start : start + self._chain_blocks]
+            accepted &= self._executor.match(match_id, chain).accepted
+        if accepted:
+            self._waiting.append((operation, match_ids))
+        return accepted
+
+    def poll(self, timeout_s: float) -> list[tuple[int, bytes]]:
+        finished = []
+        for done in self._executor.poll(timeout_s):
+            if done.kind == "match":
+                self._keys[done.op_id] = done.keys
+            else:
+                finished.append((done.op_id, bytes(done.ok)))
+        while self._waiting and all(each in self._keys for each in self._waiting[0][1]):
+            operation, match_ids = self._waiting.popleft()
+            keys = [key for match_id in match_ids for key in self._keys.pop(match_id)]
+            if not self._move(operation, keys):
+                finished.append((operation.index, bytes(len(keys))))
+        return finished

@@ -1,10 +1,11 @@
 """Mooncake Store over TCP: a master, processes that lend memory, and clients that lend none."""
 
 import os
+import queue
 import re
 import signal
 import urllib.request
-from multiprocessing import Semaphore
+from multiprocessing import Queue
 from pathlib import Path
 
 import mooncake
@@ -13,7 +14,7 @@ import numpy as np
 from ..config import Config
 from ..processes import HOST, START_TIMEOUT_S, Processes, free_ports, wait_listening
 from ..schedule import OFFLOAD
-from .base import BlockingClient, Operation
+from .base import BlockingClient, Operation, group
 
 MASTER_FLAGS = {
     "default_kv_lease_ttl": 300,  # ms; leased keys cannot be evicted, and the store turns over fast
@@ -41,14 +42,16 @@ class Mooncake:
         program = Path(mooncake.__file__).with_name("mooncake_master")
         master = stores.spawn(program, *(f"--{name}={value}" for name, value in flags.items()))
         wait_listening(master, self._port)
-        mounted = Semaphore(0)
+        mounted = Queue()
         for _ in range(config.stores):
             stores.fork(self._lend, mounted)
-        if not all(mounted.acquire(timeout=START_TIMEOUT_S) for _ in range(config.stores)):
-            raise RuntimeError("a Mooncake store did not start")
+        try:
+            self._segments = [mounted.get(timeout=START_TIMEOUT_S) for _ in range(config.stores)]
+        except queue.Empty:
+            raise RuntimeError("a Mooncake store did not start") from None
 
     def connect(self, replica: int, rank: int) -> "MooncakeClient":
-        return MooncakeClient(self.config, self._join(segment_bytes=0), rank)
+        return MooncakeClient(self.config, self._join(segment_bytes=0), rank, self._segments)
 
     def evicting(self) -> bool:
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -57,7 +60,7 @@ class Mooncake:
 
     def _lend(self, mounted) -> None:
         with_memory = self._join(self.config.capacity // self.config.stores)
-        mounted.release()
+        mounted.put(with_memory.get_hostname())
         signal.pause()
         with_memory.close()
 
@@ -71,11 +74,14 @@ class Mooncake:
 
 
 class MooncakeClient(BlockingClient):
-    def __init__(self, config: Config, store, rank: int):
-        super().__init__(config, depth=1)  # its calls block
+    def __init__(self, config: Config, store, rank: int, segments: list[str]):
+        from mooncake.store import ReplicateConfig
+
+        super().__init__(config, depth=1, staged=True)  # its calls block
+        self._config, self._segments, self._placement = config, segments, ReplicateConfig()
         self._store, self._rank, self._size = store, rank, config.slice_bytes
         self._addresses = [np.asarray(view).ctypes.data for view in self.views]
-        if store.register_buffer(self._addresses[0], len(self.memory)):
+        if store.register_buffer(self._addresses[0], len(self.moved)):
             raise RuntimeError("cannot register the pool with Mooncake")
 
     def send(self, operation: Operation) -> None:
@@ -86,7 +92,11 @@ class MooncakeClient(BlockingClient):
         addresses = self._addresses[operation.slots.start : operation.slots.stop]
         sizes = [self._size] * len(keys)
         if operation.kind == OFFLOAD:
-            return bytes(code == 0 for code in self._store.batch_put_from(keys, addresses, sizes))
+            if self._config.grouping != "key":  # which the master does by itself
+                (server,) = group(self._config, operation.keys, self._rank, len(self._segments))
+                self._placement.preferred_segments = [self._segments[server]]
+            codes = self._store.batch_put_from(keys, addresses, sizes, self._placement)
+            return bytes(code == 0 for code in codes)
         return bytes(n == self._size for n in self._store.batch_get_into(keys, addresses, sizes))
 
     def close(self) -> None:

@@ -1,4 +1,4 @@
-"""Valkey servers with slices hashed over them, and two clients.
+"""Valkey servers with chains, or single slices, hashed over them, and two clients.
 
 Both send an MSET or MGET to every server before they read any reply. The direct client speaks
 RESP itself and reads into the pool, which spares the copies that redis-py makes.
@@ -10,9 +10,8 @@ almost at random. With `volatile-ttl` and one long expiry for all keys it evicts
 import os
 import socket
 from abc import abstractmethod
-from collections import defaultdict, deque
+from collections import deque
 from pathlib import Path
-from zlib import crc32
 
 import redis
 
@@ -20,7 +19,7 @@ from ..config import Config
 from ..isolation import PEERS_HOME
 from ..processes import HOST, Processes, free_ports, wait_listening
 from ..schedule import OFFLOAD
-from .base import BlockingClient, Operation
+from .base import BlockingClient, Operation, group
 
 MAX_BUFFERS_A_CALL = os.sysconf("SC_IOV_MAX")
 READ_BUFFER_BYTES = 64 << 10
@@ -59,35 +58,44 @@ class Valkey:
 
 class ValkeyClient(BlockingClient):
     def __init__(self, config: Config, ports: list[int], rank: int):
-        super().__init__(config, config.depth)
+        staged = config.staged or config.client == "redis-py"
+        super().__init__(config, config.depth, staged)
+        self._config, self._rank = config, rank
+        self._pieces = [[view] for view in self.views]  # by slot
+        if config.spans > 1 and not staged:
+            size, step = config.slice_bytes // config.spans, len(self.memory) // config.spans
+            self._pieces = [
+                [self.memory[at : at + size] for at in range(slot * size, len(self.memory), step)]
+                for slot in range(config.slots)
+            ]
         self._links = [self.open(port) for port in ports]
         self._expiring = config.policy == "volatile-ttl"
         self._suffix = b"@%d" % rank
+        self._slice_head = b"\r\n$%d\r\n" % config.slice_bytes
         self._placed: deque[dict[int, list[int]]] = deque()  # positions by server
 
     @abstractmethod
     def open(self, port: int): ...
 
     @abstractmethod
-    def command(self, link, words: list) -> None: ...
+    def command(self, link, words: list) -> None:
+        """A word is bytes, or the list of a slice's pieces."""
 
     @abstractmethod
     def read_stored(self, link) -> bool: ...
 
     @abstractmethod
-    def read_into(self, link, views: list[memoryview]) -> list[bool]: ...
+    def read_into(self, link, slices: list[list[memoryview]]) -> list[bool]: ...
 
     def send(self, operation: Operation) -> None:
-        offload = operation.kind == OFFLOAD
-        arguments, positions = defaultdict(list), defaultdict(list)
-        for position, key in enumerate(operation.keys):
-            key += self._suffix
-            server = crc32(key) % len(self._links)
-            positions[server].append(position)
-            arguments[server] += (key, self.views[operation.slots[position]]) if offload else (key,)
-        for server, words in arguments.items():
-            self.command(self._links[server], self._set(words) if offload else [b"MGET", *words])
-        self._placed.append(positions)
+        keys, slots, suffix = operation.keys, operation.slots, self._suffix
+        self._placed.append(groups := group(self._config, keys, self._rank, len(self._links)))
+        for server, positions in groups.items():
+            if operation.kind == OFFLOAD:
+                pairs = [x for p in positions for x in (keys[p] + suffix, self._pieces[slots[p]])]
+                self.command(self._links[server], self._set(pairs))
+            else:
+                self.command(self._links[server], [b"MGET", *[keys[p] + suffix for p in positions]])
 
     def _set(self, pairs: list) -> list:
         if self._expiring:
@@ -101,7 +109,9 @@ class ValkeyClient(BlockingClient):
             if operation.kind == OFFLOAD:
                 answers = [self.read_stored(link)] * len(positions)
             else:
-                answers = self.read_into(link, [self.views[operation.slots[p]] for p in positions])
+                answers = self.read_into(
+                    link, [self._pieces[operation.slots[p]] for p in positions]
+                )
             for position, answer in zip(positions, answers, strict=True):
                 ok[position] = answer
         return bytes(ok)
@@ -116,7 +126,11 @@ class DirectClient(ValkeyClient):
     def command(self, link, words: list) -> None:
         buffers = [b"*%d" % len(words)]
         for word in words:
-            buffers += (b"\r\n$%d\r\n" % len(word), word)
+            if type(word) is list:
+                buffers.append(self._slice_head)
+                buffers += word
+            else:
+                buffers.append(b"\r\n$%d\r\n%b" % (len(word), word))
         buffers.append(b"\r\n")
         for first in range(0, len(buffers), MAX_BUFFERS_A_CALL):
             link[0].sendmsg(buffers[first : first + MAX_BUFFERS_A_CALL])  # blocks until all is sent
@@ -124,14 +138,14 @@ class DirectClient(ValkeyClient):
     def read_stored(self, link) -> bool:
         return link[1].readline() in (b"+OK\r\n", b":1\r\n")
 
-    def read_into(self, link, views: list[memoryview]) -> list[bool]:
+    def read_into(self, link, slices: list[list[memoryview]]) -> list[bool]:
         reader, hits = link[1], []
-        if (header := reader.readline()) != b"*%d\r\n" % len(views):
+        if (header := reader.readline()) != b"*%d\r\n" % len(slices):
             raise RuntimeError(f"Valkey answered MGET with {header!r}")
-        for view in views:
+        for pieces in slices:
             hits.append(reader.readline() != b"$-1\r\n")
             if hits[-1]:
-                reader.readinto(view)
+                deque(map(reader.readinto, pieces), 0)
                 reader.read(2)
         return hits
 
@@ -141,7 +155,7 @@ class RedisPyClient(ValkeyClient):
         return redis.Connection(host=HOST, port=port, socket_read_size=1 << 20, socket_timeout=None)
 
     def command(self, link, words: list) -> None:
-        link.send_command(*words, check_health=False)
+        link.send_command(*[w[0] if type(w) is list else w for w in words], check_health=False)
 
     def read_stored(self, link) -> bool:
         try:
@@ -149,9 +163,9 @@ class RedisPyClient(ValkeyClient):
         except redis.OutOfMemoryError:
             return False
 
-    def read_into(self, link, views: list[memoryview]) -> list[bool]:
+    def read_into(self, link, slices: list[list[memoryview]]) -> list[bool]:
         values = link.read_response()
-        for view, value in zip(views, values, strict=True):
+        for (view,), value in zip(slices, values, strict=True):
             if value is not None:
                 view[:] = value
         return [value is not None for value in values]
