@@ -1,7 +1,8 @@
 """Replicas of rank processes, each with SGLang's real cache tree, host pool and controller.
 
 The ranks are built as SGLang's scheduler builds them, over gloo. The test plays the scheduler.
-Left out for lack of a GPU: pinning the pool, copies to and from the device, and the model.
+Left out for lack of a GPU: pinning the pool, copies to and from the device, and the model,
+which is one small matrix.
 """
 
 # ruff: noqa: E402
@@ -10,7 +11,6 @@ import hashlib
 import json
 import multiprocessing
 import os
-import subprocess
 import sys
 import tempfile
 import traceback
@@ -19,8 +19,10 @@ from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import torch
+from transformers import PretrainedConfig
 from transformers.utils import is_torchvision_available
 
+from kvpact.harness.cluster import local_store
 from kvpact.lifetime import exit_with_parent
 
 # SGLang imports torchvision, whose wheel does not load beside a CPU build of torch.
@@ -32,7 +34,8 @@ for _part in ("", ".io", ".transforms", ".transforms.functional", ".transforms.v
 
 from sglang.srt.distributed import parallel_state
 from sglang.srt.layers.dp_attention import initialize_dp_attention_flags
-from sglang.srt.managers import io_struct
+from sglang.srt.lora.lora_registry import LoRARef
+from sglang.srt.managers import io_struct, mm_schedule
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.allocator import PagedTokenToKVPoolAllocator
 from sglang.srt.mem_cache.base_prefix_cache import CacheRequestHandle
@@ -51,6 +54,7 @@ parallel_state.set_custom_all_reduce(False)
 
 PAGE_TOKENS = 16
 REPLY_TIMEOUT_S = 100
+LORA = LoRARef(LoRARef.deterministic_id("tuned", "/tuned"), "tuned", "/tuned")
 BACKEND = {
     "backend_name": "kvpact",
     "module_path": "kvpact.adapters.sglang",
@@ -62,13 +66,8 @@ BACKEND = {
 
 @contextlib.contextmanager
 def store_node(capacity="256MiB"):
-    command = [sys.executable, "-m", "kvpact", "store", "--listen", "127.0.0.1:0"]
-    command += ["--capacity", capacity, "--exit-with-parent"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            yield SimpleNamespace(address=process.stdout.readline().split()[-1], pid=process.pid)
-        finally:
-            process.kill()
+    with local_store(1, capacity) as store:
+        yield store.nodes[0]
 
 
 class RankError(Exception):
@@ -147,8 +146,24 @@ def _serve(pipe, rank_class):
 class Rank:
     """A prompt is a number and a length in pages. A page's bytes tell its writer, rank and key."""
 
-    def launch(self, rank, ranks, directory, store, *, extra=(), model=(), **arguments):
+    def launch(
+        self,
+        rank,
+        ranks,
+        directory,
+        store,
+        *,
+        extra=(),
+        model=(),
+        weights="first",
+        rope_theta=1e4,
+        lora=None,
+        environment=(),
+        **arguments,
+    ):
         self.rank = rank
+        os.environ.update(environment)
+        arguments |= {} if lora is None else {"lora_paths": [LORA]}
         self.extra_config = json.dumps(BACKEND | {"store": store} | dict(extra))
         defaults = {
             "model_path": "dummy",
@@ -169,13 +184,16 @@ class Rank:
         )
         parallel_state.initialize_model_parallel()
         initialize_dp_attention_flags(server_args)
-        params = _cache_params(**dict(model))
+        params = self.make_cache_params(model)
         self.device_pages = params.token_to_kv_pool_allocator
         self.tree = UnifiedRadixCache(params)
         self.tree.init_hicache(server_args, params)
         self.controller = self.tree.cache_controller
         self.host = self.controller.storage_host_pool
-        self.updater = self._weight_updater()
+        self.updater = self._weight_updater(weights, rope_theta, lora)
+
+    def make_cache_params(self, model):
+        return _cache_params(**dict(model))
 
     def backup(self, prompts, pages, writer, *, skip=None):
         """Queue a backup of each prompt, then count the pages acknowledged for each.
@@ -267,25 +285,56 @@ class Rank:
         self.device_pages.clear()
         return True
 
-    def update(self, method, request, *, loads=True, **fields):
-        """Hand SGLang's weight updater a request, as the scheduler's dispatcher does."""
-        loader = self.updater.tp_worker.model_runner.weight_updater
-        for name in ("update_weights_from_disk", "update_weights_from_ipc"):
-            getattr(loader, name).return_value = (loads, "")
-        loader.load_weights_from_distributed.return_value = (loads, "")
+    def update(self, method, request, *, to=None, loads=True, **fields):
+        """Hand SGLang's weight updater a request, as the scheduler's dispatcher does.
+
+        The loader then gives the model the weights named `to`, and says `loads`.
+        """
+
+        def load(*args, **kwargs):
+            if to is not None:
+                self.overwrite(to)
+            return loads, ""
+
+        loader = self.runner.weight_updater
+        loader.update_weights_from_disk = loader.update_weights_from_ipc = load
+        loader.load_weights_from_distributed = load
         return getattr(self.updater, method)(getattr(io_struct, request)(**fields)).success
 
-    def _weight_updater(self):
-        runner = MagicMock()
+    def overwrite(self, weights):
+        """Weights are named by a string, or by a list with one for each rank."""
+        name = weights if isinstance(weights, str) else weights[self.rank]
+        data = hashlib.shake_128(f"{name} {self.rank}".encode()).digest(16)
+        self.runner.model.weight.data.copy_(torch.tensor(list(data)).view(4, 4))
+
+    def keep_an_image_embedding(self):
+        mm_schedule.embedding_cache = {"image": "embedding"}
+
+    def image_embeddings(self):
+        return len(mm_schedule.embedding_cache)
+
+    def _weight_updater(self, weights, rope_theta, lora):
+        def check_weights(action, **_):
+            if action == "reset_tensors":
+                torch.nn.init.normal_(runner.model.weight)
+
+        runner = self.runner = MagicMock(model=torch.nn.Linear(4, 4, bias=False), lora_manager=None)
+        runner.model_config.hf_config = PretrainedConfig(rope_theta=rope_theta)
+        if lora is not None:
+            layer = SimpleNamespace(weights={"q_proj.lora_A": torch.full((2, 2), lora)})
+            adapter = SimpleNamespace(scaling=2.0, embedding_layers={}, layers=[layer])
+            runner.lora_manager = SimpleNamespace(loras={LORA.lora_id: adapter})
+        runner.check_weights.side_effect = check_weights
         runner.weight_updater.load_rejection.return_value = None
         runner.weight_updater.end_weight_update.return_value = None
+        self.overwrite(weights)
         worker = MagicMock(model_runner=runner, weight_update_runners=lambda: [("target", runner)])
         return SchedulerWeightUpdaterManager(
             tp_worker=worker,
             draft_worker=None,
-            memory_saver_adapter=None,
+            memory_saver_adapter=MagicMock(enabled=False),
             flush_cache=self.flush_cache,
-            is_fully_idle=lambda: True,
+            is_fully_idle=lambda **_: True,
             scheduler=MagicMock(tree_cache=self.tree),
         )
 

@@ -1,8 +1,6 @@
 """The SGLang backend under the real controller: pages, races, skipped calls and store faults."""
 
 import itertools
-import os
-import signal
 import time
 
 import pytest
@@ -97,10 +95,10 @@ def test_a_skipped_prefetch_misses_everywhere_and_the_next_one_hits(a, step, ski
 def test_a_paused_store_costs_misses_and_service_resumes():
     with store_node() as node, Replica(node.address) as replica:
         replica.backup([1], 4, "a")
-        os.kill(node.pid, signal.SIGSTOP)
+        node.pause()
         assert replica.prefetch(1, 4, "a") == [[]] * RANKS
         assert replica.backup([2], 4, "a") == [[0]] * RANKS
-        os.kill(node.pid, signal.SIGCONT)
+        node.resume()
         deadline = time.monotonic() + RECOVERY_S
         while replica.prefetch(1, 4, "a") != [["a"] * 4] * RANKS:
             assert time.monotonic() < deadline
@@ -110,7 +108,7 @@ def test_a_paused_store_costs_misses_and_service_resumes():
 
 def test_a_server_starts_without_its_store():
     with store_node() as node:
-        os.kill(node.pid, signal.SIGSTOP)
+        node.pause()
         with Replica(node.address, ranks=2) as replica:
             assert replica.prefetch(1, 4, "a") == [[]] * 2
 

@@ -1,9 +1,11 @@
 """What is refused at start, and what keeps two servers' pages apart."""
 
+import os
 import re
+from unittest import mock
 
 import pytest
-from engines.sglang_rig import RankError, Replica, store_node
+from engines.sglang_rig import Rank, RankError, Replica, store_node
 
 
 @pytest.fixture(scope="module")
@@ -23,7 +25,6 @@ def refusal(fix):
 @pytest.mark.parametrize(
     ("settings", "fix"),
     [
-        ({"weight_version": "default"}, "name them with --weight-version"),
         ({"extra": {"allocator": "default"}}, 'put "allocator": "shm"'),
         ({"extra": {"interface_v1": 0}}, 'put "interface_v1": 1'),
         ({"extra": {"store": None}}, 'kvpact takes "store"'),
@@ -71,9 +72,31 @@ def test_ranks_listen_where_they_are_told(store, extra, host):
         assert replica.prefetch(1, 2, "a") == [["a", "a"]] * 2
 
 
-def test_equal_settings_share_pages(store):
-    with Replica(store, ranks=2, model={"pages": 64}) as replica:
+def test_harmless_settings_do_not_keep_pages_apart(store):
+    harmless = {"model": {"pages": 64}, "port": 30001, "random_seed": 7, "hicache_ratio": 3.0}
+    harmless |= {"log_level": "error", "api_key": "k", "max_running_requests": 9}
+    environment = {"SGLANG_RUN_ID": "another", "SGLANG_SERVICE_HOST": "127.0.0.9"}
+    with Replica(store, ranks=2, environment=environment, **harmless) as replica:
         assert replica.prefetch(1, 2, "a") == [["a", "a"]] * 2
+
+
+class VectorizedRank(Rank):
+    """Its device pool differs, as on ROCm with AITER, while its host pool and settings do not."""
+
+    def make_cache_params(self, model):
+        with (
+            mock.patch("sglang.srt.mem_cache.memory_pool._use_aiter", True),
+            mock.patch.dict(os.environ, SGLANG_AITER_KV_CACHE_LAYOUT="vectorized_5d"),
+        ):
+            return super().make_cache_params(model)
+
+
+def test_an_adapter_given_at_launch_is_known_by_its_weights(store):
+    with Replica(store, ranks=1, lora=1.0) as replica:
+        assert replica.backup([3], 2, "a") == [[2]]
+    for lora, found in [(1.0, ["a", "a"]), (2.0, [])]:
+        with Replica(store, ranks=1, lora=lora) as replica:
+            assert replica.prefetch(3, 2, "a") == [found]
 
 
 @pytest.mark.parametrize(
@@ -81,7 +104,12 @@ def test_equal_settings_share_pages(store):
     [
         {"served_model_name": "other"},
         {"weight_version": "ckpt-2"},
-        {"load_format": "dummy"},
+        {"weights": "second"},
+        {"weights": ["first", "second"]},
+        {"rope_theta": 5e5},
+        {"enable_tf32_matmul": True},
+        {"environment": {"SGLANG_SOME_NEW_KERNEL": "1"}},
+        {"rank_class": VectorizedRank},
         {"revision": "main~1"},
         {"quantization": "fp8"},
         {"json_model_override_args": '{"rope_theta": 1}'},

@@ -12,6 +12,9 @@ DISK = ("update_weights_from_disk", "UpdateWeightFromDiskReqInput")
 IPC = ("update_weights_from_ipc", "UpdateWeightsFromIPCReqInput")
 BEGIN = ("begin_weight_update", "BeginWeightUpdateReqInput")
 BUCKET = ("update_weights_from_distributed", "UpdateWeightsFromDistributedReqInput")
+CHECK = ("check_weights", "CheckWeightsReqInput")
+RELEASE = ("release_memory_occupation", "ReleaseMemoryOccupationReqInput")
+RESUME = ("resume_memory_occupation", "ResumeMemoryOccupationReqInput")
 END = ("end_weight_update", "EndWeightUpdateReqInput")
 
 
@@ -42,16 +45,16 @@ def served(replica, prompt):
     return found[0] if found else None
 
 
-def from_disk(replica, **fields):
-    return all(replica.update(*DISK, model_path="next", **fields))
+def from_disk(replica, to="second", **fields):
+    return all(replica.update(*DISK, to=to, model_path="next", **fields))
 
 
-def bucket(replica, **fields):
-    return all(replica.update(*BUCKET, names=[], dtypes=[], shapes=[], **fields))
+def bucket(replica, to="second", **fields):
+    return all(replica.update(*BUCKET, to=to, names=[], dtypes=[], shapes=[], **fields))
 
 
-def served_to_a_new_server(store, weight_version, prompt):
-    with Replica(store, ranks=2, weight_version=weight_version) as replica:
+def served_to_a_new_server(store, weight_version, prompt, weights="second"):
+    with Replica(store, ranks=2, weight_version=weight_version, weights=weights) as replica:
         return served(replica, prompt)
 
 
@@ -66,22 +69,72 @@ def test_a_fleet_rolls_to_named_weights(store):
         assert served(b, 1) == "new"
 
 
-def test_unnamed_updates_share_nothing(store):
-    with Replica(store) as a, Replica(store) as b:
-        assert saves(a, 1, "old")
-        assert from_disk(a) and from_disk(b)
-        assert served(a, 1) is None
-        assert saves(a, 1, "new")
-        assert (served(a, 1), served(b, 1)) == ("new", None)
-        assert from_disk(a)
-        assert served(a, 1) is None
+def test_unnamed_updates_share_pages_only_where_the_weights_are_equal(store, server):
+    with Replica(store, ranks=2) as other:
+        assert from_disk(server) and from_disk(other, to="third")
+        assert served(server, 1) is None
+        assert saves(server, 1, "new")
+        assert (served(server, 1), served(other, 1)) == ("new", None)
+        assert from_disk(other)
+        assert served(other, 1) == "new"
+        assert from_disk(other, to="first")
+        assert served(other, 1) == "old"
+
+
+def test_an_update_that_changes_nothing_keeps_the_pages(server):
+    server.compute_a_page()
+    assert from_disk(server, to="first", flush_cache=False)
+    assert served(server, 1) == "old"
 
 
 def test_a_checkpoint_engine_update_is_seen(store, server):
-    assert all(server.update(*IPC, zmq_handles={}, weight_version="ckpt-2"))
+    assert all(server.update(*IPC, to="second", zmq_handles={}, weight_version="ckpt-2"))
     assert served(server, 1) is None
     assert saves(server, 1, "new")
     assert served_to_a_new_server(store, "ckpt-2", 1) == "new"
+
+
+def test_the_weight_checker_is_seen_when_it_scrambles_the_weights(store, server):
+    assert all(server.update(*CHECK, action="snapshot"))
+    assert served(server, 1) == "old"
+    assert all(server.update(*CHECK, action="reset_tensors"))
+    assert served(server, 1) is None
+    assert saves(server, 2, "new")
+    assert served_to_a_new_server(store, "ckpt-1", 2, weights="first") is None
+
+
+def test_weights_that_change_while_asleep_are_seen(server):
+    for weights, found in [("first", "old"), ("whatever the memory held", None)]:
+        assert all(server.update(*RELEASE, tags=["weights"]))
+        server.overwrite(weights)
+        server.flush_cache()
+        assert served(server, 1) is None
+        assert all(server.update(*RESUME, tags=["weights"]))
+        assert served(server, 1) == found
+
+
+def test_a_flush_finds_a_change_on_any_rank_and_keeps_unchanged_pages(server):
+    server.flush_cache()
+    assert served(server, 1) == "old"
+    server.overwrite(["first", "second"])
+    server.flush_cache()
+    assert served(server, 1) is None
+    assert saves(server, 1, "new")
+
+
+def test_a_page_depends_on_the_weights_of_other_attention_groups(store):
+    with Replica(store, ranks=2, attn_dp_size=2) as server:
+        assert saves(server, 1, "old")
+        server.flush_cache()
+        assert served(server, 1) == "old"
+        assert from_disk(server, to=["first", "second"])
+        assert served(server, 1) is None
+
+
+def test_old_image_embeddings_do_not_outlive_an_update(server):
+    server.keep_an_image_embedding()
+    assert from_disk(server, flush_cache=False)
+    assert server.image_embeddings() == [0, 0]
 
 
 def test_pages_left_in_the_cache_are_not_stored_under_the_new_name(store, server):
@@ -92,11 +145,6 @@ def test_pages_left_in_the_cache_are_not_stored_under_the_new_name(store, server
     server.flush_cache()
     assert saves(server, 2, "new")
     assert served_to_a_new_server(store, "ckpt-2", 2) == "new"
-
-
-def test_a_flush_alone_keeps_the_stored_pages(server):
-    server.flush_cache()
-    assert served(server, 1) == "old"
 
 
 def test_a_session_takes_effect_at_its_end(store, server):
@@ -120,25 +168,33 @@ def test_pages_computed_during_a_session_wait_for_a_flush(server):
     assert saves(server, 1, "new")
 
 
-def test_a_failed_update_has_neither_name(store, server):
-    assert not from_disk(server, weight_version="ckpt-2", loads=False)
+def test_an_update_that_fails_half_way_shares_with_neither_side(store, server):
+    assert not from_disk(server, to="half of each", weight_version="ckpt-2", loads=False)
     assert served(server, 1) is None
     assert saves(server, 2, "new")
-    assert served_to_a_new_server(store, "ckpt-1", 2) is None
+    assert served_to_a_new_server(store, "ckpt-1", 2, weights="first") is None
     assert served_to_a_new_server(store, "ckpt-2", 2) is None
 
 
-def test_a_name_used_before_is_not_believed(store, server):
+def test_a_name_does_not_make_other_weights_share(store, server):
     assert from_disk(server, weight_version="ckpt-1")
     assert served(server, 1) is None
     assert saves(server, 2, "new")
-    assert served_to_a_new_server(store, "ckpt-1", 2) is None
+    assert served_to_a_new_server(store, "ckpt-1", 2, weights="first") is None
+
+
+def test_a_server_can_roll_back_to_a_name_that_it_has_left(server):
+    assert from_disk(server, weight_version="ckpt-2")
+    assert saves(server, 1, "new")
+    assert from_disk(server, to="first", weight_version="ckpt-1")
+    assert saves(server, 1, "old")
+    assert served(server, 1) == "old"
 
 
 def test_a_rank_that_makes_no_call_between_two_updates_keeps_up(server):
-    assert from_disk(server)
+    assert from_disk(server, weight_version="ckpt-2")
     assert server.backup([2], PAGES, "old", skip=(1, 2)) == [[0], [0]]
-    assert from_disk(server)
+    assert from_disk(server, to="third", weight_version="ckpt-3")
     assert saves(server, 3, "new")
 
 
@@ -157,31 +213,32 @@ def test_clearing_the_backend_hides_its_pages_from_this_server_only(store, serve
     assert all(server.clear_storage())
     assert served(server, 1) is None
     assert saves(server, 1, "new")
-    assert served_to_a_new_server(store, "ckpt-1", 1) == "old"
+    assert served_to_a_new_server(store, "ckpt-1", 1, weights="first") == "old"
 
 
 @pytest.mark.parametrize("seed", range(50))
-def test_a_generation_never_holds_pages_of_two_sets_of_weights(seed):
+def test_a_version_never_names_pages_of_two_sets_of_weights(seed):
     rng, weights = random.Random(seed), Weights("0")
-    loaded, cached, updating, stored = 0, set(), False, {}
+    loaded, cached, in_session, stored, generations = b"0", set(), False, {}, ["0"]
     for _ in range(200):
-        event = rng.choice(["compute", "compute", "flush", "step", "end", "clear"])
+        event = rng.choice(["compute", "compute", "flush", "step", "update", "rename", "clear"])
         if event == "compute":
             cached.add(loaded)
         elif event == "flush":
             cached.clear()
-            weights.cache_emptied()
-        elif event == "step":
-            weights.begin_step()
-            loaded, updating = loaded + 1, True
-            name = rng.choice([None, str(rng.randrange(9))])
-            weights.end_step(succeeded=rng.random() < 0.8, name=name)
-        elif event == "end" and updating:
-            weights.end_update(cache_is_empty=not cached)
-            updating = False
+        elif event in ("step", "update"):
+            weights.suspend()
+            loaded, in_session = b"%d" % rng.randrange(4), event == "step"
+        elif event == "rename":
+            weights.rename(str(rng.randrange(3)))
         elif event == "clear":
-            weights.forget_name()
+            weights.hide_stored_pages(rng.randbytes(16))
+        if event in ("flush", "step", "update"):
+            weights.mix() if in_session else weights.resume(loaded, cache_is_empty=not cached)
         if version := weights.current:
             assert cached <= {loaded}
-            assert stored.setdefault(version.name or version.number, loaded) == loaded
+            assert stored.setdefault(version.fingerprint, loaded) == loaded
+        if weights.generation != generations[-1]:
+            assert weights.generation not in generations
+            generations.append(weights.generation)
     assert len(stored) > 1

@@ -16,7 +16,9 @@ from sglang.srt.mem_cache.hicache_storage import HiCacheStorage, HiCacheStorageC
 from sglang.srt.runtime_context import get_parallel
 
 from kvpact import Executor, GenerationError, HostPool, Submission
-from kvpact.adapters.sglang import config, pool, updates
+from kvpact.adapters.fingerprint import keys_under
+from kvpact.adapters.sglang import config, hooks, identity, pool
+from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.sglang.weights import Version
 from kvpact.sizes import MAX_KEYS
 
@@ -36,7 +38,7 @@ class KvpactStorage(HiCacheStorage):
         self._options = config.parse_options(storage_config.extra_config)
         config.check_engine(storage_config)
         self._config = storage_config
-        self._weights = updates.watch_weights()
+        self._weights = hooks.watch_weights()
         self._switching = threading.Lock()
         self._executor: Executor | None = None
         self._pool: HostPool | None = None
@@ -51,16 +53,15 @@ class KvpactStorage(HiCacheStorage):
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
         self._pool = pool.wrap(mem_pool_host)
-        self._replica_id = _all_gather(secrets.token_hex(16))[0]
-        self._version = self._weights.current or Version(number=-1, name=None)
+        self._generation_number = self._weights.number
         self._executor = Executor(
             self._pool,
             store=self._options.store,
             rank=get_parallel().attn_tp_group.rank_in_group,
-            exchange=_all_gather,
+            exchange=gather,
             listen=config.listen_address(self._options),
-            namespace=config.namespace(self._config, mem_pool_host),
-            generation=self._generation(self._version),
+            namespace=identity.namespace(self._config, mem_pool_host),
+            generation=self._weights.generation,
             peer_timeout_s=self._options.peer_timeout_s,
         )
         try:
@@ -106,7 +107,7 @@ class KvpactStorage(HiCacheStorage):
 
     def clear(self) -> None:
         """Stop serving what is stored. Other replicas share the store, so nothing is deleted."""
-        self._weights.forget_name()
+        self._weights.hide_stored_pages(gather(secrets.token_bytes(16))[0])
 
     def close(self) -> None:
         if self._executor is not None:
@@ -129,34 +130,23 @@ class KvpactStorage(HiCacheStorage):
         """Wait for one operation. It counts only if the weights stayed the same throughout."""
         version = self._weights.current
         if keys and version is not None and self._switch_to(version):
-            submission = submit(list(map(str.encode, keys)), self._generation(version))
+            submission = submit(
+                keys_under(version.fingerprint, map(bytes.fromhex, keys)), version.generation
+            )
             with contextlib.suppress(GenerationError):  # another thread switched meanwhile
                 done = submission.result()
-                if self._weights.current is version:
+                if self._weights.current == version:
                     return list(done.ok)
         return [False] * len(keys)
 
     def _switch_to(self, version: Version) -> bool:
         """Follow the weights. This runs in a storage thread, so the scheduler never waits."""
         with self._switching:
-            if version.number > self._version.number:
+            if version.number > self._generation_number:
                 try:
-                    self.executor.switch_generation(self._generation(version), SWITCH_TIMEOUT_S)
+                    self.executor.switch_generation(version.generation, SWITCH_TIMEOUT_S)
                 except TimeoutError as cause:
                     log.warning("kvpact will try again to switch generation: %s", cause)
                     return False
-                self._version = version
-            return version is self._version
-
-    def _generation(self, version: Version) -> str:
-        # Numbered by update, not by switch: a rank that makes no call between two updates
-        # switches once where its peers switch twice, and must still arrive at their name.
-        return version.name or f"private-{self._replica_id}-{version.number}"
-
-
-def _all_gather(text: str) -> list[str]:
-    """Swap a string among the ranks that hold the slices of the same pages."""
-    group = get_parallel().attn_tp_group
-    gathered = [""] * group.world_size
-    torch.distributed.all_gather_object(gathered, text, group=group.cpu_group)
-    return gathered
+                self._generation_number = version.number
+            return version.number == self._generation_number

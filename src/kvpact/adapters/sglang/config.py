@@ -1,6 +1,5 @@
 """What the backend reads from SGLang's configuration, and what it refuses."""
 
-import json
 from typing import Annotated, Any
 
 import msgspec
@@ -9,29 +8,11 @@ from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
 from sglang.srt.runtime_context import get_context, get_parallel
 from sglang.srt.utils.network import NetworkAddress, get_local_ip_auto
 
-from kvpact import Namespace
-from kvpact.adapters.sglang.weights import UNNAMED
-
 # Weight updates are seen by wrapping SGLang's own methods. Another release may add one.
 SUPPORTED_RELEASE = "1.0"
 FLAG = "--hicache-storage-backend-extra-config"
 SGLANG_KEYS = frozenset(
     ("allocator", "backend_name", "class_name", "file_storage_path", "interface_v1", "module_path")
-)
-# Server arguments that change a page's bytes while the weights stay the same.
-SHAPING_ARGUMENTS = (
-    "context_length",
-    "dtype",
-    "json_model_override_args",
-    "kv_cache_dtype",
-    "model_impl",
-    "modelopt_quant",
-    "quantization",
-    "quantization_param_path",
-    "speculative_algorithm",
-    "speculative_draft_model_path",
-    "speculative_draft_model_revision",
-    "training_free_loop",
 )
 
 
@@ -65,34 +46,26 @@ def check_engine(storage: HiCacheStorageConfig) -> None:
     unsupported = {
         "pipeline parallelism: use --pp-size 1": storage.pp_size > 1,
         "context parallelism: use --attn-cp-size 1": storage.attn_cp_size > 1,
-        "pages split among ranks: drop --enable-kv-cache-sharding": _argument(
+        "pages split among ranks: drop --enable-kv-cache-sharding": argument(
             "enable_kv_cache_sharding"
         ),
         f'sharing between rank counts: drop "tp_lcm_size" from {FLAG}': storage.tp_lcm_size,
         "a decode server, whose pages come from another server's weights: "
-        "attach it to the prefill servers": _argument("disaggregation_mode") == "decode",
+        "attach it to the prefill servers": argument("disaggregation_mode") == "decode",
     }
     for what, applies in unsupported.items():
         if applies:
             raise ValueError(f"kvpact does not support {what}")
 
 
-def weights_at_launch() -> str | None:
-    """The name of the weights that the server started with, if other replicas can have them."""
-    if __package__ not in (_argument("hicache_storage_backend_extra_config") or ""):
+def weights_at_launch() -> str:
+    """The name of the weights that the server started with."""
+    if __package__ not in (argument("hicache_storage_backend_extra_config") or ""):
         raise ValueError(
             "kvpact must see every weight update, so it cannot first be attached to a running "
             f"server: launch with it in {FLAG}, as inline JSON"
         )
-    if _argument("load_format") == "dummy":
-        return None
-    name: str = _argument("weight_version")
-    if not name or name == UNNAMED:
-        raise ValueError(
-            "kvpact shares pages between servers with the same weights, and a path does not "
-            "prove that: name them with --weight-version, such as --weight-version ckpt-41"
-        )
-    return name
+    return str(argument("weight_version") or "default")
 
 
 def listen_address(options: Options) -> str:
@@ -101,22 +74,5 @@ def listen_address(options: Options) -> str:
     return address
 
 
-def namespace(storage: HiCacheStorageConfig, host: Any) -> Namespace:
-    """SGLang's `model_name` holds the served name, the page format and the resolved KV dtype."""
-    layout = {name: _argument(name) for name in SHAPING_ARGUMENTS} | {
-        "engine": f"sglang {SUPPORTED_RELEASE}",
-        "pool": type(host).__name__,
-        "layout": host.layout,
-        "page_size": host.page_size,
-        "layers": host.layer_num,
-    }
-    return Namespace(
-        model=storage.model_name,
-        dtype=str(host.dtype),
-        revision=_argument("revision") or "",
-        layout=json.dumps(layout, sort_keys=True),
-    )
-
-
-def _argument(name: str) -> Any:
+def argument(name: str) -> Any:
     return get_context().config_leaf(name)

@@ -1,70 +1,69 @@
 """Which weights the pages in SGLang's cache were computed with.
 
 After an update the cache can still hold pages of the old weights, and SGLang may back them up at
-any later time. So no version is current from the start of an update until the cache is seen
-empty. A name counts only if it came with the update, the update succeeded, and it is new.
-Only the scheduler's thread changes this state; storage threads read `current`.
+any later time. So a version is current only while every page in the cache is known to come from
+the weights that are loaded. Only the scheduler's thread changes this state; storage threads read
+`current`.
 """
 
 import logging
+from collections import Counter
 from dataclasses import dataclass
 
-UNNAMED = "default"  # SGLang's --weight-version when none is given
+from kvpact.adapters.fingerprint import FINGERPRINT_BYTES
+from kvpact.identity import digest
 
 log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
 class Version:
-    """One set of weights. Every rank sees every update, so numbers are equal across ranks."""
+    """What names a page in the store, beside its hash. It is the same on every rank."""
 
-    number: int
-    name: str | None
+    number: int  # of the generation, in this server's life
+    generation: str
+    fingerprint: bytes
 
 
 class Weights:
-    def __init__(self, name: str | None) -> None:
-        self.current: Version | None = Version(0, name)
-        self._used_names = {UNNAMED, name}
-        self._number = 0
-        self._name: str | None = None
-        self._updating = False
-        self._failed = False
+    def __init__(self, name: str) -> None:
+        self.current: Version | None = None
+        self.number, self.generation = 0, name
+        self._name = name
+        self._uses = Counter([name])
+        self._cached: bytes | None = None  # the weights behind every cached page, if they are one
+        self._salt = b""  # keeps this server's pages to itself, until it has other weights
 
-    def begin_step(self) -> None:
-        """The weights are about to change. An update may take several steps."""
+    def suspend(self) -> None:
+        """The weights may be about to change, or to leave memory."""
         self.current = None
-        if not self._updating:
-            self._number += 1
-            self._name, self._updating, self._failed = None, True, False
 
-    def end_step(self, *, succeeded: bool, name: str | None) -> None:
-        self._failed |= not succeeded
-        self._name = name or self._name
+    def mix(self) -> None:
+        """Pages may now be computed with weights that are partly updated."""
+        self.current = self._cached = None
 
-    def end_update(self, *, cache_is_empty: bool) -> None:
-        self._updating = False
-        if cache_is_empty:
-            self.cache_emptied()
-        else:
-            log.warning(
-                "kvpact is off until /flush_cache: the cache holds pages of the old weights"
-            )
+    def rename(self, name: str) -> None:
+        """A generation that was left cannot be entered again, so a name used again gets a count."""
+        if name != self._name:
+            self._uses[name] += 1
+            self._name, self._salt, self.number = name, b"", self.number + 1
+            self.generation = name if self._uses[name] == 1 else f"{name}#{self._uses[name]}"
 
-    def cache_emptied(self) -> None:
-        if self.current is not None or self._updating:
-            return
-        name = None if self._failed or self._name in self._used_names else self._name
-        self._used_names.add(self._name)
-        self.current = Version(self._number, name)
-        if name is None:
-            log.warning(
-                "kvpact shares no pages with other replicas until a weight update succeeds "
-                "with a weight_version that this server has not used before"
-            )
+    def resume(self, fingerprint: bytes, *, cache_is_empty: bool) -> None:
+        """These weights are loaded, and stay so until `suspend`."""
+        if fingerprint != self._cached:
+            self._cached, self._salt = fingerprint if cache_is_empty else None, b""
+        if self._cached is None:
+            log.warning("kvpact is off until /flush_cache: the cache holds pages of other weights")
+        self._publish()
 
-    def forget_name(self) -> None:
-        self._number += 1
-        self._name = None
-        if self.current is not None:
-            self.current = Version(self._number, None)
+    def hide_stored_pages(self, salt: bytes) -> None:
+        self._salt = salt
+        if self.current:
+            self._publish()
+
+    def _publish(self) -> None:
+        self.current = None
+        if self._cached is not None:
+            fingerprint = digest(self._cached, self._salt, size=FINGERPRINT_BYTES)
+            self.current = Version(self.number, self.generation, fingerprint)

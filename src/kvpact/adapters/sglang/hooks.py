@@ -1,0 +1,131 @@
+"""Sees what SGLang does not tell a backend: its model, its weight updates and its cache flushes.
+
+Some of SGLang's methods are wrapped once a process, before the scheduler binds them to requests.
+The wrappers outlive a detach, so a later attach misses nothing. All of this runs on the
+scheduler's thread, on every rank of an attention group at the same step.
+"""
+
+import functools
+import os
+from collections.abc import Callable
+from typing import Any
+
+from sglang.srt.managers import mm_schedule
+from sglang.srt.managers.cache_controller import HiCacheController
+from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
+from sglang.srt.runtime_context import get_parallel, is_control_broadcast_local
+
+from kvpact.adapters.fingerprint import fingerprint_replica
+from kvpact.adapters.sglang import config, identity
+from kvpact.adapters.sglang.ranks import gather
+from kvpact.adapters.sglang.weights import Weights
+
+# The methods of SGLang's weight updater that can change the weights, or move them out of memory.
+UPDATE_METHODS = (
+    "begin_weight_update",
+    "check_weights",
+    "end_weight_update",
+    "plugin_weight_update",
+    "release_memory_occupation",
+    "resume_memory_occupation",
+    "update_weights_from_disk",
+    "update_weights_from_distributed",
+    "update_weights_from_ipc",
+    "update_weights_from_tensor",
+)
+READ_ONLY_CHECKS = ("checksum", "compare", "raw_checksum", "snapshot")
+
+
+@functools.cache
+def watch_weights() -> Weights:
+    watcher = _Watcher(Weights(config.weights_at_launch()))
+    _wrap(SchedulerWeightUpdaterManager, "__post_init__", watcher.launch)
+    for name in UPDATE_METHODS:
+        _wrap(SchedulerWeightUpdaterManager, name, watcher.update)
+    _wrap(HiCacheController, "reset", watcher.flush)
+    return watcher.weights
+
+
+def _wrap(owner: type, name: str, around: Callable[..., Any]) -> None:
+    """`around` is given the method, and then the call's arguments."""
+    method = getattr(owner, name)
+
+    @functools.wraps(method)
+    def wrapper(*args: Any, **kwargs: Any) -> Any:
+        return around(method, *args, **kwargs)
+
+    setattr(owner, name, wrapper)
+
+
+class _Watcher:
+    def __init__(self, weights: Weights) -> None:
+        self.weights = weights
+        self._updater: Any = None  # SGLang makes it once the model is loaded
+        self._device = ""
+        self._updating = False
+        self._own_group: list[bytes] = []  # each rank's fingerprint, as last taken
+        self._fingerprint = b""
+
+    def launch(self, method: Callable[[Any], None], updater: Any) -> None:
+        method(updater)
+        self._updater = updater
+        self._device = identity.describe_device(self._controller.mem_pool_device)
+        self._read_weights(whole_server=True, cache_is_empty=True)
+
+    def update(self, method: Callable[[Any, Any], Any], updater: Any, request: Any) -> Any:
+        if getattr(request, "action", None) in READ_ONLY_CHECKS:
+            return method(updater, request)
+        self.weights.suspend()
+        self._updating = True
+        try:
+            reply = method(updater, request)
+        finally:
+            self._updating = False
+        if (name := getattr(request, "weight_version", None)) and reply.success:
+            self.weights.rename(name)
+        if updater._session is not None:
+            self.weights.mix()
+        elif self._resident:
+            pools = self._controller.mem_pool_device_allocator, self._controller.storage_host_pool
+            self._read_weights(
+                whole_server=not is_control_broadcast_local(),
+                cache_is_empty=all(pool.available_size() >= pool.size for pool in pools),
+                updated=True,
+            )
+        return reply
+
+    def flush(self, method: Callable[[Any], None], controller: Any) -> None:
+        """A flush may follow a change that was made by some other route."""
+        method(controller)
+        if self._updater and self._resident and not (self._updating or self._updater._session):
+            self._read_weights(whole_server=False, cache_is_empty=True)
+
+    @property
+    def _controller(self) -> Any:
+        return self._updater.scheduler.tree_cache.cache_controller
+
+    @property
+    def _resident(self) -> bool:
+        return "weights" not in self._updater.offload_tags
+
+    def _read_weights(
+        self, *, whole_server: bool, cache_is_empty: bool, updated: bool = False
+    ) -> None:
+        """`whole_server` says that every attention group is making this call at this step.
+
+        A page depends on the other groups' ranks too, since they may hold experts. If they cannot
+        be asked and may have changed, the fingerprint is a random one.
+        """
+        parallel, before = get_parallel(), self._fingerprint
+        own = identity.fingerprint_runners(self._updater._select_runners(), self._device)
+        own_group, nonces = zip(*gather((own, os.urandom(16))), strict=True)
+        if len(own_group) == parallel.tp_size:
+            self._fingerprint = fingerprint_replica(own_group)
+        elif whole_server:
+            self._fingerprint = fingerprint_replica(gather(own, parallel.tp_group))
+        elif updated or list(own_group) != self._own_group:
+            self._fingerprint = nonces[0]
+        self._own_group = list(own_group)
+        if self._fingerprint != before:  # or old image embeddings would shape new pages
+            mm_schedule.clear_mm_embedding_cache()
+        self.weights.resume(self._fingerprint, cache_is_empty=cache_is_empty)
