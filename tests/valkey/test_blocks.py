@@ -6,6 +6,7 @@ import time
 
 import pytest
 from cluster import agreed, eventually
+from proxy import DOWN, Proxy
 
 from kvpact import HostPool, Reason, Span, Verdict
 
@@ -178,3 +179,56 @@ def test_retire_drops_and_refuses_one_generation(cluster, start, servers):
     for if_absent in (False, True):
         assert set(offload(old, "late", if_absent=if_absent).reasons) == {Reason.RETIRED}
     assert not any(old.run("lookup", KEYS).ok)
+
+
+def test_a_verdict_that_is_lost_with_its_link_is_sent_again(cluster, start):
+    store = start()
+    with Proxy(store[0].address) as proxy:
+        replica = cluster.replica(ranks=2, store=f"valkey://{proxy.address}")
+        replica.fill(0, "kept")
+        op_id = next(replica.ids)
+        first = replica.ranks[0].offload(op_id, [b"a"], [0])
+        eventually(store.keys)
+        proxy.hold(DOWN)
+        second = replica.ranks[1].offload(op_id, [b"a"], [0])
+        eventually(lambda: len(store.keys()) == 2)  # the write is complete
+        store[0].ask("CLIENT", "PAUSE", 10_000, "WRITE")  # so the verdict will wait, unread
+        proxy.release()
+        assert agreed([first, second]).ok == (True,)
+        eventually(lambda: b"blocked_clients:0" not in store[0].ask("INFO", "clients"))
+        store[0].ask("CLIENT", "KILL", "TYPE", "normal")
+        store[0].ask("CLIENT", "UNPAUSE")
+        eventually(lambda: replica.run("reload", [b"a"], [1]).ok == (True,), 10)
+        assert replica.holds(1, "kept")
+
+
+@pytest.mark.parametrize("expires", [False, True])
+def test_a_long_offload_is_kept_alive_or_else_fails(cluster, start, expires):
+    """The staged write is given four seconds to live, in place of its minute."""
+    store = start()
+    replica = cluster.replica(ranks=2, store=store.url, peer_timeout_s=20)
+    replica.fill(0, "slow")
+    op_id = next(replica.ids)
+    first = replica.ranks[0].offload(op_id, [b"a"], [0])
+    ((server, staged),) = eventually(store.keys)
+    eventually(lambda: server.ask("TTL", staged) > 0)
+    server.ask("PEXPIRE", staged, 1 if expires else 4000)
+    eventually(lambda: not 0 <= server.ask("TTL", staged) <= 4)
+    assert agreed([first, replica.ranks[1].offload(op_id, [b"a"], [0])]).ok == (not expires,)
+    assert replica.run("reload", [b"a"], [1]).ok == (not expires,)
+
+
+def test_a_late_answer_to_a_cancelled_reload_touches_no_slot(cluster, start):
+    store = start()
+    replica = cluster.replica(ranks=1, store=store.url, slice_bytes=1 << 20)
+    offload(replica, "stored")
+    assert reloads(replica, "stored")
+    store[0].ask("CLIENT", "PAUSE", 10_000, "WRITE")
+    (reload,) = replica.submit("reload", KEYS, range(8, 16))
+    eventually(lambda: b"blocked_clients:1" in store[0].ask("INFO", "clients"))
+    reload.cancel()
+    assert not any(reload.result(20).ok)
+    replica.fill(8, "mine")
+    store[0].ask("CLIENT", "UNPAUSE")
+    eventually(lambda: all(replica.run("lookup", KEYS).ok))
+    assert replica.holds(8, "mine")

@@ -78,6 +78,18 @@ class TestOnServers:
         assert found(later, "replaced") == {None}
         write(later, "again")
 
+    def test_a_rank_remembers_the_move_when_its_executor_dies(self, cluster, start):
+        store = start()
+        address = Address(cluster, store[0], start()[0])
+        replica = cluster.replica(ranks=1, store=store.url, slots=32)
+        write(replica, "replaced")
+        address.move()
+        write(replica, "newer")
+        os.kill(replica.ranks[0].stats().executor_pid, signal.SIGSTOP)
+        address.move()
+        restart_executors(replica)
+        assert found(replica, "replaced") == {None}
+
     def test_a_cluster_remembers_the_move_when_every_rank_is_gone(self, cluster, start, binary):
         store = start(3)
         twins = cluster.enter_context(LocalStore())  # the first server's twin has its cluster name

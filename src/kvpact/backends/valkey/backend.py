@@ -10,7 +10,7 @@ from functools import cache, partial
 
 from kvpact import codes
 from kvpact.backends.base import Batch, Context, Step, Task
-from kvpact.backends.valkey.jobs import JOBS, BatchJob, Check, WriteSteps, keys_at, own_stamps
+from kvpact.backends.valkey.jobs import JOBS, BatchJob, Check, Walk, WriteSteps, keys_at, own_stamps
 from kvpact.backends.valkey.keys import hash_slot
 from kvpact.backends.valkey.lane import Lane, start_thread
 from kvpact.backends.valkey.layout import Layout
@@ -46,8 +46,12 @@ class ValkeyBackend:
             return [0] * len(task.blocks)
         return [hash_slot(block) for block in task.blocks]
 
+    def tick(self) -> None:
+        pass
+
     def looking_up(self, node: str) -> bool:
-        return False
+        link = self._links.get(node)
+        return link is not None and any(lane.looking_up for lane in link.lanes)
 
     def probe(self, node: str) -> None:
         if node not in self._links:
@@ -58,11 +62,11 @@ class ValkeyBackend:
     def send(self, batch: Batch) -> None:
         link, task = self._links[batch.node], batch.task
         job = JOBS[batch.step](batch, self._slices(task.pool or self.context.slots, task.part.rank))
-        link.batches[batch] = None
+        link.jobs[batch] = job
         link.lanes[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, link, job))
 
     def settle(
-        self, node: str, task: Task, verdict: bytes, done: Callable[[], None] = lambda: None
+        self, node: str, task: Task, verdict: bytes, done: Callable[[], None]
     ) -> None:
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
         for position in task.nodes[node]:
@@ -73,16 +77,23 @@ class ValkeyBackend:
         self._links[node].lanes[0].add(WriteSteps(calls), done)
 
     def hold(self, node: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
-        self._links[node].lanes[0].add(Check(), partial(done, [True] * len(tasks)))
+        calls = []
+        for task in tasks:
+            staged = [at for at in task.nodes[node] if task.codes[at] <= codes.STORED]
+            calls.append((b"hold", keys_at(task, staged), own_stamps(task, staged)))
+        job = WriteSteps(calls)
+        self._links[node].lanes[0].add(
+            job, lambda: done([codes.ABSENT not in answer for answer in job.codes])
+        )
 
     def progress(self, node: str, writes: bool) -> int:
         return self._links[node].lanes[-writes].moved
 
     def abandon(self, batch: Batch) -> bool:
-        return False
+        return self._links[batch.node].jobs[batch].abandon()
 
     def cut(self, batch: Batch) -> list[Batch]:
-        lost = list(self._links[batch.node].batches)
+        lost = list(self._links[batch.node].jobs)
         self.reset(batch.node)
         return lost
 
@@ -118,7 +129,9 @@ class ValkeyBackend:
 
     def _finish(self, link: "_Link", job: BatchJob) -> None:
         batch = job.batch
-        del link.batches[batch]
+        del link.jobs[batch]
+        if isinstance(job, Walk):
+            return self.context.listener.reached(batch, job.reach)
         if codes.CHECKSUM in job.codes:
             damaged = [i for i, code in enumerate(job.codes) if code == codes.CHECKSUM]
             keys = keys_at(batch.task, [batch.positions[i] for i in damaged])
@@ -164,7 +177,7 @@ class _Link:
         context = backend.context
         self.visit: Visit | None = None  # set once the server may be given work
         self._node, self._backend, self._listener = node, backend, context.listener
-        self.batches: dict[Batch, None] = {}  # sent and not finished
+        self.jobs: dict[Batch, BatchJob] = {}  # sent and not finished
         self._setups: list[Setup] = []
         count = 1 + (context.slots.slice_bytes >= SEPARATE_LANE_BYTES)
         loop = context.network.loop

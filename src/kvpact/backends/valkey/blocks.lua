@@ -20,25 +20,27 @@ local NO_STAMP = string.rep('0', STAMP)
 -- The setup is checked on first use in each call. Most calls only count slices, and need no check.
 local checked = false
 
--- When a write of each generation last became complete, for `kvpact retire`. Each table takes a
--- bounded number of generations, and then becomes the older one.
-local MAX_GENERATIONS = 4096
-local written_ms, older_written_ms, generations = {}, {}, 0
-
-local function note_write(generation)
-  if not written_ms[generation] then
-    if generations == MAX_GENERATIONS then
-      written_ms, older_written_ms, generations = {}, written_ms, 0
-    end
-    generations = generations + 1
-  end
-  written_ms[generation] = now_ms
+-- A table that keeps at least its `size` most recently set entries, and at most twice as many.
+local function bounded_table(size)
+  local newer, older, count = {}, {}, 0
+  return {
+    get = function(key) return newer[key] or older[key] end,
+    set = function(key, value)
+      if not newer[key] then
+        if count == size then newer, older, count = {}, newer, 0 end
+        count = count + 1
+      end
+      newer[key] = value
+    end,
+  }
 end
+
+local written_ms = bounded_table(4096) -- when each generation was last written, for `kvpact retire`
 
 -- How many milliseconds ago generation `arguments[2]` was last written, or -1.
 function requests.idle(arguments)
   read_clock()
-  local at_ms = written_ms[arguments[2]] or older_written_ms[arguments[2]]
+  local at_ms = written_ms.get(arguments[2])
   return at_ms and math.max(0, now_ms - at_ms) or -1
 end
 
@@ -47,14 +49,17 @@ local function awaited(in_doubt)
 end
 
 -- The published write's stamp, and the stamps and times of the writes in doubt, oldest first.
+local function parse_state(state)
+  if not state or sub(state, 1, STAMP) ~= era then return NO_STAMP, '' end
+  return sub(state, STAMP + 1, 2 * STAMP), sub(state, 2 * STAMP + 1)
+end
+
 local function load(block)
   if not checked then
     check_setup()
     checked = true
   end
-  local state = call('HGET', block, 'state')
-  if not state or sub(state, 1, STAMP) ~= era then return NO_STAMP, '' end
-  return sub(state, STAMP + 1, 2 * STAMP), sub(state, 2 * STAMP + 1)
+  return parse_state(call('HGET', block, 'state'))
 end
 
 local function save(block, published, in_doubt)
@@ -92,7 +97,7 @@ function steps.put(block, stamp, arguments)
   end
   save(block, published, in_doubt .. stamp .. string.format('%013d', now_ms))
   call('HSET', write, 'generation', arguments[5])
-  note_write(arguments[5])
+  written_ms.set(arguments[5], now_ms)
   return STORED
 end
 
@@ -124,11 +129,13 @@ end
 
 function steps.publish(block, stamp)
   local write = block .. stamp
-  local _, in_doubt = load(block)
+  local published, in_doubt = load(block)
   local at = position_in(in_doubt, stamp)
   if not at then -- published before, replaced, or of another era
     call('DEL', write)
   elseif call('HEXISTS', write, 'generation') == 1 then
+    local ways = published ~= NO_STAMP and call('HGET', block, 'ways') -- see walk.lua
+    if ways then call('HSET', write, 'ways', ways) end
     call('RENAME', write, block)
     save(block, stamp, sub(in_doubt, at + ENTRY))
   else -- evicted, but it replaces the earlier writes all the same

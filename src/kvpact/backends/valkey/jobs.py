@@ -5,6 +5,7 @@ write may be published in between, so a slice counts only with the stamp that th
 """
 
 import struct
+import threading
 import time
 from binascii import hexlify, unhexlify
 from collections.abc import Callable, Sequence
@@ -16,7 +17,7 @@ from kvpact.backends.valkey.keys import block_keys, retirement, write_key
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Slices
 from kvpact.backends.valkey.stream import Stream, command
-from kvpact.wire.store_messages import first_stamp
+from kvpact.wire.store_messages import Reach, first_stamp
 
 PATIENCE_S = 0.2  # for a rival's verdict; less than the executor's timeout
 PATIENT_CLAIMS = 2  # then it overtakes, or a run of rivals could hold it up without end
@@ -79,6 +80,12 @@ class BatchJob(Job):
         self._task, self._slices = batch.task, slices
         self._open = list(range(len(batch.positions)))  # indexes that have no answer yet
         self._patient_until_s = time.monotonic() + PATIENCE_S * batch.task.patient
+        # Taken by whoever has the slots: the lane while it may touch them, or `abandon` for good.
+        self._slots_lock = threading.Lock()
+
+    def abandon(self) -> bool:
+        """Called on the loop's thread. True if the job will not touch its slots from now on."""
+        return self._slots_lock.acquire(blocking=False)
 
     def _asked(self) -> tuple[list[int], list[bytes]]:
         positions = [self.batch.positions[i] for i in self._open]
@@ -139,9 +146,13 @@ class Get(BatchJob):
         positions, slots = [self.batch.positions[i] for i in self._open], self._task.slots
         salted = salts(self._task, positions, [self.stamps[i] for i in self._open])
         for i, position, salt in zip(self._open, positions, salted, strict=True):
-            if self.codes[i] == codes.HIT:
+            if self.codes[i] != codes.HIT:
+                stream.skip_reply()
+            elif self._slots_lock.acquire(blocking=False):
                 self.codes[i] = self._slices.read(stream, slots[position], self.stamps[i], salt)
+                self._slots_lock.release()
             else:
+                self.codes[i] = codes.CANCELLED
                 stream.skip_reply()
         return self._done_waiting()
 
@@ -150,6 +161,10 @@ class Put(BatchJob):
     def send(self, stream: Stream) -> None:
         task = self._task
         assert task.offload
+        # The lock is kept, since the kernel may read the slots until the server has answered.
+        self._begun = self._slots_lock.acquire(blocking=False)
+        if not self._begun:
+            return
         positions, keys = self._asked()
         stamps = own_stamps(task, positions)
         salted = salts(task, positions, stamps)
@@ -161,6 +176,9 @@ class Put(BatchJob):
         )
 
     def receive(self, stream: Stream) -> bool:
+        if not self._begun:
+            self.codes[:] = codes.whole(codes.CANCELLED) * len(self.codes)
+            return True
         full = []
         for i in self._open:
             line = stream.line()
@@ -175,11 +193,28 @@ class Put(BatchJob):
         return True
 
 
+class Walk(BatchJob):
+    reach: Reach
+
+    def send(self, stream: Stream) -> None:
+        keys = b" ".join(block_keys(self._task.blocks, placed=True))
+        patient = time.monotonic() < self._patient_until_s
+        stream.send([_call(b"walk", keys, b"wait" if patient else b"go")])
+
+    def receive(self, stream: Stream) -> bool:
+        numbers = [stream.number(b":") for _ in range(stream.number(b"*"))]
+        if numbers:
+            held, shared, viral, copy, load, capacity_bytes, *forks = numbers
+            self.reach = Reach(0, held, forks, shared, viral, bool(copy), load, capacity_bytes)
+        return bool(numbers)
+
+
 JOBS: dict[Step, type[BatchJob]] = {
     Step.CLAIM: Claim,
     Step.PUT: Put,
     Step.GET: Get,
     Step.LOOKUP: Lookup,
+    Step.WALK: Walk,
 }
 
 

@@ -53,6 +53,7 @@ class Lane:
         self._loop, self._owner = loop, owner
         self._jobs: SimpleQueue[list[Job]] = SimpleQueue()
         self._added: list[Job] = []
+        self.looking_up = True  # until the server's name has led to its last address
         self._closed = self._watched = False
         self._sock: socket.socket | None = None
         self._at_work = threading.Lock()  # held while slots may be touched
@@ -104,9 +105,13 @@ class Lane:
             self._watched = False
             self._loop.forget(self._sock.fileno())
 
+    def _found(self) -> None:
+        self.looking_up = False
+
     def _run(self, location: Location, address: str) -> None:
         try:
-            with Server(location, address) as server:
+            with Server(location, address, on_last_address=self._found) as server:
+                self._found()
                 setup = server.prepare()
                 self._sock = server.sock.dup()  # `close` must not meet a reused descriptor
                 self._report(self._watch, partial(self._owner.opened, setup))

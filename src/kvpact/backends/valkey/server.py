@@ -4,7 +4,7 @@ import os
 import re
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
@@ -49,17 +49,30 @@ class Setup:
 
 
 class _Connection(Connection):
+    """Exposes its socket, and tells when it is no longer looking for the server's address."""
+
     sock: socket.socket
+    on_last_address: Callable[[], None]
 
     def _connect(self) -> socket.socket:
-        self.sock = super()._connect()  # type: ignore[no-untyped-call]
+        found = socket.getaddrinfo(self.host, self.port, type=socket.SOCK_STREAM)
+        *others, last = [(str(address[0]), self.port) for *_, address in found]
+        for address in others:
+            with suppress(OSError):
+                return self._open(address)
+        self.on_last_address()
+        return self._open(last)
+
+    def _open(self, address: tuple[str, int]) -> socket.socket:
+        self.sock = socket.create_connection(address, self.socket_timeout)
+        self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         return self.sock
 
 
 class Server:
     """One authenticated connection. Every method raises ServerError."""
 
-    def __init__(self, location: Location, address: str, timeout_s: float = TIMEOUT_S) -> None:
+    def __init__(self, location: Location, address: str, timeout_s: float = TIMEOUT_S, on_last_address: Callable[[], None] = lambda: None) -> None:
         self.address = address
         self._location = location
         self._password = location.password or os.environ.get(PASSWORD_VARIABLE, "")
@@ -73,6 +86,7 @@ class Server:
             lib_name=None,
             lib_version=None,
         )
+        self._connection.on_last_address = on_last_address
         with self._explained():
             self._connection.connect()  # type: ignore[no-untyped-call]
 
