@@ -32,7 +32,7 @@ class ValkeyServer:
 class Store(list):
     url: str
 
-    def keys(self):
+    def held(self):
         return [(server, key) for server in self for key in sorted(server.ask("KEYS", "*"))]
 
 

@@ -35,7 +35,7 @@ def test_another_replica_reloads_the_latest_write_at_once(cluster, start, server
         assert set(offload(writer, label).verdicts) == {Verdict.STORED}
         assert reloads(reader, label)
     assert reader.run("lookup", [*KEYS, b"other"]).ok == (True,) * 8 + (False,)
-    assert len(store.keys()) == len(KEYS)
+    assert len(store.held()) == len(KEYS)
     assert len(reader.ranks[0].stats().nodes) == servers
 
 
@@ -72,7 +72,7 @@ def test_a_failed_rival_leaves_the_stored_write_and_nothing_else(cluster, start)
     op_id = next(replica.ids)
     assert not any(agreed([e.offload(op_id, KEYS, range(8, 16)) for e in replica.ranks[:2]]).ok)
     assert reloads(replica, "kept")
-    eventually(lambda: len(store.keys()) == len(KEYS))
+    eventually(lambda: len(store.held()) == len(KEYS))
 
 
 def test_racing_replicas_never_leave_a_mix(cluster, start):
@@ -101,7 +101,7 @@ def test_if_absent_overtakes_a_run_of_rivals_that_never_finish(cluster, start):
     replica = cluster.replica(store=store.url)
     offload(replica, "for its name", [b"a"])
     assert replica.run("lookup", [b"a"]).ok == (True,)
-    ((server, key),) = store.keys()
+    ((server, key),) = store.held()
     server.ask("DEL", key)
     server.ask("SET", key + b"?", "a claim that is always fresh")
     assert offload(replica, "mine", [b"a"], if_absent=True).verdicts == (Verdict.STORED,)
@@ -115,7 +115,7 @@ def test_a_damaged_slice_misses_and_can_be_stored_again(cluster, start, field, d
     replica = cluster.replica(store=store.url)
     offload(replica, "first", [b"a"])
     assert replica.run("lookup", [b"a"]).ok == (True,)
-    ((server, key),) = store.keys()
+    ((server, key),) = store.held()
     server.ask("HSET", key, field, damage(server.ask("HGET", key, field)))
     if alone:  # The first no decides, and may be that of a rank which came after the drop.
         assert replica.run("reload", [b"a"], [1]).reasons in [(Reason.CHECKSUM,), (Reason.ABSENT,)]
@@ -131,7 +131,7 @@ def test_a_slice_whose_size_is_a_power_of_two_wastes_no_memory(cluster, start):
     replica = cluster.replica(store=store.url, slice_bytes=1 << 16)
     offload(replica, "one", [b"a"])
     assert replica.run("lookup", [b"a"]).ok == (True,)
-    ((server, key),) = store.keys()
+    ((server, key),) = store.held()
     assert server.ask("MEMORY", "USAGE", key, "SAMPLES", 0) < 1.02 * (3 << 16)
 
 
@@ -188,10 +188,10 @@ def test_a_verdict_that_is_lost_with_its_link_is_sent_again(cluster, start):
         replica.fill(0, "kept")
         op_id = next(replica.ids)
         first = replica.ranks[0].offload(op_id, [b"a"], [0])
-        eventually(store.keys)
+        eventually(store.held)
         proxy.hold(DOWN)
         second = replica.ranks[1].offload(op_id, [b"a"], [0])
-        eventually(lambda: len(store.keys()) == 2)  # the write is complete
+        eventually(lambda: len(store.held()) == 2)  # the write is complete
         store[0].ask("CLIENT", "PAUSE", 10_000, "WRITE")  # so the verdict will wait, unread
         proxy.release()
         assert agreed([first, second]).ok == (True,)
@@ -210,7 +210,7 @@ def test_a_long_offload_is_kept_alive_or_else_fails(cluster, start, expires):
     replica.fill(0, "slow")
     op_id = next(replica.ids)
     first = replica.ranks[0].offload(op_id, [b"a"], [0])
-    ((server, staged),) = eventually(store.keys)
+    ((server, staged),) = eventually(store.held)
     eventually(lambda: server.ask("TTL", staged) > 0)
     server.ask("PEXPIRE", staged, 1 if expires else 4000)
     eventually(lambda: not 0 <= server.ask("TTL", staged) <= 4)

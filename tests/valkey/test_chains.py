@@ -4,12 +4,12 @@ import random
 
 import pytest
 from cluster import agreed, eventually
+from kvpact.store.forks import Branches, Walks
 
 from kvpact import Verdict
 from kvpact.backends.valkey.keys import block_keys, write_key
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.chains import hash_of
-from kvpact.store.forks import Branches, Walks
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 
@@ -56,7 +56,7 @@ def test_a_run_stays_on_one_server_and_chats_behind_a_prompt_scatter(cluster, st
     replica = cluster.replica(store=store.url, slots=64, slice_bytes=64)
     store_chain(replica, chain(("alone", 50)))
     assert reloaded(replica, chain(("alone", 50))) == 50
-    assert len({server.address for server, _ in store.keys()}) == 1
+    assert len({server.address for server, _ in store.held()}) == 1
     chats = [chain(("prompt", 4), (f"chat {n}", 20)) for n in range(40)]
     for chat in chats:
         store_chain(replica, chat)
@@ -80,11 +80,11 @@ def test_a_shared_prompt_outlives_its_server(cluster, start):
     replica, prompt = cluster.replica(store=url, slots=32, slice_bytes=64), chain(("prompt", 16))
     store_chain(replica, prompt)
     assert reloaded(replica, prompt) == 16
-    home = store.keys()[0][0]
+    home = store.held()[0][0]
 
     def has_a_copy():
         replica.run("match", prompt + chain((str(random.random()), 1)))
-        blocks = [key for server, key in store.keys() if server is not home and len(key) == 45]
+        blocks = [key for server, key in store.held() if server is not home and len(key) == 45]
         return len(blocks) >= 16
 
     eventually(has_a_copy)
@@ -117,7 +117,7 @@ def test_the_library_walks_as_a_node_does(start, seed):
         expected = walks.reach(ids, held, forks, 0.0)
         answer = server.ask("FCALL", FUNCTION, 0, "walk", b" ".join(keys), "go")
         assert (answer[0], answer[6:]) == (held, expected.forks)
-        assert answer[2] <= answer[1] <= expected.shared  # the library may forget one next key
+        assert answer[1] == expected.shared >= answer[2]
         seen |= {n for n in range(4) if answer[n]}
         for block, key in zip(ids, keys, strict=True):
             if rng.random() < 0.5:  # which may be a second write of the block

@@ -50,7 +50,7 @@ def attach(replica, primary):
 
 def place(store):
     """The server with the one block, the other server, and the block's slot."""
-    ((owner, key),) = store.keys()
+    ((owner, key),) = store.held()
     return owner, store[store[0] is owner], owner.ask("CLUSTER", "KEYSLOT", key)
 
 
@@ -68,7 +68,7 @@ def test_a_restart_from_an_old_file_brings_no_replaced_write_back(cluster, start
     write(replica, "lost")
     server.kill()
     server.start()
-    assert len(store.keys()) == 1
+    assert len(store.held()) == 1
     assert settled_read(replica) == "absent"
     write(replica, "new")
 
@@ -121,7 +121,7 @@ def test_a_backup_costs_no_block(cluster, start, binary, tmp_path, servers):
     store = start(servers, "--repl-diskless-sync-delay", 1, "--repl-backlog-ttl", 1)
     replica = cluster.replica(store=store.url)
     write(replica, "kept")
-    ((server, _),) = store.keys()
+    ((server, _),) = store.held()
     command = [binary.with_name("valkey-cli"), "-p", str(server.port), "--rdb", tmp_path / "backup"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as backup:
         eventually(lambda: b"connected_slaves:1" in server.ask("INFO", "replication"))
@@ -161,7 +161,7 @@ def test_a_slot_that_migrates_is_refused_meanwhile_and_followed_after(cluster, s
     target.ask("CLUSTER", "SETSLOT", slot, "IMPORTING", name(source))
     source.ask("CLUSTER", "SETSLOT", slot, "MIGRATING", name(target))
     assert "migrating" in refusal(cluster, store.url)
-    source.ask("MIGRATE", target.host, target.port, store.keys()[0][1], 0, 5000)
+    source.ask("MIGRATE", target.host, target.port, store.held()[0][1], 0, 5000)
     assert not read(replica, "before")
     for server in (target, source):
         server.ask("CLUSTER", "SETSLOT", slot, "NODE", name(target))
@@ -255,4 +255,4 @@ def test_a_cluster_needs_the_documented_permissions_and_skips_no_check(cluster, 
     assert idle_times(parse_location(url), "mistyped") == [None, None]
     assert sum(idle_s is not None for idle_s in idle_times(parse_location(url), "g1")) == 1
     assert retire(parse_location(url), "g1") == [None, None]
-    assert not store.keys()
+    assert not store.held()

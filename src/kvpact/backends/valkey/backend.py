@@ -65,9 +65,7 @@ class ValkeyBackend:
         link.jobs[batch] = job
         link.lanes[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, link, job))
 
-    def settle(
-        self, node: str, task: Task, verdict: bytes, done: Callable[[], None]
-    ) -> None:
+    def settle(self, node: str, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
         for position in task.nodes[node]:
             code = verdict[min(position, len(verdict) - 1)]

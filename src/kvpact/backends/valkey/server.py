@@ -72,7 +72,13 @@ class _Connection(Connection):
 class Server:
     """One authenticated connection. Every method raises ServerError."""
 
-    def __init__(self, location: Location, address: str, timeout_s: float = TIMEOUT_S, on_last_address: Callable[[], None] = lambda: None) -> None:
+    def __init__(
+        self,
+        location: Location,
+        address: str,
+        timeout_s: float = TIMEOUT_S,
+        on_last_address: Callable[[], None] = lambda: None,
+    ) -> None:
         self.address = address
         self._location = location
         self._password = location.password or os.environ.get(PASSWORD_VARIABLE, "")

@@ -26,10 +26,14 @@ local traffic = bounded_table(4096) -- by fork point
 local function becomes_fork(block, ways, next_key)
   local ends, seen = tonumber(sub(ways, 1, 1)), sub(ways, 2)
   local second_key = next_key and seen ~= '' and seen ~= next_key
+  local first_key = seen
   if next_key then seen = next_key else ends = ends + 1 end
   local is_fork = second_key or ends + (seen == '' and 0 or 1) >= ENDS_TO_FORK
   local updated = is_fork and FORK or ends .. seen
   if updated ~= ways then call('HSET', block, 'ways', updated) end
+  if is_fork and first_key ~= '' then
+    traffic.set(block, {{key = first_key, at_ms = now_ms}, total = 0, at_ms = 0, copied_ms = 0})
+  end
   return is_fork
 end
 
