@@ -6,6 +6,7 @@ python -m simulation.membership --seeds 1000
 import argparse
 import os
 import sys
+from array import array
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
@@ -20,7 +21,7 @@ from kvpact.membership.fence import Fence
 from kvpact.membership.registry import ALIVE, DRAIN, RETIRED, Change, read_snapshot
 from kvpact.membership.steward import LEASE_OVER_S, Steward
 from kvpact.membership.storemap import RANGES, is_even
-from kvpact.store.index import Index, Write
+from kvpact.store.index import Index
 from kvpact.wire.store_messages import Offload
 from simulation.checks import Violation
 from simulation.clock import Clock
@@ -183,7 +184,7 @@ class World:
             self.clock.after(0.03, self.traffic, until_s, writes)
 
     def check_one_server(self, block):
-        servers = [n for n in self.living() if n.fence.find(block, 0) != codes.NODE_UNHEALTHY]
+        servers = [n for n in self.living() if n.fence.name(block)]
         if len(servers) > 1:
             raise Violation("one owner", f"{[n.address for n in servers]} serve one block")
 
@@ -193,22 +194,24 @@ class World:
         name = block[:-1] + bytes([generation])
         offload = Offload(self.rng.randbytes(16), generation_id(str(generation)), 1, 1, 8)
         staging = node.index.begin(offload, now)
-        write = staging if isinstance(staging, int) else node.fence.stage(staging, 0, name, 0, now)
-        if not isinstance(write, Write) or node.index.staged(write, 0, 0) != codes.STORED:
+        if isinstance(staging, int):
             return False
-        self.writes[write.stamp] = Written(begun_s, now)
-        self.history[name].append(self.writes[write.stamp])
-        node.index.settle(offload.tag, bytes([codes.STORED]), now)
+        arrival = node.index.stage(staging, [0], node.fence.names([name]), 0, now)
+        if node.index.staged(arrival, array("Q", [0]))[0] != codes.STORED:
+            return False
+        self.writes[staging.stamp] = Written(begun_s, now)
+        self.history[name].append(self.writes[staging.stamp])
+        node.index.settle(offload.tag, bytes([codes.STORED]))
         self.counts["stored"] += 1
         return True
 
     def read(self, node, block, begun_s, generation=None):
         generation = self.rng.randint(0, self.generation) if generation is None else generation
         name = block[:-1] + bytes([generation])
-        found = node.fence.find(name, node.index.order)
-        if not isinstance(found, Write):
+        _, found = node.index.find(node.fence.names([name]), node.index.order)
+        if not found:
             return False
-        served_s = self.writes[found.stamp].reported_s
+        served_s = self.writes[found[0][1].stamps[0]].reported_s
         if any(served_s < w.begun_s and w.reported_s < begun_s for w in self.history[name]):
             raise Violation("one write", f"{node.address} served a replaced write")
         if begun_s > self.retired_s.get(generation, inf):

@@ -111,5 +111,5 @@ class RawClient(RawLink):
         self.settle(tag)
 
     def get(self, block, size):
-        self.ask(Get(1, 0, Part(0, 0, size), [block], False))
+        self.ask(Get(1, 0, Part(0, 0, size), [block], False, counts=True))
         return self.slices[0] if self.slices else None

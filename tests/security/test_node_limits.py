@@ -13,8 +13,8 @@ from nonsense import Nonsense, mangle
 from raw import RawClient, RawLink, block_id, encode_frame
 
 from kvpact import codes
+from kvpact.store.clients import MAX_BACKLOG_BYTES
 from kvpact.store.session import STALL_S
-from kvpact.store.sessions import MAX_BACKLOG_BYTES
 from kvpact.wire.links import Refusal
 from kvpact.wire.proofs import PROTOCOL_VERSION, Challenge, Hello, Proof
 from kvpact.wire.store_messages import (

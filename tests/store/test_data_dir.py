@@ -11,11 +11,13 @@ import struct
 import subprocess
 import sys
 import threading
+from array import array
 from pathlib import Path
 
 import pytest
 from cluster import StoreNode, eventually
 from durable import durable_node, flip, restart, witness_of
+from indexes import served
 from raw import RawClient, block_id
 from xxhash import xxh3_64_intdigest
 
@@ -23,8 +25,7 @@ from kvpact import Reason, codes
 from kvpact.identity import digest
 from kvpact.store import directory, witness
 from kvpact.store.directory import DataDirectory
-from kvpact.store.index import Write
-from kvpact.wire.store_messages import Offload, Retire, first_stamp
+from kvpact.wire.store_messages import Offload, Retire, Settle, first_stamp
 
 A, B, C = map(block_id, "abc")
 OLD = b"o" * 16
@@ -117,6 +118,23 @@ def test_a_clean_stop_keeps_blocks_too(node):
         assert client.get(A, 3) == b"old"
 
 
+def test_a_clean_stop_takes_no_more_writes_and_waits_for_the_verdicts_on_complete_ones(node):
+    with RawClient(node.address) as client:
+        tag = client.put(A, b"new")
+        node.process.send_signal(signal.SIGTERM)
+
+        def refuses():
+            client.put(B, b"late", ranks=2)
+            return client.last.codes == bytes([codes.NODE_UNHEALTHY])
+
+        eventually(refuses)
+        client.ask(Settle(tag, bytes([codes.STORED]), id=1))
+    assert node.process.wait(10) == 0
+    restart(node)
+    with RawClient(node.address) as client:
+        assert client.get(A, 3) == b"new"
+
+
 @pytest.mark.parametrize("proof", ["kept", "lost"])
 def test_a_generation_stays_retired(node, proof):
     with RawClient(node.address) as client:
@@ -205,8 +223,8 @@ def test_a_refusal_at_start_loses_nothing(node, data):
     node.kill()
     assert "bytes of space" in refusal("--data-dir", data, "--capacity", "4000TiB")
     header = (data / "kvpact.json").read_bytes()
-    edit_header(data, kvpact_data_version=2)
-    assert "format version 2" in refusal("--data-dir", data)
+    edit_header(data, kvpact_data_version=3)
+    assert "format version 3" in refusal("--data-dir", data)
     (data / "kvpact.json").write_bytes(header)
     node.start()
     with RawClient(node.address) as client:
@@ -265,13 +283,18 @@ def test_a_wildcard_and_a_single_address_revoke_each_other(listener, tmp_path):
 
 def publish(index, block):
     offload = Offload(b"t" * 16, b"g" * 16, 3, 2, 600)
-    staging = index.begin(offload, 0)
+    index.clock_s = 7.5
+    staging = index.begin(offload, 0, b"i" * 16)
     for rank in range(2):
-        index.staged(index.stage(staging, 1, block, rank, 0), rank, 0xA0 + rank)
-    index.settle(offload.tag, bytes([codes.ABSENT, codes.STORED, codes.ABSENT]), 0)
+        index.staged(index.stage(staging, [1], [block], rank, 0), array("Q", [0xA0 + rank]))
+    index.settle(offload.tag, bytes([codes.ABSENT, codes.STORED, codes.ABSENT]))
 
 
-def test_format_version_1(data, listener):
+def ledger_of(mark, record):
+    return bytes([mark]).ljust(1 << 14, b"\0") + (b"\xff" * 4 + record).ljust(128 << 14, b"\0")
+
+
+def test_format_version_2(data, listener):
     """Written from docs/store.md. If this fails, the format needs a new version."""
     with DataDirectory(data, 4096, listener) as opened:
         publish(opened.index, A)
@@ -284,7 +307,7 @@ def test_format_version_1(data, listener):
     inodes = [p.stat().st_ino for p in (data, data / "kvpact.blocks", data / "kvpact.ledger")]
     assert len(bytes.fromhex(header.pop("nonce"))) == 16
     assert header == {
-        "kvpact_data_version": 1,
+        "kvpact_data_version": 2,
         "capacity_bytes": 4096,
         "address": f"127.0.0.1:{listener.getsockname()[1]}",
         "boot_id": Path("/proc/sys/kernel/random/boot_id").read_text().strip(),
@@ -292,13 +315,59 @@ def test_format_version_1(data, listener):
     }
     assert (data / "kvpact.blocks").stat().st_size == 4096
     assert (data / "kvpact.retired").read_bytes() == OLD.ljust(1 << 20, b"\0")
-    numbers = (first_stamp(b"t" * 16) + 1, 600, 1, 1, 3, 2, 1, 0xA0, 0xA1, 0, 1024)
-    entry = (A + b"g" * 16 + struct.pack("<QQQHHHIQQQQ", *numbers)).ljust(124, b"\0")
-    ledger = b"\1".ljust(1 << 14, b"\0") + (b"\xff" * 4 + entry).ljust(128 << 14, b"\0")
-    assert (data / "kvpact.ledger").read_bytes() == ledger
-    seal = xxh3_64_intdigest(entry, 1) ^ xxh3_64_intdigest(OLD)
+    body = b"g" * 16 + b"i" * 16 + struct.pack("<QHdI", 600, 2, 7.5, 0) + A
+    body = (body + struct.pack("<QQQQ", 0, first_stamp(b"t" * 16) + 1, 0xA0, 0xA1)).ljust(
+        119, b"\0"
+    )
+    assert (data / "kvpact.ledger").read_bytes() == ledger_of(2, b"\1" + b"\1\0\0\0" + body)
+    seal = xxh3_64_intdigest(b"\1\0", xxh3_64_intdigest(body, 1)) ^ xxh3_64_intdigest(OLD)
     expected = digest(text) + struct.pack("<QQ", seal, seal)
     assert witness.witness_path(listener).read_bytes() == expected
+
+
+def test_a_directory_of_format_version_1_opens_whole_and_stays_correct(node, data):
+    """The bytes are those that pinned version 1, with the block in two extents."""
+    node.kill()
+    edit_header(data, kvpact_data_version=1)
+    numbers = (1 << 62, 600, 1, 1, 3, 1, 2, 0xA0, 1024, 512, 0, 512)
+    record = (A + b"g" * 16 + struct.pack("<QQQHHHIQQQQQ", *numbers)).ljust(124, b"\0")
+    seal, content = xxh3_64_intdigest(record, 1) ^ xxh3_64_intdigest(OLD), os.urandom(600)
+    for path, written in {
+        data / "kvpact.ledger": ledger_of(1, record),
+        data / "kvpact.retired": OLD,
+        data / "kvpact.blocks": content[512:].ljust(1024) + content[:512],
+        witness_of(node.address): digest((data / "kvpact.json").read_bytes())
+        + struct.pack("<QQ", seal, seal),
+    }.items():
+        with open(path, "r+b") as file:
+            file.write(written)
+    for _ in range(2):
+        restart(node)
+        with RawClient(node.address) as client:
+            client.store(B, bytes(2000))
+            client.settle(client.put(A, b"aborted"), codes.CANCELLED)
+            assert client.get(A, 600) == content
+            client.put(C, b"retired", generation=OLD)
+            assert client.last.codes == bytes([codes.RETIRED])
+    assert json.loads((data / "kvpact.json").read_text())["kvpact_data_version"] == 2
+    with RawClient(node.address) as client:
+        client.put(A, b"complete, with no verdict")
+    restart(node)
+    with RawClient(node.address) as client:
+        assert (client.get(A, 3), client.get(B, 2000)) == (None, bytes(2000))
+
+
+def test_resuming_allocates_only_what_is_missing(data, listener, monkeypatch):
+    """Allocating takes time in proportion to the capacity."""
+    reopen(data, listener)
+    sizes, allocate = [], os.posix_fallocate
+    monkeypatch.setattr(os, "posix_fallocate", lambda *a: (sizes.append(a[2]), allocate(*a)))
+    reopen(data, listener)
+    assert not sizes
+    os.truncate(data / "kvpact.blocks", 0)
+    os.truncate(data / "kvpact.blocks", 4096)
+    reopen(data, listener)
+    assert sizes == [4096]
 
 
 def test_mangled_files_never_stop_a_start_or_change_what_is_served(data, listener, tmp_path):
@@ -307,7 +376,7 @@ def test_mangled_files_never_stop_a_start_or_change_what_is_served(data, listene
         shutil.rmtree(data, ignore_errors=True)
         with DataDirectory(data, 4096, listener) as opened:
             publish(opened.index, A)
-            before = opened.index.find(A, 9)
+            before = served(opened.index, [A])
         path = rng.choice([*sorted(data.iterdir()), witness.witness_path(listener)])
         with open(path, "r+b") as file:
             file.seek(rng.choice([0, 20, 30, 1 << 14]) + rng.randrange(100) * rng.randrange(2))
@@ -315,8 +384,7 @@ def test_mangled_files_never_stop_a_start_or_change_what_is_served(data, listene
                 file.truncate()
             else:
                 file.write(rng.choice([b"\0", b"\xff", b"[" * 5000, rng.randbytes(9)]))
-        found = reopen(data, listener).find(A, 9)
-        if isinstance(found, Write):
+        if found := served(reopen(data, listener), [A]):
             kept += 1
-            assert (found.stamp, found.extents) == (before.stamp, before.extents)
+            assert found == before
     assert 0 < kept < 40

@@ -1,53 +1,60 @@
-import itertools
 import random
 import tracemalloc
 from collections import OrderedDict
 
 import pytest
+from indexes import complete, held, run_of, store
 
-from kvpact.store.eviction import Policy
+from kvpact import codes
+from kvpact.store import published
+from kvpact.store.eviction import FLOOR_SHARE
+from kvpact.store.index import Index
 
 SIZE = 4096
 
 
 class Lru:
-    def __init__(self, capacity_bytes):
-        self.queue = OrderedDict()
+    def __init__(self, capacity_blocks):
+        self.capacity_blocks, self.blocks = capacity_blocks, OrderedDict()
 
-    def add(self, block, size, position, count):
-        self.queue[block] = size
-        self.touch(block)
+    def reload(self, blocks):
+        for block in blocks:
+            self.blocks.move_to_end(block)
 
-    def touch(self, block):
-        self.queue.move_to_end(block)
+    def offload(self, blocks):
+        self.blocks.update(dict.fromkeys(blocks))
+        self.reload(blocks)
+        while len(self.blocks) > self.capacity_blocks:
+            self.blocks.popitem(last=False)
 
-    def evict(self):
-        return self.queue.popitem(last=False)[0]
+
+class Node:
+    def __init__(self, capacity_blocks):
+        self.index = Index(capacity_blocks * SIZE)
+        self.blocks = self.index.published.segments
+
+    def reload(self, blocks):
+        self.index.published.touch(blocks, 0)
+
+    def offload(self, blocks):
+        if blocks:
+            self.index.settle(*complete(self.index, blocks, SIZE))
 
 
-def prefix_hits(chains, make_policy, capacity_blocks, node_count=1):
+def prefix_hits(chains, kind, capacity_blocks, node_count=1):
     """Each request reloads its stored prefix from independent nodes, and offloads the rest."""
-    share = capacity_blocks // node_count
-    nodes = [(make_policy(share * SIZE), set()) for _ in range(node_count)]
-    hits = 0
+    nodes, hits = [kind(capacity_blocks // node_count) for _ in range(node_count)], 0
     for chain in chains:
-        unbroken = True
-        for position, block in enumerate(chain):
-            policy, held = nodes[block[0] % node_count]
-            unbroken = unbroken and block in held
-            if unbroken:
-                hits += 1
-                policy.touch(block)
-                continue
-            if block not in held and len(held) == share:
-                held.remove(policy.evict())
-            held.add(block)
-            policy.add(block, SIZE, position, len(chain))
+        prefix = [*(b in nodes[b[0] % node_count].blocks for b in chain), False].index(False)
+        hits += prefix
+        for number, node in enumerate(nodes):
+            node.reload([b for b in chain[:prefix] if b[0] % node_count == number])
+            node.offload([b for b in chain[prefix:] if b[0] % node_count == number])
     return hits
 
 
 def gain_over_lru(chains, capacity_blocks, node_count=1):
-    ours, lru = (prefix_hits(chains, p, capacity_blocks, node_count) for p in (Policy, Lru))
+    ours, lru = (prefix_hits(chains, kind, capacity_blocks, node_count) for kind in (Node, Lru))
     return ours / lru
 
 
@@ -105,52 +112,113 @@ def test_is_never_much_worse_than_lru(workload, capacity_blocks, node_count):
 def test_unlearns_chat_when_blocks_seen_twice_become_worthless():
     rng = random.Random(3)
     before, after = chat(rng), read_twice(rng)
-    ours = prefix_hits(before + after, Policy, 800) - prefix_hits(before, Policy, 800)
+    ours = prefix_hits(before + after, Node, 800) - prefix_hits(before, Node, 800)
     assert ours >= 0.95 * prefix_hits(after, Lru, 800)
 
 
 def test_starts_as_lru():
-    policy = Policy(100 * SIZE)
-    policy.add(b"a", SIZE, 0, 1)
-    policy.touch(b"a")
-    for block in (b"b", b"c", b"d"):
-        policy.add(block, SIZE, 0, 1)
-    policy.touch(b"b")
-    assert [policy.evict() for _ in range(5)] == [b"a", b"c", b"d", b"b", None]
+    rng, index = random.Random(0), Index(4 * SIZE)
+    a, b, c, d = blocks = [rng.randbytes(16) for _ in range(4)]
+    for block in blocks:
+        store(index, [block], SIZE)
+    index.published.touch([b], 0)
+    for victim in (a, c, d, b):
+        assert held(index, [victim]) == [True]
+        store(index, run_of(rng, 1), SIZE)
+        assert held(index, [victim]) == [False]
 
 
-@pytest.mark.parametrize("capacity_bytes", [1, 1000, 1 << 20, 1 << 44])
-@pytest.mark.parametrize("seed", range(5))
-def test_every_held_block_is_evicted_exactly_once(seed, capacity_bytes):
-    rng, policy, held = random.Random(seed), Policy(capacity_bytes), {}
-    for _ in range(2000):
-        block = int(rng.paretovariate(0.3) % 500).to_bytes(16)
-        if block in held and rng.random() < 0.5:
-            policy.touch(block)
-        elif block in held and rng.random() < 0.2:
-            policy.remove(block)
-            del held[block]
-        else:
-            held[block] = max(1, capacity_bytes >> rng.randrange(12))
-            policy.add(block, held[block], 0, 1)
-        while sum(held.values()) > capacity_bytes:
-            del held[policy.evict()]
-    assert sorted(iter(policy.evict, None)) == sorted(held)
+@pytest.mark.parametrize("workload", [chat, agents_and_scans])
+def test_a_new_block_stays_until_a_tenth_of_the_capacity_has_been_written_after_it(workload):
+    node, written, new = Node(1600), 0, OrderedDict()
+    for chain in workload(random.Random(4)):
+        prefix = [*held(node.index, chain), False].index(False)
+        node.reload(chain[:prefix])
+        node.offload(chain[prefix:])
+        assert all(held(node.index, list(new)))
+        written += len(chain) - prefix
+        for block in chain[prefix:]:
+            new[block] = written
+            new.move_to_end(block)
+        while new and written - next(iter(new.values())) > 1600 * FLOOR_SHARE:
+            new.popitem(last=False)
+    assert written > 10 * 1600
 
 
-def test_memory_stays_flat_over_a_long_run_of_unique_blocks():
-    policy, names = Policy(100 * SIZE), itertools.count()
+def test_a_new_block_stays_even_if_every_other_was_read_after_it():
+    rng, index = random.Random(0), Index(100 * SIZE)
+    old = [rng.randbytes(16) for _ in range(100)]
+    for block in old:
+        store(index, [block], SIZE)
+    store(index, new := run_of(rng, 1), SIZE)
+    for _ in range(10):
+        index.published.touch(old, 0)
+        store(index, run_of(rng, 1), SIZE)
+    assert held(index, new) == [True]
 
-    def memory_after(writes):
-        for name in itertools.islice(names, writes):
-            if name >= 100:
-                policy.evict()
-            policy.add(name.to_bytes(16), SIZE, 0, 1)
-        return tracemalloc.get_traced_memory()[0]
 
+def test_staged_writes_are_refused_before_they_push_out_a_new_block():
+    rng, index = random.Random(0), Index(100 * SIZE)
+    complete(index, run_of(rng, 99), SIZE)
+    store(index, new := run_of(rng, 1), SIZE)
+    assert complete(index, run_of(rng, 1), SIZE)[1] == bytes([codes.STORE_FULL])
+    assert held(index, new) == [True]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_node_with_nothing_staged_takes_any_offload_that_fits(seed):
+    rng, index = random.Random(seed), Index(100 * SIZE)
+    for _ in range(200):
+        size = rng.choice([1, SIZE, 30 * SIZE, 100 * SIZE])
+        store(index, run_of(rng, rng.choice([1, min(100 * SIZE // size, 200)])), size)
+
+
+@pytest.mark.parametrize("walks", [False, True])
+def test_a_run_is_evicted_from_its_tail(walks):
+    rng, index = random.Random(0), Index(400 * SIZE)
+    chain, lengths = run_of(rng, 120), set()
+    for at in range(0, 120, 30):
+        if walks:
+            index.walk(chain[: at + 30], index.order, False, 0)
+        store(index, chain[at : at + 30], SIZE)
+        store(index, run_of(rng, 10), SIZE)
+    for _ in range(100):
+        store(index, run_of(rng, 7), SIZE)
+        assert (found := held(index, chain)) == sorted(found, reverse=True)
+        lengths.add(sum(found))
+    assert len(lengths) > 10 and 0 in lengths
+
+
+def test_a_walk_keeps_blocks_that_nobody_reloads():
+    rng, index = random.Random(0), Index(100 * SIZE)
+    store(index, prompt := run_of(rng, 10), SIZE)
+    for _ in range(100):
+        assert index.walk(prompt + run_of(rng, 1), index.order, False, 0).held == 10
+        store(index, run_of(rng, 20), SIZE)
+
+
+def test_a_walk_and_the_reload_after_it_are_one_sighting():
+    index = Index(100 * SIZE)
+    store(index, chain := run_of(random.Random(0), 10), SIZE)
+    index.walk(chain, index.order, False, 0)
+    for batch in (chain[:4], chain[4:]):
+        index.published.touch(batch, 0)
+    assert {index.published.segments[block].tier for block in chain} == {1}
+    index.published.touch(chain, 0)
+    assert {index.published.segments[block].tier for block in chain} == {2}
+
+
+@pytest.mark.parametrize("length", [1, 40])
+def test_its_own_memory_stays_within_its_share_however_small_the_blocks(length, monkeypatch):
+    for name in ("LISTING_EXTRA_BYTES", "GHOSTS_EXTRA_BYTES"):
+        monkeypatch.setattr(published, name, 200_000)
+    rng, index = random.Random(0), Index(2 << 20)
     tracemalloc.start()
     try:
-        early, late = memory_after(3000), memory_after(20_000)
+        for _ in range(12_000 // length):
+            store(index, chain := run_of(rng, length), 2048)
+            index.walk(chain + run_of(rng, 1), index.order, False, 0)
+        peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
-    assert late < 1.2 * early
+    assert peak < 400_000 + 0.05 * (2 << 20)

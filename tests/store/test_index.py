@@ -1,25 +1,27 @@
 """The index under random traffic, and what its ledger would give back after a kill anywhere."""
 
 import random
+from array import array
 from dataclasses import dataclass, field
 
 import pytest
+from indexes import complete, held, run_of, served, store
 
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
-from kvpact.store.index import CROWDED_EXPIRY_S, EXPIRY_S, Index, Write
-from kvpact.store.ledger import CELL_BYTES, Ledger, Unproven, digest_retired
+from kvpact.store.index import CROWDED_EXPIRY_S, EXPIRY_S, NOT_SERVED, Index
+from kvpact.store.ledger import CELL_BYTES, Ledger, Unproven
 from kvpact.wire.store_messages import Offload, first_stamp
 
-BLOCKS = [bytes([n]) * 16 for n in range(1, 7)]
-CELLS = 80
+BLOCKS = [bytes([n // 5] * 4 + [n] * 12) for n in range(1, 10)]  # two runs
+CELLS = 120
 
 
 class Disk:
     """A ledger's memory. `watch` is called at every instant at which a kill would differ."""
 
-    def __init__(self, watch=lambda: None):
-        self.memory = bytearray(CELLS * (1 + CELL_BYTES))
+    def __init__(self, watch=lambda: None, cells=CELLS):
+        self.memory = bytearray(cells * (1 + CELL_BYTES))
         self.seal = memoryview(bytearray(16)).cast("Q")
         self.retired = []
         self.watch = watch
@@ -29,22 +31,17 @@ class Disk:
 
         class Watched(Ledger):
             def begin_change(self, digest):
+                disk.watch()
                 super().begin_change(digest)
                 disk.watch()
 
             def end_change(self):
                 disk.watch()
                 super().end_change()
-                disk.watch()
 
-        def record_retired(generation):
-            ledger.begin_change(digest_retired([generation]))
-            self.retired.append(generation)
-            ledger.end_change()
-
-        ledger = Watched(memoryview(self.memory), self.seal)
-        index = Index(capacity_bytes, ledger, record_retired)
-        index.restore(ledger.load(self.retired), self.retired)
+        ledger = Watched(memoryview(self.memory), self.seal, self.retired.append)
+        index = Index(capacity_bytes, ledger)
+        index.restore(ledger.load(self.retired))
         return index
 
     def copy(self):
@@ -53,30 +50,15 @@ class Disk:
         return other
 
 
-def served(index):
-    found = [index.find(block, index.order) for block in BLOCKS]
-    return {w.block: (w.stamp, w.extents, list(w.sums)) for w in found if isinstance(w, Write)}
-
-
-def offload_of(rng, count, ranks, block_bytes, generation=b"g" * 16):
-    return Offload(rng.randbytes(16), generation, count, ranks, block_bytes)
-
-
-def complete(index, offload, block, now=0.0, position=0):
-    staging = index.begin(offload, now)
-    for rank in range(offload.ranks):
-        room = index.stage(staging, position, block, rank, now)
-        code = index.staged(room, rank, rank) if isinstance(room, Write) else room
-    return code
-
-
 @dataclass(eq=False)
 class Writer:
     offload: Offload
     blocks: list
-    unsent: list
+    if_absent: bool
+    unsent: list  # ranks and their batches of positions, which need not be the other ranks'
     in_flight: list = field(default_factory=list)
     completed: set = field(default_factory=set)
+    told: dict = field(default_factory=dict)  # the answer to the first claim of each position
 
 
 class Traffic:
@@ -84,93 +66,131 @@ class Traffic:
 
     def __init__(self, seed, durable):
         self.rng = random.Random(seed)
-        self.capacity_bytes = self.rng.choice([8, 24, 200]) * GRAIN_BYTES
+        self.capacity_bytes = self.rng.choice([12, 40, 2000]) * GRAIN_BYTES
+        self.lossless = self.capacity_bytes > 1000 * GRAIN_BYTES and seed % 2 and not durable
         self.disk = Disk(self.check_kill) if durable else None
         self.index = self.disk.open(self.capacity_bytes) if durable else Index(self.capacity_bytes)
         self.now = 0.0
         self.generation = b"a" * 16
-        self.writers, self.verdicts, self.lent = [], [], []
+        self.writers, self.verdicts, self.lent, self.stragglers = [], [], [], []
         self.order = {}  # of each complete write, by stamp
         self.stored = {}  # the generation of each write agreed stored, by stamp
         self.newest = {}  # the order of each block's last write agreed stored
         self.retired = set()
         self.hits = 0
 
-    def start(self):
+    def some_blocks(self):
         rng = self.rng
-        blocks = rng.sample(BLOCKS, rng.randint(1, 3))
-        size, ranks = rng.choice([1, 512, 1500]), rng.choice([1, 2, 9])
-        unsent = [(at, rank) for at in range(len(blocks)) for rank in range(ranks)]
+        if rng.random() < 0.3:
+            return rng.choices(BLOCKS, k=rng.randint(1, 4))
+        return BLOCKS[rng.randrange(len(BLOCKS)) :][: rng.randint(1, 6)]
+
+    def start(self):
+        rng, blocks = self.rng, self.some_blocks()
+        size, ranks = rng.choice([1, 512, 1500]), rng.choice([1, 2, 5])
+        unsent, positions = [], list(range(len(blocks)))
+        for rank in range(ranks):
+            cut = rng.choice([0, 0, rng.randrange(len(blocks))])
+            halves = [positions[:cut], positions[cut:]]
+            batches = halves if rng.random() < 0.9 else [positions[::2], positions[1::2]]
+            unsent += [(rank, batch) for batch in batches if batch]
         rng.shuffle(unsent)
-        offload = offload_of(rng, len(blocks), ranks, size, self.generation)
-        self.writers.append(Writer(offload, blocks, unsent))
+        offload = Offload(rng.randbytes(16), self.generation, len(blocks), ranks, size)
+        self.writers.append(Writer(offload, blocks, rng.random() < 0.2, unsent))
 
     def send(self):
-        writer = self.rng.choice(self.writers)
+        writer, index = self.rng.choice(self.writers), self.index
+        stamp = first_stamp(writer.offload.tag)
         while writer.unsent and self.rng.random() < 0.9:
-            at, rank = writer.unsent.pop()
-            staging = self.index.begin(writer.offload, self.now)
-            if not isinstance(staging, int):
-                room = self.index.stage(staging, at, writer.blocks[at], rank, self.now)
-                if isinstance(room, Write):
-                    writer.in_flight.append((room, at, rank))
+            rank, batch = writer.unsent.pop()
+            staging, claimed = index.begin(writer.offload, self.now), None
+            if isinstance(staging, int):
+                continue
+            blocks = [writer.blocks[at] if self.rng.random() < 0.99 else NOT_SERVED for at in batch]
+            if writer.if_absent:
+                claimed, stamps = index.claim(staging, batch, blocks, self.now)
+                for at, *answer in zip(batch, claimed, stamps, strict=True):
+                    if answer[0] <= codes.HIT:
+                        assert writer.told.setdefault(at, answer) == answer
+            writer.in_flight.append(index.stage(staging, batch, blocks, rank, self.now, claimed))
         while writer.in_flight and self.rng.random() < 0.9:
-            room, at, rank = writer.in_flight.pop()
-            if self.index.staged(room, rank, room.stamp ^ rank) == codes.STORED:
-                writer.completed.add(at)
-                self.order[room.stamp] = len(self.order) + 1
+            arrival = writer.in_flight.pop()
+            sums = array("Q", [stamp + at ^ arrival.rank for at in arrival.positions])
+            for at, code in zip(arrival.positions, index.staged(arrival, sums), strict=True):
+                if code == codes.STORED:
+                    assert at not in writer.completed
+                    writer.completed.add(at)
+                    self.order[stamp + at] = len(self.order) + 1
 
     def decide(self):
         writer = self.writers.pop(self.rng.randrange(len(self.writers)))
-        for room, _, _ in writer.in_flight:
-            self.index.release(room)
+        self.stragglers += writer.in_flight
         verdict = bytearray([codes.CANCELLED] * len(writer.blocks))
-        for at in writer.completed:
-            if self.rng.random() < 0.7:
+        chance = self.rng.choice([0.5, 1])
+        for at in sorted(writer.completed):
+            if self.rng.random() < chance:
                 stamp, block = first_stamp(writer.offload.tag) + at, writer.blocks[at]
                 verdict[at] = codes.STORED
                 self.stored[stamp] = writer.offload.generation
                 self.newest[block] = max(self.newest.get(block, 0), self.order[stamp])
-        if self.rng.random() < 0.9:
+        if self.lossless or self.rng.random() < 0.9:
             self.verdicts.append((writer.offload.tag, bytes(verdict)))
 
+    def read(self):
+        blocks, index = self.some_blocks(), self.index
+        if self.rng.random() < 0.5:
+            index.walk(blocks, index.order, False, self.now)
+            return
+        if found := served(index, blocks):
+            self.lent.append((index.published.lend(index.find(blocks, index.order)[1]), found))
+        index.published.touch(blocks, self.now)
+
     def restart(self):
-        before = served(self.index)
-        self.index, self.lent = self.disk.open(self.capacity_bytes), []
+        before = served(self.index, BLOCKS)
+        self.index, self.lent, self.stragglers = self.disk.open(self.capacity_bytes), [], []
         for writer in self.writers:
             writer.in_flight.clear()
             writer.unsent.clear()
-        assert served(self.index) == before
+        assert served(self.index, BLOCKS) == before
 
     def step(self):
         rng, index = self.rng, self.index
         choice = rng.random()
         if len(self.writers) < 3:
             self.start()
-        elif choice < 0.5:
+        elif choice < 0.45:
             self.send()
-        elif choice < 0.65:
+        elif choice < 0.6:
             self.decide()
-        elif choice < 0.85 and self.verdicts:
-            index.settle(*self.verdicts.pop(rng.randrange(len(self.verdicts))), self.now)
-        elif choice < 0.9:
-            self.now += rng.choice([0.1, 3])
+        elif choice < 0.78 and self.verdicts:
+            index.settle(*self.verdicts.pop(rng.randrange(len(self.verdicts))))
+        elif choice < 0.82 and not self.lossless:
+            self.now += rng.choice([0.1, 4])
             index.expire(self.now)
-        elif choice < 0.94 and isinstance(w := index.find(rng.choice(BLOCKS), index.order), Write):
-            w.holds += 1
-            self.lent.append(w)
-        elif choice < 0.98 and self.lent:
-            index.release(self.lent.pop())
-        elif 0.98 < choice < 0.985:
+        elif choice < 0.9:
+            self.read()
+        elif choice < 0.95 and self.lent:
+            index.published.take_back(self.lent.pop(rng.randrange(len(self.lent)))[0])
+        elif choice < 0.98 and self.stragglers:
+            index.broken_off(self.stragglers.pop())
+        elif 0.98 < choice < 0.985 and not self.lossless:
             index.retire(self.generation)
             self.retired.add(self.generation)
             self.generation = rng.randbytes(16)
         elif choice > 0.985 and self.disk:
             self.restart()
 
-    def check(self, index, others=()):
-        writes = {w.stamp: w.extents for w in others}
-        for block, (stamp, extents, sums) in served(index).items():
+    def check(self, index, alive):
+        writes = {}  # the extents of every write that a reader or a transfer may touch
+        if alive:
+            writes = {stamp: at for _, found in self.lent for stamp, at, _ in found.values()}
+            for arrival in self.in_flight():
+                staging = arrival.staging
+                pairs = zip(arrival.positions, arrival.outcome, strict=True)
+                positions = [at for at, code in pairs if code == codes.STAGED]
+                for at, start in zip(positions, arrival.starts, strict=True):
+                    writes[staging.stamp + at] = index.arena.slices([start], 0, staging.origin.size)
+        for block, (stamp, extents, sums) in served(index, BLOCKS).items():
             self.hits += 1
             assert stamp in self.stored and self.stored[stamp] not in self.retired
             assert self.order[stamp] == self.newest[block]
@@ -183,62 +203,109 @@ class Traffic:
             for grain in range(start, start + length, GRAIN_BYTES)
         ]
         assert len(set(grains)) == len(grains)
+        if self.lossless:
+            assert codes.ABSENT not in index.find(list(self.newest), index.order)[0]
 
     def check_kill(self):
         if hasattr(self, "hits"):
-            self.check(self.disk.copy().open(self.capacity_bytes), self.in_flight())
+            self.check(self.disk.copy().open(self.capacity_bytes), alive=False)
 
     def in_flight(self):
-        return [room for writer in self.writers for room, _, _ in writer.in_flight]
+        return [arrival for w in self.writers for arrival in w.in_flight] + self.stragglers
 
 
 @pytest.mark.parametrize("durable", [False, True])
-@pytest.mark.parametrize("seed", range(15))
+@pytest.mark.parametrize("seed", range(20))
 def test_only_the_newest_stored_write_is_served_and_no_space_leaks(seed, durable):
     traffic = Traffic(seed, durable)
     for _ in range(600):
         traffic.step()
-        traffic.check(traffic.index, traffic.lent + traffic.in_flight())
+        traffic.check(traffic.index, alive=True)
     assert traffic.hits
     index = traffic.index
-    for write in traffic.lent + traffic.in_flight():
-        index.release(write)
-    traffic.writers.clear()
-    index.expire(traffic.now + EXPIRY_S)
+    for loan, _ in traffic.lent:
+        index.published.take_back(loan)
+    for arrival in traffic.in_flight():
+        index.broken_off(arrival)
+    index.expire(traffic.now + EXPIRY_S + 1)
     index.retire(traffic.generation)
     stats = index.snapshot()
     assert (stats.used_bytes, stats.staged_bytes, stats.staged_writes, stats.blocks) == (0,) * 4
+    assert not index.published.holdings and not index.published.policy.held_segments
 
 
-def test_abandoned_writes_give_way_when_their_space_is_needed():
-    rng, index = random.Random(0), Index(GRAIN_BYTES)
-    assert complete(index, offload_of(rng, 1, 1, 1), BLOCKS[0]) == codes.STORED
-    assert complete(index, offload_of(rng, 1, 1, 1), BLOCKS[1], 1.0) == codes.STORE_FULL
-    later_s = CROWDED_EXPIRY_S + 0.1
-    assert complete(index, offload_of(rng, 1, 1, 1), BLOCKS[1], later_s) == codes.STORED
+def half_written(index, now=0.0):
+    staging = index.begin(Offload(b"h" * 16, b"g" * 16, 1, 2, 2), now)
+    index.staged(index.stage(staging, [0], BLOCKS[:1], 0, now), array("Q", [0]))
+    return staging.offload.tag
 
 
-def store(index, rng, block):
-    offload = offload_of(rng, 1, 1, 1)
-    assert complete(index, offload, block) == codes.STORED
-    index.settle(offload.tag, bytes([codes.STORED]), 0.0)
+def test_a_silent_incomplete_write_gives_way_when_its_space_is_needed():
+    index = Index(GRAIN_BYTES)
+    tag, later_s = half_written(index), CROWDED_EXPIRY_S + 0.1
+    assert index.hold(tag, 1) == codes.STAGED
+    assert complete(index, BLOCKS[1:2], now=later_s)[1] == bytes([codes.STORE_FULL])
+    assert complete(index, BLOCKS[1:2], now=1 + later_s)[1] == bytes([codes.STORED])
+    assert index.hold(tag, 4) == codes.ABSENT
 
 
-def test_a_full_ledger_evicts():
+def test_a_complete_write_outlasts_a_long_offload_and_a_broken_link_on_a_crowded_node():
+    index = Index(GRAIN_BYTES)
+    tag, verdict = complete(index, BLOCKS[:1])
+    for now in range(60 + 13):
+        if now < 60:
+            assert index.hold(tag, now) == codes.STAGED
+        index.expire(now)
+        assert complete(index, BLOCKS[1:2], now=now)[1] == bytes([codes.STORE_FULL])
+    index.settle(tag, verdict)
+    assert held(index, BLOCKS[:1]) == [True]
+
+
+def test_blocks_written_before_another_server_answered_are_dropped_and_later_ones_kept():
+    disk = Disk()
+    index = disk.open(1 << 20)
+    for second, block in enumerate(BLOCKS[:3]):
+        index.clock_s = second
+        store(index, [block])
+    index = disk.open(1 << 20)
+    index.clock_s = 1
+    tag, verdict = complete(index, BLOCKS[3:4])
+    index.drop_written_before(1.5)
+    index.settle(tag, verdict)
+    for seen in (index, disk.open(1 << 20)):
+        assert held(seen, BLOCKS[:4]) == [False, False, True, False]
+
+
+def test_long_offloads_and_their_fork_points_come_back_after_a_restart():
+    rng, disk = random.Random(0), Disk(cells=1000)
+    index, chain = disk.open(1 << 20), run_of(rng, 300)
+    store(index, chain)
+    for length in (5, 5, 128, 128, 200, 200):
+        index.walk(chain[:length] + run_of(rng, 1), index.order, False, 0)
+    index.drop(chain[250], served(index, chain[250:251])[chain[250]][0])
+    again = disk.open(1 << 20)
+    assert served(again, chain) == served(index, chain) and len(served(again, chain)) == 299
+    reach = again.walk(chain[:257], 0, False, 0)
+    assert (reach.held, reach.forks) == (250, [5, 128, 200])
+
+
+@pytest.mark.parametrize("length", [1, 7, 1000])
+def test_a_full_ledger_evicts(length):
     rng, disk = random.Random(0), Disk()
     index = disk.open(1 << 20)
-    for _ in range(300):
-        store(index, rng, rng.randbytes(16))
+    for _ in range(1000 // length):
+        store(index, run_of(rng, length))
     again = disk.open(1 << 20)
-    assert 0 < again.snapshot().blocks == index.snapshot().blocks < 300
+    assert 0 < again.snapshot().blocks == index.snapshot().blocks < 990
+    assert index.snapshot().used_bytes == index.snapshot().blocks * GRAIN_BYTES
 
 
 def test_a_ledger_that_is_one_change_behind_is_not_believed():
-    rng, disk = random.Random(0), Disk()
+    disk = Disk()
     index = disk.open(1 << 20)
-    store(index, rng, BLOCKS[0])
+    store(index, BLOCKS)
     earlier = bytes(disk.memory)
-    complete(index, offload_of(rng, 1, 1, 1), BLOCKS[0])
+    complete(index, BLOCKS[:1])
     disk.memory[:] = earlier
     with pytest.raises(Unproven):
         disk.open(1 << 20)
@@ -247,31 +314,31 @@ def test_a_ledger_that_is_one_change_behind_is_not_believed():
 def test_a_damaged_ledger_is_refused_or_reads_as_it_did():
     rng, disk = random.Random(0), Disk()
     index = disk.open(1 << 20)
-    for block in BLOCKS * 2:
-        store(index, rng, block)
-    complete(index, offload_of(rng, 1, 1, 1), BLOCKS[0])
+    for at in [*range(0, len(BLOCKS), 2)] * 2:
+        store(index, BLOCKS[at : at + 3])
+    complete(index, BLOCKS[:1])
     refused = 0
     for _ in range(1500):
         damaged = disk.copy()
         for _ in range(rng.randint(1, 3)):
-            at = rng.choice([rng.randrange(10), CELLS + rng.randrange(10 * CELL_BYTES)])
-            junk = rng.choice([b"\0", b"\1", b"\2", b"\0" * 4, rng.randbytes(8)])
+            at = rng.choice([rng.randrange(14), CELLS + rng.randrange(14 * CELL_BYTES)])
+            junk = rng.choice([b"\0", b"\1", b"\2", b"\3", b"\0" * 4, rng.randbytes(8)])
             damaged.memory[at : at + len(junk)] = junk
         try:
-            assert served(damaged.open(1 << 20)) == served(index)
+            assert served(damaged.open(1 << 20), BLOCKS) == served(index, BLOCKS)
         except Unproven:
             refused += 1
     assert 500 < refused < 1500
 
 
 def test_if_absent_does_not_wait_for_a_rewrite_but_replaces_an_orphan():
-    index, block = Index(16 * GRAIN_BYTES), BLOCKS[0]
+    index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:1]
 
-    def begin(tag):
-        return index.begin(Offload(bytes([tag]) * 16, b"g" * 16, 1, 1, GRAIN_BYTES), 0)
+    def claim(tag, now):
+        staging = index.begin(Offload(bytes([tag]) * 16, b"g" * 16, 1, 1, GRAIN_BYTES), 0)
+        return index.claim(staging, [0], blocks, now)[0][0]
 
-    for tag in (1, 2):
-        assert index.staged(index.stage(begin(tag), 0, block, 0, 0), 0, 0) == codes.STORED
-    index.settle(bytes([1]) * 16, codes.whole(codes.STORED), 0)
-    assert index.claim(begin(3), 0, block, 0.1)[0] == codes.HIT
-    assert index.claim(begin(4), 0, block, 1)[0] == codes.STAGED
+    store(index, blocks)
+    complete(index, blocks)
+    assert claim(3, 0.1) == codes.HIT
+    assert claim(4, 1) == codes.STAGED

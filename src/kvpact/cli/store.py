@@ -68,7 +68,7 @@ def run(arguments: argparse.Namespace) -> None:
         raise ValueError("--data-dir is empty; name a directory")
     if not 1 <= arguments.threads <= 256:
         raise ValueError(f"--threads is 1 to 256, not {arguments.threads}")
-    signal.signal(signal.SIGTERM, lambda *_: os._exit(0))  # workers may be in mid-copy
+    signal.signal(signal.SIGTERM, lambda *_: os._exit(0))  # until it serves
     if arguments.exit_with_parent:
         exit_with_parent()
     crashpoints.listen()
@@ -79,6 +79,7 @@ def run(arguments: argparse.Namespace) -> None:
     name = address.bound_address(arguments.listen, listener)
     scrapes = None if arguments.metrics is None else listen_for_scrapes(arguments.metrics)
     log_to_stderr(f"store {name}", "INFO")
+    data_dir = Path(arguments.data_dir).expanduser() if arguments.data_dir else None
     agent = None
     if arguments.join is not None:
         from kvpact.membership.location import parse_location
@@ -86,20 +87,22 @@ def run(arguments: argparse.Namespace) -> None:
         location = parse_location(arguments.join)
         from kvpact.membership.agent import Agent
 
-        agent = Agent(location, listener, arguments.advertise or name)
-    if arguments.data_dir:
-        directory = DataDirectory(Path(arguments.data_dir).expanduser(), capacity_bytes, listener)
+        agent = Agent(location, listener, arguments.advertise or name, capacity_bytes, data_dir)
+    server, resumed = None, False
+    if data_dir:
+        directory = DataDirectory(data_dir, capacity_bytes, listener)
         region, index = directory.region, directory.index
+        server, resumed = directory.server, directory.resumed
     else:
         region, index = Region.create("the store's arena", capacity_bytes), Index(capacity_bytes)
         revoke_witnesses(listener)
     loop = Loop()
     network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
     addresses = [arguments.advertise] if arguments.advertise else []
-    node = Node(network, listener, region, index, _boot_clock, addresses)
+    node = Node(network, listener, region, index, _boot_clock, addresses, server)
     index.stats.started_s = time.time()
     if agent:
-        agent.start(node)
+        agent.start(node, resumed)
     print(f"listening on {name}", flush=True)
     if scrapes:
         from kvpact.metrics.node import NodeMetrics
@@ -108,8 +111,16 @@ def run(arguments: argparse.Namespace) -> None:
         serve_scrapes(scrapes[0], NodeMetrics(node))
         print(f"metrics on http://{scrapes[1]}/metrics", flush=True)
     spare_the_collector()
+    signal.signal(signal.SIGTERM, lambda *_: loop.call_from_thread(node.stop))
     while True:
-        loop.run_once(node.turn())
+        sleep_s = node.turn()
+        # Only blocks in a directory outlive the process, so only they are worth waiting for.
+        if node.stopped if data_dir else node.stopping:
+            break
+        loop.run_once(sleep_s)
+    if agent:
+        agent.leave()
+    os._exit(0)  # workers may be in mid-copy
 
 
 def _boot_clock() -> float:

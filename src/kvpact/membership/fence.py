@@ -11,10 +11,9 @@ from functools import lru_cache
 from math import inf
 from typing import NamedTuple
 
-from kvpact import codes
 from kvpact.identity import ID_BYTES, digest
 from kvpact.membership.storemap import RANGES, StoreMap
-from kvpact.store.index import Index, Staging, Write
+from kvpact.store.index import Index
 
 _CLOSED = (0,) * RANGES
 
@@ -61,27 +60,8 @@ class Fence:
             self._index.retire(generation)
         self.tenure, self._retired = tenure, retired
 
-    def find(self, block: bytes, order: int) -> Write | int:
-        name = self.name(block)
-        return self._index.find(name, order) if name else codes.NODE_UNHEALTHY
-
-    def claim(self, staging: Staging, position: int, block: bytes, now: float) -> tuple[int, int]:
-        name = self.name(block)
-        if not name:
-            return codes.NODE_UNHEALTHY, 0
-        return self._index.claim(staging, position, name, now)
-
-    def stage(
-        self, staging: Staging, position: int, block: bytes, rank: int, now: float
-    ) -> Write | int:
-        name = self.name(block)
-        if not name:
-            return codes.NODE_UNHEALTHY
-        return self._index.stage(staging, position, name, rank, now)
-
-    def drop(self, block: bytes, stamp: int) -> None:
-        if name := self.name(block):
-            self._index.drop(name, stamp)
+    def names(self, blocks: Sequence[bytes]) -> list[bytes]:
+        return [self.name(block) or b"" for block in blocks]
 
     def name(self, block: bytes) -> bytes | None:
         """What the index calls the block, or None if this node may not serve it now."""

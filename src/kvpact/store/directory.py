@@ -19,8 +19,10 @@ import msgspec
 from kvpact.identity import ID_BYTES, digest
 from kvpact.memory import Region, available_bytes
 from kvpact.store.index import MAX_RETIRED, Index
-from kvpact.store.ledger import Entry, Ledger, Unproven, digest_retired, ledger_bytes
+from kvpact.store.ledger import Ledger, Unproven, digest_retired, ledger_bytes
+from kvpact.store.segment import Saved
 from kvpact.store.witness import (
+    replace_token,
     TOKEN_BYTES,
     create_witness,
     open_witness,
@@ -28,7 +30,7 @@ from kvpact.store.witness import (
 )
 from kvpact.wire.address import join_address
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # version 1 differs only in its records, which the ledger still reads
 HEADER, BLOCKS, LEDGER, RETIRED = FILES = (
     "kvpact.json",
     "kvpact.blocks",
@@ -58,6 +60,11 @@ class DataDirectory(ExitStack):
     """Locks the directory, and resumes from it or starts it afresh. `listener` is already bound,
     so no other node can serve the address meanwhile."""
 
+    region: Region
+    index: Index
+    resumed: bool
+    server: bytes  # a random name for these blocks, which is new whenever the node starts empty
+
     def __init__(self, path: Path, capacity_bytes: int, listener: socket.socket) -> None:
         super().__init__()
         self._path = path
@@ -79,19 +86,20 @@ class DataDirectory(ExitStack):
         self._check_names()
         self._retired = self._read_retired()
         try:
-            self._ledger, entries = self._resume()
-            log.info("resuming with %d blocks from %s", len(entries), self._path)
+            ledger, saved = self._resume()
+            self.resumed, blocks = True, sum(len(segment.ids) for segment in saved.segments)
+            log.info("resuming with %d blocks from %s", blocks, self._path)
         except Unproven as why:
-            self._ledger, entries = self._start_afresh(), []
+            self.resumed, ledger, saved = False, self._start_afresh(), Saved([], {}, self._retired)
             log.warning("starting empty in %s: %s", self._path, why)
         self._retired_fd = self._open(RETIRED)
         self.callback(os.close, self._retired_fd)
         self.region = Region(self._open(BLOCKS))
         self.callback(self.region.close)
-        self.index = Index(self._capacity_bytes, self._ledger, self._record_retired)
-        self.index.restore(entries, self._retired)
+        self.index = Index(self._capacity_bytes, ledger)
+        self.index.restore(saved)
 
-    def _resume(self) -> tuple[Ledger, list[Entry]]:
+    def _resume(self) -> tuple[Ledger, Saved]:
         text = self._read(HEADER, MAX_HEADER_BYTES)
         header = self._parse_header(text)
         if header.boot_id != BOOT_ID.read_text().strip():
@@ -109,16 +117,20 @@ class DataDirectory(ExitStack):
         seal = open_witness(self._listener, digest(text, size=TOKEN_BYTES))
         self._allocate()  # a tool may have punched holes since
         ledger = self._map_ledger(seal)
-        entries = ledger.load(self._retired)
+        saved = ledger.load(self._retired)
         revoke_witnesses(self._listener, keep_own=True)
-        return ledger, entries
+        self.server = bytes.fromhex(header.nonce)
+        if header.kvpact_data_version < FORMAT_VERSION:
+            header.kvpact_data_version = FORMAT_VERSION
+            replace_token(self._listener, self._write_header(header))
+        return ledger, saved
 
     def _parse_header(self, text: bytes) -> Header:
         if not any(map(self._status, FILES)):
             raise Unproven("the directory is new")
         try:
             version = msgspec.json.decode(text, type=_Versioned).kvpact_data_version
-            if version == FORMAT_VERSION:
+            if 1 <= version <= FORMAT_VERSION:
                 return msgspec.json.decode(text, type=Header)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             if text and not any(map(self._status, FILES[1:])):
@@ -127,7 +139,7 @@ class DataDirectory(ExitStack):
                 ) from None
             raise Unproven(f"the directory was damaged: {HEADER} cannot be read") from None
         raise ValueError(
-            f"{self._path} has data format version {version}, and this kvpact reads version "
+            f"{self._path} has data format version {version}, and this kvpact reads up to "
             f"{FORMAT_VERSION}; run the kvpact that wrote it, or remove its kvpact.* files"
         )
 
@@ -138,24 +150,28 @@ class DataDirectory(ExitStack):
             self._replace(RETIRED, b"".join(self._retired).ljust(RETIRED_BYTES, b"\0"))
             self._remove_data()  # new files, since a hard-linked copy may share the old ones
             self._allocate()
-            boot_id, nonce = BOOT_ID.read_text().strip(), os.urandom(TOKEN_BYTES).hex()
+            boot_id, self.server = BOOT_ID.read_text().strip(), os.urandom(ID_BYTES)
             header = Header(
                 FORMAT_VERSION,
                 self._capacity_bytes,
                 self._address(),
                 boot_id,
                 self._inodes(),
-                nonce,
+                self.server.hex(),
             )
-            text = msgspec.json.encode(header) + b"\n"
-            self._replace(HEADER, text)
+            token = self._write_header(header)
         except OSError as error:
             self._remove_data()
             message = f"cannot make the files in {self._path}: {error.strerror}"
             raise OSError(error.errno, message) from None
-        token = digest(text, size=TOKEN_BYTES)
         seal = create_witness(self._listener, token, digest_retired(self._retired))
         return self._map_ledger(seal)
+
+    def _write_header(self, header: Header) -> bytes:
+        """Returns the token by which the witness names it."""
+        text = msgspec.json.encode(header) + b"\n"
+        self._replace(HEADER, text)
+        return digest(text, size=TOKEN_BYTES)
 
     def _check_room(self) -> None:
         """Before anything is removed, so that a mistyped capacity loses nothing."""
@@ -177,10 +193,8 @@ class DataDirectory(ExitStack):
                 "lower --capacity",
             )
 
-    def _record_retired(self, generation: bytes) -> None:
-        self._ledger.begin_change(digest_retired([generation]))
+    def _append_retired(self, generation: bytes) -> None:
         os.pwrite(self._retired_fd, generation, len(self._retired) * ID_BYTES)
-        self._ledger.end_change()
         self._retired.append(generation)
         os.fdatasync(self._retired_fd)
 
@@ -208,7 +222,7 @@ class DataDirectory(ExitStack):
 
     def _map_ledger(self, seal: memoryview) -> Ledger:
         region = Region(self._open(LEDGER))
-        ledger = Ledger(region.view, seal)
+        ledger = Ledger(region.view, seal, self._append_retired)
         region.close()
         return ledger
 
@@ -228,7 +242,10 @@ class DataDirectory(ExitStack):
     def _allocate(self) -> None:
         for name, size in self._sizes.items():
             with open(self._open(name, os.O_CREAT), "r+b") as file:
-                os.posix_fallocate(file.fileno(), 0, size)
+                # Allocating visits every page, even of a file that lacks none: 1 s for 24 GiB.
+                status = os.fstat(file.fileno())
+                if min(status.st_size, status.st_blocks * 512) < size:
+                    os.posix_fallocate(file.fileno(), 0, size)
 
     def _remove_data(self) -> None:
         for name in (*self._sizes, "kvpact.new"):

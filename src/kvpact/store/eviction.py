@@ -1,49 +1,73 @@
-"""Chooses which block a full node drops: an LRU that learns whom to give a head start.
+"""Chooses which blocks a full node drops: an LRU that learns whom to give a head start.
 
 Blocks are sorted into tiers by how often the node has seen them, counting sightings from before an
-eviction. Each tier is an LRU queue with a lifetime, and the victim is the block whose last use plus
-its tier's lifetime comes first. With equal lifetimes that is plain LRU, which is how a node starts.
-The node counts at what age each tier's blocks are wanted again, evicted ones included, and twice a
-turnover shares its capacity out where it would have earned the most hits.
+eviction. Each tier is an LRU queue with a lifetime, and the victim is the segment whose last use
+plus its tier's lifetime comes first. With equal lifetimes that is plain LRU, which is how a node
+starts. The node counts at what age each tier's blocks are wanted again, evicted ones included, and
+twice a turnover shares its capacity out where it would have earned the most hits.
 
-Nodes never talk, yet keep whole prefixes. A block is wanted whenever its successor in a chain is,
-so it was seen at least as often and as lately; lifetimes never fall with the tier; and every node
-learns them from a hashed sample of the same traffic.
+A chain goes from its tail. A block is wanted whenever its successor is, so it was seen at least as
+often and as lately; lifetimes never fall with the tier; and of blocks used together, the later
+ones are queued first.
 
-The clock is the count of bytes written. A turnover is one capacity of it.
+Whatever has been learned, a new block is spared until a tenth of the capacity has been written
+after it.
+
+The clock is the count of bytes published. A turnover is one capacity of it.
 """
 
 from collections import OrderedDict
 from typing import NamedTuple
 
+from kvpact.identity import ID_BYTES
+from kvpact.store.segment import Segment, common_length
+
 TIERS = 5
+FLOOR_SHARE = 0.1
 HORIZON_TURNOVERS = 8
 """The greatest age at which reuse is counted, and so the longest lifetime."""
 STEPS_PER_TURNOVER = 4
 PLANS_PER_TURNOVER = 2
 HALF_LIFE_TURNOVERS = 6
-HALF_LIFE_BLOCKS = 600
+HALF_LIFE_SEGMENTS = 600
 """Old traffic counts half after both have been written, so a small node still has a fair sample."""
-GHOSTS_PER_BLOCK = 7
-MAX_EXTRA_GHOSTS = 1 << 18
-"""The most evicted blocks remembered, beyond one for each block held: about 50 MB."""
+GHOST_TURNOVERS = 7
+GHOST_COST_BYTES = 500  # of the node's own memory, and one more for each of its blocks
 
 _STEPS = HORIZON_TURNOVERS * STEPS_PER_TURNOVER
 _NEXT_TIER = (*range(1, TIERS), TIERS - 1)
+_SPARED = TIERS  # the queue of victims that are still too new
+
+
+class _Ghost(NamedTuple):
+    """An evicted segment, filed under its first block."""
+
+    last_bytes: bytes  # of each block's id: enough to tell how much of it has come back
+    tier: int
+    used_at: int
+    evicted_at: int
+
+
+def _last_bytes(ids: list[bytes]) -> bytes:
+    return b"".join(ids)[ID_BYTES - 1 :: ID_BYTES]
 
 
 class Policy:
-    """Tracks one node's published blocks. Every call takes constant time."""
+    """Tracks one node's published segments."""
 
-    def __init__(self, capacity_bytes: int) -> None:
+    def __init__(self, capacity_bytes: int, ghost_memory_bytes: int) -> None:
+        self._capacity_bytes = capacity_bytes
+        self._floor_bytes = int(capacity_bytes * FLOOR_SHARE) + 1
         self._step_bytes = max(1, capacity_bytes // STEPS_PER_TURNOVER)
         self._plan_every_bytes = max(1, capacity_bytes // PLANS_PER_TURNOVER)
         self._clock = 0
-        self._held_bytes = 0
-        self._held: dict[bytes, tuple[int, int]] = {}  # block: tier, size
-        self._queues: list[OrderedDict[bytes, int]] = [OrderedDict() for _ in range(TIERS)]
-        self._ghosts: OrderedDict[bytes, int] = OrderedDict()  # block: last use * TIERS + tier
-        self._ghost_limit = 0
+        self.held_bytes = 0
+        self.held_segments = 0
+        # The parts of a segment that was split share its turn, in the order of their chain.
+        self._queues = [OrderedDict[int, list[Segment]]() for _ in range(TIERS + 1)]
+        self._turns = 0
+        self._ghosts: OrderedDict[bytes, _Ghost] = OrderedDict()
+        self._ghost_room_bytes = ghost_memory_bytes  # what is left of it
 
         # Decaying sums of bytes: written, entering each tier, and wanted again at each age.
         self._written = 0.0
@@ -52,90 +76,139 @@ class Policy:
         self._planned_at = 0
         self._lifetimes = [0] * TIERS
 
-        # This queue supplies the victims, for as long as its oldest was used by this time.
-        self._victim_tier = 0
-        self._victims_until = -1
+    def remembers(self, block: bytes) -> bool:
+        return block in self._ghosts
 
-    def add(self, block: bytes, size: int, position: int, count: int) -> None:
-        """A write of the block was published. Its place in its operation plays no part."""
-        held = self._held.get(block)
-        if held is not None:
-            self._held_bytes += size - held[1]
-            self._held[block] = held[0], size
-            self.touch(block)
-            return
-        self._held_bytes += size
-        self._clock += size
-        ghost = self._ghosts.pop(block, None)
-        tier = 0 if ghost is None else self._count_reuse(ghost % TIERS, ghost // TIERS, size)
-        self._held[block] = tier, size
-        self._queues[tier][block] = self._clock
-        self._entered[tier] += size
+    def sort(self, segment: Segment) -> list[Segment]:
+        """Give a new segment its tier, splitting it where its blocks differ in their past."""
+        ghosts = self._ghosts
+        if ghosts.keys().isdisjoint(segment.ids):
+            return [segment]
+        parts = []
+        while True:
+            ids = segment.ids
+            if ghost := ghosts.pop(ids[0], None):
+                self._ghost_room_bytes += GHOST_COST_BYTES + len(ghost.last_bytes)
+                count = common_length(ghost.last_bytes, _last_bytes(ids))
+            else:
+                count = next((at for at, block in enumerate(ids) if block in ghosts), len(ids))
+            rest = segment.split(count) if count < len(ids) else None
+            if ghost:
+                segment.tier = self._count_reuse(ghost.tier, ghost.used_at, segment.total_bytes)
+            parts.append(segment)
+            if rest is None:
+                return parts
+            segment = rest
+
+    def add(self, segments: list[Segment], earlier: list[Segment]) -> None:
+        """An offload was published. `earlier` are held segments that come before it in its run."""
+        for segment in segments:
+            size = segment.total_bytes
+            self._clock += size
+            self.held_bytes += size
+            self._entered[segment.tier] += size
+        self.held_segments += len(segments)
+        for segment in reversed(segments):
+            segment.kept_until = self._clock + self._floor_bytes
+            self._enqueue(segment)
+        for segment in reversed(earlier):
+            self._dequeue(segment)
+            self._enqueue(segment)
         if self._clock - self._planned_at >= self._plan_every_bytes:
             self._plan()
 
-    def touch(self, block: bytes) -> None:
-        """A held block was reloaded, or offered again."""
-        tier, size = self._held[block]
-        tier = self._count_reuse(tier, self._queues[tier].pop(block), size)
-        self._held[block] = tier, size
-        self._queues[tier][block] = self._clock
-        self._entered[tier] += size
+    def touch(self, segments: list[Segment]) -> None:
+        """A stretch of a chain was matched, reloaded or offered again."""
+        for segment in reversed(segments):
+            size = segment.total_bytes
+            self._dequeue(segment)
+            segment.tier = self._count_reuse(segment.tier, segment.used_at, size)
+            self._entered[segment.tier] += size
+            self._enqueue(segment)
 
-    def remove(self, block: bytes) -> None:
-        """Forgets a held block that was dropped for another cause."""
-        tier, size = self._held.pop(block)
-        del self._queues[tier][block]
-        self._held_bytes -= size
+    def split(self, head: Segment, tail: Segment) -> None:
+        parts = self._queues[head.queue][head.turn]
+        parts.insert(parts.index(head) + 1, tail)
+        self.held_segments += 1
 
-    def evict(self) -> bytes | None:
-        """Chooses a victim, stops tracking it and returns it. None if no block is held."""
-        if not self._held:
-            return None
-        queue = self._queues[self._victim_tier]
-        if not queue or queue[next(iter(queue))] > self._victims_until:
-            queue = self._choose_queue()
-        block, used_at = queue.popitem(False)
-        tier, size = self._held.pop(block)
-        self._held_bytes -= size
+    def remove(self, segment: Segment, remember: bool) -> None:
+        """`remember` if its blocks may come back, and would then be worth more than new ones."""
+        self._dequeue(segment)
+        self.held_bytes -= segment.total_bytes
+        self.held_segments -= 1
         ghosts = self._ghosts
-        ghosts[block] = used_at * TIERS + tier
-        if len(ghosts) > self._ghost_limit:
-            ghosts.popitem(False)
-            if len(ghosts) > self._ghost_limit:  # the limit fell; catch up without a stall
-                ghosts.popitem(False)
-        return block
+        if remember and segment.ids[0] not in ghosts:
+            ghost = _Ghost(_last_bytes(segment.ids), segment.tier, segment.used_at, self._clock)
+            ghosts[segment.ids[0]] = ghost
+            self._ghost_room_bytes -= GHOST_COST_BYTES + len(ghost.last_bytes)
+        horizon = self._clock - GHOST_TURNOVERS * self._capacity_bytes
+        while ghosts and (
+            self._ghost_room_bytes < 0 or next(iter(ghosts.values())).evicted_at < horizon
+        ):
+            self._ghost_room_bytes += GHOST_COST_BYTES + len(ghosts.popitem(False)[1].last_bytes)
+
+    def victim(self) -> Segment | None:
+        """The segment whose tail should go next. None if all are too new."""
+        spared = self._queues[_SPARED]
+        if spared and (oldest := next(iter(spared.values()))[-1]).kept_until <= self._clock:
+            return oldest
+        while queue := self._soonest_queue():
+            turn, parts = next(iter(queue.items()))
+            if parts[-1].kept_until <= self._clock:
+                return parts[-1]
+            spared[turn] = queue.pop(turn)
+            for part in parts:
+                part.queue = _SPARED
+        return None
+
+    def last_resort(self, incoming_bytes: int) -> Segment | None:
+        """When there is no victim: the oldest new segment, if the write that needs its space
+        completes the tenth, or if one offload alone has filled much of the node. Otherwise staged
+        writes fill the node, and their verdicts will move the clock on."""
+        lasts = (parts[-1] for parts in self._queues[_SPARED].values())
+        if self.held_bytes > self._capacity_bytes // 2:
+            return min(lasts, key=lambda segment: segment.kept_until)
+        oldest = next(lasts, None)
+        return oldest if oldest and oldest.kept_until <= self._clock + incoming_bytes else None
+
+    def _enqueue(self, segment: Segment) -> None:
+        self._turns += 1
+        segment.queue, segment.turn, segment.used_at = segment.tier, self._turns, self._clock
+        self._queues[segment.tier][self._turns] = [segment]
+
+    def _dequeue(self, segment: Segment) -> None:
+        queue = self._queues[segment.queue]
+        parts = queue[segment.turn]
+        if len(parts) == 1:
+            del queue[segment.turn]
+        else:
+            parts.remove(segment)
 
     def _count_reuse(self, tier: int, used_at: int, size: int) -> int:
-        """Records that a block was wanted again, and returns its new tier."""
+        """Records that blocks were wanted again, and returns their new tier."""
         step = (self._clock - used_at) // self._step_bytes
         if step < _STEPS:
             self._reused[tier][step] += size
         return _NEXT_TIER[tier]
 
-    def _choose_queue(self) -> OrderedDict[bytes, int]:
-        soonest = runner_up = self._clock + self._lifetimes[-1] + 1
-        for tier, queue in enumerate(self._queues):
-            due = (queue[next(iter(queue))] if queue else self._clock) + self._lifetimes[tier]
-            if queue and due < soonest:
-                self._victim_tier, soonest, due = tier, due, soonest
-            if due < runner_up:
-                runner_up = due
-        self._victims_until = runner_up - self._lifetimes[self._victim_tier]
-        return self._queues[self._victim_tier]
+    def _soonest_queue(self) -> OrderedDict[int, list[Segment]] | None:
+        soonest, soonest_due = None, 0
+        for queue, lifetime in zip(self._queues, self._lifetimes, strict=False):
+            if queue:
+                due = queue[next(iter(queue))][0].used_at + lifetime
+                if soonest is None or due < soonest_due:
+                    soonest, soonest_due = queue, due
+        return soonest
 
     def _plan(self) -> None:
         self._written += self._clock - self._planned_at
         self._planned_at = self._clock
         # What is held, not the capacity: staged writes take a share of that.
-        room = self._written * self._held_bytes / self._step_bytes
+        room = self._written * self.held_bytes / self._step_bytes
         steps = _rising_lifetimes(room, self._entered, self._reused)
         self._lifetimes = [int(step * self._step_bytes) for step in steps]
-        self._victims_until = -1
-        held = len(self._held)
-        self._ghost_limit = min(GHOSTS_PER_BLOCK * held, held + MAX_EXTRA_GHOSTS)
 
-        half_life = HALF_LIFE_TURNOVERS + HALF_LIFE_BLOCKS / held
+        half_life = HALF_LIFE_TURNOVERS + HALF_LIFE_SEGMENTS / self.held_segments
         decay = 0.5 ** (1 / (half_life * PLANS_PER_TURNOVER))
         self._written *= decay
         self._entered = [size * decay for size in self._entered]

@@ -5,24 +5,31 @@ by when they became complete. A complete write hides all earlier ones until its 
 publishing or expiring it drops them, and aborting it uncovers them. So a reader never gets a
 write that a later `stored` one replaced, even if that verdict never arrives.
 
-With a ledger, it shows a write exactly while that write is published and nothing hides it.
+A complete write may have been agreed `stored`, so nothing but EXPIRY_S of silence ends it early.
+Persistence shows a write exactly while that write is published and nothing hides it.
+
+Every call takes a batch of blocks. When they are all in the same state, which is the usual case,
+it decides once for all of them.
 """
 
 from array import array
 from collections import OrderedDict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
+from itertools import compress, repeat
+from math import inf
 
-from msgspec import Struct, field
+from msgspec import Struct
 
 from kvpact import codes
-from kvpact.sizes import Extent
-from kvpact.store.arena import Arena, footprint
-from kvpact.store.eviction import Policy
-from kvpact.store.ledger import Entry, Ledger
-from kvpact.wire.store_messages import NodeStats, Offload, first_stamp
+from kvpact.store.arena import Arena, Numbers, footprint
+from kvpact.store.published import Published, Stretch
+from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
+from kvpact.store.staging import Staging, Writes
+from kvpact.wire.store_messages import NodeStats, Offload, Reach, first_stamp
 
-EXPIRY_S = 10.0  # an offload that has sent nothing for this long is abandoned
-CROWDED_EXPIRY_S = 2.0  # the same, when its space is needed
+EXPIRY_S = 15.0  # outlasts the gap between two holds, a link broken for 10 s, and dialling again
+CROWDED_EXPIRY_S = 2.0  # for an offload with no complete write, when its space is needed
+CROWDED_SCAN_GAP_S = 0.1
 MAX_TOMBSTONES = 1 << 16
 MAX_RETIRED = 1 << 16
 MAX_OPEN_POSITIONS = 1 << 19
@@ -32,89 +39,70 @@ MAX_RIVALS = 4096  # complete writes of one block that await their verdicts
 # overtakes a rival that has gone quiet. Anyone overtakes one that stays so.
 OVERTAKE_S = 0.15
 ABANDONED_CLAIM_S = 0.5
-AGE_SMOOTHING = 0.02
+
+NOT_SERVED = b""
+"""Stands for the id of a block that is not this node's to serve."""
+_HIDDEN = b"hidden"  # stands for the id of a block that a write in doubt hides
+_MISS_CODES = {NOT_SERVED: codes.NODE_UNHEALTHY, _HIDDEN: codes.RIVAL_WRITE}
+_STAGED, _STORED, _HIT, _ABSENT = (
+    bytes([code]) for code in (codes.STAGED, codes.STORED, codes.HIT, codes.ABSENT)
+)
 
 
-class Write(Struct, eq=False, gc=False):
-    block: bytes
-    stamp: int
-    generation: bytes
-    size: int
-    extents: list[Extent]
-    sums: "array[int]"  # one a rank
-    staging: "Staging | None" = None  # until the verdict, or until a later write replaces it
-    begun: int = 0  # ranks whose slice has started to arrive, as bits
-    missing: int = 0  # slices that have not arrived in full
-    order: int = 0  # rises with each write that becomes complete
-    holds: int = 1  # the index and each transfer hold the space
-    published_s: float = 0.0
+class Arrival(Struct, gc=False):
+    """One rank's slices of a batch, between `stage` and `staged`."""
 
-
-class Staging(Struct, eq=False, gc=False):
-    """One offload's blocks on this node, by position."""
-
-    offload: Offload
-    stamp: int
-    heard_s: float
-    progress_s: float
-    writes: dict[int, Write] = field(default_factory=dict)
-    answers: dict[int, tuple[int, int]] = field(default_factory=dict)  # code and stamp, once made
-    claimed: list[bytes] = field(default_factory=list)
-
-
-def _entry(w: Write, position: int, count: int) -> Entry:
-    return Entry(
-        w.block, w.generation, w.stamp, w.size, w.order, position, count, w.sums, w.extents
-    )
+    staging: Staging
+    rank: int
+    positions: list[int]
+    outcome: bytearray  # STAGED for each slice that has room
+    starts: Numbers  # of those slices' blocks
 
 
 class Index:
-    def __init__(
-        self,
-        capacity_bytes: int,
-        ledger: Ledger | None = None,
-        record_retired: Callable[[bytes], None] | None = None,
-    ) -> None:
-        self._ledger = ledger
-        self._record_retired = record_retired
+    def __init__(self, capacity_bytes: int, persistence: Persistence | None = None) -> None:
         self.arena = Arena(capacity_bytes)
         self.stats = NodeStats(capacity_bytes=capacity_bytes)
-        self.order = 0
-        self._policy = Policy(capacity_bytes)
-        self._published: dict[bytes, Write] = {}
-        self._published_bytes = 0
-        self._in_doubt: dict[bytes, list[Write]] = {}  # complete writes, oldest first
+        self.published = Published(self.arena, self.stats, persistence)
+        self.order = 0  # of the writes that last became complete
+        self.clock_s = 0.0
+        """The owner keeps this at the time on a clock that outlasts pauses and restarts. Every
+        `now`, in contrast, stands still while the node does, so that a pause expires nothing."""
+        self._persistence = persistence
+        self._in_doubt: dict[bytes, tuple[Writes, ...]] = {}  # complete writes, oldest first
         self._claims: dict[bytes, Staging] = {}
-        self._stagings: OrderedDict[bytes, Staging] = OrderedDict()
+        self._stagings: OrderedDict[bytes, Staging] = OrderedDict()  # the longest silent first
         self._open_positions = 0
+        self._scanned_s = -inf
         self._tombstones: OrderedDict[bytes, None] = OrderedDict()
         self._retired: set[bytes] = set()
+        self._oldest_s = inf  # nothing that it holds or stages was written before this
 
-    def restore(self, entries: list[Entry], retired: Iterable[bytes]) -> None:
-        """Take up what the ledger of a new index holds."""
-        self._retired.update(retired)
-        self.arena.occupy(extent for entry in entries for extent in entry.extents)
-        for e in entries:
-            write = Write(e.block, e.stamp, e.generation, e.size, e.extents, e.sums)
-            self.order = write.order = e.order
-            self._list(write, e.position, e.blocks)
-        for entry in entries:
-            if entry.generation in self._retired:
-                self.drop(entry.block, entry.stamp)
+    @property
+    def awaits_verdicts(self) -> bool:
+        return bool(self._in_doubt)
+
+    def restore(self, saved: Saved) -> None:
+        """Take up what a new index's persistence holds."""
+        self._retired.update(saved.retired)
+        self.published.restore(saved)
+        self.published.drop_where(lambda segment: segment.origin.generation in self._retired)
+        self._oldest_s = min((s.origin.written_s for s in saved.segments), default=inf)
 
     def snapshot(self) -> NodeStats:
         stats = self.stats
-        stats.blocks = len(self._published)
+        stats.blocks = len(self.published.segments)
         stats.used_bytes = self.arena.capacity_bytes - self.arena.free_bytes
         return stats
 
-    def begin(self, offload: Offload, now: float) -> Staging | int:
+    # Writing
+
+    def begin(self, offload: Offload, now: float, identity: bytes = NO_IDENTITY) -> Staging | int:
         """The offload's record, or the code that all its blocks get."""
         if staging := self._stagings.get(offload.tag):
             if staging.offload != offload:
                 return codes.PEER_MISMATCH
-            staging.heard_s = now
-            self._stagings.move_to_end(offload.tag)
+            self.hold(offload.tag, now)
         elif offload.generation in self._retired:
             return codes.RETIRED
         elif offload.tag in self._tombstones:
@@ -122,93 +110,131 @@ class Index:
         if self._open_positions + STAGING_POSITIONS * len(self._stagings) > MAX_OPEN_POSITIONS:
             return codes.STORE_FULL
         if staging is None:
-            staging = Staging(offload, first_stamp(offload.tag), now, now)
+            size, ranks = offload.block_bytes, offload.ranks
+            origin = Origin(offload.generation, identity, size, ranks, self.clock_s)
+            staging = Staging(offload, origin, first_stamp(offload.tag), now, now)
             self._stagings[offload.tag] = staging
+            self._oldest_s = min(self._oldest_s, self.clock_s)
         return staging
 
-    def claim(self, staging: Staging, position: int, block: bytes, now: float) -> tuple[int, int]:
-        """Whether an `if_absent` write is needed. Decided once, so that all ranks hear the same."""
-        if answer := staging.answers.get(position):
-            return answer
-        in_doubt = self._in_doubt.get(block)
-        # A rival that rewrites the block leaves it here whatever its verdict, unless none comes.
-        oldest = in_doubt[0].staging if in_doubt else None
-        in_time = oldest is None or now - oldest.progress_s < ABANDONED_CLAIM_S
-        if in_time and (present := self._published.get(block)):
-            self._policy.touch(block)
-            return self._answer(staging, position, codes.HIT, present.stamp)
-        rival = self._claims.get(block) or (in_doubt[-1].staging if in_doubt else None)
-        if rival and rival is not staging:
-            first = staging.offload.tag < rival.offload.tag
-            if now - rival.progress_s < (OVERTAKE_S if first else ABANDONED_CLAIM_S):
-                return codes.RIVAL_WRITE, 0
-        self._claims[block] = staging
-        staging.claimed.append(block)
-        staging.progress_s = now
-        return self._answer(staging, position, codes.STAGED, 0)
-
-    def stage(
-        self, staging: Staging, position: int, block: bytes, rank: int, now: float
-    ) -> Write | int:
-        """Room for one slice, held until `staged`, or why there is none."""
-        staging.progress_s = now
-        write = staging.writes.get(position)
-        if write is None:
-            code, _ = staging.answers.get(position, (codes.STAGED, 0))
-            if code != codes.STAGED:
-                return max(code, codes.INCOMPLETE_WRITE)
-            write = self._new_write(staging, position, block, now)
-            if write is None:
-                return self._answer(staging, position, codes.STORE_FULL, 0)[0]
-        elif write.begun >> rank & 1 or write.block != block or write.staging is None:
-            return codes.INCOMPLETE_WRITE
-        write.begun |= 1 << rank
-        write.holds += 1
-        return write
-
-    def staged(self, write: Write, rank: int, checksum: int) -> int:
-        """A slice has arrived in full. STORED means that it was the write's last."""
-        self.release(write)
-        if write.staging is None:
-            return codes.INCOMPLETE_WRITE
-        write.sums[rank] = checksum
-        write.missing -= 1
-        if write.missing:
-            return codes.STAGED
-        rivals = self._in_doubt.setdefault(write.block, [])
-        if len(rivals) >= MAX_RIVALS:
-            return codes.RIVAL_WRITE
-        self.order = write.order = self.order + 1
-        rivals.append(write)
-        if self._ledger:
-            self._ledger.hide(write.block)
-        return codes.STORED
-
-    def settle(self, tag: bytes, verdict: bytes, now: float) -> None:
-        if max(verdict) > codes.HIT:
-            self._bury(tag)
-        staging = self._stagings.get(tag)
-        if staging is None:
-            return
-        self._close(staging)
-        for position, write in staging.writes.items():
-            if write.staging is None:
-                continue
-            if write.order and position < len(verdict) and verdict[position] == codes.STORED:
-                self._publish(write, position, staging.offload.count, now)
-            else:
-                self.stats.aborted += 1
-                self._unstage(write)
-                self.release(write)
-            if self._ledger and write.block not in self._in_doubt:
-                self._ledger.show(write.block)
-
     def hold(self, tag: bytes, now: float) -> int:
+        """The offload is still open. STAGED if the node has kept its writes."""
         if (staging := self._stagings.get(tag)) is None:
             return codes.ABSENT
         staging.heard_s = now
         self._stagings.move_to_end(tag)
         return codes.STAGED
+
+    def claim(
+        self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
+    ) -> tuple[bytes, list[int]]:
+        """Which `if_absent` writes are needed, and the stamps of the blocks that are here already.
+        Each position is decided once, so that all ranks hear the same."""
+        answers = staging.answers
+        outcome = bytes(map(answers.get, positions, repeat(0)))
+        if 0 in outcome or NOT_SERVED in blocks:
+            if not any(outcome) and self._all_unknown(blocks):
+                self._grant(staging, positions, blocks, now)
+                outcome = _STAGED * len(blocks)
+            else:
+                outcome = self._claim_each(staging, positions, blocks, now)
+        if staging.stamps:
+            return outcome, list(map(staging.stamps.get, positions, repeat(0)))
+        return outcome, [0] * len(positions)
+
+    def stage(
+        self,
+        staging: Staging,
+        positions: list[int],
+        blocks: list[bytes],
+        rank: int,
+        now: float,
+        claimed: bytes | None = None,
+    ) -> Arrival:
+        """Find room for one rank's slices. It is held until `staged` or `broken_off`.
+        `claimed` is the outcome of `claim`, if the slices came along with one."""
+        staging.progress_s = now
+        outcome = bytearray(claimed or self._wanted(staging, positions, blocks))
+        arrival, bit = Arrival(staging, rank, positions, outcome, array("Q")), 1 << rank
+        at = outcome.find(codes.STAGED)
+        while at >= 0:
+            stop = len(outcome) - len(outcome[at:].lstrip(_STAGED))
+            batch = (positions, blocks)
+            if stop - at < len(positions):
+                batch = positions[at:stop], blocks[at:stop]
+            if (writes := staging.writes.get(positions[at])) is None:
+                writes = self._allocate(staging, *batch, now)
+            elif writes.begun & bit:
+                writes = None
+            else:
+                writes = staging.align(writes, *batch)
+            if writes:
+                writes.begun |= bit
+                writes.arriving |= bit
+                arrival.starts += writes.starts
+                at += len(writes.ids)
+            elif positions[at] in staging.writes:  # sent twice, or under another id
+                outcome[at] = codes.INCOMPLETE_WRITE
+            else:
+                outcome[at:stop] = bytes([codes.STORE_FULL]) * (stop - at)
+                self._answer(staging, batch[0], codes.STORE_FULL)
+            at = outcome.find(codes.STAGED, at)
+        return arrival
+
+    def staged(self, arrival: Arrival, sums: Numbers) -> bytes:
+        """The slices have arrived in full. STORED for each write that is now complete."""
+        staging, outcome, rank = arrival.staging, arrival.outcome, arrival.rank
+        at = outcome.find(codes.STAGED)
+        while at >= 0:
+            writes = self._let_go(arrival, at)
+            stop = at + len(writes.ids)
+            if staging.closed:
+                outcome[at:stop] = bytes([codes.INCOMPLETE_WRITE]) * (stop - at)
+            else:
+                writes.sums[rank :: staging.origin.ranks] = sums[at:stop]
+                writes.missing -= 1
+                if not writes.missing:
+                    outcome[at:stop] = bytes([self._complete(staging, writes)]) * (stop - at)
+            at = outcome.find(codes.STAGED, stop)
+        return bytes(outcome)
+
+    def broken_off(self, arrival: Arrival) -> None:
+        """The slices will not arrive, so their writes can never be complete."""
+        at = arrival.outcome.find(codes.STAGED)
+        while at >= 0:
+            at = arrival.outcome.find(codes.STAGED, at + len(self._let_go(arrival, at).ids))
+
+    def settle(self, tag: bytes, verdict: bytes) -> None:
+        """Publish the writes that were agreed `stored`, and abort the others."""
+        if max(verdict) > codes.HIT:
+            self._bury(tag)
+        if (staging := self._stagings.get(tag)) is None:
+            return
+        verdict = verdict.ljust(staging.offload.count, _ABSENT)
+        all_stored = not verdict.strip(_STORED)
+        stored, uncovered = [], []
+        for writes in self._close(staging):
+            if writes.order and all_stored and not writes.replaced:
+                self._end_doubt(writes, writes.ids)
+                stored.append(writes)
+                continue
+            kept = [
+                writes.order > 0 and verdict[at] == codes.STORED and block not in writes.replaced
+                for at, block in zip(writes.positions, writes.ids, strict=True)
+            ]
+            lost = staging.select(writes, [not keep for keep in kept])
+            self.stats.aborted += len(lost.ids) - len(writes.replaced)
+            self._free(staging, lost)
+            if writes.order:
+                self._end_doubt(writes, list(compress(writes.ids, kept)))
+                uncovered += lost.ids
+            if any(kept):
+                stored.append(staging.select(writes, kept))
+        if stored:
+            self.stats.published += sum([len(writes.ids) for writes in stored])
+            self.published.add(staging.segments(stored), self._in_doubt, self.clock_s)
+        if uncovered:
+            self.published.show(uncovered, self._in_doubt)
 
     def expire(self, now: float) -> None:
         while self._stagings:
@@ -217,26 +243,41 @@ class Index:
                 return
             self._abandon(staging)
 
-    def find(self, block: bytes, order: int) -> Write | int:
-        """The write to serve a reader that arrived when `self.order` was `order`, or why not."""
-        in_doubt = self._in_doubt.get(block)
-        if in_doubt and in_doubt[0].order <= order:
-            return codes.RIVAL_WRITE
-        return self._published.get(block) or codes.ABSENT
+    # Reading
 
-    def touch(self, block: bytes) -> None:
-        self._policy.touch(block)
+    def find(self, blocks: list[bytes], order: int) -> tuple[bytes, list[Stretch]]:
+        """For a reader that arrived when `self.order` was `order`: a code a block, and the hits."""
+        in_doubt = self._in_doubt
+        if in_doubt and not in_doubt.keys().isdisjoint(blocks):
+            blocks = [
+                _HIDDEN if block in in_doubt and in_doubt[block][0].order <= order else block
+                for block in blocks
+            ]
+        stretches = list(self.published.stretches(blocks))
+        if sum([stop - start for _, _, start, stop in stretches]) == len(blocks):
+            return _HIT * len(blocks), stretches
+        outcome = bytearray(map(_MISS_CODES.get, blocks, repeat(codes.ABSENT)))
+        for at, _, start, stop in stretches:
+            outcome[at : at + stop - start] = _HIT * (stop - start)
+        return bytes(outcome), stretches
 
-    def release(self, write: Write) -> None:
-        write.holds -= 1
-        if not write.holds:
-            self.arena.give(write.extents)
+    def walk(self, blocks: list[bytes], order: int, may_wait: bool, now: float) -> Reach | None:
+        """How far the chain goes here. None if `may_wait` and a verdict could take it further."""
+        first = blocks[0]
+        held = 0
+        if first in self.published.segments or first in self._in_doubt:
+            outcome, _ = self.find(blocks, order)
+            held = len(outcome) - len(outcome.lstrip(_HIT))
+            if may_wait and held < len(outcome) and outcome[held] == codes.RIVAL_WRITE:
+                return None
+        return self.published.walk(blocks, held, now, self.clock_s)
+
+    # Dropping
 
     def drop(self, block: bytes, stamp: int) -> None:
-        write = self._published.get(block)
-        if write and write.stamp == stamp:
-            self._policy.remove(block)
-            self._unpublish(block)
+        for _, segment, start, _ in self.published.stretches([block]):
+            if segment.stamps[start] == stamp:
+                self.published.drop([block])
 
     def retire(self, generation: bytes) -> bool:
         """False if the node can remember no more retired generations."""
@@ -244,122 +285,209 @@ class Index:
             return True
         if len(self._retired) >= MAX_RETIRED or not any(generation):
             return False
-        if self._record_retired:
-            self._record_retired(generation)
+        if self._persistence:
+            self._persistence.retire(generation)
         self._retired.add(generation)
-        for staging in [s for s in self._stagings.values() if s.offload.generation == generation]:
+        self._drop_where(lambda origin: origin.generation == generation)
+        return True
+
+    def drop_written_before(self, clock_s: float) -> None:
+        if clock_s > self._oldest_s:
+            self._drop_where(lambda origin: origin.written_s < clock_s)
+            self._oldest_s = clock_s
+
+    def _drop_where(self, condition: Callable[[Origin], bool]) -> None:
+        for staging in [s for s in self._stagings.values() if condition(s.origin)]:
             self._abandon(staging)
-        for write in [w for w in self._published.values() if w.generation == generation]:
-            self.drop(write.block, write.stamp)
-        return True
+        self.published.drop_where(lambda segment: condition(segment.origin))
 
-    def _answer(self, staging: Staging, position: int, code: int, stamp: int) -> tuple[int, int]:
-        self._open_positions += position not in staging.answers
-        answer = staging.answers[position] = (code, stamp)
-        return answer
+    # Claims
 
-    def _new_write(self, staging: Staging, position: int, block: bytes, now: float) -> Write | None:
-        offload = staging.offload
-        size = offload.block_bytes
-        if not self._make_room(footprint(size), now):
+    def _all_unknown(self, blocks: list[bytes]) -> bool:
+        return (
+            NOT_SERVED not in blocks
+            and self.published.segments.keys().isdisjoint(blocks)
+            and self._claims.keys().isdisjoint(blocks)
+            and self._in_doubt.keys().isdisjoint(blocks)
+        )
+
+    def _claim_each(
+        self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
+    ) -> bytes:
+        stamps: dict[bytes, int] = {}
+        for _, segment, start, stop in self.published.stretches(blocks):
+            stamps.update(zip(segment.ids[start:stop], segment.stamps[start:stop], strict=True))
+        outcome, present = bytearray(), []
+        for position, block in zip(positions, blocks, strict=True):
+            code = staging.answers.get(position) if block else codes.NODE_UNHEALTHY
+            if code is None:
+                code = self._judge_claim(staging, block, block in stamps, now)
+                if code == codes.STAGED:
+                    self._grant(staging, [position], [block], now)
+                elif code == codes.HIT:
+                    self._answer(staging, [position], code)
+                    staging.stamps[position] = stamps[block]
+                    present.append(block)
+            outcome.append(code)
+        self.published.touch(present, self.clock_s)
+        return bytes(outcome)
+
+    def _judge_claim(self, staging: Staging, block: bytes, present: bool, now: float) -> int:
+        in_doubt = self._in_doubt.get(block)
+        # A rival that is rewriting the block leaves it here whether it is stored or fails. But if
+        # the rival has gone quiet its verdict may never come, and then the block goes.
+        if present and (
+            not in_doubt or now - self._stagings[in_doubt[0].tag].progress_s < ABANDONED_CLAIM_S
+        ):
+            return codes.HIT
+        rival = self._claims.get(block) or (self._stagings[in_doubt[-1].tag] if in_doubt else None)
+        if rival and rival is not staging:
+            first = staging.offload.tag < rival.offload.tag
+            if now - rival.progress_s < (OVERTAKE_S if first else ABANDONED_CLAIM_S):
+                return codes.RIVAL_WRITE
+        return codes.STAGED
+
+    def _grant(
+        self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
+    ) -> None:
+        self._claims.update(dict.fromkeys(blocks, staging))
+        staging.claimed += blocks
+        staging.progress_s = now
+        self._answer(staging, positions, codes.STAGED)
+
+    def _answer(self, staging: Staging, positions: list[int], code: int) -> None:
+        self._open_positions -= len(staging.answers)
+        staging.answers.update(dict.fromkeys(positions, code))
+        self._open_positions += len(staging.answers)
+        staging.declines |= code != codes.STAGED
+
+    # Staged writes
+
+    @staticmethod
+    def _wanted(staging: Staging, positions: list[int], blocks: list[bytes]) -> bytes:
+        """STAGED for each block that may be written."""
+        if not staging.declines and NOT_SERVED not in blocks:
+            return _STAGED * len(blocks)
+        outcome = bytearray()
+        for position, block in zip(positions, blocks, strict=True):
+            code = staging.answers.get(position, codes.STAGED) if block else codes.NODE_UNHEALTHY
+            outcome.append(codes.INCOMPLETE_WRITE if code == codes.HIT else code)
+        return bytes(outcome)
+
+    def _allocate(
+        self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
+    ) -> Writes | None:
+        """Writes for as many of the first blocks as are new, differ, and find room."""
+        origin, count = staging.origin, len(blocks)
+        if not staging.writes.keys().isdisjoint(positions):
+            count = next(at for at, position in enumerate(positions) if position in staging.writes)
+        if count > 1 and min(len(set(blocks)), len(set(positions))) < len(blocks):
+            count = 1
+        if not (count := self._make_room(count, footprint(origin.size), now)):
             return None
-        sums = array("Q", bytes(8 * offload.ranks))
-        extents = self.arena.take(size)
-        write = Write(block, staging.stamp + position, offload.generation, size, extents, sums)
-        write.staging, write.missing = staging, offload.ranks
-        staging.writes[position] = write
-        self._open_positions += 1
-        self.stats.staged_writes += 1
-        self.stats.staged_bytes += size
-        return write
+        starts, sums = self.arena.take(count, origin.size), array("Q", [0]) * (count * origin.ranks)
+        tag = staging.offload.tag
+        writes = Writes(tag, positions[:count], blocks[:count], starts, sums, origin.ranks)
+        staging.writes.update(dict.fromkeys(writes.positions, writes))
+        self._open_positions += count
+        self.stats.staged_writes += count
+        self.stats.staged_bytes += count * origin.size
+        return writes
 
-    def _make_room(self, size: int, now: float) -> bool:
-        arena = self.arena
-        if size > arena.capacity_bytes:
+    def _make_room(self, count: int, block_bytes: int, now: float) -> int:
+        """How many of the blocks now fit."""
+        arena, published = self.arena, self.published
+        if arena.free_bytes + published.policy.held_bytes < count * block_bytes:
+            self._clear_abandoned(now)
+            count = min(count, (arena.free_bytes + published.policy.held_bytes) // block_bytes)
+        while arena.free_bytes < count * block_bytes:
+            if not (
+                published.evict(count * block_bytes, self.clock_s) or self._clear_abandoned(now)
+            ):
+                break
+        return min(count, arena.free_bytes // block_bytes)
+
+    def _clear_abandoned(self, now: float) -> bool:
+        """End the silent offloads that cannot have been agreed `stored` here. True if any was."""
+        if now - self._scanned_s < CROWDED_SCAN_GAP_S:
             return False
-        while arena.free_bytes < size:
-            if arena.free_bytes + self._published_bytes >= size:
-                self._evict(now)
-                continue
-            oldest = next(iter(self._stagings.values()))
-            if now - oldest.heard_s < CROWDED_EXPIRY_S:
-                return False
-            self._abandon(oldest)
-        return True
+        self._scanned_s, silent = now, []
+        for staging in self._stagings.values():
+            if now - staging.heard_s < CROWDED_EXPIRY_S:
+                break
+            if not staging.any_complete:
+                silent.append(staging)
+        for staging in silent:
+            self._abandon(staging)
+        return bool(silent)
 
-    def _evict(self, now: float) -> None:
-        victim, stats = self._policy.evict(), self.stats
-        assert victim is not None
-        age_s = now - self._unpublish(victim).published_s
-        mean_s = age_s if stats.eviction_age_s is None else stats.eviction_age_s
-        stats.eviction_age_s = mean_s + (age_s - mean_s) * AGE_SMOOTHING
-        stats.evicted += 1
+    def _let_go(self, arrival: Arrival, at: int) -> Writes:
+        writes = arrival.staging.writes[arrival.positions[at]]
+        writes.arriving &= ~(1 << arrival.rank)
+        if arrival.staging.closed:
+            self._free(arrival.staging, writes)
+        return writes
 
-    def _publish(self, write: Write, position: int, count: int, now: float) -> None:
-        self._drop_earlier_in_doubt(write)
-        self._unstage(write)
-        if self._ledger:
-            record = _entry(write, position, count).encode()
-            while not self._ledger.fits(record):
-                self._evict(now)
-        if write.block in self._published:
-            self._unpublish(write.block)
-        if self._ledger:
-            self._ledger.add(write.block, record)
-        write.published_s = now
-        self._list(write, position, count)
-        self.stats.published += 1
+    def _free(self, staging: Staging, writes: Writes) -> None:
+        if not writes.arriving:
+            self.arena.give(writes.starts, staging.origin.size)
 
-    def _list(self, write: Write, position: int, count: int) -> None:
-        self._published[write.block] = write
-        self._published_bytes += footprint(write.size)
-        self._policy.add(write.block, footprint(write.size), position, count)
+    def _complete(self, staging: Staging, writes: Writes) -> int:
+        in_doubt = self._in_doubt
+        if in_doubt.keys().isdisjoint(writes.ids):
+            in_doubt.update(dict.fromkeys(writes.ids, (writes,)))
+        elif max(len(in_doubt.get(block, ())) for block in writes.ids) >= MAX_RIVALS:
+            return codes.RIVAL_WRITE
+        else:
+            for block in writes.ids:
+                in_doubt[block] = (*in_doubt.get(block, ()), writes)
+        self.order = writes.order = self.order + 1
+        staging.any_complete = True
+        self.published.hide(writes.ids)
+        return codes.STORED
 
-    def _unpublish(self, block: bytes) -> Write:
-        if self._ledger:
-            self._ledger.remove(block)
-        write = self._published.pop(block)
-        self._published_bytes -= footprint(write.size)
-        self.release(write)
-        return write
-
-    def _drop_earlier_in_doubt(self, write: Write) -> None:
-        in_doubt = self._in_doubt[write.block]
-        while (earlier := in_doubt[0]) is not write:
-            self._unstage(earlier)
-            self.release(earlier)
-
-    def _unstage(self, write: Write) -> None:
-        write.staging = None
-        self.stats.staged_writes -= 1
-        self.stats.staged_bytes -= write.size
-        if write.order:
-            in_doubt = self._in_doubt[write.block]
-            in_doubt.remove(write)
-            if not in_doubt:
-                del self._in_doubt[write.block]
+    def _end_doubt(self, writes: Writes, winning: list[bytes]) -> None:
+        """These writes no longer hide anything. The `winning` ones replace all earlier writes."""
+        in_doubt, beaten = self._in_doubt, dict[Writes, list[bytes]]()
+        ids = [b for b in writes.ids if b not in writes.replaced] if writes.replaced else writes.ids
+        all_rivals = list(map(in_doubt.pop, ids))
+        if sum(map(len, all_rivals)) == len(ids):
+            return
+        wins = set(winning)
+        for block, rivals in zip(ids, all_rivals, strict=True):
+            at = rivals.index(writes)
+            earlier, later = rivals[:at], rivals[at + 1 :]
+            if block in wins:
+                for rival in earlier:
+                    beaten.setdefault(rival, []).append(block)
+            if left := later if block in wins else earlier + later:
+                in_doubt[block] = left
+        for rival, blocks in beaten.items():
+            rival.replaced = rival.replaced.union(blocks)
 
     def _abandon(self, staging: Staging) -> None:
         """No verdict came. It may have been `stored`, so what its writes hid must go too."""
         self._bury(staging.offload.tag)
-        self._close(staging)
-        for write in staging.writes.values():
-            if write.staging is None:
-                continue
-            if write.order:
-                self._drop_earlier_in_doubt(write)
-                if hidden := self._published.get(write.block):
-                    self.drop(write.block, hidden.stamp)
-            self.stats.expired += 1
-            self._unstage(write)
-            self.release(write)
+        for writes in self._close(staging):
+            if writes.order:
+                winning = [block for block in writes.ids if block not in writes.replaced]
+                self._end_doubt(writes, winning)
+                self.published.drop(winning)
+            self.stats.expired += len(writes.ids) - len(writes.replaced)
+            self._free(staging, writes)
 
-    def _close(self, staging: Staging) -> None:
+    def _close(self, staging: Staging) -> list[Writes]:
+        """Its writes, the last to become complete first, since an offload may repeat a block."""
         del self._stagings[staging.offload.tag]
+        staging.closed = True
         self._open_positions -= len(staging.answers) + len(staging.writes)
+        self.stats.staged_writes -= len(staging.writes)
+        self.stats.staged_bytes -= len(staging.writes) * staging.origin.size
+        claims = self._claims
         for block in staging.claimed:
-            if self._claims.get(block) is staging:
-                del self._claims[block]
+            if claims.get(block) is staging:
+                del claims[block]
+        return sorted(staging.distinct_writes(), key=lambda writes: -writes.order)
 
     def _bury(self, tag: bytes) -> None:
         self._tombstones[tag] = None

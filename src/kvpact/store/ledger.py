@@ -1,68 +1,70 @@
 """What a node would serve if it were killed at this instant, kept in mapped memory.
 
-A record is written into free cells first and counts only once its mark, one byte, is set, so a
-kill leaves each record whole or absent. The seal, which is kept apart from the data, is a digest
-of all that counts. It names both the old and the new digest while a mark changes and only the
-new one afterwards, so a ledger that is damaged, or behind by even one change, does not match it.
+A record describes up to RECORD_BLOCKS blocks of one offload, and has two copies of its state:
+which of them are shown, and which are fork points. Its mark, one byte, says which copy counts, or
+that the record does not. A change is written to the other copy, or into free cells, before the
+mark is set, so a kill leaves each change whole or absent.
+
+The seal, which is kept apart from the data, is a digest of all that counts. It names both the old
+and the new digest while a mark changes and only the new one afterwards, so a ledger that is
+damaged, or behind by even one change, does not match it. docs/store.md gives the format.
 """
 
 import re
 import struct
 from array import array
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Iterator
 
+from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
+from kvpact.identity import ID_BYTES
 from kvpact.sizes import Extent
+from kvpact.store.arena import Numbers
+from kvpact.store.forks import Branches
+from kvpact.store.segment import NO_IDENTITY, Origin, Saved, Segment
 
 CELL_BYTES = 128
 MIN_CELLS = 1 << 14
 CAPACITY_BYTES_A_CELL = 4096
+RECORD_BLOCKS = 128  # so that both copies of the state lie in the first cell
 
-_HIDDEN, _SHOWN = 0, 1
+_UNMARKED, _VERSION_1, _FIRST_COPY, _SECOND_COPY = range(4)
 _LAST = 0xFFFF_FFFF
 _CELL = struct.Struct("<I124s")  # the next cell, and a piece of the record
 _PIECE_BYTES = CELL_BYTES - 4
-_ENTRY = struct.Struct("<16s16sQQQHHHI")  # then the sums, then the extents
-_EXTENT = struct.Struct("<QQ")
+_STATES_AT = 1  # after the number of blocks
+_BODY = struct.Struct("<16s16sQHdI")  # an Origin, and the number of scattered extents
+_SCATTERED = struct.Struct("<QQQ")  # a block's start, and one of its extents
+_VERSION_1_HEAD = struct.Struct("<16s16sQQQHHHI")
+_VERSION_1_EXTENT = struct.Struct("<QQ")
 
 
 class Unproven(Exception):
     """Why the data cannot be shown to be current."""
 
 
-class Entry(NamedTuple):
-    """A published write."""
+class _Record(Struct, gc=False):
+    """Its blocks' entries are `cells[0] * RECORD_BLOCKS` and those that follow."""
 
-    block: bytes
-    generation: bytes
-    stamp: int
-    size: int
-    order: int
-    position: int
-    blocks: int  # in its offload
-    sums: "array[int]"
-    extents: list[Extent]
+    cells: Numbers
+    blocks: int  # 0 for a record of version 1, which has one block and no state but its mark
+    body_digest: int
+    held: int  # as bits, like the next two; the cells are free once no block is held
+    shown: int = 0
+    forks: int = 0
 
-    def encode(self) -> bytes:
-        head = _ENTRY.pack(*self[:7], len(self.sums), len(self.extents))
-        return b"".join([head, self.sums, *[_EXTENT.pack(*extent) for extent in self.extents]])
+    def state(self) -> bytes:
+        size = _mask_bytes(self.blocks)
+        return self.shown.to_bytes(size, "little") + self.forks.to_bytes(size, "little")
 
-    @classmethod
-    def decode(cls, data: bytes) -> "Entry":
-        *fields, ranks, extents = _ENTRY.unpack_from(data)
-        start = _ENTRY.size + 8 * ranks
-        fields.append(array("Q", data[_ENTRY.size : start]))
-        fields.append(list(_EXTENT.iter_unpack(data[start : start + _EXTENT.size * extents])))
-        return cls._make(fields)
-
-
-@dataclass(slots=True)
-class _Record:
-    cells: list[int]
-    digest: int
+    def digest(self) -> int:
+        """Its part in the seal."""
+        if not self.shown:
+            return 0
+        if not self.blocks:
+            return self.body_digest
+        return xxh3_64_intdigest(self.state(), self.body_digest)
 
 
 def ledger_bytes(capacity_bytes: int) -> int:
@@ -77,91 +79,216 @@ def digest_retired(generations: Iterable[bytes]) -> int:
 
 
 class Ledger:
-    """`memory` is one mark a cell and then the cells; `seal` is two 64-bit words."""
+    """The `Persistence` of a node. `memory` is one mark a cell and then the cells; `seal` is two
+    64-bit words; `append_retired` adds a generation to the list that `load` is given."""
 
-    def __init__(self, memory: memoryview, seal: memoryview) -> None:
+    def __init__(
+        self, memory: memoryview, seal: memoryview, append_retired: Callable[[bytes], None]
+    ) -> None:
         self._count = len(memory) // (1 + CELL_BYTES)
         self._marks, self._cells = memory[: self._count], memory[self._count :]
         self._seal = seal
-        self._blocks: dict[bytes, _Record] = {}
-        self._free: list[int] = []
+        self._append_retired = append_retired
+        self._records: dict[int, _Record] = {}  # by first cell
+        self._free = array("I")
         self._untouched = 0  # cells from here on are free too
 
-    def load(self, retired: Iterable[bytes]) -> list[Entry]:
-        """The entries, oldest first. Raises Unproven unless they are what the seal says."""
+    def load(self, retired: list[bytes]) -> Saved:
+        """Raises Unproven unless the records and `retired` are what the seal says."""
         found = list(self._read_marked())
         digest = digest_retired(retired)
         for record, _ in found:
-            digest ^= record.digest
+            digest ^= record.digest()
         if digest not in (self._seal[0], self._seal[1]):
             raise Unproven("the directory was damaged, or restored from an earlier copy")
         self._seal[0] = self._seal[1] = digest
         used = {cell for record, _ in found for cell in record.cells}
         self._untouched = max(used, default=-1) + 1
-        self._free = [cell for cell in range(self._untouched) if cell not in used]
-        entries = [Entry.decode(data) for _, data in found]
-        self._blocks = {e.block: record for e, (record, _) in zip(entries, found, strict=True)}
-        return sorted(entries, key=lambda entry: entry.order)
+        self._free = array("I", [cell for cell in range(self._untouched) if cell not in used])
+        saved = Saved([], {}, retired)
+        for record, body in found:
+            self._records[record.cells[0]] = record
+            (_decode if record.blocks else _decode_version_1)(record, body, saved)
+        return saved
 
-    def fits(self, data: bytes) -> bool:
-        free = len(self._free) + self._count - self._untouched
-        return len(data) <= free * _PIECE_BYTES
+    def add(self, segment: Segment, scattered: dict[int, list[Extent]]) -> "Numbers | None":
+        total, encoded = len(segment.ids), []
+        for start in range(0, total, RECORD_BLOCKS):
+            stop = min(start + RECORD_BLOCKS, total)
+            head = bytes([stop - start]) + bytes(4 * _mask_bytes(stop - start))
+            body = _encode(segment, start, stop, scattered)
+            encoded.append((head, body + bytes(-(len(head) + len(body)) % _PIECE_BYTES)))
+        free_cells = len(self._free) + self._count - self._untouched
+        if sum([len(head) + len(body) for head, body in encoded]) > free_cells * _PIECE_BYTES:
+            return None
+        entries = array("Q")
+        for head, body in encoded:
+            blocks, cells = head[0], self._write(head + body)
+            digest = _digest_body(cells[0], blocks, body)
+            self._records[cells[0]] = _Record(cells, blocks, digest, (1 << blocks) - 1)
+            entries.extend(range(cells[0] * RECORD_BLOCKS, cells[0] * RECORD_BLOCKS + blocks))
+        return entries
 
-    def add(self, block: bytes, data: bytes) -> None:
-        """Write down an encoded entry, which must fit. It is hidden until `show`."""
-        self._blocks[block] = self._write(data)
+    def show(self, entries: Numbers) -> None:
+        for record, bits in self._by_record(entries):
+            self._change(record, record.shown | bits, record.forks)
 
-    def show(self, block: bytes) -> None:
-        if record := self._blocks.get(block):
-            self._mark(record, _SHOWN)
+    def hide(self, entries: Numbers) -> None:
+        for record, bits in self._by_record(entries):
+            self._change(record, record.shown & ~bits, record.forks)
 
-    def hide(self, block: bytes) -> None:
-        if record := self._blocks.get(block):
-            self._mark(record, _HIDDEN)
+    def remove(self, entries: Numbers) -> None:
+        for record, bits in self._by_record(entries):
+            self._change(record, record.shown & ~bits, record.forks)
+            record.held &= ~bits
+            if not record.held:
+                self._free += self._records.pop(record.cells[0]).cells
 
-    def remove(self, block: bytes) -> None:
-        self.hide(block)
-        self._free += self._blocks.pop(block).cells
+    def mark_fork(self, entry: int) -> None:
+        cell, at = divmod(entry, RECORD_BLOCKS)
+        record = self._records[cell]
+        self._change(record, record.shown, record.forks | 1 << at)
+
+    def retire(self, generation: bytes) -> None:
+        self.begin_change(digest_retired([generation]))
+        self._append_retired(generation)
+        self.end_change()
 
     def begin_change(self, digest: int) -> None:
-        """Something that the seal covers, with this digest, is about to come or go."""
+        """The seal is about to change by this digest."""
         self._seal[1] = self._seal[0] ^ digest
 
     def end_change(self) -> None:
         self._seal[0] = self._seal[1]
 
-    def _mark(self, record: _Record, mark: int) -> None:
-        if self._marks[record.cells[0]] != mark:
-            self.begin_change(record.digest)
-            self._marks[record.cells[0]] = mark
-            self.end_change()
+    def _by_record(self, entries: Numbers) -> Iterator[tuple[_Record, int]]:
+        """The records of these entries, and which of their blocks they are, as bits."""
+        masks: dict[int, int] = {}
+        for entry in entries:
+            cell = entry // RECORD_BLOCKS
+            masks[cell] = masks.get(cell, 0) | 1 << entry % RECORD_BLOCKS
+        return ((self._records[cell], bits) for cell, bits in masks.items())
 
-    def _take_cell(self) -> int:
-        if self._free:
-            return self._free.pop()
-        self._untouched += 1
-        return self._untouched - 1
+    def _change(self, record: _Record, shown: int, forks: int) -> None:
+        cell, old_digest = record.cells[0], record.digest()
+        record.shown, record.forks = shown, forks
+        if not (difference := old_digest ^ record.digest()):
+            return
+        if not shown:
+            mark = _UNMARKED
+        elif not record.blocks:
+            mark = _VERSION_1
+        else:
+            mark = _SECOND_COPY if self._marks[cell] == _FIRST_COPY else _FIRST_COPY
+            state = record.state()
+            at = cell * CELL_BYTES + 4 + _STATES_AT + (mark - _FIRST_COPY) * len(state)
+            self._cells[at : at + len(state)] = state
+        self.begin_change(difference)
+        self._marks[cell] = mark
+        self.end_change()
 
-    def _write(self, data: bytes) -> _Record:
-        data += bytes(-len(data) % _PIECE_BYTES)
+    def _write(self, data: bytes) -> Numbers:
+        count = len(data) // _PIECE_BYTES
+        cells = self._free[-count:]
+        del self._free[-count:]
+        fresh = count - len(cells)
+        cells.extend(range(self._untouched, self._untouched + fresh))
+        self._untouched += fresh
         starts = range(0, len(data), _PIECE_BYTES)
-        cells = [self._take_cell() for _ in starts]
         for start, cell, following in zip(starts, cells, [*cells[1:], _LAST], strict=True):
             piece = data[start : start + _PIECE_BYTES]
             _CELL.pack_into(self._cells, cell * CELL_BYTES, following, piece)
-        return _Record(cells, xxh3_64_intdigest(data, cells[0] << 8 | _SHOWN))
+        return cells
 
     def _read_marked(self) -> Iterator[tuple[_Record, bytes]]:
+        """Each record that counts, and its body. Nothing here is to be trusted yet."""
         seen = set()
         for match in re.finditer(rb"[^\0]", self._marks):
             cell, mark = match.start(), match[0][0]
-            cells, pieces = [], []
+            cells, pieces = array("I"), []
             while cell != _LAST:
-                if cell >= self._count or cell in seen:
+                if cell >= self._count or cell in seen or mark > _SECOND_COPY:
                     raise Unproven("the directory was damaged")
                 seen.add(cell)
                 cells.append(cell)
                 cell, piece = _CELL.unpack_from(self._cells, cell * CELL_BYTES)
                 pieces.append(piece)
             data = b"".join(pieces)
-            yield _Record(cells, xxh3_64_intdigest(data, cells[0] << 8 | mark)), data
+            if mark == _VERSION_1:
+                yield _Record(cells, 0, xxh3_64_intdigest(data, cells[0] << 8 | mark), 1, 1), data
+                continue
+            blocks, size = data[0], _mask_bytes(data[0])
+            at, body = _STATES_AT + (mark - _FIRST_COPY) * 2 * size, data[_STATES_AT + 4 * size :]
+            shown = int.from_bytes(data[at : at + size], "little")
+            forks = int.from_bytes(data[at + size : at + 2 * size], "little")
+            if not shown:
+                raise Unproven("the directory was damaged")
+            digest = _digest_body(cells[0], blocks, body)
+            yield _Record(cells, blocks, digest, shown, shown, forks), body
+
+
+def _mask_bytes(blocks: int) -> int:
+    return -(-blocks // 8)
+
+
+def _digest_body(first_cell: int, blocks: int, body: bytes) -> int:
+    return xxh3_64_intdigest(body, first_cell << 8 | blocks)
+
+
+def _encode(segment: Segment, start: int, stop: int, scattered: dict[int, list[Extent]]) -> bytes:
+    starts, ranks = segment.starts[start:stop], segment.origin.ranks
+    extents = [_SCATTERED.pack(s, *e) for s in starts if s in scattered for e in scattered[s]]
+    return b"".join(
+        [
+            _BODY.pack(*segment.origin, len(extents)),
+            *segment.ids[start:stop],
+            starts,
+            segment.stamps[start:stop],
+            segment.sums[start * ranks : stop * ranks],
+            *extents,
+        ]
+    )
+
+
+def _decode(record: _Record, body: bytes, saved: Saved) -> None:
+    *fields, extents = _BODY.unpack_from(body)
+    origin, count = Origin(*fields), record.blocks
+    at = _BODY.size + count * ID_BYTES
+    ids = [body[start : start + ID_BYTES] for start in range(_BODY.size, at, ID_BYTES)]
+    end = at + count * 8 * (2 + origin.ranks)
+    numbers, first = array("Q", body[at:end]), record.cells[0] * RECORD_BLOCKS
+    starts, stamps, sums = numbers[:count], numbers[count : 2 * count], numbers[2 * count :]
+    segment = Segment(origin, ids, starts, stamps, sums, array("Q", range(first, first + count)))
+    for start, *extent in _SCATTERED.iter_unpack(body[end : end + extents * _SCATTERED.size]):
+        if record.shown >> starts.index(start) & 1:
+            saved.scattered.setdefault(start, []).append((extent[0], extent[1]))
+    # Cut, from the end, after each fork point and wherever a shown block meets one that is not.
+    cuts = (record.shown ^ record.shown >> 1 | record.forks) & (1 << count - 1) - 1
+    while True:
+        last, at = len(segment.ids) - 1, cuts.bit_length()
+        part = segment.split(at) if at else segment
+        if record.shown >> last & 1:
+            part.branches = Branches(is_fork=True) if record.forks >> last & 1 else None
+            saved.segments.append(part)
+        if not at:
+            return
+        cuts ^= 1 << at - 1
+
+
+def _decode_version_1(record: _Record, body: bytes, saved: Saved) -> None:
+    block, generation, stamp, size, _, _, _, ranks, count = _VERSION_1_HEAD.unpack_from(body)
+    at = _VERSION_1_HEAD.size + 8 * ranks
+    extents = list(_VERSION_1_EXTENT.iter_unpack(body[at : at + _VERSION_1_EXTENT.size * count]))
+    start = extents[0][0]
+    if count > 1:
+        saved.scattered[start] = extents
+    saved.segments.append(
+        Segment(
+            Origin(generation, NO_IDENTITY, size, ranks, written_s=0.0),
+            [block],
+            array("Q", [start]),
+            array("Q", [stamp]),
+            array("Q", body[_VERSION_1_HEAD.size : at]),
+            array("Q", [record.cells[0] * RECORD_BLOCKS]),
+        )
+    )

@@ -1,22 +1,50 @@
-"""A store node: one thread decides, and worker threads copy."""
+"""A store node: one thread decides, and the network's threads copy.
 
+It takes its links, time and randomness from what it is given, so the simulation runs it as it is.
+"""
+
+import logging
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Protocol
 
 from msgspec import msgpack
 
 from kvpact.identity import ID_BYTES
 from kvpact.memory import Region
-from kvpact.store.heat import Heat
+from kvpact.store.clients import Clients
+from kvpact.store.identities import Uses
 from kvpact.store.index import Index
-from kvpact.store.session import Blocks, Session, Waiter
-from kvpact.store.sessions import Sessions
+from kvpact.store.session import Session, Waiter
+from kvpact.store.sightings import SightingLog
 from kvpact.wire.links import Link, Network, Refusal
-from kvpact.wire.store_messages import MAX_MESSAGE_BYTES, PURPOSE, Claim, NodeGreeting, NodeStats
+from kvpact.wire.store_messages import (
+    MAX_MESSAGE_BYTES,
+    PURPOSE,
+    Claim,
+    NodeGreeting,
+    NodeStats,
+    Seen,
+    Sightings,
+)
 
 BUSY_TICK_S = 0.02
 IDLE_TICK_S = 0.2
+WORKING_GAP_S = 0.1
 SWEEP_S = 1.0
+LOAD_SMOOTHING = 0.5  # the weight of the last sweep's rate
+STOP_PATIENCE_S = 2.0  # for the verdicts on complete writes; agreement takes no longer
+
+log = logging.getLogger(__name__)
+
+
+class Fence(Protocol):
+    """Says which blocks a node in a map may serve."""
+
+    @property
+    def store_id(self) -> bytes: ...
+
+    def names(self, blocks: list[bytes]) -> list[bytes]:
+        """What the index calls each block, or NOT_SERVED."""
 
 
 class Node:
@@ -28,82 +56,141 @@ class Node:
         index: Index,
         clock: Callable[[], float],
         addresses: Sequence[str] = (),
+        server: bytes | None = None,
     ) -> None:
-        """`clock` goes on through pauses and restarts of the process, unlike the loop's."""
-        self.loop: Any = network.loop
+        """`clock` goes on through pauses and restarts of the process, unlike the loop's.
+        `server` names blocks that outlive the process, and is the same at each start if they do."""
+        self.loop = network.loop
         self.clock = clock
         self.region = region
         self.index = index
-        self.blocks: Blocks = index
+        self.names: Callable[[list[bytes]], list[bytes]] = lambda blocks: blocks
         self.in_map = False
-        self.heat = Heat()
-        self.sessions = Sessions()
+        self.clients = Clients()
+        self.uses = Uses()
         self.waiters: list[Waiter] = []
+        self.receiving: dict[Session, float] = {}  # since when, or when it was last told so
         self.settled = False  # a verdict came, so a waiter may be free to go
-        process = network.rng.randbytes(ID_BYTES)
-        self._greeting = msgpack.encode(NodeGreeting(process, process))
-        network.accept(listener, PURPOSE, self._admit, self._opened, addresses)
+        self.stopping = False  # so it takes no more writes
+        self.load = 0  # bytes a second, lately, in and out
+        self._sightings = SightingLog()
+        self._fence: Fence | None = None
         self._obstacle: Callable[[], str] = lambda: ""
         self._closing = False
-        self._tick_s = self._sweep_s = 0.0
+        self._stop_by_s = self._tick_s = 0.0
+        self._swept_s, self._swept_bytes = self.loop.now, 0
         self._started_s = clock()
+        process = network.rng.randbytes(ID_BYTES)
+        self._greeting = msgpack.encode(NodeGreeting(server or process, process))
+        network.accept(listener, PURPOSE, self._admit, self._opened, addresses)
 
     @property
     def serving(self) -> bool:
         return not self._obstacle()
 
-    def fence_with(self, blocks: Blocks, obstacle: Callable[[], str]) -> None:
-        """Serve only what `blocks` lets through, and no client while there is an `obstacle`."""
-        self.blocks, self._obstacle, self.in_map = blocks, obstacle, True
+    @property
+    def stopped(self) -> bool:
+        """After `stop`: whether the process may end without losing a block that was stored."""
+        settled = not self.index.awaits_verdicts or self.loop.now >= self._stop_by_s
+        return self.stopping and settled
+
+    def fence_with(self, fence: Fence, obstacle: Callable[[], str]) -> None:
+        """Serve only what `fence` lets through, and no client while there is an `obstacle`."""
+        self._fence, self.names, self._obstacle, self.in_map = fence, fence.names, obstacle, True
+
+    def stop(self) -> None:
+        """Take no more writes, and go on serving until `stopped`."""
+        if not self.stopping:
+            self.stopping, self._stop_by_s = True, self.loop.now + STOP_PATIENCE_S
 
     def turn(self) -> float:
         """Call after every batch of input. Returns how long the node may then sleep."""
-        loop = self.loop
-        if self.waiters and (self.settled or loop.now >= self._tick_s):
-            self._tick_s = loop.now + BUSY_TICK_S
+        now = self.loop.now
+        tick = now >= self._tick_s
+        if self.waiters and (self.settled or tick):
             self._wake_waiters()
         self.settled = False
-        if loop.now >= self._sweep_s:
-            self._sweep_s = loop.now + SWEEP_S
-            self._sweep()
-        loop.flush()
-        return BUSY_TICK_S if self.waiters else IDLE_TICK_S
+        if tick:
+            self._tick_s = now + BUSY_TICK_S
+            self._report_progress(now)
+            if now - self._swept_s >= SWEEP_S:
+                self._sweep(now)
+        self.loop.flush()
+        return BUSY_TICK_S if self.waiters or self.receiving else IDLE_TICK_S
 
     def stats(self) -> NodeStats:
         stats = self.index.snapshot()
-        stats.connections = len(self.sessions)
+        stats.connections = len(self.clients)
         stats.uptime_s = self.clock() - self._started_s
         return stats
 
-    def _admit(self, _: bytes) -> bytes | Refusal:
-        obstacle = self._obstacle()
-        return Refusal(obstacle, final=False) if obstacle else self._greeting
+    def seen(self, request: Seen) -> Sightings:
+        """Note a neighbour's server. If it is a new one, tell all who have asked about it."""
+        address, clock_s = request.address, self.index.clock_s
+        changed = self._sightings.note(address, request.server, clock_s - request.age_s)
+        servers = self._sightings.ages(address, clock_s)
+        if changed:
+            for session in [session for session in self.clients if address in session.watched]:
+                session.send(Sightings(0, address, servers))
+        return Sightings(request.id, address, servers)
 
-    def _opened(self, connection: Link, _: bytes) -> None:
-        session = Session(self, connection)
-        connection.handler, connection.max_message = session, MAX_MESSAGE_BYTES
-        self.sessions.add(session)
+    def displaced(self, age_s: float) -> None:
+        """Another server answered at this address, and may have replaced any older block."""
+        held = self.index.published.segments
+        before = len(held)
+        self.index.drop_written_before(self.index.clock_s - age_s)
+        if dropped := before - len(held):
+            log.warning(
+                "dropped %d blocks: another server answered at this address %.0f s ago",
+                dropped,
+                age_s,
+            )
+
+    def _admit(self, store_id: bytes) -> bytes | Refusal:
+        """Callers with a fixed list, and tools, name no store."""
+        if obstacle := self._obstacle():
+            return Refusal(obstacle, final=False)
+        if store_id and not (self._fence and store_id == self._fence.store_id):
+            return Refusal("it belongs to another store", final=False)
+        return self._greeting
+
+    def _opened(self, link: Link, _: bytes) -> None:
+        session = Session(self, link)
+        link.handler, link.max_message = session, MAX_MESSAGE_BYTES
+        self.clients.add(session)
 
     def _wake_waiters(self) -> None:
         # Claims go in the order of their tags, so that every node lets the same rival through.
         waiters, self.waiters = sorted(self.waiters, key=_precedence), []
+        self.index.clock_s = self.clock()
         for waiter in waiters:
             session = waiter.session
             may_wait = self.loop.now < waiter.deadline_s
-            if session.connection.closed or session.answer(waiter.request, waiter.order, may_wait):
+            if session.link.closed or session.answer(waiter.request, waiter.order, may_wait):
                 session.waiting -= 1
             else:
                 self.waiters.append(waiter)
 
-    def _sweep(self) -> None:
-        self.index.expire(self.loop.now)
+    def _report_progress(self, now: float) -> None:
+        for session, told_s in list(self.receiving.items()):
+            if now - told_s >= WORKING_GAP_S and session in self.receiving:
+                self.receiving[session] = now
+                session.report_progress()
+
+    def _sweep(self, now: float) -> None:
+        stats = self.index.stats
+        moved_bytes = stats.bytes_in + stats.bytes_out
+        rate = (moved_bytes - self._swept_bytes) / (now - self._swept_s)
+        self.load += int((rate - self.load) * LOAD_SMOOTHING)
+        self._swept_s, self._swept_bytes = now, moved_bytes
+        self.index.expire(now)
         # Links close a sweep late, so that the verdicts on the last writes can still arrive.
         obstacle = self._obstacle()
-        for session in list(self.sessions):
+        for session in list(self.clients):
             if obstacle and self._closing:
-                session.connection.close(obstacle)
+                session.link.close(obstacle)
             else:
-                session.check_progress(self.loop.now)
+                session.check_progress(now)
         self._closing = bool(obstacle)
 
 

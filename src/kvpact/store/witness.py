@@ -71,6 +71,11 @@ def open_witness(listener: socket.socket, token: bytes) -> memoryview:
         os.close(fd)
 
 
+def replace_token(listener: socket.socket, token: bytes) -> None:
+    with open(witness_path(listener), "r+b", buffering=0) as file:
+        file.write(token)
+
+
 def _seal(fd: int) -> memoryview:
     return memoryview(mmap.mmap(fd, _BYTES))[TOKEN_BYTES:].cast("Q")
 

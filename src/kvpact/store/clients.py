@@ -16,7 +16,7 @@ MAX_BACKLOG_BYTES = 256 << 20
 log = logging.getLogger(__name__)
 
 
-class Sessions:
+class Clients:
     def __init__(self) -> None:
         self._limit = min(MAX_SESSIONS, descriptor_limit() // 2)
         self._backlogs: OrderedDict[Session, int] = OrderedDict()  # the longest idle first
@@ -34,7 +34,7 @@ class Sessions:
             if not self._crowded:
                 log.warning("%d connections are open, so each new one ends the idlest", self._limit)
             self._crowded = True
-            next(iter(self._backlogs)).connection.close("idle the longest")
+            next(iter(self._backlogs)).link.close("idle the longest")
         self._backlogs[session] = 0
 
     def remove(self, session: "Session") -> None:
@@ -55,10 +55,10 @@ class Sessions:
 
     def _shed(self) -> None:
         for session in [session for session, backlog in self._backlogs.items() if backlog]:
-            session.connection.flush()
-            if not session.connection.closed:
+            session.link.flush()
+            if not session.link.closed:
                 self._measure(session)
         for session in sorted(self._backlogs, key=self._backlogs.__getitem__, reverse=True):
             if self._backlog_bytes <= MAX_BACKLOG_BYTES * 3 // 4:
                 return
-            session.connection.close("does not read its answers")
+            session.link.close("does not read its answers")

@@ -1,0 +1,96 @@
+"""Where chains part, and which prefixes many of them share. Pure: no I/O and no clock.
+
+A walk that stops after a block shows one way in which chains go on from there. At the second way
+the block becomes a fork point, and stays one for as long as it is stored: writers start a new run
+only after a fork point, and walkers look for one after each, so neither can miss the other.
+
+All that is remembered about a block is one small `Branches`, which goes when the block does.
+"""
+
+from math import exp, inf
+
+from msgspec import Struct, field
+
+from kvpact.wire.store_messages import Reach
+
+ENDS_TO_FORK = 3  # walks whose chain ends at the block; one agent may well repeat its request
+SHARED_CHAINS = 8  # different ones that have passed a fork point ...
+SHARED_WINDOW_S = 20.0  # ... in this time make the prefix a shared one
+VIRAL_SHARE = 0.1  # of the node's recent walks
+VIRAL_WALKS = 8.0  # and at least this many, so that nothing is viral on an idle node
+RECENT_S = 5.0  # a walk's weight falls to 1/e in this time
+COPY_GAP_S = 1.0
+
+
+class Recent(Struct, gc=False):
+    """A sum in which each amount fades with its age."""
+
+    total: float = 0.0
+    at_s: float = 0.0
+
+    def add(self, amount: float, now: float) -> float:
+        self.total = self.total * exp(min(self.at_s - now, 0) / RECENT_S) + amount
+        self.at_s = now
+        return self.total
+
+
+class Branches(Struct, gc=False):
+    """How chains have gone on after one block."""
+
+    is_fork: bool = False  # never goes back to False
+    ends: int = 0
+    # When each next block was last asked for, the oldest first. At most SHARED_CHAINS.
+    next_ids: dict[bytes, float] = field(default_factory=dict)
+    walks: Recent | None = None  # that have passed it since it became a fork point
+    copied_s: float = -inf
+
+    def stopped(self, next_id: bytes | None, now: float) -> None:
+        """A walk found this block, and not the next. None if its chain ends here."""
+        if next_id is None:
+            self.ends += 1
+        else:
+            self._followed_by(next_id, now)
+        ways = len(self.next_ids) + self.ends
+        self.is_fork |= len(self.next_ids) > 1 or ways >= ENDS_TO_FORK
+
+    def _followed_by(self, next_id: bytes, now: float) -> None:
+        next_ids = self.next_ids
+        next_ids.pop(next_id, None)
+        next_ids[next_id] = now
+        if len(next_ids) > SHARED_CHAINS:
+            del next_ids[next(iter(next_ids))]
+
+    def passed(self, next_id: bytes | None, now: float) -> float:
+        """A walk came to this fork point. Returns how many have lately."""
+        if next_id is not None:
+            self._followed_by(next_id, now)
+        self.walks = self.walks or Recent()
+        return self.walks.add(1, now)
+
+    def is_shared(self, now: float) -> bool:
+        asked_s = self.next_ids.values()
+        return len(asked_s) == SHARED_CHAINS and now - next(iter(asked_s)) < SHARED_WINDOW_S
+
+
+class Walks:
+    """One node's walks."""
+
+    def __init__(self) -> None:
+        self._recent = Recent()
+
+    def reach(
+        self, blocks: list[bytes], held: int, forks: list[tuple[int, Branches]], now: float
+    ) -> Reach:
+        """Count a walk that found `held` blocks, and passed each fork point after so many."""
+        reach = Reach(0, held, [count for count, _ in forks])
+        viral_walks = max(self._recent.add(1, now) * VIRAL_SHARE, VIRAL_WALKS)
+        longest_shared = None
+        for count, branches in forks:
+            walks = branches.passed(blocks[count] if count < len(blocks) else None, now)
+            if branches.is_shared(now):
+                reach.shared, longest_shared = count, branches
+                if walks >= viral_walks:
+                    reach.viral = count
+        if longest_shared and now - longest_shared.copied_s >= COPY_GAP_S:
+            reach.copy, longest_shared.copied_s = True, now
+        return reach

@@ -1,0 +1,113 @@
+"""The unit in which a node keeps published blocks, and what it asks of persistence.
+
+Blocks that arrive together are mostly read, and evicted, together. So the node decides once for
+all of them, and splits them only where something sets them apart.
+"""
+
+from array import array
+from collections.abc import Sequence
+from itertools import compress, count
+from operator import ne
+from typing import NamedTuple, Protocol
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from kvpact.identity import ID_BYTES
+from kvpact.sizes import Extent
+from kvpact.store.arena import Numbers, footprint
+from kvpact.store.forks import Branches
+
+MAX_SEGMENT_BLOCKS = 256
+NO_IDENTITY = bytes(ID_BYTES)
+
+
+class Origin(NamedTuple):
+    """What all the blocks of one offload have in common."""
+
+    generation: bytes
+    identity: bytes
+    size: int  # of a block, in bytes
+    ranks: int
+    written_s: float  # when the offload began here, on a clock that outlasts the process
+
+
+class Segment(Struct, eq=False, gc=False):
+    """Published blocks of one offload, in the order of their chain. Never empty."""
+
+    origin: Origin
+    ids: list[bytes]
+    starts: Numbers  # in the arena
+    stamps: Numbers  # name the writes
+    sums: Numbers  # `ranks` checksums for each block
+    entries: Numbers = field(default_factory=lambda: array("Q"))  # in the ledger, if there is one
+    branches: Branches | None = None  # of the last block
+    place: bytes = b""  # of the run under which it is listed
+    # The answers that may still be sent from its space. Each lists the segments that it holds.
+    loans: "dict[int, list[Segment]] | None" = None
+    published: bool = True  # False once it has gone, and only waits for its loans to end
+
+    # The eviction policy's own.
+    tier: int = 0
+    queue: int = 0
+    turn: int = 0  # its key in that queue
+    used_at: int = 0
+    kept_until: int = 0
+    walked: bool = False  # a walk has counted as a use, so the reload that follows must not
+
+    @property
+    def total_bytes(self) -> int:
+        return len(self.ids) * footprint(self.origin.size)
+
+    def split(self, at: int) -> "Segment":
+        """Keep the first `at` blocks, and return the others."""
+        assert 0 < at < len(self.ids)
+        sums_at = at * self.origin.ranks
+        tail = replace(
+            self,
+            ids=self.ids[at:],
+            starts=self.starts[at:],
+            stamps=self.stamps[at:],
+            sums=self.sums[sums_at:],
+            entries=self.entries[at:],
+        )
+        self.ids, self.starts, self.stamps = self.ids[:at], self.starts[:at], self.stamps[:at]
+        self.sums, self.entries, self.branches = self.sums[:sums_at], self.entries[:at], None
+        if self.loans:
+            tail.loans = self.loans.copy()
+            for loan in self.loans.values():
+                loan.append(tail)
+        return tail
+
+
+class Persistence(Protocol):
+    """Remembers which blocks may be served after a restart. Each call has taken effect for good
+    by the time it returns."""
+
+    def add(self, segment: Segment, scattered: dict[int, list[Extent]]) -> "Numbers | None":
+        """An entry for each block, all of them hidden. None if there is no room."""
+
+    def show(self, entries: Numbers) -> None: ...
+
+    def hide(self, entries: Numbers) -> None: ...
+
+    def remove(self, entries: Numbers) -> None: ...
+
+    def mark_fork(self, entry: int) -> None: ...
+
+    def retire(self, generation: bytes) -> None: ...
+
+
+class Saved(NamedTuple):
+    """What persistence gives back at a start."""
+
+    segments: list[Segment]
+    scattered: dict[int, list[Extent]]
+    retired: list[bytes]
+
+
+def common_length(one: Sequence[object], other: Sequence[object]) -> int:
+    """How many leading items are equal."""
+    if one == other:
+        return len(one)
+    return next(compress(count(), map(ne, one, other)), min(len(one), len(other)))

@@ -1,0 +1,105 @@
+"""One offload's writes on a node, from their first slice to their verdict."""
+
+from array import array
+from itertools import compress
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from kvpact.store.arena import Numbers
+from kvpact.store.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
+from kvpact.wire.store_messages import Offload
+
+
+class Writes(Struct, eq=False, gc=False):
+    """Staged writes whose slices have so far come together. Their ids differ.
+
+    Ranks mostly send the same batches. Where one does not, the writes are split.
+    """
+
+    tag: bytes  # of their offload
+    positions: list[int]
+    ids: list[bytes]
+    starts: Numbers  # in the arena
+    sums: Numbers  # one for each rank of each block
+    missing: int  # ranks whose slices have not arrived in full
+    begun: int = 0  # ranks whose slices have started to arrive, as bits
+    arriving: int = 0  # those of them that are still being copied in, and so hold the space
+    order: int = 0  # rises with the writes that become complete; 0 until these do
+    # Ids that a later write has replaced, whatever the verdict on these will be.
+    replaced: frozenset[bytes] = frozenset()
+
+
+class Staging(Struct, eq=False, gc=False):
+    offload: Offload
+    origin: Origin
+    stamp: int  # of the write at position 0
+    heard_s: float  # when a rank last sent, or held, anything of it
+    progress_s: float  # when a rank last claimed or sent a block
+    writes: dict[int, Writes] = field(default_factory=dict)  # by each of their positions
+    # What every rank is told about a position, once one has been: STAGED, HIT or STORE_FULL.
+    answers: dict[int, int] = field(default_factory=dict)
+    stamps: dict[int, int] = field(default_factory=dict)  # of the blocks that were a HIT
+    declines: bool = False  # some answer is not STAGED
+    claimed: list[bytes] = field(default_factory=list)
+    any_complete: bool = False  # so the verdict may be `stored`
+    closed: bool = False
+
+    def distinct_writes(self) -> list[Writes]:
+        return list(dict.fromkeys(self.writes.values()))
+
+    def align(self, writes: Writes, positions: list[int], ids: list[bytes]) -> Writes | None:
+        """The part of `writes` with which this batch begins. None if it names another block."""
+        if writes.positions == positions and writes.ids == ids:
+            return writes
+        start = writes.positions.index(positions[0])
+        count = min(
+            common_length(writes.positions[start:], positions),
+            common_length(writes.ids[start:], ids),
+        )
+        if not count:
+            return None
+        if start + count < len(writes.ids):
+            self._split(writes, start + count)
+        return self._split(writes, start) if start else writes
+
+    def _split(self, head: Writes, at: int) -> Writes:
+        assert not head.order
+        sums_at = at * self.origin.ranks
+        tail = replace(
+            head,
+            positions=head.positions[at:],
+            ids=head.ids[at:],
+            starts=head.starts[at:],
+            sums=head.sums[sums_at:],
+        )
+        head.positions, head.ids = head.positions[:at], head.ids[:at]
+        head.starts, head.sums = head.starts[:at], head.sums[:sums_at]
+        self.writes.update(dict.fromkeys(tail.positions, tail))
+        return tail
+
+    def select(self, writes: Writes, chosen: list[bool]) -> Writes:
+        ranks = self.origin.ranks
+        return replace(
+            writes,
+            positions=list(compress(writes.positions, chosen)),
+            ids=list(compress(writes.ids, chosen)),
+            starts=array("Q", compress(writes.starts, chosen)),
+            sums=array("Q", [s for at, s in enumerate(writes.sums) if chosen[at // ranks]]),
+        )
+
+    def segments(self, stored: list[Writes]) -> list[Segment]:
+        """The writes in the order of their chain, joined into few segments."""
+        segments: list[Segment] = []
+        for writes in sorted(stored, key=lambda writes: writes.positions[0]):
+            stamps = array("Q", [self.stamp + position for position in writes.positions])
+            if segments and len(segments[-1].ids) + len(writes.ids) <= MAX_SEGMENT_BLOCKS:
+                last = segments[-1]
+                last.ids += writes.ids
+                last.starts += writes.starts
+                last.stamps += stamps
+                last.sums += writes.sums
+            else:
+                ids = writes.ids.copy()
+                segments.append(Segment(self.origin, ids, writes.starts, stamps, writes.sums))
+        return segments

@@ -1,0 +1,98 @@
+"""What walks learn about where chains part."""
+
+import random
+
+import pytest
+from indexes import complete, run_of, store
+
+from kvpact.store.forks import COPY_GAP_S, SHARED_CHAINS, SHARED_WINDOW_S
+from kvpact.store.index import Index
+
+
+class Walker:
+    def __init__(self):
+        self.rng, self.index, self.now = random.Random(0), Index(1 << 20), 0.0
+        self.chain = run_of(self.rng, 20)
+        store(self.index, self.chain)
+
+    def walk(self, blocks, may_wait=False):
+        return self.index.walk(blocks, self.index.order, may_wait, self.now)
+
+    def branch(self, length):
+        return self.chain[:length] + run_of(self.rng, 3, self.chain[0][:4])
+
+
+@pytest.fixture
+def walker():
+    return Walker()
+
+
+def test_the_second_way_on_from_a_block_makes_a_fork_point_in_that_very_answer(walker):
+    first = walker.branch(8)
+    assert [walker.walk(first).forks for _ in range(5)] == [[]] * 5
+    reach = walker.walk(walker.branch(8))
+    assert (reach.held, reach.forks) == (8, [8])
+    reach = walker.walk(walker.chain)
+    assert (reach.held, reach.forks) == (20, [8])
+
+
+def test_it_takes_three_chains_that_end_at_a_block(walker):
+    assert [walker.walk(walker.chain[:8]).forks for _ in range(3)] == [[], [], [8]]
+
+
+def test_an_agent_that_drops_its_last_block_each_turn_makes_no_fork(walker):
+    chain = walker.chain
+    for _ in range(30):
+        chain = chain[:-1] + run_of(walker.rng, 4, chain[0][:4])
+        reach = walker.walk(chain)
+        assert (reach.held, reach.forks, reach.shared) == (len(chain) - 4, [], 0)
+        store(walker.index, chain[reach.held :])
+
+
+def test_a_fork_point_stays_one_when_its_block_is_written_again(walker):
+    walker.walk(walker.branch(8)), walker.walk(walker.branch(8))
+    store(walker.index, walker.chain)
+    assert walker.walk(walker.chain).forks == [8]
+
+
+def test_a_walk_waits_only_for_a_verdict_that_could_take_it_further(walker):
+    longer = walker.branch(20)
+    tag, verdict = complete(walker.index, longer[20:])
+    assert walker.walk(longer, may_wait=True) is None
+    assert walker.walk(walker.branch(5) + longer[20:], may_wait=True).held == 5
+    walker.index.settle(tag, verdict)
+    assert walker.walk(longer, may_wait=True).held == 23
+
+
+def test_a_prefix_is_shared_only_while_many_different_chains_pass_it(walker):
+    regulars = [walker.branch(8) for _ in range(SHARED_CHAINS - 1)]
+    assert not any(walker.walk(chain).shared for chain in regulars * 20)
+    assert walker.walk(walker.branch(8)).shared == walker.walk(walker.chain).shared == 8
+    walker.now += SHARED_WINDOW_S
+    assert not walker.walk(walker.branch(8)).shared
+
+
+def test_one_walker_a_second_is_asked_to_copy(walker):
+    copies = 0
+    for step in range(1000):
+        walker.now = step * COPY_GAP_S / 100
+        copies += walker.walk(walker.branch(8)).copy
+    assert copies == 10
+
+
+@pytest.mark.parametrize(("others", "viral"), [(3, 8), (30, 0)])
+def test_a_prefix_is_viral_only_with_a_large_part_of_the_walks(walker, others, viral):
+    for _ in range(100):
+        walker.now += 0.05
+        for _ in range(others):
+            walker.walk(run_of(walker.rng, 2))
+        reach = walker.walk(walker.branch(8))
+    assert (reach.shared, reach.viral) == (8, viral)
+
+
+def test_a_node_says_when_it_remembers_the_block_that_is_missing(walker):
+    for _ in range(30):
+        store(walker.index, run_of(walker.rng, 100))
+    reach = walker.walk(walker.chain)
+    assert (reach.held, reach.remembered) == (0, True)
+    assert not walker.walk(walker.branch(0)).remembered
