@@ -106,3 +106,13 @@ def test_a_forked_child_neither_ends_the_executor_nor_keeps_its_port(cluster):
     finally:
         done.set()
         child.join()
+
+
+def test_an_offload_with_an_id_does_not_overtake_an_earlier_one_without(cluster):
+    replica = cluster.replica(2)
+    replica.fill(0, "earlier"), replica.fill(1, "later")
+    for key in (b"%d" % i for i in range(20)):
+        earlier = [executor.offload(None, [key], [0]) for executor in replica.ranks]
+        later = replica.submit("offload", [key], [1])
+        assert agreed(earlier).ok == agreed(later).ok == replica.run("reload", [key], [2]).ok
+        assert replica.holds(2, "later")

@@ -36,7 +36,11 @@ class _Line:
 
     queues: list[deque[tuple[Offer, float]]]  # by rank, with the time of arrival
     # Positive verdicts on earlier such calls, which wait until the queues are empty.
-    held: dict[Operation, tuple[Entry, float]] = field(default_factory=dict)
+    held: dict[Operation, Entry] = field(default_factory=dict)
+
+    @property
+    def oldest_s(self) -> float:
+        return min(queue[0][1] for queue in self.queues if queue)
 
 
 @dataclass(slots=True)
@@ -73,7 +77,7 @@ class Pairer:
         self._peer_timeout_s = peer_timeout_s
         self._append = append
         self._last_id = 0
-        self._undecided: dict[Operation, _Call] = {}
+        self._undecided: dict[Operation, tuple[_Call, float]] = {}  # and when it was paired
         self._doubts: OrderedDict[_Call, _Doubt] = OrderedDict()
         # By how much each rank's count is ahead of rank 0's for the same call, where it is not 0.
         self._offsets: OrderedDict[_Call, list[int]] = OrderedDict()
@@ -89,33 +93,38 @@ class Pairer:
             line = self.waiting[call] = _Line([deque() for _ in range(self._size)])
         line.queues[rank].append((offer, now))
         if all(line.queues):
-            self._pair(call, line)
+            self._pair(call, line, now)
 
     def conclude(self, entry: Entry, now: float) -> None:
         """Append a verdict to the log, as soon as no doubt can arise about its pairing."""
-        call = self._undecided.get(entry.operation)
-        if call and (line := self.waiting.get(call)):
-            if codes.any_yes(entry.codes):
-                line.held[entry.operation] = (entry, now)
+        if paired := self._undecided.get(entry.operation):
+            call, paired_s = paired
+            # A skip shows within the peer timeout, when the others make their next call.
+            line, until_s = self.waiting.get(call), paired_s + self._peer_timeout_s
+            suspect = line and line.oldest_s <= until_s
+            if line and suspect and now <= until_s and codes.any_yes(entry.codes):
+                line.held[entry.operation] = entry
                 return
-            line.held.pop(entry.operation, None)
-        self._undecided.pop(entry.operation, None)
-        if call in self._doubts:
-            entry = Entry(entry.operation, codes.whole(codes.PEER_SKIPPED))
+            if line:
+                line.held.pop(entry.operation, None)
+            del self._undecided[entry.operation]
+            if (suspect or call in self._doubts) and codes.any_yes(entry.codes):
+                entry = Entry(entry.operation, codes.whole(codes.PEER_SKIPPED))
         self._append(entry)
 
     def expire(self, now: float) -> None:
         """Fail the calls that some rank has not made in time."""
         for call, line in list(self.waiting.items()):
-            waiting = [*(queue[0] for queue in line.queues if queue), *line.held.values()]
-            if now - min(since_s for _, since_s in waiting) > self._peer_timeout_s:
-                self._doubt(call, line)
+            if now - line.oldest_s > self._peer_timeout_s:
+                self._doubt(call, line, now)
+            else:
+                self._conclude_held(line, now)
 
-    def _pair(self, call: _Call, line: _Line) -> None:
+    def _pair(self, call: _Call, line: _Line, now: float) -> None:
         offers = [queue[0][0] for queue in line.queues]
         offsets = [offer.repeats - offers[0].repeats for offer in offers]
         if offsets != self._offsets.get(call, [0] * self._size):
-            self._doubt(call, line)
+            self._doubt(call, line, now)
             return
         handles = [queue.popleft()[0].handle for queue in line.queues]
         if None in handles:
@@ -124,27 +133,28 @@ class Pairer:
             self._last_id += 1
             operation = (PAIRED_SERIES + call[0], self._last_id)
             self.pairings.append(Pairing(operation, handles))
-            self._undecided[operation] = call
+            self._undecided[operation] = (call, now)
         if not any(line.queues):
-            self._end(call, line)
+            del self.waiting[call]
+            self._conclude_held(line, now)
 
-    def _doubt(self, call: _Call, line: _Line) -> None:
+    def _doubt(self, call: _Call, line: _Line, now: float) -> None:
         last_s = max(queue[-1][1] for queue in line.queues if queue)
         _remember(self._doubts, call, _Doubt(last_s))
         while any(line.queues):
             handles = [queue.popleft()[0].handle if queue else None for queue in line.queues]
             self._fail(handles, codes.PEER_LATE)
-        self._end(call, line)
-
-    def _end(self, call: _Call, line: _Line) -> None:
         del self.waiting[call]
-        for entry, since_s in line.held.values():
-            self.conclude(entry, since_s)
+        self._conclude_held(line, now)
+
+    def _conclude_held(self, line: _Line, now: float) -> None:
+        for entry in list(line.held.values()):
+            self.conclude(entry, now)
 
     def _still_in_doubt(self, call: _Call, rank: int, offer: Offer, now: float) -> bool:
         doubt = self._doubts[call]
         in_step = doubt.rounds >= ROUNDS_IN_STEP and len(doubt.round) == self._size
-        if not in_step or call in self._undecided.values():
+        if not in_step or any(call == other for other, _ in self._undecided.values()):
             doubt.observe(rank, offer.repeats, self._size, now)
             return True
         del self._doubts[call]

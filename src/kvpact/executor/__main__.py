@@ -65,6 +65,8 @@ def main() -> None:
     )
     config = msgpack.decode(channel.config.get() or b"", type=records.Config)
     log_to_stderr(f"rank {config.rank}", "WARNING")
+    if not os.environ.get("KVPACT_LOG"):
+        logging.getLogger("kvpact.identity").setLevel(logging.INFO)
     # A batch process does not preempt the scheduler that wakes it.
     with suppress(PermissionError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))

@@ -66,7 +66,7 @@ class Gate:
         """Leads to `move` or `drop`, unless the operation gets its verdict first."""
         news = self._news
         if self._admission:
-            news.judged[operation[0]] = operation[1]
+            news.judged[operation[0]] = max(operation[1], news.judged[operation[0]])
             self._news_due |= news.closed
             if self._admission.admit(handle, reload, blocks, now):
                 self._work.move(handle)

@@ -21,12 +21,13 @@ from kvpact.executor.copier import Copier, CopyStep
 from kvpact.executor.dispatch import Dispatcher
 from kvpact.executor.gate import Gate, GateNews
 from kvpact.executor.layout import Layout
+from kvpact.executor.offload_line import OffloadLine
 from kvpact.executor.tasks import StoreView, Tasks, checksums
 from kvpact.executor.walk import Finding, Walk
 from kvpact.ipc.records import (
-    LOOKUP,
     MATCH,
     OFFLOAD,
+    RELOAD,
     Config,
     Done,
     Learned,
@@ -85,6 +86,7 @@ class Operations:
         self._deliver = deliver
         self._store = StoreView(dispatcher)
         self._tasks = Tasks(config, dispatcher, generation_name)
+        self._line = OffloadLine(self._enter_gate)
         self._copier = Copier(new_buffer, self._take_copy)
         self._copy_handles = count(-1, -1)
         self._walks: dict[int, Walk] = {}
@@ -100,6 +102,8 @@ class Operations:
         call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after)
         self.open[handle] = _Operation(submit, xxh3_128_digest(_encode(call)), self._member.epoch)
         self.taken_bytes += len(submit.slots) // 4 * self._pool.slice_bytes
+        if submit.kind == OFFLOAD:
+            self._line.join(handle, has_id=submit.op_id is not None, placed=bool(submit.runs))
         if submit.op_id is None:
             self._member.open(handle, Offer(submit.kind, keys, submit.repeats), self._loop.now)
         else:
@@ -112,9 +116,10 @@ class Operations:
         crashpoints.reach("taken")
         if isinstance(call, Submit) and call.op_id is None:
             self._deliver(Named(handle, (operation.epoch, *started.operation)))
-        if isinstance(call, CopyStep) or call.kind not in (LOOKUP, MATCH):
-            blocks = len(call.names if isinstance(call, CopyStep) else call.lengths)
-            self.gate.enter(handle, operation.id, call.kind != OFFLOAD, blocks, self._loop.now)
+        if isinstance(call, CopyStep) or call.kind == RELOAD:
+            self._enter_gate(handle)
+        elif call.kind == OFFLOAD:
+            self._line.paired(handle)
         elif operation.digest[0] % member.size != member.rank:
             # One rank asks for all.
             yes = _YES if call.kind == MATCH else _YES * len(call.lengths)
@@ -123,6 +128,12 @@ class Operations:
             self._walk(handle, call)
         else:
             self.move(handle)
+
+    def _enter_gate(self, handle: int) -> None:
+        operation = self.open[handle]
+        call = operation.call
+        blocks = len(call.names if isinstance(call, CopyStep) else call.lengths)
+        self.gate.enter(handle, operation.id, call.kind == RELOAD, blocks, self._loop.now)
 
     def drop(self, handle: int, code: int) -> None:
         self._member.cancel(handle, code)
@@ -146,6 +157,7 @@ class Operations:
         operation.verdict = verdict
         moved = verdict.codes.count(codes.STORED if operation.call.kind == OFFLOAD else codes.HIT)
         self.gate.leave(verdict.handle, moved, self._loop.now)
+        self._line.leave(verdict.handle)
         self._summing.pop(verdict.handle, None)
         if walk := self._walks.pop(verdict.handle, None):
             walk.over = True

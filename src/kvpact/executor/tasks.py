@@ -19,7 +19,7 @@ from kvpact.wire.store_messages import MAX_DESCRIPTION_CHARACTERS, Identify, Off
 NAME_BYTES = ID_BYTES - 4  # a placed block's id is its place and then its name
 SUM_STEP_BYTES = 4 << 20
 
-log = logging.getLogger(__name__)
+log = logging.getLogger("kvpact.identity")
 
 
 class Tasks:
