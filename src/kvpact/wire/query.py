@@ -9,11 +9,11 @@ from kvpact.wire.address import resolve_secret
 from kvpact.wire.links import Link, Network, Refusal
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
-from kvpact.wire.store_messages import PURPOSE, Answer, AskStats, NodeStats, Request
+from kvpact.wire.store_messages import PURPOSE, Answer, AskStats, Identities, NodeStats, Request
 from kvpact.wire.tcp import TcpNetwork
 
-Outcome = Answer | NodeStats | ConnectionError
-_decode = msgpack.Decoder(Answer | NodeStats).decode
+Outcome = Answer | Identities | NodeStats | ConnectionError
+_decode = msgpack.Decoder(Answer | Identities | NodeStats).decode
 
 
 class _Question:
