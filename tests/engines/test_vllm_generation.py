@@ -15,9 +15,10 @@ from types import SimpleNamespace
 import pytest
 import requests
 import torch
+import transformers
 from cluster import Cluster
 from engines.vllm_rig import MODEL, transfer_config
-from engines.vllm_server import BLOCK, CACHE_TOKENS, Server
+from engines.vllm_server import BLOCK, Server
 from huggingface_hub import hf_hub_download
 from safetensors.torch import load_file, save_file
 
@@ -76,7 +77,8 @@ def checkpoint(tmp_path_factory):
         tensors = load_file(hf_hub_download(MODEL, "model.safetensors"))
         tensors["gpt_neox.layers.0.attention.query_key_value.weight"] *= scale
         save_file(tensors, folder / "model.safetensors")
-        shutil.copy(hf_hub_download(MODEL, "config.json"), folder)
+        for name in ("config.json", "tokenizer.json", "tokenizer_config.json"):
+            shutil.copy(hf_hub_download(MODEL, name), folder)
         return str(folder)
 
     return write
@@ -88,12 +90,6 @@ def load_weights(server, folder):
 
 def name_weights(server, name):
     server.post("/update_weight_version", new_version=name)
-
-
-def evict_local_blocks(server):
-    """By other traffic, since a reset would also leave the generation."""
-    for _ in range(CACHE_TOKENS // PREFIX + 1):
-        server.complete(new_prompt())
 
 
 @contextmanager
@@ -128,10 +124,11 @@ def write_adapter(folder, seed):
 @pytest.fixture(scope="class")
 def fleet(tmp_path_factory):
     folder, options = tmp_path_factory.mktemp("eight"), ("--tensor-parallel-size", "8")
-    with two_servers(folder, MODEL, *options, follow_weight_version=True) as fleet:
+    with two_servers(folder, MODEL, *options) as fleet:
         yield fleet
 
 
+@pytest.mark.xdist_group("eight")
 class TestEightRanks:
     def test_a_reload_equals_a_local_hit(self, fleet):
         before = fleet.store.stats()
@@ -152,7 +149,7 @@ class TestEightRanks:
         with one_new_bit_flipped(fleet.store):
             offload(fleet.first, prompt)
         answer = fleet.second.complete(prompt)
-        # The reply counts the tokens that the lookup found; the log, those that did not arrive.
+        # The reply counts the tokens that the match found; the log, those that did not arrive.
         (lost,) = re.findall(r"KV load failure.*\((\d+) tokens affected", fleet.second.log)
         kept = PREFIX - int(lost)
         assert kept < PREFIX
@@ -160,7 +157,7 @@ class TestEightRanks:
         fleet.first.complete(prompt[:kept] + new_prompt()[kept:], cache_salt="x")
         assert fleet.first.complete(prompt, cache_salt="x") == (kept, answer.logprobs)
         fleet.second.wait_for_offloads()
-        evict_local_blocks(fleet.first)
+        fleet.first.post("/reset_prefix_cache")
         assert fleet.first.complete(prompt).reused == PREFIX
         assert "KV load failure" not in fleet.first.log  # which `reused` does not show
 
@@ -184,6 +181,16 @@ class TestEightRanks:
         fleet.store.start()
         assert_shared_again(fleet)
 
+
+@pytest.fixture(scope="class")
+def pair(tmp_path_factory):
+    folder, options = tmp_path_factory.mktemp("two"), ("--tensor-parallel-size", "2")
+    with two_servers(folder, MODEL, *options, follow_weight_version=True) as fleet:
+        yield fleet
+
+
+@pytest.mark.xdist_group("updates")
+class TestWeightUpdates:
     @pytest.mark.parametrize(
         ("reset", "scale"),
         [
@@ -192,29 +199,85 @@ class TestEightRanks:
             (None, 1.3),
         ],
     )
-    def test_a_weight_update(self, fleet, checkpoint, reset, scale):
-        prompt, weights = new_prompt(), checkpoint(scale)
-        old, _ = offload(fleet.first, prompt)
-        for server in (fleet.first, fleet.second):
-            load_weights(server, weights)
+    def test_sharing_follows_the_weights(self, pair, checkpoint, reset, scale):
+        def update(server):
+            load_weights(server, checkpoint(scale))
             if reset:
                 server.post(reset)
-        new = fleet.second.complete(prompt)
-        assert new.reused == 0
-        assert new.logprobs != old.logprobs
-        unshared = new_prompt()
-        offload(fleet.second, unshared)
-        assert fleet.first.complete(unshared).reused == 0  # nobody said the weights are the same
-        assert fleet.first.complete(prompt) == new
-        for server in (fleet.first, fleet.second):
-            name_weights(server, f"scaled-by-{scale}")
-        assert_shared(fleet)
 
-    def test_a_rollback_needs_a_new_name(self, fleet):
+        prompt = new_prompt()
+        old, _ = offload(pair.first, prompt)
+        update(pair.second)
+        new, warm = offload(pair.second, prompt)
+        assert new.logprobs != old.logprobs
+        offload(pair.second, unshared := new_prompt())
+        assert pair.first.complete(unshared).reused == 0
+        update(pair.first)
+        assert pair.first.complete(prompt) == warm
+
+    def test_weights_that_come_back_find_their_blocks(self, pair, checkpoint):
+        prompt = new_prompt()
+        load_weights(pair.first, checkpoint(1.4))
+        _, warm = offload(pair.first, prompt)
+        for server in (pair.first, pair.second):
+            load_weights(server, checkpoint(1.5))
+            server.complete(new_prompt())
+            load_weights(server, checkpoint(1.4))
+            assert server.complete(prompt) == warm
+
+    def test_a_weight_version_is_a_generation_and_is_not_used_twice(self, pair, checkpoint):
+        for server in (pair.first, pair.second):
+            load_weights(server, checkpoint(1.6))
+            name_weights(server, "second")
         with pytest.raises(requests.HTTPError):
-            name_weights(fleet.first, "first")
-        assert "a new name" in fleet.first.log
-        offload(fleet.first, new_prompt())
+            name_weights(pair.first, "first")
+        assert "a new name" in pair.first.log
+        assert_shared(pair)
+
+
+def test_new_weights_at_the_same_path_share_nothing(cluster, checkpoint, tmp_path):
+    settings = {"store": cluster.node("512MiB").address, "generation": "g", "pool_size": "64MiB"}
+    prompt, answers = new_prompt(), []
+    for scale in (1.0, 1.1):
+        shutil.copytree(checkpoint(scale), tmp_path / "model", dirs_exist_ok=True)
+        server = Server(cluster, tmp_path / "model", transfer_config(settings), tmp_path / "log")
+        server.wait_ready()
+        answers.append(offload(server, prompt))  # which asserts that the first run is cold
+        server.stop()
+    assert answers[0] != answers[1]
+
+
+SMALL = {"vocab_size": 50304, "hidden_size": 128, "intermediate_size": 128, "head_dim": 64}
+SMALL |= {"num_attention_heads": 4, "num_key_value_heads": 2, "initializer_range": 0.1}
+HYBRIDS = {
+    "gemma3_text": {"num_hidden_layers": 6, "sliding_window": 2 * BLOCK},
+    "gpt_oss": {"num_hidden_layers": 4, "sliding_window": 2 * BLOCK, "num_local_experts": 4},
+}
+
+
+def write_random_model(folder, kind, **fields):
+    torch.manual_seed(0)
+    config = transformers.AutoConfig.for_model(kind, **SMALL | fields)
+    transformers.AutoModelForCausalLM.from_config(config).save_pretrained(folder)
+    transformers.AutoTokenizer.from_pretrained(MODEL).save_pretrained(folder)
+    return folder
+
+
+def cache_tokens(server):
+    return re.search(r"KV cache size: ([\d,]+) tokens", server.log)[1]
+
+
+@pytest.mark.parametrize("kind", HYBRIDS)
+def test_a_hybrid_model_keeps_its_capacity_and_reloads_exactly(cluster, tmp_path, kind):
+    model = write_random_model(tmp_path / "model", kind, **HYBRIDS[kind])
+    options = ("--max-num-batched-tokens", "128", "--max-num-seqs", "8")
+    plain = Server(cluster, model, None, tmp_path / "plain.log", *options)
+    with two_servers(tmp_path, model, *options) as fleet:
+        plain.wait_ready()
+        assert cache_tokens(fleet.first) == cache_tokens(plain)
+        assert_shared(fleet)
+        stats = fleet.store.stats()
+        assert 10 < stats.slices_out < stats.slices_in  # only what the windows reach
 
 
 def test_pipeline_stages_of_different_sizes(tmp_path, monkeypatch):

@@ -9,15 +9,14 @@ from unittest import mock
 
 import pytest
 from cluster import StoreNode
-from engines.vllm_rig import BLOCK, SAMPLED, Engine
+from engines.vllm_rig import BLOCK, SAMPLED, Engine, image
 from vllm import SamplingParams
 from vllm.lora.request import LoRARequest
-from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
 from vllm.v1.kv_cache_layout import KVCacheLayout
 from vllm.v1.request import RequestStatus
 
 from kvpact import Kind
-from kvpact.adapters.vllm import ledger
+from kvpact.adapters.vllm import operations
 
 PROMPT = list(range(100, 100 + 20 * BLOCK + 5))
 PREFIX = 20 * BLOCK
@@ -38,14 +37,6 @@ def is_reloading(request):
     return request.status == RequestStatus.WAITING_FOR_REMOTE_KVS
 
 
-def run_until_lookup_hits(engine, request):
-    """Leaves the reload to the next step."""
-    engine.step()
-    chain = engine.connector._planner._chains[request.request_id]
-    engine.run(until=lambda: not chain.lookups_left)
-    assert all(chain.stored)
-
-
 @pytest.mark.parametrize("overlap", [False, True])
 def test_a_second_engine_reloads_prompt_and_answer(start, overlap):
     first, second = start(ranks=8, overlap=overlap), start(ranks=8, overlap=overlap)
@@ -57,6 +48,13 @@ def test_a_second_engine_reloads_prompt_and_answer(start, overlap):
 def test_every_cache_layout(start, layout):
     start(cache={"layout": layout}).generate(PROMPT)
     assert start(cache={"layout": layout}, blocks=150).generate(PROMPT) == PREFIX
+
+
+@pytest.mark.parametrize(("ours", "theirs"), [("LBNHC", "LBHNC"), ("BLNHC", "BLHNC")])
+def test_layouts_of_the_same_shape_share_nothing(start, monkeypatch, ours, theirs):
+    monkeypatch.setattr("engines.vllm_rig.HEADS", BLOCK)
+    start(cache={"layout": ours}, pool_size="4MiB").generate(PROMPT)
+    assert start(cache={"layout": theirs}, pool_size="4MiB").generate(PROMPT) == 0
 
 
 def test_the_last_token_is_always_computed(start):
@@ -78,33 +76,43 @@ def test_a_prefix_longer_than_the_pool(start):
     assert start(pool_size=3 * SLICE_BYTES).generate(PROMPT) == PREFIX
 
 
-def test_a_prefix_longer_than_one_lookup(start, monkeypatch):
+def test_a_prefix_longer_than_one_match(start, monkeypatch):
     monkeypatch.setattr("kvpact.adapters.vllm.planner.MAX_KEYS", 7)
     start().generate(PROMPT)
     assert start().generate(PROMPT) == PREFIX
 
 
-def test_lookups_beyond_the_limit_wait_their_turn(start, monkeypatch):
-    monkeypatch.setattr(ledger, "MAX_LOOKUP_BLOCKS", 30)
+def test_matches_beyond_the_limit_wait_their_turn(start, monkeypatch):
+    monkeypatch.setattr(operations, "MAX_MATCH_BLOCKS", 30)
     first, second = start(), start()
     for salt in "abc":
         first.generate(PROMPT, cache_salt=salt)
     requests = [second.add(PROMPT, cache_salt=salt) for salt in "abc"]
-    second.step()
-    assert len(second.connector._planner._chains) == 1
+    second.run(until=lambda: second.operations.total())
+    assert second.operations.total() == 1
     second.run()
     assert [second.reused[request.request_id] for request in requests] == [PREFIX] * 3
 
 
 def test_requests_that_fill_blocks_in_one_step_share_operations(start):
     first, second = start(), start()
-    prompts = [[token] * 10 for token in (1, 2, 3, 3)]
-    for prompt in prompts:
-        first.add(prompt, new_tokens=2 * BLOCK)
+    prompts = [[token] * (BLOCK + 1) for token in (1, 2, 3, 3)]
+    requests = [first.add(prompt, new_tokens=BLOCK + 5) for prompt in prompts]
+    with first.requests_held():
+        first.run(until=lambda: all(map(first.is_matched, requests)))
     first.run()
     assert first.operations[Kind.OFFLOAD] == 2 * 2  # twice, and the twin's key goes on its own
     for prompt in prompts[:3]:
-        assert second.generate([*prompt, *[SAMPLED] * 2 * BLOCK]) == 2 * BLOCK
+        assert second.generate([*prompt, *[SAMPLED] * BLOCK]) == 2 * BLOCK
+
+
+def test_a_prompt_shorter_than_a_block_is_offloaded_as_it_grows(start):
+    first = start()
+    request = first.add([1, 2, 3], new_tokens=2000)
+    first.run(until=lambda: first.operations[Kind.OFFLOAD])
+    first.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
+    first.run()
+    assert start().generate([1, 2, 3, *[SAMPLED] * BLOCK]) == BLOCK
 
 
 def test_roles(start):
@@ -117,13 +125,6 @@ def test_roles(start):
 def test_a_request_for_prompt_log_probabilities_reloads_nothing(start):
     start().generate(PROMPT)
     assert start().generate(PROMPT, sampling=SamplingParams(max_tokens=1, prompt_logprobs=1)) == 0
-
-
-def image(identifier):
-    place = PlaceholderRange(offset=2 * BLOCK, length=BLOCK)
-    return [
-        MultiModalFeatureSpec(data=None, modality="image", identifier=identifier, mm_position=place)
-    ]
 
 
 def adapter(name, **options):
@@ -151,9 +152,10 @@ def test_an_adapter_that_may_change_stays_out_of_the_store(start, store, immutab
     assert start(immutable_adapters=immutable).generate(PROMPT, lora_request=changing) == 0
 
 
-def test_steps_go_on_while_a_paused_store_holds_a_lookup(start, store):
+def test_steps_go_on_while_a_paused_store_holds_a_match(start, store):
     engine = start()
     running = engine.add(range(10), new_tokens=5)
+    engine.run(until=lambda: running.num_output_tokens)
     store.pause()
     waiting = engine.add(PROMPT)
     for _ in range(5):
@@ -165,12 +167,12 @@ def test_steps_go_on_while_a_paused_store_holds_a_lookup(start, store):
 
 @pytest.mark.parametrize("fault", [StoreNode.pause, StoreNode.kill])
 @pytest.mark.parametrize("local", [0, 3 * BLOCK])
-def test_a_store_lost_between_lookup_and_reload(start, store, fault, local):
+def test_a_store_lost_between_match_and_reload(start, store, fault, local):
     first, second = start(), start()
     second.generate(PROMPT[: local + 1])
     first.generate(PROMPT)
     request = second.add(PROMPT)
-    run_until_lookup_hits(second, request)
+    second.run_until_matched(request)
     fault(store)
     second.run()
     assert (request.num_output_tokens, second.reused[request.request_id]) == (1, local)
@@ -200,11 +202,11 @@ def test_a_local_hit_that_the_store_lost_is_offloaded_again(start, store):
 
 @pytest.mark.parametrize("frozen", [[2], [0, 1, 2]])
 def test_frozen_executors_do_not_hang_requests(start, monkeypatch, frozen):
-    monkeypatch.setattr(ledger, "STALL_S", 3.0)
+    monkeypatch.setattr(operations, "STALL_S", 3.0)
     start(ranks=3).generate(PROMPT)
     engine = start(ranks=3)
     request = engine.add(PROMPT)
-    run_until_lookup_hits(engine, request)
+    engine.run_until_matched(request)
     engine.signal_executors(signal.SIGSTOP, frozen)
     try:
         engine.run()
@@ -217,7 +219,7 @@ def test_frozen_executors_do_not_hang_requests(start, monkeypatch, frozen):
     assert engine.generate(range(11, 11 + PREFIX + 1)) == PREFIX  # late replies spoiled nothing
     while not engine.generate(PROMPT):
         assert time.monotonic() < deadline
-        engine.scheduler.kv_cache_manager.evict_blocks(set(range(1, 200)))
+        engine.evict_local_blocks()
 
 
 def test_a_request_aborted_during_its_reload_frees_everything(start, store):
@@ -235,7 +237,7 @@ def test_a_late_hit_is_not_copied_into_blocks_that_were_reused(start):
     start().generate(PROMPT)
     engine = start()
     aborted = engine.add(PROMPT)
-    run_until_lookup_hits(engine, aborted)
+    engine.run_until_matched(aborted)
     with ExitStack() as late:
         for rank in engine.ranks:
             late.enter_context(mock.patch.object(rank.executor, "poll", list))
@@ -246,104 +248,17 @@ def test_a_late_hit_is_not_copied_into_blocks_that_were_reused(start):
         heir = engine.add(range(5), new_tokens=1000)
         engine.step()
         assert engine.scheduler.kv_cache_manager.get_block_ids(heir.request_id)[0][0] in blocks
-    engine.run(until=lambda: not engine.connector._ledger or heir.is_finished())
+    engine.run(until=lambda: not engine.connector._operations or heir.is_finished())
     engine.step()  # the model checks the heir's block
 
 
-UPDATES = {
-    "reset reaches the connector": (False, lambda s: s.reset_prefix_cache(reset_connector=True)),
-    "reset does not reach it": (False, lambda s: s.reset_prefix_cache()),
-    "no reset at all": (True, lambda s: None),
-}
-
-
-@pytest.mark.parametrize("overlap", [False, True])
-@pytest.mark.parametrize("update", UPDATES)
-def test_no_old_block_after_a_weight_update(start, update, overlap):
-    noticed, reset = UPDATES[update]
-    start().generate(PROMPT)
-    engine = start(overlap=overlap)
-    engine.load_weights("second", noticed=noticed)
-    reset(engine.scheduler)
-    assert engine.generate(PROMPT) == 0
-    other = PROMPT[::-1]
-    engine.generate(other)
-    assert start().generate(other) == 0  # nothing new was stored under the old name
-    engine.scheduler.kv_cache_manager.evict_blocks(set(range(1, 200)))
-    assert engine.generate(other) == PREFIX  # and the private generation is in use
-
-
-@pytest.mark.parametrize("steps", [1, 2, 3])
-def test_a_weight_update_in_the_middle_of_a_reload(start, steps):
-    start().generate(PROMPT)
-    engine = start(pool_size=2 * SLICE_BYTES)
-    request = engine.add(PROMPT)
-    engine.run(until=lambda: is_reloading(request))
-    for _ in range(steps):
-        time.sleep(0.05)
-        engine.step()
-    engine.load_weights("second")
-    engine.run()
-    assert engine.reused[request.request_id] == 0
-
-
-def test_named_weights_are_shared_again(start):
-    first, second = start(follow_weight_version=True), start(follow_weight_version=True)
-    first.generate(PROMPT)
-    for engine in (first, second):
-        engine.load_weights("second")
-        engine.name_weights("second")
-    assert first.generate(PROMPT) == 0
-    assert second.generate(PROMPT) == PREFIX
-    late = start(generation="second")
-    late.weights = "second"
-    assert late.generate(PROMPT) == PREFIX
-
-
-def test_a_name_does_not_outlast_the_next_update(start):
-    engine = start(follow_weight_version=True)
-    engine.load_weights("second")
-    engine.name_weights("second")
-    engine.load_weights("third")
-    engine.generate(PROMPT)
-    assert start(generation="second").generate(PROMPT) == 0
-
-
-def test_a_weight_version_is_ignored_unless_asked_for(start):
-    engine = start()
-    engine.name_weights("1")
-    engine.generate(PROMPT)
-    assert start(generation="1").generate(PROMPT) == 0
-
-
-@pytest.mark.parametrize("name", ["first", " "])
-def test_a_used_or_blank_name_is_refused(start, name):
-    start().generate(PROMPT)
-    engine = start(follow_weight_version=True)
-    engine.load_weights("second")
-    with pytest.raises(ValueError, match="a new name"):
-        engine.name_weights(name)
-    assert engine.generate(PROMPT) == 0
-
-
-def test_requests_that_span_an_update_never_reach_the_new_generation(start, store):
-    engine = start(follow_weight_version=True)
-    spanning = engine.add(PROMPT, new_tokens=100)
-    engine.run(until=lambda: spanning.num_output_tokens > 5)
-    engine.load_weights("second")
-    engine.name_weights("second")
-    engine.run()
-    assert engine.generate(PROMPT) == 0  # the old blocks went once the engine was idle
-    late = start(generation="second")
-    late.weights = "second"
-    assert late.generate([*PROMPT, *[SAMPLED] * 100]) == PREFIX
-
-
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(10))
 def test_random_traffic(start, seed):
-    """Shared prefixes, preemptions, aborts, small pools, killed executors and rolling updates."""
+    """Shared prefixes, preemptions, aborts, small pools, killed executors, rolling updates."""
     rng = random.Random(seed)
     options = {"blocks": 130, "overlap": seed % 2 == 1, "follow_weight_version": True}
+    if seed >= 6:
+        options["cache"] = {"windows": [3 * BLOCK + 5, None] * 3}
     engines = [start(ranks=3, pool_size=rng.randint(8, 60) * SLICE_BYTES, **options) for _ in "ab"]
     stems = [[rng.randrange(1000) for _ in range(30 * BLOCK)] for _ in range(12)]
     live = []
@@ -369,6 +284,6 @@ def test_random_traffic(start, seed):
         engine.run()
         assert engine.scheduler.kv_cache_manager.usage == 0
         assert not engine.connector._planner._chains
-        assert not any(engine.connector._ledger._taken)
+        assert not any(engine.connector._operations._taken)
     assert all(request.num_output_tokens == request.max_tokens for _, request in live)
     assert sum(engine.operations[Kind.RELOAD] for engine in engines) > 0

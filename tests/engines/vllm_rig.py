@@ -26,6 +26,8 @@ from vllm.config import (
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.utils import KVOutputAggregator
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
+from vllm.platforms import current_platform
 from vllm.utils.hashing import sha256
 from vllm.v1 import kv_cache_interface as specs
 from vllm.v1.core import kv_cache_utils
@@ -33,6 +35,7 @@ from vllm.v1.core import single_type_kv_cache_manager as managers
 from vllm.v1.core.encoder_cache_manager import EncoderCacheManager
 from vllm.v1.core.sched.async_scheduler import AsyncScheduler
 from vllm.v1.core.sched.scheduler import Scheduler
+from vllm.v1.engine import core
 from vllm.v1.kv_cache_layout import KVCacheLayout
 from vllm.v1.outputs import KVConnectorOutput, ModelRunnerOutput
 from vllm.v1.request import Request
@@ -48,6 +51,7 @@ BLOCK = 16
 HEADS = 2
 SAMPLED = 7  # the one token that the stand-in model ever says
 RUN_LIMIT_S = 60
+OLD_VLLM = hasattr(kv_cache_utils, "get_kv_cache_configs")  # 0.31
 
 kv_cache_utils.init_none_hash(sha256)
 torch.set_num_threads(1)  # on a busy machine, spinning threads make tiny tensors take seconds
@@ -63,13 +67,14 @@ def transfer_config(settings, **overrides):
     } | overrides
 
 
+@mock.patch.object(type(current_platform), "support_hybrid_kv_cache", lambda _: True)  # as a GPU
 def engine_config(transfer, *, overlap=False, max_tokens=2048, step_tokens=256, **model):
     model = {"model": MODEL, "dtype": "bfloat16", "skip_tokenizer_init": True} | model
     config = VllmConfig(
         model_config=ModelConfig(**model),
         cache_config=CacheConfig(block_size=BLOCK, enable_prefix_caching=True),
         scheduler_config=SchedulerConfig(
-            max_num_seqs=256,
+            max_num_seqs=min(256, step_tokens),
             max_num_batched_tokens=step_tokens,
             max_model_len=max_tokens,
             is_encoder_decoder=False,
@@ -82,47 +87,78 @@ def engine_config(transfer, *, overlap=False, max_tokens=2048, step_tokens=256, 
     return config
 
 
-def cache_configs(config, blocks, *, layers=3, head_size=8, layout="LBHNC", window=None):
-    """The scheduler's and a worker's cache configuration, planned by vLLM."""
+def cache_configs(config, blocks, *, layers=3, head_size=8, layout="LBHNC", windows=None, **spec):
+    """The scheduler's and a worker's cache configuration, planned by vLLM.
+
+    `windows` has each layer's window, or None for full attention. `head_size` may be a list too.
+    There is memory for `blocks` blocks of every layer.
+    """
     config.cache_config.kv_cache_layout = layout
-    names = [f"layers.{layer}.attn" for layer in range(layers)]
-    shape = {
-        "block_size": BLOCK,
-        "num_kv_heads": HEADS,
-        "head_size": head_size,
-        "dtype": torch.bfloat16,
+    windows = windows or [None] * layers
+    sizes = head_size if isinstance(head_size, list) else [head_size] * len(windows)
+    memory = [blocks * HEADS * BLOCK * sum(sizes) * 4]
+    spec |= {"block_size": BLOCK, "num_kv_heads": HEADS, "dtype": torch.bfloat16}
+    by_layer = {
+        f"layers.{layer}.attn": _layer_config(window, spec | {"head_size": size})
+        for layer, (window, size) in enumerate(zip(windows, sizes, strict=True))
     }
-    memory = [blocks * layers * HEADS * BLOCK * head_size * 4]
-    sliding = {"sliding_window": window} if window else {}
-    if hasattr(kv_cache_utils, "get_kv_cache_configs"):  # 0.31
+    if OLD_VLLM:
         managers.register_all_kvcache_specs(config)
-        spec = (specs.SlidingWindowSpec if window else specs.FullAttentionSpec)(**shape, **sliding)
-        workers = kv_cache_utils.get_kv_cache_configs(config, [dict.fromkeys(names, spec)], memory)
+        workers = kv_cache_utils.get_kv_cache_configs(config, [by_layer], memory)
         return kv_cache_utils.generate_scheduler_kv_cache_config(workers), workers[0]
     from vllm.v1.core import kv_cache_planning
 
-    manager = managers.SlidingWindowManager if window else managers.FullAttentionManager
-    by_layer = [dict.fromkeys(names, manager.layer_config(specs.AttentionSpec(**shape), **sliding))]
-    groups = kv_cache_planning.get_global_kv_cache_groups(config, by_layer)
-    scheduler, workers = kv_cache_planning.plan_kv_cache(config, by_layer, memory, groups)
+    groups = kv_cache_planning.get_global_kv_cache_groups(config, [by_layer])
+    scheduler, workers = kv_cache_planning.plan_kv_cache(config, [by_layer], memory, groups)
     return scheduler, workers[0]
 
 
-def make_scheduler(config, cache_config, **options):
+def _layer_config(window, spec):
+    sliding = {"sliding_window": window} if window else {}
+    if OLD_VLLM:
+        return (specs.SlidingWindowSpec if window else specs.FullAttentionSpec)(**spec, **sliding)
+    manager = managers.SlidingWindowManager if window else managers.FullAttentionManager
+    return manager.layer_config(specs.AttentionSpec(**spec), **sliding)
+
+
+def make_scheduler(config, cache_config):
     config.cache_config.num_gpu_blocks = cache_config.num_blocks
     kind = AsyncScheduler if config.scheduler_config.async_scheduling else Scheduler
-    scheduler = kind(config, cache_config, StructuredOutputManager(config), BLOCK, **options)
+    span, hashed = core.resolve_kv_cache_block_sizes(cache_config, config)
+    scheduler = kind(
+        config, cache_config, StructuredOutputManager(config), span, hash_block_size=hashed
+    )
     # Room for media, which the model whose configuration we borrow would not be given.
     scheduler.max_num_encoder_input_tokens = 1000
     scheduler.encoder_cache_manager = EncoderCacheManager(1000)
     return scheduler
 
 
+def sent(message):
+    """As vLLM passes it between its processes."""
+    return pickle.loads(pickle.dumps(message))
+
+
+def image(identifier):
+    place = PlaceholderRange(offset=2 * BLOCK, length=BLOCK)
+    return [
+        MultiModalFeatureSpec(data=None, modality="image", identifier=identifier, mm_position=place)
+    ]
+
+
 class Rank:
-    def __init__(self, config, cache_config, rank, addresses):
+    """Stands in for vLLM's worker."""
+
+    def __init__(self, config, cache_config, rank, addresses, windows):
         layout = KVCacheLayout[config.cache_config.kv_cache_layout]
         caches = allocate_kv_cache(cache_config, torch.device("cpu"), layout)
-        self.layers = [cache.view(torch.int64) for cache in caches.values()]
+        self.layers = [
+            (group, windows[int(name.split(".")[1])], caches[name].view(torch.int64))
+            for group, spec in enumerate(cache_config.kv_cache_groups)
+            for name in spec.layer_names
+        ]
+        self.model = torch.nn.Linear(32, 1, bias=False).requires_grad_(False)
+        self.embeddings = {}  # by image: the weights that encoded it
         self.connector = KVConnectorFactory.create_connector(
             config, KVConnectorRole.WORKER, cache_config
         )
@@ -142,8 +178,18 @@ class Rank:
             mock.patch.object(connector, "join_replica", join_replica),
             mock.patch.object(connector, "get_kv_transfer_group", lambda: self.connector),
             mock.patch.object(hooks.UpdateFlag, "watch"),
+            mock.patch.object(hooks, "find_worker", lambda _, found: found(self)),
         ):
             self.connector.register_kv_caches(caches)
+
+    def get_model(self):
+        return self.model
+
+    def reset_encoder_cache(self):
+        self.embeddings.clear()
+
+    def load(self, weights):
+        self.model.weight[0] = torch.tensor(list(hashlib.sha256(weights.encode()).digest()))
 
     def finish_step(self, finished_requests):
         """The calls that vLLM's model runners make after the forward pass, in their order."""
@@ -152,8 +198,9 @@ class Rank:
         results = self.connector.get_transfer_results(finished_requests)
         output = KVConnectorOutput(
             finished_recving=results.finished_recving,
+            failed_recving=results.failed_recving,
             invalid_block_ids=self.connector.get_block_ids_with_load_errors(),
-            kv_connector_worker_meta=self.connector.build_connector_worker_meta(),
+            kv_connector_worker_meta=sent(self.connector.build_connector_worker_meta()),
         )
         self.connector.clear_connector_metadata()
         return output
@@ -170,6 +217,7 @@ class Engine:
         blocks=200,
         overlap=False,
         role="kv_both",
+        weights="first",
         cache=(),
         engine=(),
         **settings,
@@ -180,19 +228,17 @@ class Engine:
         )
         scheduler_cache, worker_cache = cache_configs(config, blocks, **dict(cache))
         addresses = [cluster.address() for _ in range(ranks)]
-        self.ranks = [Rank(config, worker_cache, rank, addresses) for rank in range(ranks)]
+        windows = dict(cache).get("windows") or [None] * len(
+            worker_cache.kv_cache_groups[0].layer_names
+        )
+        self.ranks = [Rank(config, worker_cache, rank, addresses, windows) for rank in range(ranks)]
         cluster.callback(self.close)
         self.scheduler = make_scheduler(config, scheduler_cache)
         self.connector = self.scheduler.get_kv_connector()
-        self.connector.set_xfer_handshake_metadata_pp_aware(
-            {
-                (0, index): rank.connector.get_handshake_metadata()
-                for index, rank in enumerate(self.ranks)
-            }
-        )
+        self.shake_hands()
         for rank in self.ranks:
             rank.executor.wait_ready(30)
-        self.weights = "first"
+        self.weights = weights
         self.reused = {}  # by request: the tokens that it did not have to compute
         self.operations = Counter()  # by kind
         self._aggregator = KVOutputAggregator(ranks)
@@ -200,6 +246,21 @@ class Engine:
         self._overlap = overlap
         self._ids = itertools.count()
         self._born_under = {}
+
+    @property
+    def weights(self):
+        return self._weights
+
+    @weights.setter
+    def weights(self, weights):
+        """Writes the tensors in place, which the connector does not see."""
+        self._weights = weights
+        for rank in self.ranks:
+            rank.load(weights)
+
+    def shake_hands(self):
+        shapes = [rank.connector.get_handshake_metadata() for rank in self.ranks]
+        self.connector.set_xfer_handshake_metadata_pp_aware(dict(enumerate(shapes)))
 
     def close(self):
         for rank in self.ranks:
@@ -230,42 +291,74 @@ class Engine:
             if not self.step():
                 time.sleep(0.001)
 
+    def is_matched(self, request):
+        chain = self.connector._planner._chains.get(request.request_id)
+        return chain is not None and chain.match is not None and not chain.matching
+
+    def run_until_matched(self, request):
+        """Leaves the reload to the next step."""
+        self.run(until=lambda: self.is_matched(request))
+        assert self.connector._planner._chains[request.request_id].hits
+
+    def requests_held(self):
+        """The connector is asked about waiting requests, but vLLM hears "not known yet"."""
+        ask = self.connector.get_num_new_matched_tokens
+        return mock.patch.object(
+            self.connector, "get_num_new_matched_tokens", lambda *a: ask(*a) and (None, False)
+        )
+
     def step(self):
         tokens = 0
         if self.scheduler.has_requests():
             scheduled = self.scheduler.schedule()
-            self._in_flight.append((scheduled, self._execute(scheduled)))
+            self._in_flight.append(self.execute(scheduled))
             tokens = scheduled.total_num_scheduled_tokens
         while len(self._in_flight) > (self._overlap and self.scheduler.has_requests()):
             self.scheduler.update_from_output(*self._in_flight.popleft())
         return tokens
 
-    def load_weights(self, weights, *, noticed=True):
-        """Unnoticed is how tensors written in place look to the connector."""
+    def load_weights(self, weights):
+        """As a trainer does that goes straight to the workers."""
         self.weights = weights
-        for rank in self.ranks if noticed else ():
-            rank.connector.update_flag._raising(lambda: None)()
+        for rank in self.ranks:
+            rank.connector.update_flag.set()
+
+    def core(self):
+        """vLLM's own engine object, around this scheduler and workers that do nothing."""
+        engine = core.EngineCore.__new__(core.EngineCore)
+        engine.scheduler, engine.model_executor = self.scheduler, mock.MagicMock(is_sleeping=False)
+        engine._checkpoint_state, engine._kv_cache_reclaimable = mock.Mock(is_restored=True), False
+        engine.model_executor.get_kv_connector_handshake_metadata.return_value = [
+            {(0, index): rank.connector.get_handshake_metadata()}
+            for index, rank in enumerate(self.ranks)
+        ]
+        return engine
 
     def name_weights(self, name):
-        flags = [rank.connector.update_flag.take() for rank in self.ranks]
-        self.connector.name_weights(name, updated=any(flags))
+        self.core().set_weight_version(name)
+
+    def evict_local_blocks(self):
+        cache = self.scheduler.kv_cache_manager
+        cache.evict_blocks(set(range(1, cache.block_pool.num_gpu_blocks)))
 
     def signal_executors(self, number, ranks):
         for rank in ranks:
             os.kill(self.ranks[rank].executor.stats().executor_pid, number)
 
-    def _execute(self, scheduled):
+    def execute(self, scheduled):
         self.operations.update(op.kind for op in scheduled.kv_connector_metadata.operations)
-        plan = pickle.dumps(scheduled.kv_connector_metadata)
         for rank in self.ranks:
-            rank.connector.bind_connector_metadata(pickle.loads(plan))
+            rank.connector.bind_connector_metadata(sent(scheduled.kv_connector_metadata))
+        for request_id, inputs in scheduled.scheduled_encoder_inputs.items():
+            media = self.scheduler.requests[request_id].mm_features
+            self.ranks[0].embeddings |= {media[index].identifier: self.weights for index in inputs}
         ids = list(scheduled.num_scheduled_tokens)
         sampled = [self.forward(id_, scheduled.num_scheduled_tokens[id_]) for id_ in ids]
         outputs = [
             self._output(ids, sampled, rank.finish_step(scheduled.finished_req_ids))
             for rank in self.ranks
         ]
-        return self._aggregator.aggregate(outputs)
+        return scheduled, self._aggregator.aggregate(outputs)
 
     def _output(self, ids, sampled, connector_output):
         fields = {
@@ -282,25 +375,32 @@ class Engine:
         stop = request.num_computed_tokens
         start = stop - tokens
         self.reused.setdefault(request_id, start)
-        (blocks,) = self.scheduler.kv_cache_manager.get_block_ids(request_id)
+        tables = self.scheduler.kv_cache_manager.get_block_ids(request_id)
         positions = torch.arange(stop)
-        block, offset = torch.tensor(blocks)[positions // BLOCK], positions % BLOCK
         marks = self._marks(request, stop)
         # A request that was running when the weights changed keeps its old blocks, as in vLLM.
         life = request_id, request.num_preemptions
         checked = start if self._born_under.setdefault(life, self.weights) == self.weights else 0
-        for index, layer in enumerate(layer for rank in self.ranks for layer in rank.layers):
+        layers = (layer for rank in self.ranks for layer in rank.layers)
+        for index, (group, window, layer) in enumerate(layers):
+            size = layer.shape[2]
+            block, offset = torch.tensor(tables[group])[positions // size], positions % size
             cells = torch.arange(layer[0, :, 0].numel()).view(HEADS, -1)
             right = marks[:, None, None] + cells + 1000 * index
-            found = layer[block[:checked], :, offset[:checked]]
-            assert torch.equal(found, right[:checked]), f"{request_id} was given a wrong block"
+            seen = slice(max(start - window + 1, 0) if window else 0, checked)
+            found = layer[block[seen], :, offset[seen]]
+            assert torch.equal(found, right[seen]), f"{request_id} was given a wrong block"
             layer[block[start:], :, offset[start:]] = right[start:]
         return [SAMPLED] if stop >= request.num_tokens else []
 
     def _marks(self, request, count):
         adapter = request.lora_request and request.lora_request.lora_name
         mark = hashlib.sha256(repr((self.weights, request.cache_salt, adapter)).encode())
-        media = {item.mm_position.offset: item.identifier for item in request.mm_features}
+        encoded_by = self.ranks[0].embeddings.get
+        media = {
+            item.mm_position.offset: (item.identifier, encoded_by(item.identifier, self.weights))
+            for item in request.mm_features
+        }
         tokens = itertools.chain(request.prompt_token_ids, itertools.repeat(SAMPLED))
         marks = []
         for position, token in zip(range(count), tokens, strict=False):

@@ -12,7 +12,6 @@ from typing import NamedTuple
 import requests
 
 BLOCK = 32
-CACHE_TOKENS = 48 * BLOCK
 START_LIMIT_S = 600
 CPU_ONLY = {
     "VLLM_TARGET_DEVICE": "cpu",
@@ -37,19 +36,13 @@ class Answer(NamedTuple):
 class Server:
     def __init__(self, cluster, model, transfer, log_path, *options):
         port = cluster.address().rpartition(":")[2]
-        command = [
-            "setpriv",
-            "--pdeathsig",
-            "TERM",
-        ]  # so that it ends with the tests, however they end
-        command += [Path(sys.executable).with_name("vllm"), "serve", model, *options]
-        command += (
-            f"--host 127.0.0.1 --port {port} --served-model-name model --enforce-eager".split()
-        )
+        command = ["setpriv", "--pdeathsig", "TERM"]  # it ends with the tests, however they end
+        command += [Path(sys.executable).with_name("vllm"), "serve", model, "--enforce-eager"]
+        command += f"--host 127.0.0.1 --port {port} --served-model-name model".split()
         command += f"--dtype float32 --max-model-len 1024 --block-size {BLOCK}".split()
         command += ["--kv-cache-memory-bytes", str(128 << 20), "--enable-prompt-tokens-details"]
-        command += ["--num-gpu-blocks-override", str(CACHE_TOKENS // BLOCK)]
-        command += ["--kv-transfer-config", json.dumps(transfer)]
+        command += ["--kv-transfer-config", json.dumps(transfer)] if transfer else []
+        command += options
         self._url = f"http://127.0.0.1:{port}"
         self._log_path = log_path
         with log_path.open("w") as log:

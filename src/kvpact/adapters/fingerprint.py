@@ -38,7 +38,7 @@ def fingerprint_rank(weights: NamedTensors) -> bytes:
     If one of them cannot be read the result is random, so that nothing is shared.
     """
     hashes: list[bytes] = []
-    for name, tensor in sorted(_unwrapped(weights), key=lambda item: item[0]):
+    for name, tensor in _unwrapped(weights):
         if tensor.is_meta or tensor.layout != torch.strided:
             logger.warning("kvpact cannot read the weight %s, so it shares no blocks", name)
             return os.urandom(FINGERPRINT_BYTES)
@@ -46,7 +46,7 @@ def fingerprint_rank(weights: NamedTensors) -> bytes:
         for chunk in _chunks(tensor.detach().as_subclass(torch.Tensor)):
             state.update(chunk.cpu().view(torch.uint8).numpy())
         hashes.append(digest(name, str(tensor.dtype), *tensor.shape, state.digest()))
-    return digest("weights", *hashes, size=FINGERPRINT_BYTES)
+    return digest("weights", *sorted(hashes), size=FINGERPRINT_BYTES)
 
 
 def fingerprint_replica(ranks: Iterable[bytes]) -> bytes:

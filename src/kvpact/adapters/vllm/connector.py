@@ -5,30 +5,40 @@ from typing import Any
 import torch
 from vllm.config import VllmConfig
 from vllm.distributed.kv_transfer import get_kv_transfer_group
-from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1, KVConnectorRole
+from vllm.distributed.kv_transfer.kv_connector.v1.base import (
+    KVConnectorBase_V1,
+    KVConnectorRole,
+    KVConnectorTransferResults,
+    SupportsHMA,
+)
 from vllm.v1.core.kv_cache_manager import KVCacheBlocks, KVCacheManager
 from vllm.v1.core.sched.output import SchedulerOutput
+from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
 from kvpact.adapters.vllm import hooks
-from kvpact.adapters.vllm.ledger import Ledger
+from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import Plan, PoolShape, Report
+from kvpact.adapters.vllm.model import fingerprint_model
+from kvpact.adapters.vllm.operations import OpenOperations
 from kvpact.adapters.vllm.pages import Pages
 from kvpact.adapters.vllm.planner import Planner
 from kvpact.adapters.vllm.replica import join_replica
-from kvpact.adapters.vllm.settings import read_settings, refusal, require_whole_blocks
+from kvpact.adapters.vllm.settings import read_settings, refusal
 from kvpact.adapters.vllm.weights import Weights
 from kvpact.adapters.vllm.worker import Worker
 
 
-class KVPactConnector(KVConnectorBase_V1):
+class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
     def __init__(
         self, vllm_config: VllmConfig, role: KVConnectorRole, kv_cache_config: KVCacheConfig
     ) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
         self._settings = read_settings(vllm_config)
+        self._scheduler: Scheduler | None = None
+        self._weights: Weights | None = None  # in the scheduler, from the first handshake
         self._worker: Worker | None = None
         self.update_flag = hooks.UpdateFlag()
 
@@ -39,25 +49,24 @@ class KVPactConnector(KVConnectorBase_V1):
     # In the scheduler
 
     def bind_kv_cache_manager(self, kv_cache_manager: KVCacheManager) -> None:
-        require_whole_blocks(kv_cache_manager)
+        self._layout = ChainLayout(kv_cache_manager, self._kv_cache_config)
         super().bind_kv_cache_manager(kv_cache_manager)
-        reset = hooks.watch_resets(
-            kv_cache_manager, lambda emptied: self._weights.note_reset(emptied=emptied)
-        )
-        pool = kv_cache_manager.block_pool
-        free_when_idle = pool.get_num_free_blocks()
-        self._weights: Weights = Weights(
-            self._settings.generation,
-            lambda: pool.get_num_free_blocks() == free_when_idle and reset(),
-        )
-        if self._settings.follow_weight_version:
-            hooks.watch_weight_version()
+        hooks.watch_engine()
+
+    def bind_scheduler(self, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[Any, PoolShape]) -> None:
+        if self._weights is not None:  # vLLM shakes hands again when it wakes up
+            return
+        if self._scheduler is None:
+            raise refusal("--scheduler-cls must name a subclass of vLLM's Scheduler.")
+        caches = hooks.LocalCaches(self._scheduler, on_reset=self.doubt_weights)
+        self._weights = Weights(self._settings.generation, len(metadata), caches)
         smallest = min(metadata.values(), key=lambda pool: pool.slots)
-        self._ledger = Ledger(len(metadata), smallest.slots, smallest.slice_bytes)
+        self._operations = OpenOperations(len(metadata), smallest)
         self._planner = Planner(
-            self._vllm_config, self._settings, self._kv_cache_manager, self._weights, self._ledger
+            self._vllm_config, self._settings, self._layout, self._weights, self._operations
         )
 
     def get_num_new_matched_tokens(
@@ -81,7 +90,7 @@ class KVPactConnector(KVConnectorBase_V1):
                 connector_output.finished_recving or ()
             )
 
-    def request_finished(self, request: Request, block_ids: list[int]) -> tuple[bool, None]:
+    def request_finished_all_groups(self, request: Request, block_ids: object) -> tuple[bool, None]:
         self._planner.forget(request.request_id)
         return False, None
 
@@ -89,12 +98,17 @@ class KVPactConnector(KVConnectorBase_V1):
         return self._planner.has_work()
 
     def reset_cache(self) -> bool:
-        self._weights.note_reset(emptied=False)
+        self.doubt_weights()
         return True
 
-    def name_weights(self, name: str, *, updated: bool) -> None:
-        if self._settings.follow_weight_version:
-            self._weights.name(name, self._ledger.step, updated=updated)
+    def doubt_weights(self) -> None:
+        if self._weights is not None:
+            self._weights.doubt()
+
+    def name_weights(self, name: str) -> None:
+        self.doubt_weights()
+        if self._weights is not None and self._settings.follow_weight_version:
+            self._weights.name(name)
 
     # In a worker
 
@@ -104,12 +118,24 @@ class KVPactConnector(KVConnectorBase_V1):
                 "Blocks that another connector loads may come from other weights. "
                 'Set "kv_connector": "KVPactConnector" in place of MultiConnector.'
             )
-        pages = Pages(
-            kv_caches.values(), self._kv_cache_config.num_blocks, self._settings.pool_bytes
-        )
+        cache = self._kv_cache_config
+        # A layer that is in no group reads another layer's cache.
+        groups = {
+            name: group
+            for group, spec in enumerate(cache.kv_cache_groups)
+            for name in spec.layer_names
+            if name in kv_caches
+        }
+        layers = [kv_caches[name] for name in groups]
+        pages = Pages(layers, cache.num_blocks, self._settings.pool_bytes, list(groups.values()))
         self._pool_shape = PoolShape(pages.pool.slots, pages.pool.slice_bytes)
-        self._worker = Worker(join_replica(self._vllm_config, self._settings, pages), pages)
+        executor = join_replica(self._vllm_config, self._settings, pages)
+        self._worker = Worker(executor, pages, self._take_fingerprint)
         self.update_flag.watch(self._vllm_config)
+        hooks.find_worker(self._vllm_config, self.bind_vllm_worker)
+
+    def bind_vllm_worker(self, vllm_worker: Any) -> None:
+        self._vllm_worker = vllm_worker
 
     def get_handshake_metadata(self) -> PoolShape:
         return self._pool_shape
@@ -118,7 +144,9 @@ class KVPactConnector(KVConnectorBase_V1):
         super().bind_connector_metadata(connector_metadata)
         assert self._worker is not None
         self._plan = connector_metadata
-        self._worker.begin_step(self._plan, weights_updated=self.update_flag.take())
+        if self._plan.clear_encoder_cache:
+            self._vllm_worker.reset_encoder_cache()
+        self._worker.begin_step(self._plan, saw_update=self.update_flag.take())
 
     def start_load_kv(self, forward_context: object, **kwargs: object) -> None:
         """Nothing to do: reloads started when the plan was bound."""
@@ -133,11 +161,15 @@ class KVPactConnector(KVConnectorBase_V1):
         assert self._worker is not None
         self._worker.offload(self._plan)
 
-    def get_finished(self, finished_req_ids: set[str]) -> tuple[None, set[str]]:
-        return None, set(self._plan.abandoned)
+    def get_transfer_results(self, finished_req_ids: set[str]) -> KVConnectorTransferResults:
+        abandoned = self._plan.abandoned
+        return KVConnectorTransferResults(
+            finished_recving=set(abandoned),
+            failed_recving={request for request, blocks in abandoned.items() if blocks is None},
+        )
 
     def get_block_ids_with_load_errors(self) -> set[int]:
-        return {block for blocks in self._plan.abandoned.values() for block in blocks}
+        return {block for blocks in self._plan.abandoned.values() for block in blocks or ()}
 
     def build_connector_worker_meta(self) -> Report | None:
         assert self._worker is not None
@@ -147,3 +179,6 @@ class KVPactConnector(KVConnectorBase_V1):
         if self._worker is not None:
             self._worker.close()
             self._worker = None
+
+    def _take_fingerprint(self) -> bytes:
+        return fingerprint_model(self._vllm_config, self._vllm_worker.get_model())

@@ -8,15 +8,32 @@ from collections.abc import Callable
 from typing import Any
 
 from vllm.config import VllmConfig
-from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.model_executor.model_loader import get_model_architecture
 from vllm.utils.import_utils import resolve_obj_by_qualname
-from vllm.v1.core.kv_cache_manager import KVCacheManager
+from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCore
+
+# A worker's methods that write weights. Releases differ in which of them they have.
+_WORKER_UPDATES = (
+    "apply_model",
+    "finish_weight_update",
+    "load_model",
+    "reload_weights",
+    "reset_weights",
+    "start_weight_update",
+    "update_weights",
+)
+# Any other call on the workers may write weights: an extension's method, say, or a function.
+_READ_ONLY_CALLS = (
+    "compute_weight_checksums",
+    "flush_aux_output",
+    "has_incomplete_weight_update",
+    "synchronize_device",
+)
 
 
 class UpdateFlag:
-    """Raised in a worker's process whenever something starts to load weights."""
+    """Raised in a worker's process whenever something starts to write weights."""
 
     def __init__(self) -> None:
         self._raised = False
@@ -26,54 +43,75 @@ class UpdateFlag:
         return raised
 
     def watch(self, config: VllmConfig) -> None:
-        worker = resolve_obj_by_qualname(config.parallel_config.worker_cls)
-        model, _ = get_model_architecture(config.model_config)
-        # Trainers' worker extensions go straight to the model's load_weights.
-        for owner, name in (
-            (worker, "reload_weights"),
-            (worker, "update_weights"),
-            (model, "load_weights"),
-        ):
-            setattr(owner, name, self._raising(getattr(owner, name)))
+        worker = _worker_class(config)
+        for name in _WORKER_UPDATES:
+            if hasattr(worker, name):
+                _before(worker, name, self.set)
+        # Trainers that bypass the engine go straight to the model.
+        _before(get_model_architecture(config.model_config)[0], "load_weights", self.set)
 
-    def _raising(self, method: Callable[..., Any]) -> Callable[..., Any]:
-        @functools.wraps(method)
-        def wrapper(*args: Any, **kwargs: Any) -> Any:
-            self._raised = True  # first, since a load that fails has changed some weights
-            return method(*args, **kwargs)
-
-        return wrapper
+    def set(self, *_: object, **__: object) -> None:
+        self._raised = True
 
 
-def watch_resets(cache: KVCacheManager, on_reset: Callable[[bool], None]) -> Callable[[], bool]:
-    """Report each prefix-cache reset and whether it succeeded. Returns the unwatched reset."""
-    reset: Callable[[], bool] = cache.reset_prefix_cache
-
-    def wrapper() -> bool:
-        emptied = reset()
-        on_reset(emptied)
-        return emptied
-
-    cache.reset_prefix_cache = wrapper
-    return reset
+def find_worker(config: VllmConfig, found: Callable[[Any], None]) -> None:
+    """Give `found` vLLM's worker, which asks its connector for a handshake before any step."""
+    _before(_worker_class(config), "get_kv_connector_handshake_metadata", found)
 
 
 @functools.cache  # once a process
-def watch_weight_version() -> None:
-    """Pass `update_weight_version` on to the engine's connector, if that is ours."""
-    set_version = EngineCore.set_weight_version
+def watch_engine() -> None:
+    """Tell the scheduler's connector, if it is ours, of its scheduler and of calls on workers."""
 
-    @functools.wraps(set_version)
-    def wrapper(engine: EngineCore, weight_version: str) -> None:
-        name_weights = getattr(engine.scheduler.get_kv_connector(), "name_weights", None)
-        if name_weights is not None:
-            # Taking the workers' flags now settles which updates the name comes after.
-            name_weights(weight_version, updated=any(engine.collective_rpc(_take_update_flag)))
-        set_version(engine, weight_version)
+    def tell(scheduler: Any, method: str, *arguments: object) -> None:
+        if hasattr(scheduler.connector, method):
+            getattr(scheduler.connector, method)(*arguments)
 
-    EngineCore.set_weight_version = wrapper
+    def on_call(engine: EngineCore, method: object, *_: object, **__: object) -> None:
+        if method not in _READ_ONLY_CALLS:
+            tell(engine.scheduler, "doubt_weights")
+
+    def on_version(engine: EngineCore, weight_version: str) -> None:
+        tell(engine.scheduler, "name_weights", weight_version)
+
+    # The engine asks for the connector before it passes on the workers' handshakes.
+    _before(Scheduler, "get_kv_connector", lambda it: tell(it, "bind_scheduler", it))
+    _before(EngineCore, "collective_rpc", on_call)
+    _before(EngineCore, "set_weight_version", on_version)
 
 
-def _take_update_flag(_worker: object) -> bool:
-    flag: UpdateFlag = get_kv_transfer_group().update_flag
-    return flag.take()
+class LocalCaches:
+    """vLLM's own caches of blocks and of image embeddings, in the scheduler."""
+
+    def __init__(self, scheduler: Scheduler, on_reset: Callable[[], None]) -> None:
+        self._scheduler = scheduler
+        blocks = scheduler.kv_cache_manager
+        self._count_free: Callable[[], int] = blocks.block_pool.get_num_free_blocks
+        self._free_when_idle: int = self._count_free()
+        self._unwatched_reset = blocks.reset_prefix_cache
+        _before(blocks, "reset_prefix_cache", on_reset)
+
+    def are_idle(self) -> bool:
+        return self._count_free() == self._free_when_idle
+
+    def clear(self) -> None:
+        """Only while idle. The workers must drop their embeddings in the same step."""
+        if not self._unwatched_reset():
+            raise RuntimeError("kvpact: vLLM would not clear the prefix cache of an idle engine")
+        self._scheduler.reset_encoder_cache()
+
+
+def _worker_class(config: VllmConfig) -> Any:
+    return resolve_obj_by_qualname(config.parallel_config.worker_cls)
+
+
+def _before(owner: Any, name: str, notify: Callable[..., None]) -> None:
+    """Call `notify` ahead of a method, since an update that fails has changed some weights."""
+    method = getattr(owner, name)
+
+    @functools.wraps(method)
+    def wrapper(*args: Any, **kwargs: Any) -> Any:
+        notify(*args, **kwargs)
+        return method(*args, **kwargs)
+
+    setattr(owner, name, wrapper)

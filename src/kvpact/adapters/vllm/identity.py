@@ -1,22 +1,67 @@
-"""The namespace of an engine: everything in its resolved configuration that shapes a block."""
+"""The namespace of an engine: all of its resolved configuration, but for what is harmless."""
 
-import hashlib
-import json
+import dataclasses
+import logging
 from typing import Any
 
 import torch
 import vllm
 from huggingface_hub import ResolvedRevision
+from vllm import envs
 from vllm.config import VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
 from vllm.platforms import current_platform
 
 from kvpact import Namespace
+from kvpact.adapters.identity import digest_settings, list_settings
 from kvpact.adapters.vllm.settings import Settings
+from kvpact.identity import digest
+
+logger = logging.getLogger("vllm.kvpact")
+
+# By why they are harmless. Like the mix of a batch, some may change how sums are rounded.
+_HARMLESS = {
+    "where the weights came from: the namespace and the fingerprint cover that": """
+        load_config weight_transfer_config model_share_config offload_config
+        model_config.{model,model_weights,revision,_hf_config_revision,hf_config_path,hf_token}
+        model_config.{config_format,seed} *._name_or_path *._commit_hash *.transformers_version
+    """,
+    "what happens before the tokens are hashed, or after the logits": """
+        structured_outputs_config reasoning_config watermark_config speculative_config
+        model_config.{tokenizer*,skip_tokenizer_init,served_model_name,allowed_*,renderer_*}
+        model_config.{*generation_config,max_logprobs,logprobs_mode,logits_processors}
+        model_config.multimodal_config.{limit_per_prompt,mm_processor_cache_*,mm_shm_*}
+    """,
+    "when work runs, and how it is compiled": """
+        scheduler_config compilation_config optimization_level performance_mode
+        kernel_config.*_warmup
+        model_config.enforce_eager parallel_config.disable_nccl_for_dp_synchronization
+    """,
+    "how much memory there is": """
+        cache_config.{gpu_memory_utilization,num_?pu_blocks*,kv_cache_memory_bytes}
+        cache_config.{kv_cache_size_tokens,kv_cache_max_concurrency,user_specified_*}
+        model_config.{enable_sleep_mode,sleep_*,enable_cumem_allocator,original_max_model_len}
+        lora_config.{max_loras,max_cpu_loras}
+    """,
+    "where processes run, and how they find each other": """
+        instance_id kv_transfer_config ec_transfer_config device_config.device
+        parallel_config.{rank,node_rank,nnodes,master_*,*data_parallel_*,_coord_store_port}
+        parallel_config.{_api_process_*,ray_*,placement_group,distributed_executor_backend}
+        parallel_config.{*numa_bind*,assigned_physical_gpu_ids,*_timeout_seconds}
+        parallel_config.max_parallel_loading_workers
+        environment.{*_PORT,*_HOST,*_HOSTNAME,*_DIR,*_PATH,*_TIMEOUT*,VLLM_DP_*,*RAY_*}
+        environment.{VLLM_CPU_OMP_THREADS_BIND,VLLM_CPU_NUM_OF_RESERVED_CPU}
+    """,
+    "what is reported": """
+        observability_config logging_config profiler_config watchdog_config shutdown_timeout
+        kv_events_config ec_events_config
+        environment.{VLLM_USAGE_SOURCE,VLLM_CONFIGURE_LOGGING,VLLM_LOG_*,*_LOG_LOGO}
+    """,
+}
 
 
 def describe_rank(config: VllmConfig) -> list[str]:
-    """What may differ between the ranks of a replica. Kernels pack a block as suits the device."""
+    """The hardware and the kernels, which pack a block as suits the device."""
     on_cpu = current_platform.is_cpu()
     device = (
         torch.backends.cpu.get_cpu_capability() if on_cpu else current_platform.get_device_name()
@@ -24,25 +69,16 @@ def describe_rank(config: VllmConfig) -> list[str]:
     return [device, *(backend.full_cls_name() for backend in get_current_attn_backends(config))]
 
 
-def namespace_of(config: VllmConfig, settings: Settings, ranks: list[Any]) -> Namespace:
-    """`ranks` describes every rank's device and cache, so that all of them get the same answer."""
-    model, media = config.model_config, config.model_config.multimodal_config
-    layout = {
+def namespace_of(config: VllmConfig, settings: Settings, rank: list[Any]) -> Namespace:
+    """One rank's share of the identity. `rank` describes its device and its cache."""
+    everything = vars(config) | {
         "vllm": vllm.__version__,
-        "architecture": _without_origin(model.hf_config.to_dict()),
-        "implementation": model.model_impl,
-        "quantization": model.quantization,
-        "random_weights": config.load_config.load_format == "dummy" and [model.seed],
-        "max_model_len": model.max_model_len,  # some models scale their positions by it
-        "sliding_window": not model.disable_sliding_window,
-        "media": media
-        and [media.mm_processor_kwargs, media.media_io_kwargs, media.video_pruning_rate],
-        "cache_dtype": config.cache_config.cache_dtype,
-        "block_size": config.cache_config.block_size,
-        "tensor_parallel_size": config.parallel_config.tensor_parallel_size,
-        "ranks": ranks,
+        "environment": envs.compile_factors(),  # vLLM's variables, less addresses and secrets
+        "rank": rank,
     }
-    digest = hashlib.sha256(json.dumps(layout, sort_keys=True, default=str).encode()).hexdigest()
+    listed = list_settings(everything, _harmless_paths())
+    logger.debug("kvpact: blocks are shared only where these are equal: %s", listed)
+    model = config.model_config
     commit = (
         model.revision.resolved if isinstance(model.revision, ResolvedRevision) else model.revision
     )
@@ -50,14 +86,21 @@ def namespace_of(config: VllmConfig, settings: Settings, ranks: list[Any]) -> Na
         model=settings.model_name or model.model,
         dtype=str(model.dtype).removeprefix("torch."),
         revision="" if settings.model_name else commit or "",
-        layout=f"vllm-{digest}",
+        layout=digest_settings(listed),
     )
 
 
-def _without_origin(fields: dict[Any, Any]) -> dict[str, Any]:
-    """Drop where a model's configuration was read from, and by which library version."""
-    return {
-        str(name): _without_origin(value) if isinstance(value, dict) else value
-        for name, value in fields.items()
-        if name not in ("_name_or_path", "transformers_version")
-    }
+def namespace_of_replica(ranks: list[Namespace]) -> Namespace:
+    """The same on every rank, although their devices and caches may differ."""
+    layout = digest(*(field for rank in ranks for field in rank.fields())).hex()
+    logger.info("kvpact: this replica's settings have digest %s", layout)
+    return dataclasses.replace(ranks[0], layout=f"vllm-{layout}")
+
+
+def _harmless_paths() -> list[str]:
+    """Expand `a.{b,c}` to `a.b` and `a.c`."""
+    paths = []
+    for word in " ".join(_HARMLESS.values()).split():
+        stem, _, endings = word.removesuffix("}").partition("{")
+        paths += [stem + ending for ending in endings.split(",")]
+    return paths

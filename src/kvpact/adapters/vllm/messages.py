@@ -1,5 +1,6 @@
 """What the scheduler and the workers tell each other, through vLLM's own channels."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -9,26 +10,31 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorWorkerMetadata,
 )
 
-from kvpact import Kind
+from kvpact import Completion, Kind
 
 
 @dataclass
 class PoolShape(KVConnectorHandshakeMetadata):
-    """A worker's host pool, sent once at start."""
+    """A worker's host pool, sent at start."""
 
     slots: int
     slice_bytes: int
 
 
+Page = tuple[int, int]  # where a block is in vLLM's cache: its group of layers, and its id there
+DROPPED: Page = (-1, 0)  # a block that has left its layers' window, and that vLLM no longer has
+
+
 class Operation(NamedTuple):
-    """The same on every rank. A lookup has no blocks and no slots."""
+    """The same on every rank. A match has hashes for keys, and no pages or slots."""
 
     op_id: int
     kind: Kind
     request_id: str  # an offload may carry other requests' blocks too
-    keys: list[bytes]
-    blocks: list[int]  # in vLLM's cache
-    slots: range  # in the host pool
+    keys: Sequence[bytes]
+    pages: Sequence[Page] = ()
+    slots: range = range(0)  # in the host pool
+    after: Completion | None = None  # the match that this one continues
 
 
 @dataclass
@@ -37,26 +43,44 @@ class Plan(KVConnectorMetadata):
 
     step: int
     generation: str
-    last_update_step: int  # the latest weight update that `generation` takes into account
+    doubted_step: int  # a fingerprint taken before this step may be out of date
+    known_steps: list[int]  # by rank: when it took the fingerprint that this plan's keys carry
+    may_fingerprint: bool  # the weights are resident, and the answer is of use
+    clear_encoder_cache: bool  # only in a step that computes nothing
     operations: list[Operation] = field(default_factory=list)
-    # Reloads given up, by request: the blocks that vLLM must recompute.
-    abandoned: dict[str, list[int]] = field(default_factory=dict)
+    # Reloads given up, by request: the ids of the blocks to recompute, or None to start again.
+    abandoned: dict[str, list[int] | None] = field(default_factory=dict)
 
 
 class Outcome(NamedTuple):
-    """One rank is done with an operation and its slots. A hit is in vLLM's cache by now."""
+    """One rank is done with an operation and its slots. A reloaded hit is in vLLM's cache."""
 
     op_id: int
-    ok: bytes  # 0 or 1 for each block
+    leading_hits: int = 0
+    decisive: bool = True  # no other rank's outcome can change the answer
     retry_after_s: float = 0.0
+    match: Completion | None = None  # of a match that finished; only rank 0 sends it
+
+
+class Fingerprint(NamedTuple):
+    """A rank's weights, as they were when `step` began."""
+
+    rank: int
+    step: int
+    digest: bytes
 
 
 @dataclass
 class Report(KVConnectorWorkerMetadata):
     """What the workers finished in one step."""
 
-    outcomes: list[Outcome]
-    update_step: int = 0  # the first step to run after a weight update, if this is it
+    outcomes: list[Outcome] = field(default_factory=list)
+    fingerprints: list[Fingerprint] = field(default_factory=list)
+    doubts_weights: bool = False  # a worker saw an update, and could not take a fingerprint yet
 
     def aggregate(self, other: "Report") -> "Report":
-        return Report(self.outcomes + other.outcomes, max(self.update_step, other.update_step))
+        return Report(
+            self.outcomes + other.outcomes,
+            self.fingerprints + other.fingerprints,
+            self.doubts_weights or other.doubts_weights,
+        )

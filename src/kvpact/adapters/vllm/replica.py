@@ -9,8 +9,8 @@ from vllm.distributed.parallel_state import get_pp_group, get_tp_group
 from vllm.utils.network_utils import get_ip, join_host_port
 
 from kvpact import Executor
-from kvpact.adapters.vllm.identity import describe_rank, namespace_of
-from kvpact.adapters.vllm.ledger import MAX_LOOKUP_BLOCKS
+from kvpact.adapters.vllm.identity import describe_rank, namespace_of, namespace_of_replica
+from kvpact.adapters.vllm.operations import MAX_MATCH_BLOCKS
 from kvpact.adapters.vllm.pages import Pages
 from kvpact.adapters.vllm.settings import Settings
 
@@ -23,18 +23,17 @@ def join_replica(config: VllmConfig, settings: Settings, pages: Pages) -> Execut
     tensor, pipeline = get_tp_group(), get_pp_group()
     rank = pipeline.rank_in_group * tensor.world_size + tensor.rank_in_group
     host = "127.0.0.1" if len(set(_gather(get_ip()))) == 1 else get_ip()
+    namespace = namespace_of(config, settings, [describe_rank(config), pages.describe()])
     executor = Executor(
         pages.pool,
         store=settings.store,
         rank=rank,
         exchange=_gather,
         listen=join_host_port(host, 0),
-        namespace=namespace_of(
-            config, settings, _gather([describe_rank(config), pages.describe()])
-        ),
+        namespace=namespace_of_replica(_gather(namespace)),
         generation=settings.generation,
         peer_timeout_s=settings.peer_timeout_s,
-        max_queued_blocks=max(pages.pool.slots, MAX_LOOKUP_BLOCKS),
+        max_queued_blocks=max(pages.pool.slots, MAX_MATCH_BLOCKS),
         metrics=_metrics_address(config, settings, rank),
     )
     try:

@@ -5,8 +5,6 @@ from typing import Annotated
 
 import msgspec
 from vllm.config import VllmConfig
-from vllm.v1.core.kv_cache_manager import KVCacheManager
-from vllm.v1.core.single_type_kv_cache_manager import FullAttentionManager
 
 from kvpact.sizes import parse_size
 
@@ -53,19 +51,6 @@ def read_settings(config: VllmConfig) -> Settings:
     return settings
 
 
-def require_whole_blocks(cache: KVCacheManager) -> None:
-    """Refuse a model in which a block's hash does not stand for one whole block of cache."""
-    kinds = [type(manager) for manager in cache.coordinator.single_type_managers]
-    if kinds != [FullAttentionManager]:
-        raise refusal(
-            f"This model's cache is kept by {[kind.__name__ for kind in kinds]}, and only one "
-            "full-attention cache is supported. For a sliding-window model pass "
-            "--disable-sliding-window; serve a model with recurrent layers without the connector."
-        )
-    if cache.block_pool.hash_block_size != cache.coordinator.single_type_managers[0].block_size:
-        raise refusal("Block hashes must cover whole blocks. Remove --prefix-match-unit.")
-
-
 def refusal(*problems: str) -> ValueError:
     return ValueError("\n- ".join(["kvpact cannot run in this configuration:", *problems]))
 
@@ -74,7 +59,7 @@ def _engine_problems(config: VllmConfig) -> Iterator[str]:
     cache, parallel = config.cache_config, config.parallel_config
     if config.kv_transfer_config.kv_load_failure_policy != "recompute":
         yield (
-            "A block evicted between lookup and reload would fail its request. "
+            "A block evicted between match and reload would fail its request. "
             'Add "kv_load_failure_policy": "recompute" to --kv-transfer-config.'
         )
     if not cache.prefix_caching_hash_algo.startswith("sha256"):
@@ -87,6 +72,8 @@ def _engine_problems(config: VllmConfig) -> Iterator[str]:
             "Without prefix caching, vLLM's block hashes need not identify a block's content. "
             "Pass --enable-prefix-caching, or drop the connector if the model does not allow it."
         )
+    if cache.prefix_match_unit not in (None, cache.block_size):
+        yield "Block hashes must cover whole blocks. Remove --prefix-match-unit."
     speculation = config.speculative_config
     if speculation and speculation.method not in _DRAFTLESS_SPECULATION:
         yield (

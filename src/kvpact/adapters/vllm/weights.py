@@ -1,85 +1,98 @@
-"""Which generation the engine's blocks belong to, as the scheduler sees it.
+"""Which weights the engine's blocks belong to, as the scheduler sees it.
 
-Why it is safe: any sign that the weights may have changed leads to a fresh private generation,
-and only the user's word leads out of it. While vLLM may still hold blocks from before the change
-the engine is `mixed`, and the store is neither read nor written, because whatever is computed on
-top of those blocks belongs to no generation.
+Why it is safe: every key carries a fingerprint of all ranks' weights. Any sign of an update puts
+it in doubt, and each worker takes it again before the next step that computes anything. If it has
+changed, vLLM may still hold blocks and image embeddings of the old weights. The engine is then
+`mixed`, and the store is neither read nor written until both caches have been cleared, because
+whatever is computed on top of them belongs to no weights.
 """
 
 import logging
-import uuid
-from collections.abc import Callable
+from typing import Protocol
+
+from kvpact.adapters.fingerprint import fingerprint_replica
+from kvpact.adapters.vllm.messages import Fingerprint, Plan
 
 logger = logging.getLogger("vllm.kvpact")  # a child of vLLM's logger, so it shares its output
 
 
+class Caches(Protocol):
+    """vLLM's own caches of blocks and of embeddings."""
+
+    def are_idle(self) -> bool: ...
+    def clear(self) -> None: ...
+
+
 class Weights:
-    def __init__(self, generation: str, clear_if_idle: Callable[[], bool]) -> None:
-        self.generation = generation
-        self.last_update_step = 0
+    def __init__(self, generation: str, ranks: int, caches: Caches) -> None:
+        self.fingerprint = b""
+        self.version = 0  # rises with each new fingerprint or generation; keys last for one
         self.mixed = False
-        self._clear_if_idle = clear_if_idle
+        self._generation = generation
         self._names = {generation}
-        self._first_used_step: int | None = None  # since vLLM's cache was last empty
+        self._caches = caches
+        self._next_step = 1
+        self._doubted_step = 1  # the first step after the latest sign of an update
+        self._digests = [b""] * ranks
+        self._changed_steps = [0] * ranks  # when each rank first reported its present digest
+        self._checked_steps = [0] * ranks  # and when it last did
+        self._first_used_step: int | None = None  # since the caches were last cleared
 
-    def note_use(self, step: int) -> None:
-        """`step` puts something in vLLM's cache."""
-        if self._first_used_step is None:
-            self._first_used_step = step
+    @property
+    def in_doubt(self) -> bool:
+        return min(self._checked_steps) < self._doubted_step
 
-    def note_reset(self, *, emptied: bool) -> None:
-        """The engine was asked to reset a cache, and did not say why."""
-        self._enter(_private_name(), "a cache reset")
-        if emptied:
-            self._note_empty()
-        else:
-            self.mixed = self._first_used_step is not None
+    def doubt(self) -> None:
+        """The weights may have changed since the last step was planned."""
+        self._doubted_step = self._next_step
 
-    def note_update(self, step: int) -> None:
-        """The workers loaded new weights just before `step`."""
-        if step > self.last_update_step:
-            self.last_update_step = step
-            self._enter(_private_name(), "a weight update")
-            self._divide_at(step)
+    def holds_requests(self) -> bool:
+        """Whether new requests should sit out this step, for a fingerprint or for clearing."""
+        return self._caches.are_idle() if self.mixed else self.in_doubt
 
-    def name(self, name: str, step: int, *, updated: bool) -> None:
-        """The user names the weights that `step` will run on."""
-        if name == self.generation and not updated:
+    def name(self, generation: str) -> None:
+        if generation == self._generation:
             return
-        self.last_update_step = step - 1  # an update reported at `step` came after the name
-        self._divide_at(step)
-        if name in self._names or not name.strip():
-            self._enter(_private_name(), "a weight version that cannot be used")
+        if generation in self._names or not generation.strip():
             raise ValueError(
-                f"kvpact: weight version {name!r} is blank or has been used on this server, which "
-                "now has a private generation. Give the weights a new name, even for a rollback."
+                f"kvpact: weight version {generation!r} is blank or has been used on this server, "
+                f"which stays in generation {self._generation!r}. Give the weights a new name, "
+                "even for a rollback."
             )
-        self._names.add(name)
-        self._enter(name, "a new weight version")
+        logger.info("kvpact: moving to generation %s", generation)
+        self._names.add(generation)
+        self._generation = generation
+        self.version += 1
 
-    def unmix_if_idle(self) -> None:
-        if self.mixed and self._clear_if_idle():
-            self._note_empty()
+    def begin_plan(self, step: int, *, awake: bool, fills_cache: bool) -> Plan:
+        clearing = self.mixed and not fills_cache and self._caches.are_idle()
+        if clearing:
+            self._caches.clear()
+            self.mixed, self._first_used_step = False, None
+        if fills_cache and self._first_used_step is None:
+            self._first_used_step = step
+        self._next_step = step + 1
+        return Plan(
+            step,
+            self._generation,
+            self._doubted_step,
+            known_steps=self._changed_steps.copy(),
+            may_fingerprint=awake and not self.mixed,
+            clear_encoder_cache=clearing,
+        )
 
-    def _enter(self, generation: str, cause: str) -> None:
-        logger.info("kvpact: moving to generation %s after %s", generation, cause)
-        self.generation = generation
-
-    def _divide_at(self, step: int) -> None:
-        if self._first_used_step is not None and self._first_used_step < step:
+    def note_fingerprint(self, taken: Fingerprint) -> None:
+        self._checked_steps[taken.rank] = taken.step
+        if taken.digest == self._digests[taken.rank]:
+            return
+        self._digests[taken.rank], self._changed_steps[taken.rank] = taken.digest, taken.step
+        self.fingerprint = fingerprint_replica(self._digests)
+        self.version += 1
+        used_before = self._first_used_step is not None and self._first_used_step < taken.step
+        if used_before and not self.mixed:
             self.mixed = True
-            self.unmix_if_idle()
-        if self.mixed:
-            logger.warning(
-                "kvpact: running requests hold blocks of the old weights. The store is not used "
-                "until the engine is idle or its prefix cache is reset."
-            )
-
-    def _note_empty(self) -> None:
-        self.mixed = False
-        self._first_used_step = None
-
-
-def _private_name() -> str:
-    # Drawn here, not by the executors, so that a switch that timed out can be repeated by name.
-    return f"private-{uuid.uuid4().hex}"
+            if not self._caches.are_idle():
+                logger.warning(
+                    "kvpact: running requests hold blocks of the old weights. The store is not "
+                    "used until the engine is idle or its prefix cache is reset."
+                )

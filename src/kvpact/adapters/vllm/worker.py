@@ -7,10 +7,11 @@ are those it was planned for. So a late reply can never land in a block that was
 
 import logging
 from collections import deque
+from collections.abc import Callable
 
 from kvpact import Completion, Executor, Kind, Pressure, Submission
-from kvpact.adapters.vllm.messages import Operation, Outcome, Plan, Report
-from kvpact.adapters.vllm.pages import Event, Pages
+from kvpact.adapters.vllm.messages import Fingerprint, Operation, Outcome, Plan, Report
+from kvpact.adapters.vllm.pages import Event, Pages, Placement
 
 logger = logging.getLogger("vllm.kvpact")
 
@@ -19,39 +20,47 @@ STEP_RELOAD_BYTES = 256 << 20  # copied into the cache in one step; the rest wai
 
 
 class Worker:
-    def __init__(self, executor: Executor, pages: Pages) -> None:
+    def __init__(
+        self, executor: Executor, pages: Pages, take_fingerprint: Callable[[], bytes]
+    ) -> None:
         self._executor = executor
         self._pages = pages
+        self._take_fingerprint = take_fingerprint
         self._generation = executor.generation
         self._switch_is_late = False
-        self._update_step = 0
-        self._usable = True  # the executor, the plan and the weights are of one generation
+        self._digest = b""
+        self._checked_step = 0  # when the digest was last taken; 0 if it is out of date
+        self._changed_step = 0  # when it first had this value
+        self._usable = False  # the plan's keys name the weights and the generation that we have
         self._pressure: Pressure | None = None
-        self._reloads: dict[int, Operation] = {}  # whose requests still want them
+        # Open reloads that are still wanted: by id, the request and where the slices go.
+        self._reloads: dict[int, tuple[str, Placement]] = {}
         self._completions: deque[Completion] = deque()
-        self._leaving: deque[tuple[Event, Operation, str]] = deque()  # on their way to the pool
-        self._arriving: deque[tuple[Event, Outcome]] = deque()  # on their way to the cache
-        self._report = Report([])
+        # Copies on their way to the pool, with their generation, and on their way to the cache.
+        self._leaving: deque[tuple[Event, Operation, Placement, str]] = deque()
+        self._arriving: deque[tuple[Event, Outcome]] = deque()
+        self._report = Report()
 
-    def begin_step(self, plan: Plan, *, weights_updated: bool) -> None:
-        """Before the forward pass: start lookups and reloads, so that they run during it."""
-        if weights_updated:
-            self._update_step = self._report.update_step = plan.step
-        self._usable = self._update_step <= plan.last_update_step and self._enter(plan.generation)
-        if plan.abandoned:
+    def begin_step(self, plan: Plan, *, saw_update: bool) -> None:
+        """Before the forward pass: start matches and reloads, so that they run during it."""
+        weights_fit = self._check_weights(plan, saw_update=saw_update)
+        entered = self._enter(plan.generation)
+        self._usable = weights_fit and entered
+        if not self._usable:
+            self._reloads.clear()
+        elif plan.abandoned:
             self._reloads = {
                 op_id: reload
                 for op_id, reload in self._reloads.items()
-                if reload.request_id not in plan.abandoned
+                if reload[0] not in plan.abandoned
             }
         for operation in plan.operations:
-            if not self._usable:
-                self._fail(operation)
-            elif operation.kind is Kind.LOOKUP:
-                self._track(operation, self._executor.lookup(operation.op_id, operation.keys))
+            if operation.kind is Kind.LOOKUP and entered:
+                self._accepted(operation, self._executor.lookup(operation.op_id, operation.keys))
+            elif not self._usable:
+                self._report.outcomes.append(Outcome(operation.op_id))
             elif operation.kind is Kind.RELOAD:
-                submission = self._executor.reload(operation.op_id, operation.keys, operation.slots)
-                self._track(operation, submission)
+                self._reload(operation)
 
     def offload(self, plan: Plan) -> None:
         """After the forward pass: copy out the blocks that it filled."""
@@ -59,20 +68,13 @@ class Worker:
         # nothing, and keeps the ranks' submits within one step of each other.
         if self._leaving:
             self._leaving[-1][0].synchronize()
+            self._submit_copied()
         for operation in plan.operations:
             if operation.kind is Kind.OFFLOAD and self._usable:
-                copied = self._pages.to_pool(operation.blocks, operation.slots.start)
-                self._leaving.append((copied, operation, plan.generation))
-        while self._leaving and self._leaving[0][0].query():
-            _, operation, generation = self._leaving.popleft()
-            submission = self._executor.offload(
-                operation.op_id,
-                operation.keys,
-                operation.slots,
-                if_absent=True,
-                generation=generation,
-            )
-            self._track(operation, submission)
+                placement = Placement(operation.pages, operation.slots.start)
+                copied = self._pages.to_pool(placement)
+                self._leaving.append((copied, operation, placement, plan.generation))
+                self._submit_copied()  # so that this piece is sent while the next is copied
 
     def end_step(self) -> Report | None:
         self._completions.extend(self._executor.poll())
@@ -81,17 +83,31 @@ class Worker:
             budget_bytes -= self._complete(self._completions.popleft())
         while self._arriving and self._arriving[0][0].query():
             self._report.outcomes.append(self._arriving.popleft()[1])
-        if not self._report.outcomes and not self._report.update_step:
-            return None
-        report, self._report = self._report, Report([])
-        return report
+        report, self._report = self._report, Report()
+        return None if report == self._report else report
 
     def close(self) -> None:
         self._executor.close()
         self._pages.close()
 
+    def _check_weights(self, plan: Plan, *, saw_update: bool) -> bool:
+        """Whether the weights are the ones that the plan was made for, and have been all along."""
+        rank = self._executor.rank
+        if saw_update:
+            self._checked_step = 0
+        if self._checked_step < plan.doubted_step:
+            if not plan.may_fingerprint:
+                self._report.doubts_weights |= saw_update
+                return False
+            digest, self._checked_step = self._take_fingerprint(), plan.step
+            self._report.fingerprints.append(Fingerprint(rank, plan.step, digest))
+            if digest != self._digest:
+                self._digest, self._changed_step = digest, plan.step
+        return self._changed_step == plan.known_steps[rank]
+
     def _enter(self, generation: str) -> bool:
         if generation != self._generation:
+            self._reloads.clear()
             wait_s = 0.0 if self._switch_is_late else SWITCH_WAIT_S
             try:
                 self._completions.extend(self._executor.switch_generation(generation, wait_s))
@@ -101,29 +117,55 @@ class Worker:
             self._generation, self._switch_is_late = generation, False
         return True
 
-    def _track(self, operation: Operation, submission: Submission) -> None:
+    def _reload(self, operation: Operation) -> None:
+        placement = Placement(operation.pages, operation.slots.start)
+        submission = self._executor.reload(operation.op_id, operation.keys, placement.slots)
+        if self._accepted(operation, submission):
+            self._reloads[operation.op_id] = operation.request_id, placement
+
+    def _submit_copied(self) -> None:
+        while self._leaving and self._leaving[0][0].query():
+            _, operation, placement, generation = self._leaving.popleft()
+            submission = self._executor.offload(
+                operation.op_id,
+                operation.keys,
+                placement.slots,
+                if_absent=True,
+                generation=generation,
+            )
+            self._accepted(operation, submission)
+
+    def _accepted(self, operation: Operation, submission: Submission) -> bool:
+        """Report a refusal, which gets no completion."""
         if submission.pressure != self._pressure:
             self._pressure = submission.pressure
             if self._executor.rank == 0:
                 logger.warning("kvpact: pressure is now %s", self._pressure or "gone")
         if not submission.accepted:
-            self._fail(operation, submission.retry_after_s)
-        elif operation.kind is Kind.RELOAD:
-            self._reloads[operation.op_id] = operation
-
-    def _fail(self, operation: Operation, retry_after_s: float = 0.0) -> None:
-        outcome = Outcome(operation.op_id, bytes(len(operation.keys)), retry_after_s)
-        self._report.outcomes.append(outcome)
+            refusal = Outcome(operation.op_id, retry_after_s=submission.retry_after_s)
+            self._report.outcomes.append(refusal)
+        return submission.accepted
 
     def _complete(self, done: Completion) -> int:
         """Report a completion, and return the bytes that it had copied into the cache."""
         assert done.op_id is not None
-        reload = self._reloads.pop(done.op_id, None)
-        current = self._usable and done.generation == self._generation
-        outcome = Outcome(done.op_id, bytes(done.ok) if current else bytes(len(done.keys)))
-        if reload is None or not current or not done.leading_hits:
-            self._report.outcomes.append(outcome)
-            return 0
-        copied = self._pages.to_cache(reload.blocks[: done.leading_hits], reload.slots.start)
-        self._arriving.append((copied, outcome))
-        return done.leading_hits * self._pages.pool.slice_bytes
+        outcome = Outcome(done.op_id)
+        if done.kind is Kind.LOOKUP and done.generation == self._generation:
+            speaks = self._executor.rank == 0
+            found = _Found(done.keys) if speaks else None
+            outcome = Outcome(done.op_id, done.leading_hits, speaks, match=found)  # type: ignore[arg-type]
+        elif reload := self._reloads.pop(done.op_id, None):
+            _, placement = reload
+            if hits := self._pages.count_whole(placement, done.leading_hits):
+                copied = self._pages.to_cache(placement, hits)
+                self._arriving.append((copied, Outcome(done.op_id, hits, decisive=False)))
+                return hits * self._pages.pool.slice_bytes
+        self._report.outcomes.append(outcome)
+        return 0
+
+
+class _Found:
+    """A lookup's keys, which can be sent to the scheduler."""
+
+    def __init__(self, keys: object) -> None:
+        self.keys = keys

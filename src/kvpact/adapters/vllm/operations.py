@@ -4,14 +4,14 @@ Ids and slots are handed out here, once for the replica, so all ranks admit the 
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from kvpact import Kind
-from kvpact.adapters.vllm.messages import Operation, Outcome
+from kvpact import Completion, Kind
+from kvpact.adapters.vllm.messages import Operation, Outcome, Page, PoolShape
 from kvpact.sizes import MAX_KEYS
 
-MAX_LOOKUP_BLOCKS = 1 << 15  # open at once; further requests wait their turn
+MAX_MATCH_BLOCKS = 1 << 15  # open at once; further requests wait their turn
 OPERATION_BYTES = 32 << 20  # a long prefix moves in pieces, so that transfers and copies overlap
 OFFLOAD_SHARE = 0.75  # of the pool; the rest is kept for reloads
 
@@ -19,26 +19,28 @@ OFFLOAD_SHARE = 0.75  # of the pool; the rest is kept for reloads
 STALL_S = 10.0
 STALL_STEPS = 16
 
+OnAnswer = Callable[[Outcome], None]
+
 
 @dataclass(slots=True)
 class _Open:
     operation: Operation
-    on_answer: Callable[[bytes], None] | None
+    on_answer: OnAnswer | None  # None once it has been called
     ranks_left: int
     step: int
     started_at: float
-    ok: bytes | None = None
+    leading_hits: int  # the fewest that any rank has reported
 
 
-class Ledger:
-    def __init__(self, ranks: int, slots: int, slice_bytes: int) -> None:
+class OpenOperations:
+    def __init__(self, ranks: int, pool: PoolShape) -> None:
         self.step = 1  # the one being planned
         self.stalled = False
-        self.lookup_room = MAX_LOOKUP_BLOCKS
+        self.match_room = MAX_MATCH_BLOCKS
         self._ranks = ranks
-        self._taken = bytearray(slots)
-        self._offload_room = int(slots * OFFLOAD_SHARE)
-        self._piece_blocks = min(max(OPERATION_BYTES // slice_bytes, 1), MAX_KEYS)
+        self._taken = bytearray(pool.slots)  # 1 until every rank is done with the slot
+        self._offload_room = int(pool.slots * OFFLOAD_SHARE)
+        self._piece_blocks = min(max(OPERATION_BYTES // pool.slice_bytes, 1), MAX_KEYS)
         self._offloads_resume_at = 0.0
         self._last_id = 0
         self._open: dict[int, _Open] = {}  # oldest first
@@ -50,7 +52,7 @@ class Ledger:
     def sheds_offloads(self) -> bool:
         return self.stalled or time.monotonic() < self._offloads_resume_at
 
-    def free_run(self, kind: Kind, blocks: int) -> range:
+    def free_slots(self, kind: Kind, blocks: int) -> range:
         """Consecutive free slots for up to `blocks` blocks. Empty if there is no room."""
         blocks = min(blocks, self._piece_blocks)
         if kind is Kind.OFFLOAD:
@@ -66,19 +68,22 @@ class Ledger:
         self,
         kind: Kind,
         request_id: str,
-        keys: list[bytes],
-        blocks: list[int],
-        slots: range,
-        on_answer: Callable[[bytes], None] | None = None,
+        keys: Sequence[bytes],
+        pages: Sequence[Page] = (),
+        slots: range = range(0),
+        *,
+        after: Completion | None = None,
+        on_answer: OnAnswer | None = None,
     ) -> None:
-        """`on_answer` gets a 0 or 1 for each block: 1 if every rank has reported success."""
+        """`on_answer` is called once, as soon as the outcome holds for every rank."""
         self._last_id += 1
-        operation = Operation(self._last_id, kind, request_id, keys, blocks, slots)
+        operation = Operation(self._last_id, kind, request_id, keys, pages, slots, after)
         self._mark(operation, taken=True)
         if self._unsent and self._may_join(self._unsent[-1], operation):
             operation = _joined(self._unsent.pop(), operation)
-        entry = _Open(operation, on_answer, self._ranks, self.step, time.monotonic())
-        self._open[operation.op_id] = entry
+        self._open[operation.op_id] = _Open(
+            operation, on_answer, self._ranks, self.step, time.monotonic(), len(operation.keys)
+        )
         self._unsent.append(operation)
 
     def end_step(self) -> list[Operation]:
@@ -96,19 +101,15 @@ class Ledger:
     def record(self, outcome: Outcome) -> None:
         entry = self._open[outcome.op_id]
         entry.ranks_left -= 1
-        if entry.ok is None or entry.ok == outcome.ok:
-            entry.ok = outcome.ok
-        else:  # a rank closed it undecided, or had new weights by then
-            entry.ok = bytes(map(min, entry.ok, outcome.ok))
+        # Verdicts are agreed, but a rank may have had new weights by the time it got its own.
+        entry.leading_hits = min(entry.leading_hits, outcome.leading_hits)
         if outcome.retry_after_s:
             self._offloads_resume_at = time.monotonic() + outcome.retry_after_s
         if not entry.ranks_left:
             del self._open[outcome.op_id]
             self._mark(entry.operation, taken=False)
-        # Verdicts are agreed, so one rank speaks for all, unless there are slices to wait for.
-        settled = not entry.ranks_left or entry.operation.kind is Kind.LOOKUP or not entry.ok[0]
-        if settled and entry.on_answer:
-            entry.on_answer(entry.ok)
+        if entry.on_answer and (outcome.decisive or not entry.ranks_left):
+            entry.on_answer(outcome._replace(leading_hits=entry.leading_hits))
             entry.on_answer = None
 
     def _may_join(self, first: Operation, second: Operation) -> bool:
@@ -127,12 +128,12 @@ class Ledger:
         if operation.kind is Kind.OFFLOAD:
             self._offload_room += freed
         elif operation.kind is Kind.LOOKUP:
-            self.lookup_room += freed
+            self.match_room += freed
 
 
 def _joined(first: Operation, second: Operation) -> Operation:
     return first._replace(
-        keys=first.keys + second.keys,
-        blocks=first.blocks + second.blocks,
+        keys=[*first.keys, *second.keys],
+        pages=[*first.pages, *second.pages],
         slots=range(first.slots.start, second.slots.stop),
     )

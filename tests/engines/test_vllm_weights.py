@@ -1,0 +1,153 @@
+"""Blocks are shared exactly where the weights are equal. The rig's model fails on a wrong block."""
+
+import time
+from functools import partial
+from unittest import mock
+
+import pytest
+from engines.vllm_rig import BLOCK, SAMPLED, Engine, image
+from vllm.v1.request import RequestStatus
+
+PROMPT = list(range(100, 100 + 20 * BLOCK + 5))
+OTHER = PROMPT[::-1]
+# vLLM admits a prompt that it has whole before the workers can report an update. It waits for this.
+LONGER = PROMPT + [1] * BLOCK
+PREFIX = 20 * BLOCK
+
+# Every way in which the connector learns that tensors may have been written.
+SIGNS = {
+    "reset reaches the connector": lambda e: e.scheduler.reset_prefix_cache(reset_connector=True),
+    "reset does not reach it": lambda e: e.scheduler.reset_prefix_cache(),
+    "update in the workers": lambda e: e.load_weights(e.weights),
+    "call of a worker extension": lambda e: e.core().collective_rpc("sync_from_trainer"),
+    "weight version": lambda e: e.name_weights("ignored"),
+}
+
+
+@pytest.fixture
+def start(cluster):
+    cluster.node()
+    return partial(Engine, cluster)
+
+
+def test_other_weights_at_the_same_path_share_nothing(start):
+    start().generate(PROMPT)
+    assert start(weights="second").generate(PROMPT) == 0
+    assert start(weights="second").generate(PROMPT) == PREFIX
+
+
+def test_one_ranks_weights_count(start):
+    start().generate(PROMPT)
+    engine = start()
+    engine.ranks[1].load("second")
+    assert engine.generate(PROMPT) == 0
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+@pytest.mark.parametrize("sign", SIGNS)
+def test_sharing_follows_the_weights_there_and_back(start, sign, overlap):
+    engine, old, new = start(overlap=overlap), start(), start(weights="second")
+    engine.generate(PROMPT)
+    engine.weights = "second"
+    SIGNS[sign](engine)
+    assert engine.generate(LONGER) == 0
+    engine.generate(OTHER)
+    assert (old.generate(OTHER), new.generate(OTHER)) == (0, PREFIX)
+    engine.weights = "first"
+    SIGNS[sign](engine)
+    assert engine.generate(PROMPT + [2] * BLOCK) == engine.generate(OTHER) == PREFIX
+
+
+@pytest.mark.parametrize("sign", SIGNS)
+def test_a_busy_engine_with_unchanged_weights_keeps_sharing(start, sign):
+    start().generate(PROMPT)
+    engine = start()
+    running = engine.add(range(10), new_tokens=2000)
+    engine.run(until=lambda: running.num_output_tokens)
+    SIGNS[sign](engine)
+    request = engine.add(PROMPT)
+    engine.run(until=request.is_finished)
+    assert engine.reused[request.request_id] == PREFIX
+
+
+def test_sleeping_weights_are_not_read_and_sharing_goes_on_after_waking(start):
+    engine = start()
+    engine.generate(PROMPT)
+    assert engine.scheduler.reset_prefix_cache(True, True)  # what a sleep does
+    with mock.patch.object(engine.ranks[0], "get_model", side_effect=AssertionError):
+        engine.scheduler.update_from_output(*engine.execute(engine.scheduler.schedule()))
+    engine.core().wake_up()
+    engine.shake_hands()  # which vLLM 0.33 and later have just done too
+    assert engine.generate(PROMPT) == PREFIX
+
+
+@pytest.mark.parametrize("sign", SIGNS)
+def test_old_image_embeddings_do_not_outlive_their_weights(start, sign):
+    engine = start()
+    engine.generate(PROMPT, mm_features=image("cat"))
+    engine.generate(OTHER, mm_features=image("dog"))
+    engine.weights = "second"
+    SIGNS[sign](engine)
+    assert engine.generate(LONGER, mm_features=image("cat")) == 0
+    assert engine.ranks[0].embeddings == {"cat": "second"}
+    assert start(weights="second").generate(PROMPT, mm_features=image("cat")) == PREFIX
+
+
+@pytest.mark.parametrize("steps", [1, 2, 3])
+@pytest.mark.parametrize("sign", ["update in the workers", "call of a worker extension"])
+def test_a_weight_update_in_the_middle_of_a_reload(start, sign, steps):
+    start().generate(PROMPT)
+    engine = start(pool_size=2 * 3072)
+    request = engine.add(PROMPT)
+    engine.run(until=lambda: request.status == RequestStatus.WAITING_FOR_REMOTE_KVS)
+    for _ in range(steps):
+        time.sleep(0.05)
+        engine.step()
+    engine.weights = "second"
+    SIGNS[sign](engine)
+    engine.run()
+    assert engine.reused[request.request_id] == 0
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+@pytest.mark.parametrize("then", ["second", "first"])
+def test_a_request_that_spans_an_update_stores_nothing_more(start, then, overlap):
+    engine = start(overlap=overlap)
+    spanning = engine.add(PROMPT, new_tokens=100)
+    engine.run(until=lambda: spanning.num_output_tokens > 5)
+    engine.load_weights("second")
+    engine.step()
+    engine.load_weights(then)
+    with mock.patch.object(engine, "_born_under", mock.Mock()):  # its blocks are mixed, as in vLLM
+        engine.run()
+    assert engine.generate(PROMPT) == (PREFIX if then == "first" else 0)
+    assert start(weights=then).generate([*PROMPT, *[SAMPLED] * 100]) == PREFIX
+
+
+def test_a_weight_version_becomes_the_generation_if_asked_for(start):
+    first, second = start(follow_weight_version=True), start(follow_weight_version=True)
+    first.generate(PROMPT)
+    for engine in (first, second):
+        engine.load_weights("second")
+        engine.name_weights("v2")
+    assert (first.generate(PROMPT), second.generate(PROMPT)) == (0, PREFIX)
+    assert start(generation="v2", weights="second").generate(PROMPT) == PREFIX
+    assert start(weights="second").generate(PROMPT) == 0
+
+
+def test_one_version_for_different_weights_shares_nothing(start):
+    engines = [start(follow_weight_version=True, weights=weights) for weights in "ab"]
+    for engine in engines:
+        engine.name_weights("1")
+        assert engine.generate(PROMPT) == 0
+
+
+@pytest.mark.parametrize("name", ["first", " "])
+def test_a_used_or_blank_version_is_refused(start, name):
+    start().generate(PROMPT)
+    engine = start(follow_weight_version=True)
+    engine.name_weights("v2")
+    with pytest.raises(ValueError, match="a new name"):
+        engine.name_weights(name)
+    assert engine.generate(PROMPT) == 0
+    assert start(generation="v2").generate(PROMPT) == PREFIX
