@@ -102,6 +102,7 @@ class Replica:
                 self._take(rank, member)
             for (source, target), queue in self._queues.items():
                 while queue and (source, target) not in self.blocked:
+                    assert not self.members[target].contradicts(source, queue[0])
                     self.members[target].receive(source, queue.popleft(), self.now)
                     busy = True
 

@@ -103,11 +103,14 @@ class Calls:
             if operation[1] in self._unvoted[operation[0]]:
                 self._finish(operation, codes.whole(code))
 
+    def voted_yes(self, operation: Operation) -> bool:
+        """Whether this rank has, and still awaits the verdict."""
+        return operation in self._handles and operation[1] not in self._unvoted[operation[0]]
+
     def apply(self, entry: Entry, index: int) -> None:
         operation = entry.operation
         if codes.any_yes(entry.codes):
-            voted = operation in self._handles and operation[1] not in self._unvoted[operation[0]]
-            assert voted, "a positive verdict needs this rank's yes"
+            assert self.voted_yes(operation), "a positive verdict needs this rank's yes"
         else:
             self._closed[operation] = max(entry.codes)
             if len(self._closed) > MAX_CLOSED:
@@ -141,10 +144,10 @@ class Calls:
 
     def _start(self, handle: int, operation: Operation) -> None:
         self.pass_over(operation)
-        if code := self._closed.get(operation):
+        code = codes.PEER_MISMATCH if operation in self._handles else self._closed.get(operation)
+        if code:
             self._decide(Decided(handle, codes.whole(code)))
             return
-        assert operation not in self._handles, "an id is used once"
         self._handles[operation] = handle
         self._operations[handle] = operation
         self._unvoted[operation[0]][operation[1]] = None

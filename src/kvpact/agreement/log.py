@@ -63,6 +63,11 @@ class Leader:
         series, op_id = operation
         return all(seen[series] >= op_id for seen in self._tally.seen)
 
+    def contradicts(self, rank: int, report: Report) -> bool:
+        """A rank's log only grows, is a prefix of ours, and is acted on once it is committed."""
+        grows = self._accepted[rank] <= report.accepted <= self._sent
+        return not (grows and self._applied[rank] <= report.applied <= self._sent_commit)
+
     def take(self, rank: int, report: Report, now: float) -> None:
         self._accepted[rank] = report.accepted
         self._applied[rank] = report.applied

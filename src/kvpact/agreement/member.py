@@ -149,6 +149,43 @@ class Member:
         if peer in self._watched:
             self._freeze(f"the link to rank {peer} broke", now)
 
+    def contradicts(self, peer: int, message: Message) -> bool:
+        """Whether the message would break an invariant, which no working peer's does. Such a one
+        must not be received."""
+        if (
+            isinstance(message, Status)
+            or message.epoch != self.epoch
+            or self.phase is Phase.SETTLED
+        ):
+            return False
+        log = self._log
+        match message:
+            case Report():
+                return self._leader is not None and self._leader.contradicts(peer, message)
+            case Append(start=start, entries=entries, commit=commit):
+                if peer != LEADER or not message.stable <= commit <= start + len(entries):
+                    return True
+                if not entries or start != log.end or self.applied > start:
+                    return False
+                return self._unsound(log.between(self.applied, start) + entries)
+            case Accept() if self._seal and self._seal.contradicts(message):
+                return True
+            case Promise(tail=tail) | Accept(tail=tail) | Sealed(tail=tail):
+                skipped = self.applied - tail.base
+                return skipped < 0 or self._unsound(tail.entries[skipped:])
+        return False
+
+    def _unsound(self, unapplied: list[Entry]) -> bool:
+        if self.phase is not Phase.RUNNING and self._seal is None:
+            return False  # a successor does not know how its predecessor voted
+        earlier: set[Operation] = set()
+        for entry in unapplied:
+            awaited = self._calls.voted_yes(entry.operation) and entry.operation not in earlier
+            if not awaited and codes.any_yes(entry.codes):
+                return True
+            earlier.add(entry.operation)
+        return False
+
     def receive(self, peer: int, message: Message, now: float) -> None:
         if isinstance(message, Status):
             self._on_status(peer, message, now)

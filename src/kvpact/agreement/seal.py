@@ -61,11 +61,14 @@ class Seal:
         self._proposal = best.tail
         return Accept(self._epoch, self._ballot, best.tail)
 
+    def contradicts(self, accept: Accept) -> bool:
+        mine = self._accepted
+        return mine is not None and mine.ballot == accept.ballot and mine.tail != accept.tail
+
     def on_accept(self, accept: Accept) -> Accepted | None:
         if accept.ballot < self.promised:
             return None
-        if self._accepted and self._accepted.ballot == accept.ballot:
-            assert self._accepted.tail == accept.tail, "a ballot has one proposal"
+        assert not self.contradicts(accept), "a ballot has one proposal"
         self.promised, self._accepted = accept.ballot, accept
         return Accepted(self._epoch, accept.ballot)
 

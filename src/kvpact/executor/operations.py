@@ -23,7 +23,7 @@ from kvpact.executor.gate import Gate, GateNews
 from kvpact.executor.layout import Layout
 from kvpact.executor.offload_line import OffloadLine
 from kvpact.executor.tasks import StoreView, Tasks, checksums
-from kvpact.executor.walk import Finding, Walk
+from kvpact.executor.walk import Finding, Walk, decode_finding
 from kvpact.ipc.records import (
     MATCH,
     OFFLOAD,
@@ -41,7 +41,6 @@ from kvpact.wire.links import EventLoop
 REPUBLISH_S = 2.5  # long enough to notice that a publisher has gone silent
 
 _encode = msgpack.Encoder().encode
-_decode_finding = msgpack.Decoder(Finding).decode
 _YES = codes.whole(codes.HIT)
 
 
@@ -172,7 +171,7 @@ class Operations:
         series, op_id = entry.operation
         if series != COPY_SERIES:
             epoch = learned.epoch if series > COPY_SERIES else 0
-            plan = _decode_finding(entry.plan).plan if entry.plan else None
+            plan = decode_finding(entry.plan).plan if entry.plan else None
             self._deliver(Learned((epoch, series, op_id), entry.codes, plan))
 
     def republish(self) -> None:
@@ -255,7 +254,7 @@ class Operations:
     def _finish(self, operation: _Operation, verdict: Decided) -> None:
         del self.open[verdict.handle]
         call, task, positive = operation.call, operation.task, codes.any_yes(verdict.codes)
-        finding = _decode_finding(verdict.plan) if verdict.plan else None
+        finding = decode_finding(verdict.plan) if verdict.plan else None
         if isinstance(call, Submit):
             if positive:
                 crashpoints.reach("committed")

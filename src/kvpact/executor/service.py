@@ -43,7 +43,7 @@ from kvpact.identity import digest
 from kvpact.ipc.channel import APPLIED, HEARTBEAT_NS, LOAD, RETRY_AFTER_US, Channel
 from kvpact.ipc.records import Cancel, Config, Done, Refused, Request, Result, Stop, Submit
 from kvpact.memory import Region
-from kvpact.wire.links import Network
+from kvpact.wire.links import Network, ProtocolError
 
 TICK_S = 0.025
 SILENT_LINK_S = 2.0
@@ -168,6 +168,8 @@ class Service:
             self._break_log.closing(peer)
         elif isinstance(message, TokenNews):
             self._names.receive(peer, message)
+        elif self.member.contradicts(peer, message):
+            raise ProtocolError("a message that contradicts what the replica has agreed")
         else:
             self.member.receive(peer, message, self._loop.now)
             self._act()  # while the events still belong to the member's epoch

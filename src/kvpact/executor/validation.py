@@ -17,6 +17,7 @@ from kvpact.agreement.messages import (
     Vote,
 )
 from kvpact.executor.gate import GateNews
+from kvpact.executor.walk import decode_finding
 
 MAX_ROUND = 1 << 48
 
@@ -56,4 +57,6 @@ def _names_or_fails(pairing: Pairing) -> bool:
 
 
 def _coded(item: Vote | Entry, allowed: bytes) -> bool:
+    if item.plan:
+        decode_finding(item.plan)  # a failure here closes the link too
     return 0 <= item.operation[0] < SERIES and bool(item.codes) and not item.codes.strip(allowed)

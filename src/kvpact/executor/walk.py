@@ -13,7 +13,7 @@ from functools import partial
 from itertools import groupby
 from typing import Protocol
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from kvpact.chains import MAX_RUN_BLOCKS, PLACES, Cursor, Plan, Tail, candidates, homes, lay_out
 from kvpact.wire.store_messages import MAX_WALK_BLOCKS, Reach
@@ -43,6 +43,9 @@ class Finding(Struct, array_like=True, gc=False):
 
     plan: Plan
     copies: list[Copy]
+
+
+decode_finding = msgpack.Decoder(Finding).decode
 
 
 class Store(Protocol):
