@@ -55,7 +55,7 @@ class Offer(Plain):
     """A call that came without an id."""
 
     kind: int
-    keys: bytes  # a digest
+    keys: bytes  # a digest of them, and of the call's label
     repeats: int  # how often the rank's scheduler has made this call before, refusals included
     handle: int | None = None  # None if the rank refused the call
 

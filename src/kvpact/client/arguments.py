@@ -7,11 +7,14 @@ from typing import NamedTuple
 
 from kvpact.chains import MARK, hash_of, is_placed
 from kvpact.client._pack import pack_keys, pack_slots
-from kvpact.identity import ID_BYTES
+from kvpact.identity import ID_BYTES, digest
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
 MAX_ID = (1 << 63) - 1
 PLACED_HASH = "a chain is block hashes, not the placed keys that a match gave"
+
+
+Label = bytes | str | int | None
 
 
 class SlotRangeError(IndexError, ValueError):
@@ -91,6 +94,14 @@ def _plain_slot(slot: int, limit: int) -> int:
     if not 0 <= (index := int(operator.index(slot))) < limit:
         raise SlotRangeError(f"slot {index} is outside this pool of {limit}")
     return index
+
+
+def checked_label(label: Label) -> bytes:
+    if label is None:
+        return b""
+    if not isinstance(label, (bytes, str, int)):
+        raise TypeError(f"a label is bytes, str or int, not {type(label).__name__}")
+    return digest(label)
 
 
 def checked_cpus(cpus: Iterable[int] | None) -> set[int] | None:

@@ -15,9 +15,11 @@ from kvpact.chains import NO_GENERATION, Cursor
 from kvpact.client.arguments import (
     PLACED_HASH,
     Keys,
+    Label,
     checked_cpus,
     checked_id,
     checked_keys,
+    checked_label,
     checked_slots,
 )
 from kvpact.client.calls import OpenCalls
@@ -77,7 +79,11 @@ class Executor:
     rank's address and returns every rank's. `generation` names the weights; None takes a fresh
     private name. Ranks that give the same `shard` hold equal slices, of which one copy is stored.
     `cpus` keeps the executor process on those cores. `metrics`, a port or HOST:PORT, is where that
-    process serves Prometheus metrics. See docs/api.md.
+    process serves Prometheus metrics.
+
+    Calls with the same `op_id` on all ranks are one operation. With `op_id=None` they are paired by
+    their kind, their keys and their `label`, such as a request's name, and may come in any order.
+    See docs/api.md.
     """
 
     _system: System = Linux()  # the simulation has its own
@@ -181,19 +187,19 @@ class Executor:
         hashes: Iterable[bytes],
         *,
         after: Completion | ChainEnd | None = None,
+        label: Label = None,
     ) -> Submission:
         """Find the stored prefix of a chain of block hashes. The completion's `keys` say where each
         block is, or is to go. `after` is an earlier match, whose chain this one continues."""
-        chain = checked_keys(hashes)
+        chain, cursor = checked_keys(hashes), None
         if chain.generation is not None:
             raise ValueError(PLACED_HASH)
-        if after is None:
-            return self._submit(MATCH, op_id, chain, ())
-        end = after.end if isinstance(after, Completion) else after
-        if not isinstance(end, ChainEnd):
-            raise TypeError("after= takes the completion of a match, or its end")
-        chain = chain._replace(generation=end._generation_id)
-        return self._submit(MATCH, op_id, chain, (), after=end._cursor)
+        if after is not None:
+            end = after.end if isinstance(after, Completion) else after
+            if not isinstance(end, ChainEnd):
+                raise TypeError("after= takes the completion of a match, or its end")
+            chain, cursor = chain._replace(generation=end._generation_id), end._cursor
+        return self._submit(MATCH, op_id, label, chain, (), after=cursor)
 
     def offload(
         self,
@@ -203,19 +209,24 @@ class Executor:
         *,
         if_absent: bool = False,
         generation: str | None = None,
+        label: Label = None,
     ) -> Submission:
         """Store the slots' slices. `generation`, if given, is the one they were computed under."""
         checked = checked_keys(keys)
         if_absent = bool(if_absent or checked.runs)  # a placed key is written once
-        return self._submit(OFFLOAD, op_id, checked, slots, if_absent, generation)
+        return self._submit(OFFLOAD, op_id, label, checked, slots, if_absent, generation)
 
-    def reload(self, op_id: int | None, keys: Iterable[bytes], slots: Iterable[int]) -> Submission:
+    def reload(
+        self, op_id: int | None, keys: Iterable[bytes], slots: Iterable[int], *, label: Label = None
+    ) -> Submission:
         """Fill the slots. After a miss a slot's content is undefined."""
-        return self._submit(RELOAD, op_id, checked_keys(keys), slots)
+        return self._submit(RELOAD, op_id, label, checked_keys(keys), slots)
 
-    def lookup(self, op_id: int | None, keys: Iterable[bytes]) -> Submission:
+    def lookup(
+        self, op_id: int | None, keys: Iterable[bytes], *, label: Label = None
+    ) -> Submission:
         """Ask which blocks the store holds. It reserves nothing."""
-        return self._submit(LOOKUP, op_id, checked_keys(keys), ())
+        return self._submit(LOOKUP, op_id, label, checked_keys(keys), ())
 
     def poll(self, timeout_s: float | None = 0) -> list[Completion]:
         """Take some completions, waiting up to `timeout_s` for the first."""
@@ -271,6 +282,7 @@ class Executor:
         self,
         kind: int,
         op_id: int | None,
+        label: Label,
         checked: Keys,
         slots: Iterable[int],
         if_absent: bool = False,
@@ -279,6 +291,11 @@ class Executor:
     ) -> Submission:
         keys, lengths, joined, runs, placed_under = checked
         slots, packed = checked_slots(slots, len(keys) if kind <= RELOAD else 0, self.pool.slots)
+        pairing = b""  # for a call without an id: what the peers' calls must have in common with it
+        if op_id is None:
+            pairing = keys_digest(lengths, joined, runs, checked_label(label))
+        elif label is not None:
+            raise TypeError("label= is for calls whose op_id is None")
         calls, words, generations = self._calls, self._calls.words, self._generations
         with calls.lock:
             self._require_open()
@@ -286,10 +303,9 @@ class Executor:
                 op_id = checked_id(op_id, self._last_ids[kind])
             calls.slots.take(slots, kind == RELOAD)
             # From here on the call counts, whether it is accepted or refused.
-            digest, repeats = b"", 0
+            repeats = 0
             if op_id is None:
-                digest = keys_digest(lengths, joined, runs)
-                repeats = self._repeats.count(kind, digest)
+                repeats = self._repeats.count(kind, pairing)
             else:
                 self._last_ids[kind] = op_id
             if generations.in_use is None and not self._switching:
@@ -303,7 +319,7 @@ class Executor:
                 pressure = pressure or Pressure.WRONG_GENERATION
             if pressure is None and self._has_room(kind, len(keys)):
                 call = (generations.id, lengths, joined, runs, packed, if_absent, after)
-                handle = calls.send(Submit(kind, op_id, repeats, *call))
+                handle = calls.send(Submit(kind, op_id, repeats, pairing, *call))
                 if handle is not None:
                     submission._handle = handle
                     calls.undecided[handle] = submission
@@ -316,7 +332,7 @@ class Executor:
             submission._codes = codes.whole(codes.REFUSED) * len(keys)
             words[REFUSALS + _PRESSURES.index(submission.pressure)] += 1
             if pressure is not Pressure.EXECUTOR_DOWN:
-                calls.send(Refused(kind, op_id, repeats, digest))
+                calls.send(Refused(kind, op_id, repeats, pairing))
             return submission
 
     def _has_room(self, kind: int, blocks: int) -> bool:

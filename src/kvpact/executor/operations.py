@@ -97,7 +97,7 @@ class Operations:
         self.gate.join(self._member.epoch)
 
     def take(self, handle: int, submit: Submit) -> None:
-        keys = keys_digest(submit.lengths, submit.keys, submit.runs)
+        keys = submit.pairing or keys_digest(submit.lengths, submit.keys, submit.runs)
         call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after)
         self.open[handle] = _Operation(submit, xxh3_128_digest(_encode(call)), self._member.epoch)
         self.taken_bytes += len(submit.slots) // 4 * self._pool.slice_bytes

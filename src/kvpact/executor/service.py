@@ -263,7 +263,7 @@ class Service:
                     self.observer.taken(handle, request.kind)
                 self.operations.take(handle, request)
             case Refused(kind, op_id):
-                offer = Offer(kind, request.keys, request.repeats)
+                offer = Offer(kind, request.pairing, request.repeats)
                 self.member.decline(offer if op_id is None else (kind, op_id))
             case Cancel():
                 for call in self.operations.open if request.handle is None else [request.handle]:

@@ -14,8 +14,9 @@ DOWN, INCOMPLETE, UNHEALTHY, READY = range(4)
 """The executor's state. Only READY takes work."""
 
 
-def keys_digest(lengths: bytes, keys: bytes, runs: bytes) -> bytes:
-    return xxh3_128_digest(b"".join((len(lengths).to_bytes(2), lengths, keys, runs)))
+def keys_digest(lengths: bytes, keys: bytes, runs: bytes, label: bytes = b"") -> bytes:
+    sizes = len(lengths).to_bytes(2) + len(label).to_bytes(1)
+    return xxh3_128_digest(b"".join((sizes, label, lengths, keys, runs)))
 
 
 class Record(Struct, array_like=True, gc=False, tag=True):
@@ -26,6 +27,7 @@ class Submit(Record, tag=0):
     kind: int
     op_id: int | None
     repeats: int  # without an id: how often this scheduler has made the same call before
+    pairing: bytes  # without an id: the digest of its keys and label
     generation: bytes
     lengths: bytes  # of the plain keys or block hashes
     keys: bytes  # those, end to end
@@ -39,7 +41,7 @@ class Refused(Record, tag=1):
     kind: int
     op_id: int | None
     repeats: int
-    keys: bytes  # without an id: their digest
+    pairing: bytes
 
 
 class Cancel(Record, tag=2):
