@@ -10,15 +10,13 @@ import argparse
 import json
 import multiprocessing
 import os
-import subprocess
-import sys
 import time
-from contextlib import ExitStack
 from statistics import median, quantiles
 
 import psutil
 
 from kvpact import Executor, HostPool, Kind, Namespace
+from kvpact.harness.cluster import local_store
 
 RANKS = 8
 OFFLOADS_PER_S, RELOADS_PER_S = 250, 104  # one replica's share of 60,000 and 25,000
@@ -165,15 +163,9 @@ def main():
     first, last = map(int, arguments.cores.split("-"))
     cores = list(range(first, last + 1))
     os.sched_setaffinity(0, cores[RANKS:])
-    command = [sys.executable, "-m", "kvpact", "store", "--exit-with-parent"]
-    command += ["--listen", "127.0.0.1:0", "--capacity", "2GiB"]
-    with ExitStack() as stack:
-        nodes = [subprocess.Popen(command, stdout=subprocess.PIPE, text=True) for _ in range(4)]
-        for node in nodes:
-            stack.callback(node.terminate)
-        store = ",".join(node.stdout.readline().split()[2] for node in nodes)
+    with local_store(nodes=4, capacity="2GiB") as store:
         for case in CASES:
-            print(case.__name__, json.dumps(run_case(case, store, cores, arguments.seconds)))
+            print(case.__name__, json.dumps(run_case(case, store.url, cores, arguments.seconds)))
 
 
 if __name__ == "__main__":

@@ -1,36 +1,39 @@
-"""The scheduler loop example answers every request, with a healthy store and a paused one."""
+"""The example scheduler answers every request rightly, with a healthy store and a paused one."""
 
+import ast
 import subprocess
 import sys
 from pathlib import Path
 
 EXAMPLE = Path(__file__).parents[1] / "examples" / "scheduler_loop.py"
-REQUESTS = 600
+CHATS, TURNS, RANKS = 8, 20, 3
 
 
-def run_example(node, once_serving=lambda: None):
-    command = [sys.executable, EXAMPLE, node.address, "--requests", str(REQUESTS)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as example:
-        try:
-            assert example.stdout.readline() == "serving\n"
-            once_serving()
-            lines = [line.strip().split(" ", 1) for line in example.stdout]
-            assert example.wait() == 0
-        finally:
-            example.kill()
-    return {name: int(count) for count, name in lines}
+def run_example(cluster, once_serving=lambda: None):
+    """Each rank's counts."""
+    addresses = ",".join(cluster.address() for _ in range(RANKS))
+    ranks = []
+    for rank in range(RANKS):
+        command = [sys.executable, EXAMPLE, cluster.store, addresses, str(rank)]
+        ranks.append(
+            cluster.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        )
+        cluster.callback(ranks[-1].kill)
+    assert [rank.stdout.readline() for rank in ranks] == ["serving\n"] * RANKS
+    once_serving()
+    counts = [ast.literal_eval(rank.stdout.read()) for rank in ranks]
+    assert [rank.wait() for rank in ranks] == [0] * RANKS
+    assert [count["answered"] for count in counts] == [2 * CHATS * TURNS] * RANKS
+    return counts
 
 
-def test_full_queues_lose_no_request(cluster):
-    node = cluster.node()
-    counts = run_example(node)
-    assert counts["answered"] == REQUESTS
-    assert counts["blocks reloaded"] > 0
-    assert counts["refused: queue_full"] > 0
+def test_each_turn_reloads_the_turn_before_it_and_none_from_other_weights(cluster):
+    cluster.node("256MiB"), cluster.node("256MiB")
+    hits = CHATS * sum(20 * turn // 16 for turn in range(TURNS))
+    for count in run_example(cluster):
+        assert (count["hits under v1"], count["hits under v2"]) == (hits, hits)
 
 
 def test_a_paused_store_loses_no_request(cluster):
-    node = cluster.node()
-    counts = run_example(node, node.pause)
-    assert counts["answered"] == REQUESTS
-    assert counts["refused: store_unhealthy"] > 0
+    for count in run_example(cluster, cluster.node().pause):
+        assert count["offloads store_unhealthy"] > 0

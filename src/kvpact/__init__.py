@@ -1,5 +1,6 @@
 """Offload KV-cache blocks to a shared store, with one agreed verdict across a replica's ranks."""
 
+from kvpact.client.allocator import SlotAllocator
 from kvpact.client.executor import Executor
 from kvpact.client.pool import HostPool, Span
 from kvpact.client.results import (
@@ -14,7 +15,7 @@ from kvpact.client.results import (
     Verdict,
 )
 from kvpact.client.stats import Stats
-from kvpact.identity import Namespace, derive_key
+from kvpact.identity import Namespace, block_hashes, derive_key
 
 __all__ = [
     "ChainEnd",
@@ -27,9 +28,11 @@ __all__ = [
     "Pressure",
     "Reason",
     "ReplicaError",
+    "SlotAllocator",
     "Span",
     "Stats",
     "Submission",
     "Verdict",
+    "block_hashes",
     "derive_key",
 ]

@@ -1,6 +1,9 @@
 """The names that decide which blocks are shared. Fields are length-prefixed, so none can collide
 by moving bytes from one to the next."""
 
+import operator
+import struct
+from collections.abc import Sequence
 from dataclasses import dataclass
 from hashlib import blake2b
 
@@ -26,6 +29,28 @@ def derive_key(key: bytes, *parts: bytes | str | int) -> bytes:
         if not isinstance(part, bytes | bytearray | memoryview | str | int):
             raise TypeError(f"a key's parts are bytes, str or int, not {type(part).__name__}")
     return digest("key", key, *parts, size=32)
+
+
+def block_hashes(
+    tokens: Sequence[int], block_tokens: int, *parts: bytes | str | int, after: bytes = b""
+) -> list[bytes]:
+    """A hash for each whole block of `tokens`, which covers all tokens up to the block's end, and
+    `parts`, such as an adapter's name or a tenant's salt. `after` is the hash of the block before
+    the first, for a sequence that has grown."""
+    if operator.index(block_tokens) < 1:
+        raise ValueError(f"a block has at least one token, not {block_tokens}")
+    try:
+        numbers = tokens.tolist() if hasattr(tokens, "tolist") else tokens
+        data = struct.pack(f"<{len(numbers)}q", *numbers)
+    except struct.error:
+        raise TypeError("tokens is a flat sequence of integers") from None
+    fresh = blake2b(derive_key(b"blocks", block_tokens, *parts), digest_size=32).copy
+    hashes, step = [], 8 * block_tokens
+    for start in range(0, len(data) - step + 1, step):
+        state = fresh()
+        state.update(data[start : start + step] + after)
+        hashes.append(after := state.digest())
+    return hashes
 
 
 def generation_id(name: str) -> bytes:

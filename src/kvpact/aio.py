@@ -1,0 +1,117 @@
+"""An executor for schedulers that run on asyncio."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager, suppress
+from typing import Self
+
+from kvpact.client.allocator import SlotAllocator
+from kvpact.client.arguments import Label
+from kvpact.client.executor import Executor
+from kvpact.client.results import ChainEnd, Completion, Submission
+
+
+class AsyncExecutor:
+    """Takes over an executor: its completions, its pool's slots, and closing it.
+
+    Calls have no ids, so tasks may run in a different order on each rank. Give all calls of one
+    request the same `label`, so that two requests with the same keys are not taken for each other.
+    A refusal is returned like any other completion, all negative and with its `pressure`.
+    """
+
+    def __init__(self, executor: Executor) -> None:
+        self.executor = executor
+        self._allocator = SlotAllocator(executor.pool)
+        self._first_in_line = asyncio.Lock()
+        self._freed = asyncio.Event()
+        self._open: dict[Submission, asyncio.Event] = {}
+
+    async def __aenter__(self) -> Self:
+        """Waits until the replica has formed and the store answers."""
+        try:
+            await asyncio.to_thread(self.executor.wait_ready)
+        except BaseException:
+            self.executor.close()
+            raise
+        asyncio.get_running_loop().add_reader(self.executor.fileno(), self._poll)
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        asyncio.get_running_loop().remove_reader(self.executor.fileno())
+        self._wake(await asyncio.to_thread(self.executor.close))
+
+    @asynccontextmanager
+    async def slots(self, count: int) -> AsyncIterator[list[int]]:
+        """Lends that many slots. Those who have to wait are served in turn."""
+        async with self._first_in_line:
+            while (slots := self._allocator.take(count)) is None:
+                self._freed.clear()
+                await self._freed.wait()
+        try:
+            yield slots[:]
+        finally:
+            self._allocator.give(slots)
+            self._freed.set()
+
+    async def match(
+        self,
+        hashes: Iterable[bytes],
+        *,
+        after: Completion | ChainEnd | None = None,
+        label: Label = None,
+    ) -> Completion:
+        return await self._result(self.executor.match(None, hashes, after=after, label=label))
+
+    async def reload(
+        self, keys: Iterable[bytes], slots: Iterable[int], *, label: Label = None
+    ) -> Completion:
+        return await self._result(self.executor.reload(None, keys, slots, label=label))
+
+    async def offload(
+        self,
+        keys: Iterable[bytes],
+        slots: Iterable[int],
+        *,
+        if_absent: bool = False,
+        generation: str | None = None,
+        label: Label = None,
+    ) -> Completion:
+        return await self._result(
+            self.executor.offload(
+                None, keys, slots, if_absent=if_absent, generation=generation, label=label
+            )
+        )
+
+    async def lookup(self, keys: Iterable[bytes], *, label: Label = None) -> Completion:
+        return await self._result(self.executor.lookup(None, keys, label=label))
+
+    async def switch_generation(self, name: str | None, timeout_s: float = 10) -> None:
+        """Open calls end first. One whose hit is from the old weights raises GenerationError."""
+        loop = asyncio.get_running_loop()
+
+        def switch() -> None:  # it goes on, and wakes those calls, even if this task is cancelled
+            loop.call_soon_threadsafe(self._wake, self.executor.switch_generation(name, timeout_s))
+
+        await asyncio.to_thread(switch)
+
+    async def _result(self, submission: Submission) -> Completion:
+        if submission.accepted:
+            ended = self._open[submission] = asyncio.Event()
+            try:
+                await ended.wait()
+            except asyncio.CancelledError:
+                # The slots are the executor's until the completion, so the task cannot end before.
+                submission.cancel()
+                while not ended.is_set():
+                    with suppress(asyncio.CancelledError):
+                        await ended.wait()
+                raise
+        return submission.result()
+
+    def _poll(self) -> None:
+        self._wake(self.executor.poll())
+
+    def _wake(self, completions: list[Completion]) -> None:
+        for completion in completions:
+            if ended := self._open.pop(completion.submission, None):
+                ended.set()
