@@ -75,10 +75,10 @@ class Task(Struct, eq=False, gc=False):
     runs: Sequence[Run] = ()  # they cover the positions in order; none means plain blocks
     placed: bool = False  # the keys come from a match
     pool: Slots | None = None  # the memory that `slots` index; `start` fills in the rank's pool
-    counts: bool | None = None  # true on the one rank whose reload the node counts as a use
-    identity: Identify | None = None  # for the node's report of what it holds
+    counts: bool = False  # true on the one rank whose reload the node counts as a use
 
     # The rest belongs to the dispatcher.
+    identity: Identify | None = None  # for the node's report of what it holds
     map_version: int = 0
     patient: bool = True  # still willing to wait for rivals' verdicts
     cancelled: bool = False

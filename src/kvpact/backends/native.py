@@ -3,7 +3,6 @@
 from collections.abc import Callable, Sequence
 
 from kvpact.backends.base import OFFER, PUT, Batch, Context, Task
-from kvpact.backends.copies import Copies
 from kvpact.backends.native_link import NodeLink
 from kvpact.backends.placement import Placement
 from kvpact.wire.links import Refusal
@@ -20,7 +19,6 @@ class NativeBackend:
         self._lanes = 1 + (context.slots.slice_bytes >= SEPARATE_LINK_BYTES)
         self._links: dict[str, list[NodeLink]] = {}  # offloads' slices go on the last
         self._probed: set[str] = set()  # the nodes whose probe has no answer yet
-        self._copies = Copies(context.slots)
 
     @property
     def nodes(self) -> Sequence[str]:
@@ -48,9 +46,7 @@ class NativeBackend:
     def probe(self, node: str) -> None:
         self._probed.add(node)
         if node not in self._links:
-            self._links[node] = [
-                NodeLink(node, self._context, self._copies, self) for _ in range(self._lanes)
-            ]
+            self._links[node] = [NodeLink(node, self._context, self) for _ in range(self._lanes)]
         for link in self._links[node]:
             link.probe(self._placement.store_id)
 

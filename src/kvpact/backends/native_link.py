@@ -22,7 +22,6 @@ from kvpact.backends.base import (
     pick,
     salts,
 )
-from kvpact.backends.copies import Copies, Copy
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
     MAX_HOLD_TAGS,
@@ -60,14 +59,12 @@ class Owner(Protocol):
 
 
 class NodeLink:
-    def __init__(self, node: str, context: Context, copies: Copies, owner: Owner) -> None:
+    def __init__(self, node: str, context: Context, owner: Owner) -> None:
         self._node = node
         self._network = context.network
         self._listener = context.listener
         self._slice_bytes = context.slots.slice_bytes
         self._owner = owner
-        self._copies = copies
-        self._has_hot = False  # the node has named a hot write, so copies are worth looking for
         self._ids = count(PING_ID + 1)
 
         # `close` clears all of these.
@@ -77,7 +74,6 @@ class NodeLink:
         self._batches: dict[int, Batch] = {}  # by request, until `finished`
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
         self._put_ends: dict[int, int] = {}  # where each unanswered put ends in the stream
-        self._offered: dict[int, dict[int, Copy]] = {}  # by request and stamp
         self._abandoned: set[Batch] = set()  # reloads whose slices are to be thrown away
         self._receiving: Batch | None = None  # its slices are on their way into its slots
         self._taken_bytes = 0  # that the node says it has read
@@ -106,7 +102,7 @@ class NodeLink:
         """Returns the batches that are lost. It can be probed again."""
         attempts, lost = self._attempts, list(self._batches.values())
         self._attempts, self._link, self._identity, self._receiving = [], None, None, None
-        self._batches, self._callbacks, self._put_ends, self._offered = {}, {}, {}, {}
+        self._batches, self._callbacks, self._put_ends = {}, {}, {}
         self._abandoned, self._taken_bytes = set(), 0
         for attempt in attempts:
             attempt.abandon()
@@ -137,11 +133,7 @@ class NodeLink:
             self._tell(task.identity)
         blocks, version = list(pick(task.blocks, positions)), task.map_version
         if step is GET:
-            counts = not task.part.rank if task.counts is None else task.counts
-            get = Get(request_id, version, task.part, blocks, task.patient, counts)
-            if self._has_hot and (offered := self._copies.of(blocks)):
-                self._offered[request_id], get.held = offered, list(offered)
-            self._tell(get)
+            self._tell(Get(request_id, version, task.part, blocks, task.patient, task.counts))
         elif step is WALK:
             self._tell(Walk(request_id, version, blocks))
         elif task.offload is None:
@@ -195,7 +187,7 @@ class NodeLink:
             if batch.step is GET:
                 return self._on_slices(batch, answer, sums, slice_bytes)
             self._put_ends.pop(answer.id, None)
-            self._finish(answer, answer.codes)
+            self._finish(answer)
         elif batch and isinstance(answer, Reach) and _reach_fits(batch, answer):
             self._listener.reached(self._batches.pop(answer.id), answer)
         elif answer.id == PING_ID:
@@ -221,82 +213,52 @@ class NodeLink:
     def _failed(self, refusal: Refusal) -> None:
         self._owner.link_failed(self._node, refusal)
 
-    def _finish(self, answer: Answer, block_codes: bytes) -> None:
-        self._listener.finished(self._batches.pop(answer.id), block_codes, answer.stamps)
+    def _finish(self, answer: Answer) -> None:
+        self._listener.finished(self._batches.pop(answer.id), answer.codes, answer.stamps)
 
     # The slices of a reload.
 
     def _on_slices(
         self, batch: Batch, answer: Answer, sums: "array[int]", slice_bytes: int
     ) -> Payload | None:
-        wanted, offered = batch not in self._abandoned, self._offered.pop(answer.id, None)
+        wanted = batch not in self._abandoned
         self._abandoned.discard(batch)
         hits: Sequence[int] = range(len(answer.codes))  # indexes into the batch
         if answer.codes.count(codes.HIT) < len(hits):
             hits = list(compress(hits, map(codes.HIT.__eq__, answer.codes)))
-        if offered:
-            if wanted:
-                self._use_copies(batch, answer, hits, offered)
-            hits = [i for i in hits if answer.stamps[i] not in offered]
         if len(hits) != len(sums) or (hits and slice_bytes != self._slice_bytes):
             raise ProtocolError("an answer with the wrong slices")
         if not hits:
-            self._finish(answer, answer.codes)
+            self._finish(answer)
             return None
-        task, positions = batch.task, pick(batch.positions, hits)
-        assert task.pool
+        pool, positions = batch.task.pool, pick(batch.positions, hits)
+        assert pool
         if not wanted:
-            discard = [(DISCARD, slice_bytes * len(hits))]
-            return Payload(
-                task.pool.region, discard, slice_bytes, sums, 0, partial(self._end, answer)
-            )
+            nowhere = [(DISCARD, slice_bytes * len(hits))]
+            return Payload(pool.region, nowhere, slice_bytes, sums, 0, partial(self._end, answer))
         self._receiving = batch
-        self._has_hot |= bool(answer.hot)
-        payload = task.pool.payload(pick(task.slots, positions), sums)
-        sent = sums[:] if answer.hot else ()
-        payload.arrived = partial(self._verify, answer, hits, positions, sums, sent)
+        payload = pool.payload(pick(batch.task.slots, positions), sums)
+        payload.arrived = partial(self._verify, batch.task, answer, hits, positions, sums)
         return payload
-
-    def _use_copies(
-        self, batch: Batch, answer: Answer, hits: Sequence[int], offered: dict[int, Copy]
-    ) -> None:
-        """Fill the slots whose write is still the copied one."""
-        task, stamps, outcome = batch.task, answer.stamps, bytearray(answer.codes)
-        assert task.pool
-        for i in hits:
-            if copy := offered.get(stamps[i]):
-                position, now = batch.positions[i], self._network.loop.now
-                (salt,) = salts(task, [position], [stamps[i]])
-                if not self._copies.restore(copy, task.pool, task.slots[position], salt, now):
-                    outcome[i] = codes.CHECKSUM
-        answer.codes = bytes(outcome)
 
     def _verify(
         self,
+        task: Task,
         answer: Answer,
         hits: Sequence[int],
         positions: Sequence[int],
         sums: "array[int]",
-        sent: Sequence[int],
         whole: bool,
     ) -> None:
-        """`sent` has the sums as they came, if some of the slices are hot."""
-        if not whole:
-            return
-        task, stamps = self._batches[answer.id].task, pick(answer.stamps, hits)
-        expected = salts(task, positions, stamps)
-        if sums != expected:
+        """With each slice's checksum mixed into it again, a sum is its writer's salt."""
+        stamps = pick(answer.stamps, hits)
+        if whole and sums != (expected := salts(task, positions, stamps)):
             marked = bytearray(answer.codes)
-            for n, i in enumerate(hits):
+            for n, index in enumerate(hits):
                 if sums[n] != expected[n]:
-                    marked[i] = codes.CHECKSUM
+                    marked[index] = codes.CHECKSUM
                     self._tell(Drop(task.blocks[positions[n]], stamps[n]))
             answer.codes = bytes(marked)
-        for n, checksum in enumerate(sent):
-            if answer.codes[hits[n]] == codes.HIT and stamps[n] in answer.hot and task.pool:
-                block, slot = task.blocks[positions[n]], task.slots[positions[n]]
-                now = self._network.loop.now
-                self._copies.keep(block, stamps[n], checksum, task.pool, slot, now)
         self._end(answer, whole)
 
     def _end(self, answer: Answer, whole: bool) -> None:
@@ -304,7 +266,7 @@ class NodeLink:
             self._receiving = None
             if self._slice_bytes >= ZERO_COPY_BYTES:
                 self._tell(Release(answer.id))
-            self._finish(answer, answer.codes)
+            self._finish(answer)
 
 
 _NEGATIVE = bytes(range(codes.ABSENT, codes.UNDECIDED))

@@ -31,7 +31,13 @@ from kvpact.health.patience import SHORTEST_TIMEOUT_S
 from kvpact.health.tracker import Healed, Trouble, View, admits
 from kvpact.stores.opener import open_backend
 from kvpact.wire.links import Network
-from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, Part, Reach
+from kvpact.wire.store_messages import (
+    MAX_BATCH_BLOCKS,
+    MAX_DESCRIPTION_CHARACTERS,
+    Identify,
+    Part,
+    Reach,
+)
 
 TIMEOUT_S = SHORTEST_TIMEOUT_S
 MAX_CLAIM_ATTEMPTS = 50
@@ -61,6 +67,7 @@ class Dispatcher:
         self._order = OffloadOrder()
         self._holds = Holds()
         self._walks: dict[Batch, Callable[[Reach | None], None]] = {}
+        self._identity: Identify | None = None
         self._review_s = self._offer_from_s = 0.0
         notes = memoryview(bytearray(NOTES_BYTES)) if notes is None else notes
         self._nodes = Nodes(
@@ -70,15 +77,6 @@ class Dispatcher:
         self._offer_blocks = min(OFFER_BYTES // slots.slice_bytes, self._nodes.most_blocks)
 
     # The store's state.
-
-    @property
-    def nodes(self) -> dict[str, "_OldState"]:
-        """For callers that do not use `troubles` and `owes` yet."""
-        troubles = self.troubles()
-        return {node: _OldState(self, troubles.get(node)) for node in self.backend.nodes}
-
-    def flush_nodes(self) -> None:
-        """For callers that do not use `owes` yet."""
 
     @property
     def members(self) -> frozenset[str]:
@@ -128,15 +126,25 @@ class Dispatcher:
 
     # A task's life.
 
+    def identify(self, identity: bytes, generation: bytes, description: str) -> None:
+        """What the nodes are told of the tasks and walks that start from now on."""
+        self._identity = Identify(identity, generation, description[:MAX_DESCRIPTION_CHARACTERS])
+
     def start(self, task: Task, step: Step) -> None:
         """Ends in `on_done`, with a code for each block, once nothing touches the task's slots."""
-        task.pool = task.pool or self._pool
+        task.pool, task.identity = task.pool or self._pool, self._identity
         unrouted = Batch(task, "", step, ())  # stands for the task's batches until it has them
         task.batches[unrouted] = None
         if task.offload:
             self._order.enter(task, partial(self._route, unrouted))
         else:
             self._route(unrouted)
+
+    def follow(self, task: Task) -> None:
+        """In place of `start`, where another rank sends an offload's slices. This rank moves
+        nothing, but can give the nodes the verdict."""
+        if self.backend.owners:
+            task.nodes = self._group(task, shares={})
 
     def cancel(self, task: Task) -> None:
         """Hasten `on_done`. The blocks that have no answer yet fail, and no node is blamed."""
@@ -170,6 +178,7 @@ class Dispatcher:
             return done(None)
         task = Task(0, _NO_PART, blocks, array("Q"), (), None, bytearray(), array("Q"), placed=True)
         task.runs, task.map_version = [(place, 0, len(blocks))], self.backend.version
+        task.identity = self._identity
         batch = Batch(task, node, WALK, range(len(blocks)))
         self._walks[batch] = done
         self._nodes.submit(batch)
@@ -227,7 +236,7 @@ class Dispatcher:
         if task.cancelled:
             return
         task.map_version = self.backend.version
-        groups = self._group_runs(task) if task.runs else self._group_blocks(task)
+        groups = self._group(task, self._nodes.shares) if self.backend.owners else {}
         if step is CLAIM and self._worth_offering(task):
             step = OFFER
         if task.offload:
@@ -237,11 +246,23 @@ class Dispatcher:
             self._add(task, node, step, positions, later=unrouted.step is CLAIM and index > 0)
         self._end(unrouted)
 
-    def _group_runs(self, task: Task) -> dict[str, Sequence[int]]:
+    def _group(self, task: Task, shares: dict[str, tuple[int, int]]) -> dict[str, Sequence[int]]:
+        """The positions that each node is to get. Those that its share leaves out are in none."""
+        owners, offload = self.backend.owners, task.offload is not None
+        count = len(owners)
         groups: dict[str, Sequence[int]] = {}
+        if not task.runs:
+            lists = defaultdict[str, list[int]](list)
+            for position, place in enumerate(self.backend.places(task)):
+                lists[owners[place % count]].append(position)
+            for node, positions in lists.items():
+                if share := shares.get(node):
+                    positions = [p for p in positions if admits(share[offload], task.hashes[p])]
+                if positions:
+                    groups[node] = positions
         for place, start, stop in task.runs:
-            node = self._home(place, task.offload is not None)
-            if node is None or start == stop:
+            node = owners[place % count]
+            if (share := shares.get(node)) and not admits(share[offload], place):
                 continue
             earlier = groups.get(node)
             if earlier is None:
@@ -250,22 +271,6 @@ class Dispatcher:
                 earlier += range(start, stop)
             else:
                 groups[node] = [*earlier, *range(start, stop)]
-        return groups
-
-    def _group_blocks(self, task: Task) -> dict[str, Sequence[int]]:
-        owners, shares = self.backend.owners, self._nodes.shares
-        if not owners:
-            return {}
-        lists, count = defaultdict[str, list[int]](list), len(owners)
-        for position, place in enumerate(self.backend.places(task)):
-            lists[owners[place % count]].append(position)
-        groups: dict[str, Sequence[int]] = dict(lists)
-        if shares:
-            for node in [node for node in groups if node in shares]:
-                share = shares[node][task.offload is not None]
-                groups[node] = [p for p in groups[node] if admits(share, task.hashes[p])]
-                if not groups[node]:
-                    del groups[node]
         return groups
 
     def _add(
@@ -323,17 +328,6 @@ class Dispatcher:
         for batch in batches:
             if batch in task.batches:
                 self._submit(batch)
-
-
-class _OldState:
-    def __init__(self, dispatcher: Dispatcher, trouble: NodeTrouble | None) -> None:
-        share, self.cause, self.turned_away = trouble or (1.0, "", False)
-        self.contact, self.connected, self.share = self, True, 256 * share
-        self._dispatcher = dispatcher
-
-    @property
-    def probing(self) -> bool:
-        return self._dispatcher.owes
 
 
 def _with_code(batch: Batch, block_codes: bytes, code: int) -> Sequence[int]:
