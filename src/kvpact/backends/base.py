@@ -179,7 +179,10 @@ class Backend(Protocol):
         while one is under way, which a backend can take as a reason to try a second path."""
 
     def looking_up(self, node: str) -> bool:
-        """Whether the probe still waits for the node's name to be looked up."""
+        """Whether the probe waits for somebody other than the node, such as a name server."""
+
+    def tick(self) -> None:
+        """Called every few tens of milliseconds while a probe or a batch is under way."""
 
     def send(self, batch: Batch) -> None:
         """Start a batch on a node that has answered. It ends in `finished` or `reached`, unless

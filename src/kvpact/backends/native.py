@@ -2,12 +2,16 @@
 
 from collections.abc import Callable, Sequence
 
+from kvpact.backends.address_moves import NEIGHBOUR_WAIT_S, Notes
 from kvpact.backends.base import OFFER, PUT, Batch, Context, Task
 from kvpact.backends.native_link import NodeLink
-from kvpact.backends.placement import Placement
+from kvpact.backends.placement import FixedList, Placement
 from kvpact.wire.links import Refusal
+from kvpact.wire.store_messages import Seen, Sightings
 
 SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
+VISIT_S = 2.0
+SEEN_ID = 1  # the answer names the address, and one that comes unasked has the id 0
 
 
 class NativeBackend:
@@ -19,6 +23,9 @@ class NativeBackend:
         self._lanes = 1 + (context.slots.slice_bytes >= SEPARATE_LINK_BYTES)
         self._links: dict[str, list[NodeLink]] = {}  # offloads' slices go on the last
         self._probed: set[str] = set()  # the nodes whose probe has no answer yet
+        self._notes = Notes(placement.nodes, context.notes) if isinstance(placement, FixedList) else None
+        self._asking: dict[str, tuple[float, list[NodeLink]]] = {}  # until when, and whom
+        self._visits: dict[NodeLink, float] = {}  # to neighbours that are not in use; until when
 
     @property
     def nodes(self) -> Sequence[str]:
@@ -51,13 +58,16 @@ class NativeBackend:
             link.probe(self._placement.store_id)
 
     def looking_up(self, node: str) -> bool:
-        return any(link.looking_up for link in self._links[node])
+        return node in self._asking or any(link.looking_up for link in self._links[node])
 
     def send(self, batch: Batch) -> None:
         self._link_of(batch).send(batch)
 
     def settle(self, node: str, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
-        self._links[node][0].settle(task, verdict, done)
+        link = self._links[node][0]
+        link.settle(task, verdict, done)
+        if self._notes and link.greeting:
+            self._notes.met(node, link.greeting.server, self._context.network.clock())
 
     def hold(self, node: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         self._links[node][0].hold(tasks, done)
@@ -69,21 +79,99 @@ class NativeBackend:
         return self._link_of(batch).abandon(batch)
 
     def cut(self, batch: Batch) -> list[Batch]:
+        self._asking.pop(batch.node, None)
         return self._link_of(batch).close()
 
     def reset(self, node: str) -> None:
         self._probed.discard(node)
+        self._asking.pop(node, None)
         for link in self._links.pop(node, ()):
             link.close()
 
-    def link_answered(self, node: str) -> None:
-        """A link has opened, or has carried a ping. Any one proves that the node is alive."""
-        if node in self._probed and all(link.open for link in self._links[node]):
-            self._probed.remove(node)
-            self._context.listener.answered(node)
-
-    def link_failed(self, node: str, refusal: Refusal) -> None:
-        self._context.listener.failed(node, refusal.reason, refusal.final)
+    def tick(self) -> None:
+        now = self._context.network.loop.now
+        for node in [node for node, (until_s, _) in self._asking.items() if now > until_s]:
+            self._stop_asking(node)
+        for link in [link for link, until_s in self._visits.items() if now > until_s]:
+            self._end_visit(link)
 
     def _link_of(self, batch: Batch) -> NodeLink:
         return self._links[batch.node][-(batch.step is PUT or batch.step is OFFER)]
+
+    # What the links report.
+
+    def link_opened(self, link: NodeLink) -> None:
+        if link in self._visits:
+            return
+        links, greeting = self._links[link.node], link.greeting
+        if not (greeting and all(each.greeting for each in links)):
+            return
+        if any(each.greeting != greeting for each in links):
+            cause = "several servers answer at this address; give each its own"
+            return self._context.listener.failed(link.node, cause, final=False)
+        if self._notes:
+            self._look_for_moves(self._notes, link.node, greeting.server)
+        self.link_pinged(link)
+
+    def link_pinged(self, link: NodeLink) -> None:
+        """An answer on either link proves that the node is alive."""
+        node = link.node
+        waits = node in self._probed and node not in self._asking
+        if waits and all(each.greeting for each in self._links[node]):
+            self._probed.remove(node)
+            self._context.listener.answered(node)
+
+    def link_failed(self, link: NodeLink, refusal: Refusal) -> None:
+        if link in self._visits:
+            self._end_visit(link)
+        else:
+            self._context.listener.failed(link.node, refusal.reason, refusal.final)
+        for node, (_, asked) in list(self._asking.items()):
+            if link in asked:
+                asked.remove(link)
+                if not asked and node in self._asking:
+                    self._stop_asking(node)
+
+    def link_sighted(self, link: NodeLink, sightings: Sightings) -> None:
+        node, servers = sightings.address, sightings.servers
+        if link in self._visits:
+            self._end_visit(link)
+        for own in self._links.get(node, ()):
+            if own.greeting and servers:
+                ages_s = [age_s for server, age_s in servers if server != own.greeting.server]
+                if ages_s:
+                    own.displace(min(ages_s))
+                if servers[0][0] != own.greeting.server:
+                    cause = "another server now answers at this address"
+                    return self._context.listener.failed(node, cause, final=False)
+        if sightings.id and node in self._asking:
+            self._stop_asking(node)
+
+    # Moves of an address, which `address_moves` explains.
+
+    def _look_for_moves(self, notes: Notes, node: str, server: bytes) -> None:
+        network = self._context.network
+        if (age_s := notes.met(node, server, network.clock())) is not None:
+            for link in self._links[node]:
+                link.displace(age_s)
+        asked = [self._reach(neighbour) for neighbour in notes.neighbours(node)]
+        for link in asked:
+            link.tell(Seen(SEEN_ID, node, server))
+        if asked:
+            self._asking[node] = (network.loop.now + NEIGHBOUR_WAIT_S, asked)
+
+    def _reach(self, neighbour: str) -> NodeLink:
+        if (links := self._links.get(neighbour)) and links[0].dialled:
+            return links[0]
+        link = NodeLink(neighbour, self._context, self)
+        self._visits[link] = self._context.network.loop.now + VISIT_S
+        link.probe(self._placement.store_id)
+        return link
+
+    def _end_visit(self, link: NodeLink) -> None:
+        del self._visits[link]
+        link.close()
+
+    def _stop_asking(self, node: str) -> None:
+        del self._asking[node]
+        self.link_pinged(self._links[node][0])

@@ -6,7 +6,7 @@ from functools import partial
 from itertools import compress, count
 from typing import Protocol
 
-from msgspec import msgpack
+from msgspec import DecodeError, msgpack
 
 from kvpact import codes
 from kvpact.backends.base import (
@@ -29,16 +29,19 @@ from kvpact.wire.store_messages import (
     PURPOSE,
     Answer,
     Claim,
+    Displaced,
     Drop,
     Get,
     Hold,
     Identify,
+    NodeGreeting,
     Ping,
     Put,
     Reach,
     Release,
     Request,
     Settle,
+    Sightings,
     Walk,
     Working,
     first_stamp,
@@ -49,18 +52,23 @@ PING_ID = 0
 SECOND_DIAL_S = 0.2  # TCP itself waits a whole second before it repeats a lost first packet
 
 _encode = msgpack.Encoder().encode
-_decode = msgpack.Decoder(Answer | Reach | Working).decode
+_decode = msgpack.Decoder(Answer | Reach | Working | Sightings).decode
+_decode_greeting = msgpack.Decoder(NodeGreeting).decode
 
 
 class Owner(Protocol):
-    def link_answered(self, node: str) -> None: ...
+    def link_opened(self, link: "NodeLink") -> None: ...
 
-    def link_failed(self, node: str, refusal: Refusal) -> None: ...
+    def link_pinged(self, link: "NodeLink") -> None: ...
+
+    def link_failed(self, link: "NodeLink", refusal: Refusal) -> None: ...
+
+    def link_sighted(self, link: "NodeLink", sightings: Sightings) -> None: ...
 
 
 class NodeLink:
     def __init__(self, node: str, context: Context, owner: Owner) -> None:
-        self._node = node
+        self.node = node
         self._network = context.network
         self._listener = context.listener
         self._slice_bytes = context.slots.slice_bytes
@@ -68,6 +76,8 @@ class NodeLink:
         self._ids = count(PING_ID + 1)
 
         # `close` clears all of these.
+        self.greeting: NodeGreeting | None = None  # while it is open
+        self._unsent: list[Request] = []  # until it is
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
         self._identity: Identify | None = None  # the last one sent
@@ -79,31 +89,32 @@ class NodeLink:
         self._taken_bytes = 0  # that the node says it has read
 
     @property
-    def open(self) -> bool:
-        return self._link is not None
+    def dialled(self) -> bool:
+        """Whether it is open or opening."""
+        return bool(self._attempts)
 
     @property
     def looking_up(self) -> bool:
         """Whether it waits for the system's resolver, which says nothing about the node."""
         now = self._network.loop.now
-        return not self.open and any(attempt.started_s >= now for attempt in self._attempts[:1])
+        return not self._link and any(attempt.started_s >= now for attempt in self._attempts[:1])
 
     def probe(self, greeting: bytes) -> None:
         attempts, network = self._attempts, self._network
         if self._link:
-            self._tell(Ping(PING_ID))
+            self.tell(Ping(PING_ID))
         elif not attempts or (
             len(attempts) == 1 and network.loop.now - attempts[0].started_s > SECOND_DIAL_S
         ):
             opened = partial(self._opened, len(attempts))
-            attempts.append(network.dial(self._node, PURPOSE, greeting, opened, self._failed))
+            attempts.append(network.dial(self.node, PURPOSE, greeting, opened, self._failed))
 
     def close(self) -> list[Batch]:
         """Returns the batches that are lost. It can be probed again."""
         attempts, lost = self._attempts, list(self._batches.values())
         self._attempts, self._link, self._identity, self._receiving = [], None, None, None
         self._batches, self._callbacks, self._put_ends = {}, {}, {}
-        self._abandoned, self._taken_bytes = set(), 0
+        self._abandoned, self._taken_bytes, self.greeting, self._unsent = set(), 0, None, []
         for attempt in attempts:
             attempt.abandon()
         return lost
@@ -130,16 +141,16 @@ class NodeLink:
         self._batches[request_id] = batch
         if task.identity is not self._identity and task.identity:
             self._identity = task.identity
-            self._tell(task.identity)
+            self.tell(task.identity)
         blocks, version = list(pick(task.blocks, positions)), task.map_version
         if step is GET:
-            self._tell(Get(request_id, version, task.part, blocks, task.patient, task.counts))
+            self.tell(Get(request_id, version, task.part, blocks, task.patient, task.counts))
         elif step is WALK:
-            self._tell(Walk(request_id, version, blocks))
+            self.tell(Walk(request_id, version, blocks))
         elif task.offload is None:
-            self._tell(Get(request_id, version, None, blocks, task.patient))
+            self.tell(Get(request_id, version, None, blocks, task.patient))
         elif step is CLAIM:
-            self._tell(Claim(request_id, version, task.offload, list(positions), blocks))
+            self.tell(Claim(request_id, version, task.offload, list(positions), blocks))
         else:
             assert self._link and task.pool
             stamps = list(map(first_stamp(task.offload.tag).__add__, positions))
@@ -150,7 +161,7 @@ class NodeLink:
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         assert task.offload
-        self._tell(Settle(task.offload.tag, verdict, self._expect(lambda _: done())))
+        self.tell(Settle(task.offload.tag, verdict, self._expect(lambda _: done())))
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         tags, held = [task.offload.tag for task in tasks if task.offload], list[bool]()
@@ -164,16 +175,22 @@ class NodeLink:
 
         for start in range(0, len(tags), MAX_HOLD_TAGS):
             some = tags[start : start + MAX_HOLD_TAGS]
-            self._tell(Hold(self._expect(partial(answered, len(some))), some))
+            self.tell(Hold(self._expect(partial(answered, len(some))), some))
+
+    def displace(self, age_s: float) -> None:
+        """The node acts on this before any later request of this link."""
+        self.tell(Displaced(self._expect(lambda _: None), age_s))
 
     def _expect(self, callback: Callable[[Answer], None]) -> int:
         request_id = next(self._ids)
         self._callbacks[request_id] = callback
         return request_id
 
-    def _tell(self, request: Request) -> None:
-        assert self._link
-        self._link.send(_encode(request))
+    def tell(self, request: Request) -> None:
+        if self._link:
+            self._link.send(_encode(request))
+        else:
+            self._unsent.append(request)
 
     # What the link reports.
 
@@ -181,6 +198,9 @@ class NodeLink:
         answer = _decode(message)
         if isinstance(answer, Working):
             self._taken_bytes = answer.received
+            return None
+        if isinstance(answer, Sightings):
+            self._owner.link_sighted(self, answer)
             return None
         batch = self._batches.get(answer.id)
         if batch and isinstance(answer, Answer) and _fits(batch, answer):
@@ -191,7 +211,7 @@ class NodeLink:
         elif batch and isinstance(answer, Reach) and _reach_fits(batch, answer):
             self._listener.reached(self._batches.pop(answer.id), answer)
         elif answer.id == PING_ID:
-            self._owner.link_answered(self._node)
+            self._owner.link_pinged(self)
         elif isinstance(answer, Answer) and (callback := self._callbacks.pop(answer.id, None)):
             callback(answer)
         else:
@@ -202,16 +222,22 @@ class NodeLink:
         if self._link:  # or else we closed it
             self._failed(Refusal(cause, final=False))
 
-    def _opened(self, index: int, link: Link, _: bytes) -> None:
+    def _opened(self, index: int, link: Link, greeting: bytes) -> None:
+        try:
+            self.greeting = _decode_greeting(greeting)
+        except DecodeError:
+            return self._failed(Refusal("protocol error: a greeting that is no node's", False))
         link.handler, link.max_message = self, MAX_MESSAGE_BYTES
         winner = self._attempts.pop(index)
         for attempt in self._attempts:
             attempt.abandon()
         self._attempts, self._link = [winner], link
-        self._owner.link_answered(self._node)
+        while self._unsent:
+            self.tell(self._unsent.pop(0))
+        self._owner.link_opened(self)
 
     def _failed(self, refusal: Refusal) -> None:
-        self._owner.link_failed(self._node, refusal)
+        self._owner.link_failed(self, refusal)
 
     def _finish(self, answer: Answer) -> None:
         self._listener.finished(self._batches.pop(answer.id), answer.codes, answer.stamps)
@@ -257,7 +283,7 @@ class NodeLink:
             for n, index in enumerate(hits):
                 if sums[n] != expected[n]:
                     marked[index] = codes.CHECKSUM
-                    self._tell(Drop(task.blocks[positions[n]], stamps[n]))
+                    self.tell(Drop(task.blocks[positions[n]], stamps[n]))
             answer.codes = bytes(marked)
         self._end(answer, whole)
 
@@ -265,7 +291,7 @@ class NodeLink:
         if whole:
             self._receiving = None
             if self._slice_bytes >= ZERO_COPY_BYTES:
-                self._tell(Release(answer.id))
+                self.tell(Release(answer.id))
             self._finish(answer)
 
 

@@ -156,6 +156,7 @@ class Nodes:
 
     def tick(self) -> None:
         now = self._loop.now
+        self.backend.tick()
         self._watch.tick(now, bool(self._watched))
         for state in list(self._watched.values()):
             while state.owed and now > next(iter(state.owed.values()))[1]:
