@@ -1,9 +1,10 @@
-"""A TCP proxy whose traffic a test can hold at a chosen byte, or swallow."""
+"""A TCP proxy whose traffic a test can hold at a chosen byte, slow down, or swallow."""
 
 import contextlib
 import math
 import socket
 import threading
+import time
 
 from kvpact.wire.address import split_address
 
@@ -14,7 +15,10 @@ class Proxy:
     def __init__(self, target, host="127.0.0.1"):
         self.swallowing = False  # new connections are accepted, and never hear anything
         self.swallowed = self.held_bytes = 0
-        self._target = split_address(target)
+        self.target = target  # of new connections
+        self.bytes_per_s = math.inf  # of each connection, each way
+        self.sent_up = {}  # bytes, by connection
+        self._stalled = set()
         self._listener = socket.create_server((host, 0))
         self.address = f"{host}:{self._listener.getsockname()[1]}"
         self._sockets = [self._listener]
@@ -42,8 +46,13 @@ class Proxy:
         with self._changed:
             self._allowance |= dict.fromkeys(directions, after_bytes)
 
+    def stall(self, connection):
+        """Holds one of the keys of `sent_up`, and lets the other connections be."""
+        self._stalled.add(connection)
+
     def release(self):
         with self._changed:
+            self._stalled.clear()
             self._allowance = {UP: math.inf, DOWN: math.inf}
             self._changed.notify_all()
 
@@ -59,7 +68,7 @@ class Proxy:
 
     def _join(self, near):
         try:
-            far = socket.create_connection(self._target)
+            far = socket.create_connection(split_address(self.target))
         except OSError:
             near.close()
             return
@@ -72,7 +81,12 @@ class Proxy:
         with contextlib.suppress(OSError):
             while data := source.recv(64 << 10):
                 self._pass(direction, len(data))
+                if direction == UP:
+                    with self._changed:
+                        self._changed.wait_for(lambda: source not in self._stalled)
+                    self.sent_up[source] = self.sent_up.get(source, 0) + len(data)
                 sink.sendall(data)
+                time.sleep(len(data) / self.bytes_per_s)
         self._pass(direction, 1)  # a close is held like any other packet
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_WR)

@@ -23,7 +23,9 @@ class NativeBackend:
         self._lanes = 1 + (context.slots.slice_bytes >= SEPARATE_LINK_BYTES)
         self._links: dict[str, list[NodeLink]] = {}  # offloads' slices go on the last
         self._probed: set[str] = set()  # the nodes whose probe has no answer yet
-        self._notes = Notes(placement.nodes, context.notes) if isinstance(placement, FixedList) else None
+        self._notes = (
+            Notes(placement.nodes, context.notes) if isinstance(placement, FixedList) else None
+        )
         self._asking: dict[str, tuple[float, list[NodeLink]]] = {}  # until when, and whom
         self._visits: dict[NodeLink, float] = {}  # to neighbours that are not in use; until when
 

@@ -48,7 +48,7 @@ def frozen(executors):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("if_absent", [False, True])
-def test_no_deadline(cluster, if_absent):
+def test_a_frozen_writer_holds_up_no_other_replica(cluster, if_absent):
     node = cluster.node()
     writer, other = cluster.replica(8, peer_timeout_s=60), cluster.replica(8)
     writer.fill(0, "frozen")
@@ -84,7 +84,7 @@ def churn(replica, rounds):
 
 @pytest.mark.slow
 @pytest.mark.timeout(600)
-def test_bookkeeping_grows(cluster):
+def test_memory_and_descriptors_do_not_grow_with_operations(cluster):
     node, replica = cluster.node("1MiB"), cluster.replica(2, slice_bytes=64)
     pids = [node.process.pid, *(executor.stats().executor_pid for executor in replica.ranks)]
 
@@ -105,7 +105,7 @@ def test_bookkeeping_grows(cluster):
         assert rss_after - rss < 2 << 20 and fds_after <= fds  # 20 bytes an operation would show
 
 
-def test_the_gil_starves_io(cluster):
+def test_transfers_go_on_while_the_scheduler_holds_the_gil(cluster):
     threads = threading.active_count()
     replica = cluster.replica(2, 33, 1 << 20)
     assert threading.active_count() <= threads
@@ -124,7 +124,7 @@ def test_the_gil_starves_io(cluster):
 
 
 @pytest.mark.slow
-def test_stampede_on_a_restarted_node(cluster):
+def test_a_restarted_node_gets_a_ramp_and_no_backlog(cluster):
     node, _ = cluster.node(), cluster.node()
     replicas = [cluster.replica(2) for _ in range(4)]
 
@@ -153,7 +153,7 @@ def test_stampede_on_a_restarted_node(cluster):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("cause", ["store link", "rank link", "leader"])
-def test_a_fault_outlasts_its_cause(cluster, cause):
+def test_offloads_resume_within_ten_seconds_of_a_heal(cluster, cause):
     node_proxy = cluster.enter_context(Proxy(cluster.node().address))
     replica = cluster.replica(3, store=node_proxy.address)
     rank_proxy = cluster.enter_context(Proxy(replica.addresses[0]))
@@ -175,7 +175,7 @@ def test_a_fault_outlasts_its_cause(cluster, cause):
 
 
 @pytest.mark.slow
-def test_no_connect_timeout(cluster):
+def test_a_dial_that_hangs_does_not_delay_recovery(cluster):
     """The first packet is dropped, as it is at a listener whose queue is full."""
     node, replica = cluster.node(), cluster.replica(2)
     node.kill()
@@ -189,7 +189,7 @@ def test_no_connect_timeout(cluster):
 
 
 @pytest.mark.slow
-def test_no_connect_timeout_inside_the_handshake(cluster):
+def test_a_handshake_that_hangs_does_not_delay_recovery(cluster):
     node = cluster.node()
     proxy = cluster.enter_context(Proxy(node.address))
     replica = cluster.replica(2, store=proxy.address)

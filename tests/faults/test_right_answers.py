@@ -1,6 +1,6 @@
 """Kinds of fault that users of other cache tiers report: wrong answers and disagreement.
 
-test_field_recovery.py has the kinds that concern stalls, growth and recovery.
+test_recovery.py has the kinds that concern stalls, growth and recovery.
 """
 
 import dataclasses
@@ -35,7 +35,7 @@ def reloaded(replica, key):
 
 
 @pytest.mark.slow
-def test_agreement_depends_on_call_order(cluster):
+def test_ranks_agree_whatever_order_they_call_and_poll_in(cluster):
     replica, steps = cluster.replica(3, 64, peer_timeout_s=1), 30
     store(replica, b"held", "held")
     taken = [[] for _ in replica.ranks]
@@ -60,7 +60,7 @@ def test_agreement_depends_on_call_order(cluster):
         assert len({(done.kind, done.op_id) for done in completions}) == 3 * steps
 
 
-def test_admission_differs_by_rank(cluster):
+def test_one_ranks_refusal_fails_the_operation_on_all(cluster):
     replica = cluster.replica(4, peer_timeout_s=60)
     replica.ranks[3].close()
     replica.ranks[3] = replica.open_rank(3, max_queued_blocks=1)
@@ -76,7 +76,7 @@ def test_admission_differs_by_rank(cluster):
 
 
 @pytest.mark.parametrize("stored_again", [False, True])
-def test_partial_eviction(cluster, stored_again):
+def test_an_eviction_between_two_ranks_reads_is_a_miss_on_both(cluster, stored_again):
     node = cluster.node(2 * 4096)  # one block
     reader, writer = cluster.replica(2, peer_timeout_s=60), cluster.replica(2)
     store(writer, b"a", "first")
@@ -111,7 +111,7 @@ def shared_files(*pids):
     return {tuple(line.split()[3:5]) for line in lines if line.split()[1] == "rw-s"}
 
 
-def test_one_machine_assumption(cluster, tmp_path):
+def test_ranks_need_share_no_memory_file_or_address(cluster, tmp_path):
     """Rank 1 is another program at another address, reached only through proxies."""
     node, listens = cluster.node(), [cluster.address(), cluster.address()]
     proxies = [cluster.enter_context(Proxy(a, f"127.0.0.{2 + i}")) for i, a in enumerate(listens)]
@@ -138,7 +138,7 @@ def test_one_machine_assumption(cluster, tmp_path):
 
 
 @pytest.mark.slow
-def test_old_weights(cluster, tmp_path):
+def test_no_block_of_the_old_generation_is_served_after_a_switch(cluster, tmp_path):
     node = durable_node(cluster, tmp_path)
     replica, unswitched = cluster.replica(2), cluster.replica(2)
     store(replica, b"a", "old weights")
@@ -157,7 +157,7 @@ def test_old_weights(cluster, tmp_path):
 
 
 @pytest.mark.slow
-def test_the_key_omits_something(cluster):
+def test_blocks_are_shared_only_under_an_equal_identity(cluster):
     store(replica := cluster.replica(2), b"a", "x")
     others = [
         {"namespace": dataclasses.replace(NAMESPACE, **{field: "float16"})}
@@ -176,7 +176,7 @@ def test_the_key_omits_something(cluster):
         Namespace("model", "auto")
 
 
-def test_ambiguous_key_encoding(cluster):
+def test_moving_bytes_between_fields_of_an_identity_makes_another(cluster):
     splits = [
         (Namespace("m", "fp8", "ab", "c"), "de", b"f"),
         (Namespace("mf", "p8", "ab", "c"), "de", b"f"),
@@ -193,7 +193,7 @@ def test_ambiguous_key_encoding(cluster):
 
 
 @pytest.mark.parametrize("kind", ["reload", pytest.param("offload", marks=pytest.mark.slow)])
-def test_a_late_transfer_lands_in_a_reused_buffer(cluster, kind):
+def test_a_transfer_that_was_given_up_touches_no_reused_slot(cluster, kind):
     proxy = cluster.enter_context(Proxy(cluster.node().address))
     replica = cluster.replica(1, 3, 1 << 20, store=proxy.address)
     store(replica, b"a", "stored")
@@ -208,7 +208,7 @@ def test_a_late_transfer_lands_in_a_reused_buffer(cluster, kind):
     assert replica.holds(2, "refilled")
 
 
-def test_livelock(cluster, tmp_path):
+def test_a_damaged_block_is_dropped_and_can_be_stored_again(cluster, tmp_path):
     durable_node(cluster, tmp_path)
     replica = cluster.replica(2)
     store(replica, b"a", "x")
@@ -221,7 +221,7 @@ def test_livelock(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("slice_bytes", [4096, 1 << 20])
-def test_right_length_wrong_bytes(cluster, tmp_path, slice_bytes):
+def test_one_wrong_byte_is_a_miss_of_that_block_alone(cluster, tmp_path, slice_bytes):
     durable_node(cluster, tmp_path, 4 * slice_bytes)
     replica = cluster.replica(2, 3, slice_bytes)
     store(replica, b"a", "a")
@@ -232,7 +232,7 @@ def test_right_length_wrong_bytes(cluster, tmp_path, slice_bytes):
     assert replica.holds(2, "b")
 
 
-def test_a_restart_goes_unnoticed(cluster):
+def test_slices_on_both_sides_of_a_node_restart_are_no_write(cluster):
     """Each rank's slice is acknowledged, but by different lives of the node."""
     node = cluster.node()
     replica = cluster.replica(2, peer_timeout_s=60)
@@ -246,7 +246,7 @@ def test_a_restart_goes_unnoticed(cluster):
     assert reloaded(replica, b"a").ok == (False,)
 
 
-def test_a_restart_goes_unnoticed_before_the_publish(cluster, tmp_path):
+def test_a_restart_before_the_publish_does_not_bring_the_replaced_write_back(cluster, tmp_path):
     node = durable_node(cluster, tmp_path / "data", env={"KVPACT_CRASH_DIR": str(tmp_path)})
     replica = cluster.replica(1)
     store(replica, b"a", "replaced")

@@ -1,0 +1,76 @@
+"""A block that is agreed `stored` is readable, however its links and its offload fared."""
+
+import time
+
+import pytest
+from cluster import agreed, eventually
+from proxy import UP, Proxy
+
+from kvpact import Verdict
+from kvpact.store.index import EXPIRY_S
+
+KEYS = [b"key %d" % n for n in range(32)]
+SLOTS = range(len(KEYS))
+
+
+def test_stored_blocks_hit_although_their_link_broke_before_the_verdict(cluster):
+    healthy, slow = cluster.node(), cluster.node()
+    with Proxy(healthy.address) as proxy:
+        store = f"{proxy.address},{slow.address}"
+        replica = cluster.replica(ranks=1, slots=len(KEYS), store=store)
+        slow.pause()  # which holds the verdict back for a timeout
+        offloads = replica.submit("offload", KEYS, SLOTS)
+        eventually(lambda: healthy.stats().staged_writes)
+        time.sleep(0.15)
+        proxy.swallowing = True
+        proxy.cut()
+        stored = list(agreed(offloads).ok)
+        proxy.swallowing = False
+        slow.resume()
+
+        assert any(stored)
+        eventually(lambda: list(replica.run("reload", KEYS, SLOTS).ok) == stored)
+
+
+def test_a_verdict_that_was_lost_in_a_socket_is_sent_again(cluster):
+    healthy, slow = cluster.node(), cluster.node()
+    proxy = cluster.enter_context(Proxy(healthy.address))
+    replica = cluster.replica(ranks=1, slots=len(KEYS), store=f"{proxy.address},{slow.address}")
+    slow.pause()  # which holds the verdict back for a timeout
+    offloads = replica.submit("offload", KEYS, SLOTS)
+    eventually(lambda: healthy.stats().staged_writes)
+    proxy.hold(UP)
+    stored = list(agreed(offloads).ok)
+    eventually(lambda: proxy.held_bytes)
+    proxy.cut()
+    proxy.release()
+    slow.resume()
+
+    assert any(stored)
+    eventually(lambda: list(replica.run("reload", KEYS, SLOTS).ok) == stored)
+
+
+@pytest.mark.slow
+def test_the_slices_of_an_open_offload_do_not_expire(cluster):
+    """Rank 1 comes so late that rank 0's slices would have expired."""
+    node = cluster.node()
+    replica = cluster.replica(ranks=2, slots=len(KEYS), peer_timeout_s=60)
+    op_id = next(replica.ids)
+    early = replica.ranks[0].offload(op_id, KEYS, SLOTS)
+    time.sleep(EXPIRY_S + 2)
+    assert all(agreed([early, replica.ranks[1].offload(op_id, KEYS, SLOTS)]).ok)
+    assert all(replica.run("reload", KEYS, SLOTS).ok) and not node.stats().expired
+
+
+@pytest.mark.parametrize("size", [4096, 256 << 10])
+@pytest.mark.parametrize("if_absent", [(True, False), (False, True), (True, True), (False, False)])
+def test_a_replicas_offloads_of_one_key_take_effect_in_order(cluster, size, if_absent):
+    replica = cluster.replica(ranks=2, slots=3, slice_bytes=size)
+    replica.fill(0, "first")
+    replica.fill(1, "second")
+    for key in KEYS:
+        both = [replica.submit("offload", [key], [n], if_absent=if_absent[n]) for n in (0, 1)]
+        second = Verdict.HIT if if_absent[1] else Verdict.STORED
+        assert [agreed(each).verdicts for each in both] == [(Verdict.STORED,), (second,)]
+        assert replica.run("reload", [key], [2]).ok == (True,)
+        assert replica.holds(2, "first" if if_absent[1] else "second")

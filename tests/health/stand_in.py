@@ -1,0 +1,152 @@
+"""The real dispatcher and tracker of a one-rank replica, over modelled nodes and a made-up clock."""
+
+import itertools
+from array import array
+from collections import deque
+from dataclasses import dataclass, field
+from math import inf
+from random import Random
+from types import SimpleNamespace
+from unittest import mock
+
+from kvpact import codes
+from kvpact.backends.base import CLAIM, GET, OFFER, PUT, Slots, Task
+from kvpact.executor import dispatch
+from kvpact.health.tracker import Healed, Tracker
+from kvpact.wire.store_messages import Offload, Part
+
+STEP_S = 0.005
+STEPS_A_TICK = 5
+
+
+@dataclass
+class Link:
+    jobs: deque = field(default_factory=deque)  # [bytes left, batch or None, what happens then]
+    moved: int = 0
+    stalled: bool = False
+
+
+@dataclass
+class Node:
+    bytes_per_s: float = inf  # on each link
+    paused: bool = False
+    holds: bool = True
+    links: list | None = None
+    dials: int = 0
+
+
+class Backend:
+    obstacle, scope, version, offers = "", "", 0, True
+
+    def __init__(self, nodes, context):
+        self.nodes = self.owners = list(nodes)
+        self.sent, self.settled = [], []
+        self.models, self._context = nodes, context
+
+    def places(self, task):
+        return task.hashes
+
+    def looking_up(self, node):
+        return False
+
+    def tick(self):
+        pass
+
+    def probe(self, node):
+        model = self.models[node]
+        model.dials += model.links is None
+        model.links = model.links or [Link(), Link()]
+        self._queue(node, 0, None, lambda: self._context.listener.answered(node))
+
+    def send(self, batch):
+        self.sent.append(batch)
+        count, writes = len(batch.positions), batch.step in (PUT, OFFER)
+        size = count * self._context.slots.slice_bytes * (writes or batch.step is GET)
+        code = codes.STORED if writes else codes.STAGED if batch.step is CLAIM else codes.HIT
+        answer = batch, bytes([code]) * count, [1] * count
+        self._queue(batch.node, size, batch, lambda: self._context.listener.finished(*answer), writes)
+
+    def settle(self, node, task, verdict, done):
+        self._queue(node, 0, None, lambda: (self.settled.append(task), done()))
+
+    def hold(self, node, tasks, done):
+        self._queue(node, 0, None, lambda: done([self.models[node].holds] * len(tasks)))
+
+    def progress(self, node, writes):
+        return self.models[node].links[writes].moved
+
+    def abandon(self, batch):
+        return False
+
+    def cut(self, batch):
+        links, writes = self.models[batch.node].links, batch.step in (PUT, OFFER)
+        lost, links[writes] = links[writes], Link()
+        return [batch for _, batch, _ in lost.jobs if batch]
+
+    def reset(self, node):
+        self.models[node].links = None
+
+    def step(self):
+        for model in self.models.values():
+            for link in [] if model.paused else list(model.links or ()):
+                budget = 0 if link.stalled else model.bytes_per_s * STEP_S
+                for _ in range(len(link.jobs) if budget else 0):
+                    job = link.jobs[0]
+                    moved = min(job[0], budget)
+                    job[0], budget, link.moved = job[0] - moved, budget - moved, link.moved + moved
+                    if job[0] > 0:
+                        break
+                    link.jobs.popleft()[2]()
+
+    def _queue(self, node, size, batch, then, writes=False):
+        self.models[node].links[writes].jobs.append([size, batch, then])
+
+
+class Rank:
+    def __init__(self, node_count, slice_bytes=256 << 10, seed=0):
+        self.nodes = {f"n{n}": Node() for n in range(node_count)}
+        self.loop = SimpleNamespace(now=0.0)
+        self.reports, self.done_s = [], {}
+        self.tracker = Tracker()
+        self._names, self._steps = itertools.count(), itertools.count()
+        network = SimpleNamespace(loop=self.loop, rng=Random(seed))
+        slots = Slots(None, [(0, slice_bytes, slice_bytes)])
+        with mock.patch.object(dispatch, "open_backend", lambda _, c: Backend(self.nodes, c)):
+            self.dispatcher = dispatch.Dispatcher("", 0, network, slots, self._done, self._report)
+        self.backend = self.dispatcher.backend
+        self.run(0.1)
+
+    def start(self, step, *runs, keys=None, placed=False):
+        """Each run is a place and a number of blocks."""
+        stops = list(itertools.accumulate((count for _, count in runs), initial=0))
+        count = stops[-1]
+        blocks = keys or [next(self._names).to_bytes(16) for _ in range(count)]
+        offload = Offload(bytes(16), bytes(16), count, 1, 1) if step in (PUT, CLAIM) else None
+        zeroes, unhealthy = array("Q", bytes(8 * count)), bytearray([codes.NODE_UNHEALTHY]) * count
+        task = Task(0, Part(0, 0, 1), blocks, zeroes, range(count), offload, unhealthy, zeroes[:])
+        task.runs = [(place, stops[n], stops[n + 1]) for n, (place, _) in enumerate(runs)]
+        task.placed = placed
+        self.dispatcher.start(task, step)
+        return task
+
+    def run(self, seconds):
+        for _ in range(round(seconds / STEP_S)):
+            self.loop.now += STEP_S
+            self.backend.step()
+            if not next(self._steps) % STEPS_A_TICK:
+                self.dispatcher.tick()
+                self.dispatcher.see(self.tracker.view(self.loop.now))
+
+    def succeeded(self, task):
+        return task in self.done_s and max(task.codes) <= codes.HIT
+
+    def _done(self, task):
+        assert task not in self.done_s
+        self.done_s[task] = self.loop.now
+
+    def _report(self, report):
+        self.reports.append(report)
+        if isinstance(report, Healed):
+            self.tracker.healed(report.node, self.loop.now)
+        else:
+            self.tracker.trouble(0, report, self.loop.now)
