@@ -1,4 +1,4 @@
-"""The real dispatcher and tracker of a one-rank replica, over modelled nodes and a made-up clock."""
+"""The real dispatcher and tracker of a one-rank replica, over modelled nodes and time."""
 
 import itertools
 from array import array
@@ -64,7 +64,9 @@ class Backend:
         size = count * self._context.slots.slice_bytes * (writes or batch.step is GET)
         code = codes.STORED if writes else codes.STAGED if batch.step is CLAIM else codes.HIT
         answer = batch, bytes([code]) * count, [1] * count
-        self._queue(batch.node, size, batch, lambda: self._context.listener.finished(*answer), writes)
+        self._queue(
+            batch.node, size, batch, lambda: self._context.listener.finished(*answer), writes
+        )
 
     def settle(self, node, task, verdict, done):
         self._queue(node, 0, None, lambda: (self.settled.append(task), done()))

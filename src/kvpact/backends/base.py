@@ -22,7 +22,7 @@ from kvpact.memory import Region
 from kvpact.sizes import Extent
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import Identify, Offload, Part, Reach
-from kvpact.wire.transfer import Payload
+from kvpact.wire.transfer import Payload, pack_spans
 
 NOTES_BYTES = 64 << 10
 
@@ -53,12 +53,13 @@ class Slots:
         self.region = region
         self.spans = spans
         self.slice_bytes = sum(length for _, length, _ in spans)
+        self._packed_spans = pack_spans(spans)
 
     def extents(self, slots: Sequence[int]) -> list[Extent]:
         return [(at + slot * step, length) for slot in slots for at, length, step in self.spans]
 
     def payload(self, slots: Sequence[int], sums: "array[int]") -> Payload:
-        return Payload(self.region, self.extents(slots), self.slice_bytes, sums, len(self.spans))
+        return Payload(self.region, (self._packed_spans, slots), self.slice_bytes, sums, True)
 
 
 class Task(Struct, eq=False, gc=False):

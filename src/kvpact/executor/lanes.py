@@ -9,7 +9,7 @@ WINDOW_BATCHES = 2
 BATCH_S = 0.1  # what is in flight cannot be overtaken or taken back, so a slow lane gets less
 SMALLEST_BATCH_BYTES = 1 << 20
 FIRST_BATCH_BYTES = 4 << 20
-RATE_MEMORY = 0.8  # the weight that earlier batches keep when another ends
+RATE_MEMORY = 0.8  # the weight that earlier batches keep when another ends; less if it took long
 
 
 class Lane:
@@ -18,7 +18,9 @@ class Lane:
         self.queued: OrderedDict[Batch, None] = OrderedDict()  # of any size; see `take`
         self.flying: dict[Batch, int] = {}  # oldest first, with the slices that each moves
         self.flying_slices = 0  # their sum
-        self.batch_blocks = 1
+        self.batch_blocks = min(FIRST_BATCH_BYTES // slice_bytes, most_blocks) or 1
+        self.rate = 0.0  # bytes a second while it is busy
+        self.measured_s = -inf
 
         # These mean something only while a batch flies.
         self.moved_s = 0.0  # when it last made progress
@@ -28,9 +30,7 @@ class Lane:
         self._slice_bytes = slice_bytes
         self._most_blocks = most_blocks
         self._busy_from_s = 0.0  # the start of the time that `_busy_s` lacks
-        self._measured_s = -inf
-        self._moved_bytes, self._busy_s = float(FIRST_BATCH_BYTES), BATCH_S  # decaying sums
-        self._fit_batches()
+        self._moved_bytes = self._busy_s = 0.0  # decaying sums
 
     def take(self) -> Batch:
         """The next batch to send. Reloads take turns, and offloads go in order."""
@@ -61,24 +61,10 @@ class Lane:
         self.flying_slices -= self.flying.pop(batch)
         self.moved_s, self.progress = now, None
         if moved_slices:
-            self._moved_bytes = self._moved_bytes * RATE_MEMORY + moved_slices * self._slice_bytes
-            self._busy_s = self._busy_s * RATE_MEMORY + now - self._busy_from_s
-            self._busy_from_s = self._measured_s = now
-            self._fit_batches()
-
-    def speed(self, now: float) -> tuple[float, float]:
-        """When the lane last showed its speed, and the bytes a second that it moves while busy.
-
-        A lane that has been waiting is no faster than if all that it carries arrived now.
-        """
-        rate = self._rate()
-        if self.flying_slices and (waited_s := now - self._busy_from_s) > BATCH_S:
-            return now, min(rate, self.flying_slices * self._slice_bytes / waited_s)
-        return self._measured_s, rate
-
-    def _rate(self) -> float:
-        return self._moved_bytes / max(self._busy_s, 1e-6)
-
-    def _fit_batches(self) -> None:
-        blocks = int(max(self._rate() * BATCH_S, SMALLEST_BATCH_BYTES)) // self._slice_bytes
-        self.batch_blocks = min(blocks, self._most_blocks) or 1
+            took_s, self._busy_from_s = now - self._busy_from_s, now
+            weight = RATE_MEMORY * BATCH_S / (BATCH_S + took_s)
+            self._moved_bytes = self._moved_bytes * weight + moved_slices * self._slice_bytes
+            self._busy_s = self._busy_s * weight + took_s
+            self.rate, self.measured_s = self._moved_bytes / max(self._busy_s, 1e-6), now
+            blocks = int(max(self.rate * BATCH_S, SMALLEST_BATCH_BYTES)) // self._slice_bytes
+            self.batch_blocks = min(blocks, self._most_blocks) or 1

@@ -22,7 +22,7 @@ from kvpact.wire.transfer import ZERO_COPY_BYTES
 
 BATCH_BYTES = 16 << 20
 COPIED_BATCH_BYTES = 1 << 20  # a node's loop copies small slices, while its other clients wait
-MAX_BATCH_EXTENTS = 4096
+MAX_BATCH_EXTENTS = 1 << 16
 MAX_BATCHES_IN_FLIGHT = 128  # on a lane
 VERDICT_RETRY_S = 20.0  # by then the node has dropped the write
 SMALL_STORE_NODES = 16  # links to so few are never closed, and a sample of a large store is this

@@ -129,15 +129,21 @@ class Watch:
         if began_s == -inf or now - state.heard_s > 2 * PING_AFTER_S:  # silent, rather
             return ""
         rate, usual = (progress - count) / (now - began_s), self._usual_rate(state, lane, now)
+        lane.rate, lane.measured_s = rate, now
         if rate * SLOW_RATIO >= usual:
             return ""
         return f"it moves {rate / 1e6:.1f} MB/s, and other nodes {usual / 1e6:.0f}"
 
     def _usual_rate(self, state: NodeState, lane: Lane, now: float) -> float:
-        speeds = [
-            (peer.writes if lane.writes else peer.reads).speed(now)
-            for peer in self._in_use.values()
-            if peer is not state
-        ]
+        speeds = []
+        for peer in self._in_use.values():
+            other = peer.writes if lane.writes else peer.reads
+            if other is lane:
+                continue
+            if other.flying and other.timed and now - other.timed[0] > LAG_AGAIN_S / 2:
+                moved = self._backend.progress(peer.node, other.writes) - other.timed[1]
+                speeds.append((now, moved / (now - other.timed[0])))
+            else:
+                speeds.append((other.measured_s, other.rate))
         latest = nlargest(PEERS_COMPARED, speeds)
         return median_low([rate for at_s, rate in latest if now - at_s < PEER_MEMORY_S] or [0.0])
