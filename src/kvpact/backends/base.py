@@ -19,7 +19,6 @@ from typing import Protocol, TypeVar
 from msgspec import Struct, field
 
 from kvpact.memory import Region
-from kvpact.sizes import Extent
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import Identify, Offload, Part, Reach
 from kvpact.wire.transfer import Payload, pack_spans
@@ -54,9 +53,6 @@ class Slots:
         self.spans = spans
         self.slice_bytes = sum(length for _, length, _ in spans)
         self._packed_spans = pack_spans(spans)
-
-    def extents(self, slots: Sequence[int]) -> list[Extent]:
-        return [(at + slot * step, length) for slot in slots for at, length, step in self.spans]
 
     def payload(self, slots: Sequence[int], sums: "array[int]") -> Payload:
         return Payload(self.region, (self._packed_spans, slots), self.slice_bytes, sums, True)
