@@ -2,54 +2,33 @@
 
 import contextlib
 import itertools
-import signal
-import subprocess
-import sys
 
 import pytest
-from cluster import eventually, reserved_address
+from cluster import eventually
 
+from kvpact.harness.cluster import LocalStore
 from kvpact.membership.admin import Admin
-from kvpact.membership.etcd import Etcd, EtcdError
-from kvpact.membership.local import member_arguments
+from kvpact.membership.client import Client, EtcdError, Transacted
 from kvpact.membership.location import parse_location
 
 _names = (f"store-{number}" for number in itertools.count())
 
 
-class Member:
-    def __init__(self, address, arguments):
-        self.address, self.arguments = address, arguments
-        self.start()
-
-    def start(self):
-        command = [sys.executable, "-m", "kvpact.membership.local", *self.arguments]
-        self.process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
-
-    def kill(self):
-        self.process.kill()
-        self.process.wait()
-
-    def pause(self):
-        self.process.send_signal(signal.SIGSTOP)
-
-    def resume(self):
-        self.process.send_signal(signal.SIGCONT)
-
-    def answers(self):
-        with contextlib.suppress(EtcdError):
-            return Etcd(parse_location(f"etcd://{self.address}/probe")).snapshot()
+def answers(address):
+    with contextlib.suppress(EtcdError):
+        return Client(parse_location(f"etcd://{address}/probe")).call("kv/txn", {}, Transacted)
 
 
 @contextlib.contextmanager
 def running_etcd(count, folder):
-    with contextlib.ExitStack() as stack:
-        ports = [stack.enter_context(reserved_address()) for _ in range(2 * count)]
-        members = list(map(Member, ports, member_arguments(ports[:count], ports[count:], folder)))
-        for member in members:
-            stack.callback(member.kill)
-        eventually(lambda: all(member.answers() for member in members), 30)
-        yield members
+    """Its members, each a process with an `address`."""
+    with LocalStore() as local:
+        etcd = local.add_etcd([local.address() for _ in range(count)], folder)
+        for member, address in zip(etcd.members.values(), etcd.addresses, strict=True):
+            member.address = address
+            member.start()
+        eventually(lambda: all(map(answers, etcd.addresses)), 30)
+        yield list(etcd.members.values())
 
 
 class Store:
@@ -89,4 +68,11 @@ def store(shared_etcd, cluster):
 @pytest.fixture
 def store_on_three(cluster, tmp_path):
     with running_etcd(3, tmp_path) as members:
+        yield Store(cluster, members)
+
+
+@pytest.fixture
+def store_alone(cluster, tmp_path):
+    """In an etcd that the test may change."""
+    with running_etcd(1, tmp_path) as members:
         yield Store(cluster, members)

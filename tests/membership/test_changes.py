@@ -6,39 +6,16 @@ import threading
 import time
 
 import pytest
-import requests
 from cluster import StoreNode, eventually
+from membership.blocks import KEYS, hits, offload, settled_hits, store_all
 
 from kvpact import Pressure, Reason
 from kvpact.cli import main
-from kvpact.membership.steward import LEASE_S
-from kvpact.membership.storemap import RAMP_STEPS, RANGES
-
-KEYS = [b"key-%d" % number for number in range(256)]
-SLOTS = range(len(KEYS))
-
-
-def offload(replica, label):
-    for slot in SLOTS:
-        replica.fill(slot, (label, slot))
-    return replica.run("offload", KEYS, SLOTS)
-
-
-def store_all(replica, label, timeout_s=15):
-    eventually(lambda: all(offload(replica, label).ok), timeout_s)
-
-
-def hits(replica, label):
-    """How many blocks come back. Each must be this label's."""
-    done = replica.run("reload", KEYS, SLOTS)
-    assert all(replica.holds(slot, (label, slot)) for slot in SLOTS if done.ok[slot])
-    return sum(done.ok)
-
-
-def settled_hits(replica, label):
-    """The count once every node answers."""
-    eventually(lambda: set(replica.run("lookup", KEYS).reasons) <= {None, Reason.ABSENT})
-    return hits(replica, label)
+from kvpact.membership.client import Client
+from kvpact.membership.location import parse_location
+from kvpact.membership.silences import LEASE_S
+from kvpact.membership.storemap import MIN_RANGES as RANGES
+from kvpact.membership.storemap import RAMP_STEPS
 
 
 class Wire:
@@ -213,7 +190,8 @@ def test_a_second_node_under_one_address_waits_until_the_first_has_stopped(store
 
 def _leader(members):
     for member in members:
-        status = requests.post(f"http://{member.address}/v3/maintenance/status", json={}).json()
+        client = Client(parse_location(f"etcd://{member.address}/any"))
+        status = client.call("maintenance/status", {}, dict)
         if status["leader"] == status["header"]["member_id"]:
             return member
 

@@ -10,13 +10,10 @@ import pytest
 from cluster import eventually
 
 from kvpact import Reason
-from kvpact.backends.locator import normalize_store
 from kvpact.cli import main
 from kvpact.membership import admin
-from kvpact.membership.etcd import Etcd
-from kvpact.membership.local import member_arguments
-from kvpact.membership.location import parse_location
 from kvpact.membership.registry import MAP, Change
+from kvpact.stores.locator import normalize_store
 
 KEYS = [b"key-%d" % number for number in range(16)]
 
@@ -33,19 +30,13 @@ def test_a_bad_location_is_refused(text):
         normalize_store(text)
 
 
-def test_a_fixed_list_imports_nothing_of_membership():
+def test_a_fixed_list_loads_no_client_for_etcd():
     script = (
-        "import sys, kvpact.executor.service, kvpact.store.node, kvpact.backends.locator as l;"
+        "import sys, kvpact.executor.service, kvpact.store.node, kvpact.stores.locator as l;"
         "l.normalize_store('a:1');"
-        "assert not [m for m in sys.modules if 'membership' in m or 'etcd' in m]"
+        "assert 'kvpact.membership.client' not in sys.modules"
     )
     subprocess.run([sys.executable, "-c", script], check=True)
-
-
-def test_without_the_extra_the_error_names_it(monkeypatch):
-    monkeypatch.setitem(sys.modules, "etcd3gw", None)
-    with pytest.raises(ValueError, match="etcd extra"):
-        normalize_store("etcd://a:1/n")
 
 
 def test_retire_on_a_fixed_list_names_the_nodes_it_missed_and_fails(cluster, capsys):
@@ -74,7 +65,7 @@ def test_an_executor_says_why_it_has_no_map(store, cluster):
         return str(raised.value)
 
     eventually(lambda: "no node has joined" in cause(replica.ranks[0]))
-    Etcd(parse_location(store.url)).commit(Change(put={MAP: b"somebody else's"}))
+    store.admin._commit(Change(put={MAP: b"somebody else's"}))
     eventually(lambda: "not a kvpact store's" in cause(replica.ranks[0]))
     lost = store.replica(ranks=1, ready=False, store=f"etcd://{cluster.address()}/n")
     eventually(lambda: "Connection refused" in cause(lost.ranks[0]))
@@ -145,28 +136,3 @@ def test_a_schedule_of_membership_faults_breaks_no_promise():
     assert (report["violations"], report["faults"]) == (0, 6)
     assert report["checks"]["replaced"]["checked"] > 0
     assert report["checks"]["node_unused"]["checked"] > 0
-
-
-@pytest.mark.etcd
-def test_etcd_is_reached_over_tls_with_a_client_certificate(cluster, tmp_path, monkeypatch):
-    certificate, key = tmp_path / "cert.pem", tmp_path / "key.pem"
-    make = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/O=test"]
-    make += ["-addext", "subjectAltName=IP:127.0.0.1"]
-    subprocess.run([*make, "-out", certificate, "-keyout", key], check=True, capture_output=True)
-    address = cluster.address()
-    (arguments,) = member_arguments([address], [cluster.address()], tmp_path)
-    arguments = [word.replace(f"http://{address}", f"https://{address}") for word in arguments]
-    arguments += [f"--cert-file={certificate}", f"--key-file={key}", "--client-cert-auth"]
-    command = [sys.executable, "-m", "kvpact.membership.local", f"--trusted-ca-file={certificate}"]
-    cluster.callback(cluster.enter_context(subprocess.Popen([*command, *arguments])).kill)
-
-    location = parse_location(f"etcd://{address}/n")
-    for name, path in (("CACERT", certificate), ("CERT", certificate), ("KEY", key)):
-        monkeypatch.setenv(f"KVPACT_ETCD_{name}", str(path))
-    assert admin.Admin(location).snapshot().map is None
-    monkeypatch.delenv("KVPACT_ETCD_KEY")
-    with pytest.raises(ValueError, match="KVPACT_ETCD_KEY"):
-        normalize_store(str(location))
-    monkeypatch.delenv("KVPACT_ETCD_CERT")
-    with pytest.raises(ConnectionError):
-        Etcd(location).snapshot()

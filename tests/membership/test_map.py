@@ -1,19 +1,19 @@
-"""The map's arithmetic, and the pure logic under simulated faults."""
+"""The map's arithmetic."""
 
-from dataclasses import replace
-from math import ceil, inf
-from unittest.mock import patch
+import zlib
+from math import ceil
+from random import Random
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from planted import assert_caught
+from msgspec import msgpack
 
-from kvpact.membership import fence, steward
-from kvpact.membership.registry import MAP, NODES, Change, Snapshot
+from kvpact.membership.fence import Fence, Lease, salts_of
 from kvpact.membership.storemap import (
+    MIN_RANGES,
     RAMP_STEPS,
-    RANGES,
+    begin_era,
     decode_map,
     encode_map,
     evict,
@@ -21,155 +21,102 @@ from kvpact.membership.storemap import (
     is_even,
     step,
 )
-from simulation import membership
-from simulation.membership import World, simulate
 
-SEEDS_TO_CATCH_A_BUG = 400
-node_sets = st.sets(st.sampled_from([f"n{number}" for number in range(12)]), min_size=1)
+names = st.sampled_from([f"n{number}" for number in range(12)])
+stores = st.dictionaries(names, st.integers(1, 4), min_size=1)
+
+
+def equal(count):
+    return {f"10.0.{number // 250}.{number % 250}:7400": 1 for number in range(count)}
 
 
 def moves(old, new):
     """Each moved range's giver and taker. Exactly those ranges must carry the new version."""
-    pairs = [(old.nodes[a], new.nodes[b]) for a, b in zip(old.owners, new.owners, strict=True)]
-    for (giver, taker), before, after in zip(pairs, old.since, new.since, strict=True):
+    times = len(new.owners) // len(old.owners)
+    pairs = [
+        (old.nodes[a], new.nodes[b]) for a, b in zip(old.owners * times, new.owners, strict=True)
+    ]
+    for (giver, taker), before, after in zip(pairs, old.since * times, new.since, strict=True):
         assert after == (before if giver == taker else new.version)
     return [pair for pair in pairs if pair[0] != pair[1]]
 
 
+def settle(current, wanted, silent=()):
+    """The last map, and the moves of each step towards it."""
+    steps = []
+    while new := step(current, wanted, silent, Random(len(steps))):
+        steps.append(moves(current, new))
+        assert {taker for _, taker in steps[-1]} <= wanted.keys() & set(current.nodes)
+        assert (new.handover == new.version) == bool(steps[-1])
+        assert not steps[-1] or set(new.givers) == {giver for giver, _ in steps[-1]}
+        assert len(steps) < 200
+        current = new
+    return current, steps
+
+
 @settings(max_examples=25, derandomize=True, deadline=None)
-@given(node_sets, node_sets)
-def test_steps_reach_even_shares_and_newcomers_start_with_nothing(first, wanted):
-    current = first_map(first)
-    for _ in range(RAMP_STEPS * 12 + 2):
-        if is_even(current, wanted):
-            break
-        old, current = current, step(current, wanted)
-        assert {taker for _, taker in moves(old, current)} <= wanted & set(old.nodes)
-        assert (current.handover == current.version) == bool(moves(old, current))
+@given(stores, stores)
+def test_steps_reach_fair_shares_and_no_node_both_gives_and_takes(first, wanted):
+    current, steps = settle(first_map(first, Random(0)), wanted)
     assert is_even(current, wanted) and decode_map(encode_map(current)) == current
+    moved = [pair for pairs in steps for pair in pairs]
+    assert not {giver for giver, _ in moved} & {taker for _, taker in moved}
 
 
-@pytest.mark.parametrize("count", [1, 47, 191])
-def test_a_join_moves_only_the_newcomers_share_a_fifth_at_a_time(count):
-    current = first_map([f"n{number}" for number in range(count)])
-    wanted, moved = [*current.nodes, "new"], []
-    while not is_even(current, wanted):
-        old, current = current, step(current, wanted)
-        assert len(moves(old, current)) <= ceil(RANGES / len(wanted) / RAMP_STEPS)
-        moved += moves(old, current)
-    assert {taker for _, taker in moved} == {"new"} and len(moved) == RANGES // len(wanted)
+@pytest.mark.parametrize("count", [1, 47, 160, 999])
+def test_a_join_and_a_drain_move_only_that_nodes_share(count):
+    before = equal(count)
+    joined, steps = settle(first_map(before, Random(0)), before | {"new": 1})
+    share = len(joined.owners) / (count + 1)
+    moved = [taker for pairs in steps for _, taker in pairs]
+    assert set(moved) == {"new"} and len(moved) <= ceil(share)
+    assert max(map(len, steps)) <= max(ceil(share / RAMP_STEPS), len(joined.owners) / 256)
+    _, steps = settle(joined, before)
+    assert [giver for pairs in steps for giver, _ in pairs] == moved
+
+
+@pytest.mark.parametrize("count", [48, 170, 171, 1000])
+def test_shares_follow_capacity_within_five_percent_as_a_store_grows(count):
+    wanted = {node: 1 + index % 3 for index, node in enumerate(equal(count))}
+    for capacities in (equal(count), wanted):
+        current, _ = settle(first_map(equal(40), Random(0)), capacities)
+        per_byte = [ranges / capacities[node] for node, ranges in current.shares().items()]
+        assert max(per_byte) / min(per_byte) < 1.05
+
+
+def test_a_join_does_not_wait_for_a_silent_member_and_is_finished_later():
+    wanted = equal(8) | {"new": 1}
+    silent = next(iter(wanted))
+    current, steps = settle(first_map(equal(8), Random(0)), wanted, [silent])
+    assert current.shares()["new"] > 0.85 * MIN_RANGES / 9
+    assert not [pair for pairs in steps for pair in pairs if silent in pair]
+    assert is_even(settle(current, wanted)[0], wanted)
 
 
 @settings(max_examples=25, derandomize=True, deadline=None)
-@given(node_sets, node_sets)
+@given(stores, stores)
 def test_an_eviction_moves_only_the_victims_ranges(victims, others):
-    heirs = others - victims or {"heir"}
-    old = first_map(victims | heirs)
-    new = evict(old, victims, sorted(heirs))
-    assert {giver for giver, _ in moves(old, new)} == victims == set(new.lost)
+    heirs = {node: size for node, size in others.items() if node not in victims} or {"heir": 1}
+    old = first_map(victims | heirs, Random(0))
+    new = evict(old, victims, heirs, Random(0))
+    assert {giver for giver, _ in moves(old, new)} == victims.keys() == set(new.lost)
     assert is_even(new, heirs)
 
 
-def test_a_node_that_sees_etcd_go_back_in_time_starts_empty():
-    world = World(0)
-    world.clock.run(3)
-    assert world.everywhere(world.write)
-    backup = {key: value for key, (value, _) in world.etcd._entries.items()}
-    world.join()
-    world.clock.run(15)
-    assert world.everywhere(world.write)
-    world.etcd.commit(Change(put={k: v for k, v in backup.items() if k[:6] in (MAP, NODES)}))
-    world.clock.run(30)
-    for block in world.blocks:
-        for node in world.living():
-            world.read(node, block, world.clock.now)  # raises on a replaced write
-    assert world.everywhere(world.write)
+def name_by(store_map, block):
+    fence = Fence(None, lambda: 0)
+    fence.lease = Lease(1, salts_of(store_map, "a:1", "contents", True))
+    return fence.names([block])[0]
 
 
-@pytest.mark.parametrize(
-    "seeds", [range(4), pytest.param(range(4, 120), marks=pytest.mark.slow)], ids=["few", "many"]
-)
-def test_the_promises_hold_through_membership_faults(seeds):
-    runs = [simulate(seed) for seed in seeds]
-    assert all(run["hit"] and run["stored"] for run in runs)
-    assert sum(run["maps"] for run in runs) > 2 * len(runs)
-
-
-def lease_never_checked():
-    apply = fence.Fence.apply
-
-    def for_ever(self, tenure, retired):
-        apply(self, tenure._replace(until_s=inf), retired)
-
-    return patch.object(fence.Fence, "apply", for_ever)
-
-
-def lease_counted_from_the_reply():
-    observe = steward.Steward.observe
-    return patch.object(
-        steward.Steward, "observe", lambda self, seen, _, now: observe(self, seen, now, now)
-    )
-
-
-def etcds_lease_is_trusted():
-    return patch.object(steward, "LEASE_OVER_S", 0)
-
-
-def eviction_ignores_a_revival():
-    evict = steward.Steward._evict
-
-    def careless(self, snapshot, *rest):
-        change = evict(self, snapshot, *rest)
-        return change and replace(change, expect=snapshot.unchanged(MAP))
-
-    return patch.object(steward.Steward, "_evict", careless)
-
-
-def handover_does_not_wait():
-    return patch.object(Snapshot, "handed_over", True)
-
-
-def regained_range_keeps_its_blocks():
-    return patch.object(fence, "_salt", lambda lineage, since: 1)
-
-
-def second_machine_does_not_wait():
-    return patch.object(
-        membership, "Steward", lambda address, _, rng: steward.Steward(address, "", rng)
-    )
-
-
-def retire_is_not_learned():
-    apply = fence.Fence.apply
-    return patch.object(fence.Fence, "apply", lambda self, t, _: apply(self, t, frozenset()))
-
-
-def outage_counts_as_silence():
-    return patch.object(steward.Steward, "_forget_silences", lambda self: None)
-
-
-def slow(*case):
-    return pytest.param(*case, marks=pytest.mark.slow)
-
-
-@pytest.mark.timeout(600)
-@pytest.mark.parametrize(
-    ("bug", "promise"),
-    [
-        (lease_never_checked, "one owner"),
-        slow(lease_counted_from_the_reply, "one owner"),
-        (etcds_lease_is_trusted, "one owner"),
-        slow(eviction_ignores_a_revival, "one owner"),
-        (handover_does_not_wait, "one owner"),
-        slow(regained_range_keeps_its_blocks, "one write"),
-        slow(second_machine_does_not_wait, "one owner"),
-        slow(retire_is_not_learned, "retired"),
-        slow(outage_counts_as_silence, "steady map"),
-    ],
-)
-def test_a_planted_bug_is_caught(bug, promise):
-    def afresh(seed):
-        fence.salts_of.cache_clear()
-        simulate(seed)
-
-    assert_caught(bug, promise, afresh, SEEDS_TO_CATCH_A_BUG)
+def test_blocks_of_a_first_release_map_keep_their_names_through_its_upgrade_and_growth():
+    fields = {"version": 9, "nodes": ["a:1"], "handover": 0, "lost": []}
+    fields |= {"owners": [0] * 4096, "since": [7] * 4096}
+    old, block = decode_map(zlib.compress(msgpack.encode(fields))), bytes(range(16))
+    upgraded = begin_era(old, Random(0), keep_blocks=True)
+    grown = step(upgraded, equal(200) | {"a:1": 1}, (), Random(0))
+    assert len(grown.owners) > len(old.owners)
+    assert {name_by(m, block).hex() for m in (old, upgraded, grown)} == {
+        "89e34e60ca9185438245b94163b75753"
+    }
+    assert name_by(begin_era(grown, Random(1)), block) not in (b"", name_by(old, block))

@@ -10,7 +10,7 @@ from functools import partial
 import pytest
 from cluster import eventually
 
-from kvpact.executor.chronicle import NOTICE_S
+from kvpact.executor.break_log import NOTICE_S
 
 
 class Log:
@@ -40,7 +40,7 @@ def log(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("order", [(0, 1, 2), (2, 0, 1)])
-def test_an_orderly_start_and_close_are_silent(cluster, log, order):
+def test_an_orderly_start_and_close_log_only_the_identity(cluster, log, order):
     replica = cluster.replica()
     assert all(replica.run("offload", [b"key"], [0]).ok)
     replica.ranks[order[0]].close()
@@ -49,7 +49,7 @@ def test_an_orderly_start_and_close_are_silent(cluster, log, order):
         replica.ranks[rank].close()
     cluster.nodes[0].process.terminate()
     assert cluster.nodes[0].process.wait(10) == 0
-    log.expect()
+    log.expect(r"rank 0: blocks have identity \w+: model 'test-model', .* generation 'g1', .*")
 
 
 def test_each_change_of_a_nodes_health_is_logged_once(cluster, log):

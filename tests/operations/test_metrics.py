@@ -58,7 +58,7 @@ def test_the_counts_are_what_happened_and_name_nothing_private(watched):
     assert value(rank, "kvpact_rank_ready") == 1
     for address in (node, rank):
         assert address.startswith("127.0.0.1:")
-        assert not re.search(f"private|{KEYS[0].hex()}|g1|test-model", get(address))
+        assert not re.search(f"prompt|{KEYS[0].hex()}|g1|test-model", get(address))
 
 
 def test_a_dead_node_shows(watched):

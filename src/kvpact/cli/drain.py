@@ -1,4 +1,4 @@
-"""`kvpact drain`: take a node out of a store in etcd."""
+"""`kvpact drain`: take a node out of a store in etcd, or let it back in."""
 
 import argparse
 from typing import Any
@@ -7,24 +7,33 @@ TIMEOUT_S = 60.0
 
 
 def add_parser(subparsers: Any) -> None:
-    about = "move a node's share to the others, after which the node exits"
+    about = "move a node's share to the others, and keep it out of the store"
     parser = subparsers.add_parser("drain", help=about, description=about)
     parser.add_argument("node", metavar="HOST:PORT")
     parser.add_argument("--store", required=True, metavar="etcd://HOST:PORT,.../NAME")
-    parser.add_argument("--no-wait", action="store_true", help="return once the drain has begun")
+    how = parser.add_mutually_exclusive_group()
+    how.add_argument("--no-wait", action="store_true", help="return once the drain has begun")
+    how.add_argument("--undo", action="store_true", help="let a drained node join again")
     parser.set_defaults(run=run)
 
 
 def run(arguments: argparse.Namespace) -> None:
+    from kvpact.membership.admin import Admin
     from kvpact.membership.location import parse_location
     from kvpact.wire.address import join_address, split_address
 
-    location, address = parse_location(arguments.store), split_address(arguments.node)
-    from kvpact.membership.admin import Admin
-
-    admin, node = Admin(location), join_address(*address)
+    location, node = parse_location(arguments.store), join_address(*split_address(arguments.node))
+    admin = Admin(location)
+    if arguments.undo:
+        if node not in (drained := admin.existing().unwanted):
+            raise ValueError(
+                f"{node} was not drained; these were: {', '.join(sorted(drained)) or 'none'}"
+            )
+        admin.end_drain(node)
+        print(f"{node} may join {location} again")
+        return
     admin.start_drain(node)
     print(f"draining {node}", flush=True)
     if not arguments.no_wait:
         admin.wait_drained(node, TIMEOUT_S)
-        print(f"{node} has left {location}")
+        print(f"{node} has left {location}, and stays out until `kvpact drain --undo`")

@@ -20,7 +20,7 @@ HEADINGS = (
 def add_parser(subparsers: Any) -> None:
     about = "show each store node's health, fill, rates and the age of the blocks it evicts"
     parser = subparsers.add_parser(
-        "status", help=about, description=about, epilog="Exits with 1 if a node is down."
+        "status", help=about, description=about, epilog="Exits with 1 unless every node is ok."
     )
     parser.add_argument(
         "--store",
@@ -68,8 +68,9 @@ def _table(status: "StoreStatus") -> str:
         for index, column in enumerate(columns)
     ]
     lines = ["  ".join(row).rstrip() for row in zip(*padded, strict=True)]
-    down = [f"{node.address} is down: {node.cause}" for node in status.nodes if node.cause]
-    lines += ["", *down, _summary(status)]
+    down = [f"{node.address} is {node.health}: {node.cause}" for node in status.nodes if node.cause]
+    drained = [f"drained and kept out: {', '.join(status.drained)}"] * bool(status.drained)
+    lines += ["", *down, *drained, _summary(status)]
     if status.trouble:
         lines.append(f"these are the nodes last known: {status.trouble}")
     return "\n".join("".join(filter(str.isprintable, line)) for line in lines)

@@ -1,1 +1,14 @@
-"""A store whose nodes come and go: a versioned map in etcd, off the data path."""
+"""A store whose nodes come and go, with its map in etcd.
+
+    storemap   which node owns each range of block ids, and how that changes
+    registry   the keys in etcd, as plain data
+    lease      what one node may serve, and until when
+    history    how a node notices that etcd was restored from a backup
+    editor     when the map changes
+    fence      checks each block against the lease
+    rounds     a node's loop over all of these; `agent` runs it on a thread
+    follower   an executor's copy of the map
+    admin      what operators do
+
+Only `client`, `agent`, `follower` and `admin` use a socket, a file or a clock of their own.
+"""

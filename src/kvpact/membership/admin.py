@@ -7,10 +7,11 @@ from typing import TypeVar
 
 from kvpact.identity import generation_id
 from kvpact.membership import storemap
-from kvpact.membership.etcd import Etcd, EtcdError
+from kvpact.membership.client import Client, EtcdError
+from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import Location
-from kvpact.membership.registry import DRAIN, NODES, RETIRED, Change, Snapshot
-from kvpact.membership.steward import LEASE_OVER_S
+from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, RETIRED, Change, Snapshot
+from kvpact.membership.silences import LEASE_OVER_S
 from kvpact.store.index import MAX_RETIRED
 from kvpact.wire.query import ask_nodes
 from kvpact.wire.store_messages import Retire
@@ -23,62 +24,73 @@ T = TypeVar("T")
 
 class Admin:
     def __init__(self, location: Location) -> None:
-        self._etcd = Etcd(location)
+        self._location = location
+        self._etcd = Etcd(Client(location), location.name, time.monotonic)
 
     def snapshot(self) -> Snapshot:
         return _patiently(self._etcd.snapshot)
 
-    def nodes(self) -> list[str]:
-        """The members, and those about to be. Raises ValueError if no such store exists."""
+    def existing(self) -> Snapshot:
+        """Raises ValueError if no such store exists."""
         snapshot = self.snapshot()
         if not (snapshot.map or snapshot.records):
-            raise ValueError(f"no node has joined {self._etcd.location}; is its name right?")
-        return sorted({*snapshot.records, *(snapshot.map.nodes if snapshot.map else ())})
+            raise ValueError(f"no node has joined {self._location}; is its name right?")
+        return snapshot
+
+    def nodes(self) -> list[str]:
+        return self.existing().nodes
+
+    def store_id(self, snapshot: Snapshot) -> bytes:
+        """To greet nodes with, so that one of another store at a member's address refuses."""
+        return snapshot.map.store_id(self._location.name) if snapshot.map else b""
 
     def wait_even(self, count: int, timeout_s: float) -> None:
-        """Until `count` nodes serve equal shares."""
+        """Until `count` nodes serve their fair shares."""
 
         def even(now: Snapshot) -> bool:
-            whole = now.map is not None and storemap.is_even(now.map, now.alive)
-            return whole and len(now.alive) == count and now.handed_over
+            if now.map is None or now.waiting or len(now.alive) != count:
+                return False
+            return now.handed_over and storemap.is_even(now.map, now.capacities(sorted(now.alive)))
 
-        self._wait(even, timeout_s, f"the store does not have {count} nodes with equal shares")
+        self._wait(even, timeout_s, f"the store does not have {count} nodes with fair shares")
         time.sleep(2 * POLL_GAP_S)  # for the nodes to read what this process has
 
     def retire(self, generation: str) -> list[ConnectionError]:
         """Once this returns, no node serves the generation. Returns why some could not be told
         at once; those learn it with the snapshot that renews their lease."""
-        self.nodes()
-        retired = generation_id(generation)
-        if len(self.snapshot().retired | {retired}) > MAX_RETIRED:
+        retired, name = generation_id(generation), generation.encode(errors="replace")
+        if len(self.existing().retired | {retired}) > MAX_RETIRED:
             raise ValueError(f"a store remembers up to {MAX_RETIRED} retired generations")
-        change = Change(put={RETIRED + retired.hex(): generation.encode(errors="replace")})
-        _patiently(partial(self._etcd.commit, change))
-        leases_over_s = time.monotonic() + LEASE_OVER_S
-        outcomes = ask_nodes(self.nodes(), Retire(1, retired))
+        self._commit(Change(put={RETIRED + retired.hex(): name, LAST_RETIRED: b""}))
+        leases_over_s, snapshot = time.monotonic() + LEASE_OVER_S, self.existing()
+        outcomes = ask_nodes(snapshot.nodes, Retire(1, retired), greeting=self.store_id(snapshot))
         away = [outcome for outcome in outcomes if isinstance(outcome, ConnectionError)]
         if away:
             time.sleep(max(0, leases_over_s - time.monotonic()))
         return away
 
     def start_drain(self, address: str) -> None:
+        """The node stays out until `end_drain`. One that was evicted is no longer missed."""
         while True:
-            nodes, snapshot = self.nodes(), self.snapshot()
-            if address not in snapshot.records:
-                raise ValueError(f"{address} is not in the store, which has {', '.join(nodes)}")
-            if not snapshot.alive - snapshot.draining - {address}:
+            snapshot = self.existing()
+            if address not in (*snapshot.nodes, *snapshot.missing, *snapshot.unwanted):
+                nodes = ", ".join(snapshot.nodes)
+                raise ValueError(f"{address} is not in the store, which has {nodes}")
+            if address in snapshot.nodes and not snapshot.alive - snapshot.unwanted - {address}:
                 raise ValueError(f"no other node could take the share of {address}; add one first")
-            change = Change(snapshot.unchanged(NODES + address), {DRAIN + address: b""})
-            if _patiently(partial(self._etcd.commit, change)):
+            if self._commit(Change(snapshot.unchanged(NODES + address), {DRAIN + address: b""})):
                 return
 
     def end_drain(self, address: str) -> None:
         """Lets the node join again."""
-        _patiently(partial(self._etcd.commit, Change(delete=(DRAIN + address,))))
+        self._commit(Change(delete=(DRAIN + address,)))
 
     def wait_drained(self, address: str, timeout_s: float) -> None:
         failure = f"{address} is still draining, and will go on"
         self._wait(lambda now: address not in now.draining, timeout_s, failure)
+
+    def _commit(self, change: Change) -> bool:
+        return _patiently(partial(self._etcd.commit, change))
 
     def _wait(self, done: Callable[[Snapshot], bool], timeout_s: float, failure: str) -> None:
         deadline_s = time.monotonic() + timeout_s

@@ -1,4 +1,4 @@
-"""Runs a store node's steward against etcd."""
+"""Runs a store node's rounds against a real etcd, on a thread beside the node's loop."""
 
 import logging
 import os
@@ -6,23 +6,30 @@ import signal
 import socket
 import threading
 import time
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from random import SystemRandom
 
+from msgspec import DecodeError, json
+
 from kvpact.identity import digest
-from kvpact.membership.etcd import Etcd, EtcdError
-from kvpact.membership.fence import Fence
+from kvpact.membership.client import Client, EtcdError
+from kvpact.membership.etcd import Etcd
+from kvpact.membership.fence import Fence, Lease
+from kvpact.membership.history import Memory
+from kvpact.membership.lease import RESTART_S, Applicant, LeaseKeeper, keep_ranges
 from kvpact.membership.location import Location
 from kvpact.membership.registry import Snapshot
-from kvpact.membership.steward import Steward
+from kvpact.membership.rounds import BUSY_GAP_S, Rounds
 from kvpact.membership.threads import start_beside
 from kvpact.store.node import Node
 from kvpact.wire.address import join_address, split_address
 
-IDLE_GAP_S = 0.4
-BUSY_GAP_S = 0.05
+MEMORY_FILE = "kvpact.map"
 QUIET_START_S = 2.0  # registering takes a moment, which is worth no warning
+LOADING_GAP_S = 1.0
+LEAVE_PATIENCE_S = 2.0
 
 log = logging.getLogger(__name__)
 
@@ -39,7 +46,7 @@ def _dialable(address: str) -> str:
     return join_address(host, port)
 
 
-def _seat_of(listener: socket.socket) -> str:
+def _socket_id(listener: socket.socket) -> str:
     """Whoever holds this socket knows that its last holder is dead."""
     boot = Path("/proc/sys/kernel/random/boot_id").read_text()
     network = os.stat("/proc/self/ns/net").st_ino
@@ -55,63 +62,109 @@ class Agent:
         capacity_bytes: int = 0,
         data_dir: Path | None = None,
     ) -> None:
-        self._etcd = Etcd(location)
-        self._steward = Steward(_dialable(address), _seat_of(listener), SystemRandom())
-        self._trouble = self._steward.obstacle
-        self._serving: bool | None = None
-        self._started_s = self._kept_s = lease_clock()
-
-    def leave(self) -> None:
-        """The process is about to end."""
+        """Make it before loading `data_dir`: the node keeps its ranges however long that takes."""
+        self._location = location
+        self._node = Applicant(_dialable(address), _socket_id(listener), capacity_bytes)
+        self._memory_path = data_dir / MEMORY_FILE if data_dir else None
+        self._fence: Fence | None = None
+        self._loaded, self._left = threading.Event(), False
+        self._loading = threading.Thread(target=self._keep_while_loading, name="etcd", daemon=True)
+        self._loading.start()
 
     def start(self, node: Node, resumed: bool = False) -> None:
+        """`resumed` says that the node has the blocks of the last process at its socket."""
+        self._loaded.set()
+        self._saved = self._load_memory() if resumed else None
+        self._keeper = LeaseKeeper(self._node, self._saved or Memory(), resumed, SystemRandom())
+        self._rounds = Rounds(
+            self._open_etcd(), self._keeper, self._node.address, lease_clock, self._enforce
+        )
         self._loop, self._fence = node.loop, Fence(node.index, lease_clock)
         node.fence_with(self._fence, self._obstacle)
         start_beside(self._loop, self._run)
 
+    def leave(self) -> None:
+        """Stops serving for good, on the loop's thread. A node with a data directory is taken to
+        be restarting, and asks to keep its ranges."""
+        self._left = True
+        if self._fence:
+            self._fence.lease = Lease()
+        if self._memory_path and self._fence and not self._keeper.drained:
+            etcd, deadline_s = self._open_etcd(), lease_clock() + LEAVE_PATIENCE_S
+            while not self._keep_ranges(etcd, RESTART_S):
+                if lease_clock() > deadline_s:
+                    log.warning("etcd did not answer, so this counts as a crash, not a restart")
+                    return
+                time.sleep(BUSY_GAP_S)
+
+    def _open_etcd(self) -> Etcd:
+        return Etcd(Client(self._location), self._location.name, lease_clock)
+
+    def _keep_ranges(self, etcd: Etcd, away_s: float) -> bool:
+        with suppress(EtcdError):
+            change = keep_ranges(etcd.snapshot(self._node.address), self._node, away_s)
+            return change is None or etcd.commit(change)
+        return False
+
+    def _keep_while_loading(self) -> None:
+        """Not at once, or a node that fails at every start would keep its ranges for ever."""
+        etcd = self._open_etcd()
+        while self._memory_path and not self._loaded.wait(LOADING_GAP_S):
+            self._keep_ranges(etcd, 0)
+
     def _obstacle(self) -> str:
-        return "" if self._fence.leased else f"it holds no lease: {self._trouble or 'it was away'}"
+        if self._fence and self._fence.leased:
+            return ""
+        return f"it holds no lease: {self._rounds.trouble or 'it was away'}"
 
     def _run(self) -> None:
-        while not self._steward.drained:
-            try:
-                gap_s = self._round()
-            except EtcdError as error:
-                self._trouble, gap_s = str(error), BUSY_GAP_S if self._serving else IDLE_GAP_S
-            self._log_lease()
+        self._loading.join()
+        warn_s, serving = lease_clock() + QUIET_START_S, None
+        while not (self._keeper.drained or self._left):
+            gap_s, obstacle = self._rounds.run_one(), self._obstacle()
+            if not obstacle and not serving:
+                log.info("serving under a lease from %s", self._location)
+                serving, warn_s = True, 0
+            elif obstacle and serving is not False and lease_clock() > warn_s:
+                if not self._keeper.leaving:
+                    log.warning("not serving, and keeping its blocks: %s", obstacle)
+                serving = False
             time.sleep(gap_s)
-        log.info("drained; exiting")
-        os.kill(os.getpid(), signal.SIGTERM)
+        if not self._left:
+            log.info("drained; exiting")
+            os.kill(os.getpid(), signal.SIGTERM)
 
-    def _round(self) -> float:
-        """Returns how long to wait until the next."""
-        steward, asked_s = self._steward, lease_clock()
-        snapshot = self._etcd.snapshot()
-        change = steward.observe(snapshot, asked_s, lease_clock())
-        self._trouble = steward.obstacle
-        # Waiting for the loop also lets a node whose loop is stuck fall silent and be evicted.
+    def _enforce(self, snapshot: Snapshot) -> None:
+        """Waiting for the loop also lets a node whose loop is stuck fall silent and be evicted."""
+        self._save_memory(self._keeper.memory)
         applied = threading.Event()
         self._loop.call_from_thread(partial(self._apply, snapshot, applied))
         applied.wait()
-        if asked_s - self._kept_s >= IDLE_GAP_S and not steward.obstacle:
-            self._etcd.keep_alive()
-            self._kept_s = asked_s
-        if change and self._etcd.commit(change) and change.cause:
-            log.info("%s", change.cause)
-        return BUSY_GAP_S if change or steward.busy else IDLE_GAP_S
 
     def _apply(self, snapshot: Snapshot, applied: threading.Event) -> None:
-        self._fence.apply(self._steward.tenure, snapshot.retired)
-        applied.set()
+        if self._fence and not self._left:
+            store_id = snapshot.map.store_id(self._location.name) if snapshot.map else b""
+            self._fence.apply(self._keeper.lease, snapshot.retired, store_id)
+            applied.set()
 
-    def _log_lease(self) -> None:
-        serving = self._fence.leased
-        starting = self._serving is None and lease_clock() - self._started_s < QUIET_START_S
-        if serving and not self._serving:
-            log.info("serving under a lease from %s", self._etcd.location)
-        elif not serving and self._serving is not False and not starting:
-            if not self._steward.drained:
-                log.warning("not serving, and keeping its blocks: %s", self._obstacle())
-        else:
-            return
-        self._serving = serving
+    def _load_memory(self) -> Memory | None:
+        """A node without it cannot answer a roll call, and loses nothing else."""
+        with suppress(OSError, DecodeError, UnicodeError):
+            if self._memory_path:
+                stores = json.decode(self._memory_path.read_bytes(), type=dict[str, Memory])
+                return stores.get(self._location.name)
+        return None
+
+    def _save_memory(self, memory: Memory) -> None:
+        """Not synced: it is read only together with blocks, which no reboot leaves."""
+        if self._memory_path and memory != self._saved:
+            draft = self._memory_path.with_name(f"{MEMORY_FILE}.new")
+            try:
+                draft.unlink(missing_ok=True)
+                with draft.open("xb") as file:
+                    file.write(json.encode({self._location.name: memory}))
+                draft.replace(self._memory_path)
+            except OSError as error:
+                log.warning("cannot write %s: %s", self._memory_path, error.strerror)
+                self._memory_path.unlink(missing_ok=True)  # an old one would vouch wrongly
+            self._saved = memory

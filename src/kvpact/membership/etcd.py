@@ -1,148 +1,139 @@
-"""One store's keys in etcd. Every call blocks, so executors and nodes make them from a thread."""
+"""One store's keys in etcd.
 
-import random
-from base64 import b64decode, b64encode
-from collections.abc import Iterator
-from contextlib import contextmanager
+Before 3.4.42, 3.5.28 and 3.6.9, a read that etcd calls linearizable can be stale after a member
+was paused (etcd-io/etcd#20418). A transaction that may write goes through the Raft log instead,
+and is right on every version. So a snapshot starts with one that deletes a key which never exists.
+That changes nothing and tells the true revision, and a read is believed only if it has caught up.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from math import inf
 from typing import Any
 
-import requests
-from etcd3gw.client import Etcd3Client
-from etcd3gw.exceptions import Etcd3Exception
-from msgspec import json
+from kvpact.membership import registry
+from kvpact.membership.client import (
+    EtcdError,
+    Gateway,
+    Granted,
+    Header,
+    Pair,
+    Range,
+    Request,
+    Streamed,
+    Transacted,
+)
+from kvpact.membership.registry import ALIVE, MAP, RETIRED, WAITING, Change, Entries, Snapshot
 
-from kvpact.membership.location import Location, tls_files
-from kvpact.membership.registry import ALIVE, MAP, Change, Snapshot, read_snapshot
-from kvpact.wire.address import split_address
-
-TIMEOUT_S = 1.0
-READ_BYTES = 64 << 10
 ALIVE_TTL_S = 2  # the least that etcd grants with its default election timeout
-
-
-class EtcdError(ConnectionError):
-    """The call may or may not have taken effect. The next one goes to another member."""
+CACHE_S = 2.0  # after a longer gap, the same revision may be another etcd's
+NEVER = "never"
 
 
 class Etcd:
-    def __init__(self, location: Location) -> None:
-        self.location = location
-        self._prefix = f"/kvpact/{location.name}/"
-        self._clients = [_connect(endpoint) for endpoint in location.endpoints]
-        random.shuffle(self._clients)
+    def __init__(self, gateway: Gateway, name: str, clock: Callable[[], float]) -> None:
+        self._gateway, self._clock = gateway, clock
+        self._prefix = f"/kvpact/{name}/".encode()
         self._lease = 0
-        self._last: tuple[object, Snapshot] | None = None
+        self._heard_s = -inf
+        self._last: tuple[Header, str | None, Snapshot] | None = None
+        self._bulk: Entries = {}  # the map and the retired generations, which are large
 
-    def snapshot(self) -> Snapshot:
-        """A linearizable read. While nothing in etcd has changed, no value is sent again."""
-        span = {"key": self._key(""), "range_end": _text(self._prefix[:-1] + "0")}
-        if self._last:
-            (revision, snapshot), self._last = self._last, None  # a failure may hide a new etcd
-            if self._call("kv/range", span | {"count_only": True})["header"] == revision:
-                self._last = (revision, snapshot)
-                return snapshot
-        reply = self._call("kv/range", span)
-        self._last = (reply["header"], self._parse(reply.get("kvs", [])))
-        return self._last[1]
+    def snapshot(self, node: str | None = None) -> Snapshot:
+        """The keys as they were at some moment of this call: all of them, or what `node` needs
+        for its own lease. Large values are sent only when they have changed."""
+        last, bulk = self._last, self._bulk
+        self._last, self._bulk = None, {}  # a failure may hide a new etcd
+        current = self._current_revision()
+        if self._clock() - self._heard_s > CACHE_S:
+            last, bulk = None, {}
+        if not (last and last[:2] == (current, node)):
+            header, snapshot, bulk = self._read(node, bulk)
+            if header.cluster_id != current.cluster_id or header.revision < current.revision:
+                raise EtcdError("etcd answered with old keys")
+            last = header, node, snapshot
+        self._last, self._bulk, self._heard_s = last, bulk, self._clock()
+        return last[2]
 
     def commit(self, change: Change) -> bool:
         """Whether the keys were as expected. A key under ALIVE needs `keep_alive` calls."""
-        operations: list[dict[str, Any]] = []
+        registers = any(key.startswith(ALIVE) for key in change.put)
+        if registers:
+            self._lease = self._gateway.call("lease/grant", {"TTL": ALIVE_TTL_S}, Granted).ID
+        operations: list[Request] = []
         for key, value in change.put.items():
-            put: dict[str, Any] = {"key": self._key(key), "value": b64encode(value).decode()}
-            if key.startswith(ALIVE):
-                put["lease"] = self._lease = self._call("lease/grant", {"TTL": ALIVE_TTL_S})["ID"]
+            put: dict[str, Any] = {"key": self._key(key), "value": value}
+            if key.startswith((ALIVE, WAITING)):  # a node's two keys vanish together
+                put |= {"lease": str(self._lease)} if registers else {"ignore_lease": True}
             operations.append({"request_put": put})
         operations += [{"request_delete_range": {"key": self._key(key)}} for key in change.delete]
-        compare = [
-            {"key": self._key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
-            for key, revision in change.expect.items()
-        ]
-        reply = self._call("kv/txn", {"compare": compare, "success": operations})
-        return bool(reply.get("succeeded"))
+        compare = [self._is_at(key, revision) for key, revision in change.expect.items()]
+        return self._transact({"compare": compare, "success": operations}).succeeded
 
     def keep_alive(self) -> None:
         if self._lease:
-            self._call("lease/keepalive", {"ID": self._lease})
+            self._gateway.call("lease/keepalive", {"ID": str(self._lease)}, Streamed)
 
-    def follow_map(self, quiet_s: float) -> Iterator[Snapshot]:
-        """The map alone, now and at each change, until `quiet_s` pass with none. A member that is
-        cut off looks just as quiet, so the next call goes to another."""
-        reply = self._call("kv/range", {"key": self._key(MAP)})
-        yield self._parse(reply.get("kvs", []))
-        next_revision = int(reply["header"]["revision"]) + 1
-        watch: dict[str, Any] = {"key": self._key(MAP), "start_revision": next_revision}
-        with self._member() as client:
-            response = client.session.post(
-                client.get_url("watch"),
-                json={"create_request": watch},
-                stream=True,
-                timeout=(TIMEOUT_S, quiet_s),
-            )
-        self._clients.append(self._clients.pop(0))
-        with response:
-            try:
-                for line in response.iter_lines(READ_BYTES):
-                    if events := json.decode(line or b"{}").get("result", {}).get("events"):
-                        yield self._parse([e["kv"] for e in events[-1:] if "value" in e["kv"]])
-            except requests.RequestException:
-                return
+    def follow_map(self, known_revision: int, quiet_s: float) -> Iterator[Pair | None]:
+        """The map if it is not the known one, and then each change, until `quiet_s` pass with
+        none. None says that there is no map."""
+        unchanged = [self._is_at(MAP, known_revision)]
+        reply = self._transact({"compare": unchanged, "failure": [self._get(MAP)]})
+        if not (reply.succeeded and known_revision):
+            yield next((pair for found in _ranges(reply) for pair in found.kvs), None)
+        watch = {"key": self._key(MAP), "start_revision": reply.header.revision + 1}
+        for event in self._gateway.watch(watch, quiet_s):
+            yield event.kv if event.type == "PUT" else None
 
-    def _key(self, key: str) -> str:
-        return _text(self._prefix + key)
+    def _current_revision(self) -> Header:
+        nothing = {"request_delete_range": {"key": self._key(NEVER)}}
+        return self._transact({"success": [nothing]}).header
 
-    def _parse(self, pairs: list[dict[str, str]]) -> Snapshot:
-        entries = {
-            b64decode(pair["key"]).decode(errors="replace").removeprefix(self._prefix): (
-                b64decode(pair.get("value", "")),
-                int(pair["mod_revision"]),
-            )
-            for pair in pairs
-        }
+    def _read(self, node: str | None, bulk: Entries) -> tuple[Header, Snapshot, Entries]:
+        small = [self._get(key, limit) for key, limit in registry.small_keys(node)]
+        known = {key: bulk.get(key, (b"", 0))[1] for key in registry.BULK_MARKERS}
+        reply = self._transact(
+            {
+                "compare": [self._is_at(key, revision) for key, revision in known.items()],
+                "success": small,
+                "failure": [*small, *map(self._get, (*known, RETIRED))],
+            }
+        )
+        ranges = _ranges(reply)
+        if len(ranges) < len(small):
+            raise EtcdError("etcd's reply is not whole")
+        if not reply.succeeded:
+            bulk = self._entries(ranges[len(small) :])
         try:
-            return read_snapshot(entries)
+            entries = self._entries(ranges[: len(small)])
+            snapshot = registry.read_snapshot({**entries, **bulk}, node is None, ranges[0].count)
         except ValueError as error:
-            raise EtcdError(f"{self.location}: {error}") from None
+            raise EtcdError(str(error)) from None
+        return reply.header, snapshot, bulk
 
-    def _call(self, path: str, request: dict[str, Any]) -> Any:
-        with self._member() as client:
-            reply = client.post(client.get_url(path), json=request)
-            if not isinstance(reply, dict) or "header" not in reply.get("result", reply):
-                raise Etcd3Exception(str(reply))
-            return reply
+    def _entries(self, ranges: Sequence[Range]) -> Entries:
+        start = len(self._prefix)
+        return {
+            pair.key[start:].decode(errors="replace"): (pair.value, pair.mod_revision)
+            for found in ranges
+            for pair in found.kvs
+        }
 
-    @contextmanager
-    def _member(self) -> Iterator[Etcd3Client]:
-        client = self._clients[0]
-        try:
-            yield client
-        except (Etcd3Exception, OSError) as error:
-            self._clients.append(self._clients.pop(0))
-            raise EtcdError(f"etcd at {client.host}:{client.port}: {_cause(error)}") from None
+    def _transact(self, request: Request) -> Transacted:
+        return self._gateway.call("kv/txn", request, Transacted)
 
+    def _get(self, key: str, limit: int = 0) -> Request:
+        """A key that ends with a slash stands for all under it."""
+        span: dict[str, Any] = {"key": self._key(key)}
+        if key.endswith("/"):
+            span |= {"range_end": self._key(key[:-1] + "0"), "limit": limit}
+        return {"request_range": span}
 
-def _connect(endpoint: str) -> Etcd3Client:
-    authority, certificate, key = tls_files()
-    client = Etcd3Client(
-        *split_address(endpoint),
-        protocol="https" if authority or certificate else "http",
-        ca_cert=authority,
-        cert_cert=certificate,
-        cert_key=key,
-        timeout=TIMEOUT_S,
-        api_path="/v3/",
-    )
-    client.session.trust_env = False  # a web proxy's settings are not meant for the cluster
-    return client
+    def _is_at(self, key: str, revision: int) -> Request:
+        return {"key": self._key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+
+    def _key(self, key: str) -> bytes:
+        return self._prefix + key.encode()
 
 
-def _text(key: str) -> str:
-    return b64encode(key.encode()).decode()
-
-
-def _cause(error: BaseException) -> str:
-    """The innermost error, which the HTTP libraries wrap several times."""
-    while inner := error.__cause__ or error.__context__:
-        error = inner
-    detail = getattr(error, "strerror", None) or getattr(error, "detail_text", None) or error
-    return " ".join(str(detail).split())[:200]
+def _ranges(reply: Transacted) -> list[Range]:
+    return [result.response_range for result in reply.responses if result.response_range]

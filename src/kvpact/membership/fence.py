@@ -1,73 +1,79 @@
 """What stands between requests and the index of a node in a map. Pure: the clock is given.
 
 A block is served only while the node's lease lasts and its range is open, which is checked for
-each block as it is answered. The index knows the block by a name that depends on the map version
-that assigned the range. So a range that is lost and regained starts empty, even on a node that
-slept through both or kept its blocks on disk; the old blocks have no name left, and are evicted.
+each block as it is answered. The index knows the block by a name that depends on the era and on
+the map version that assigned the range. So a range that is lost and regained starts empty, even on
+a node that slept through both or kept its blocks on disk: the old blocks have no name left, and
+are evicted.
 """
 
+import struct
 from collections.abc import Callable, Sequence
-from functools import lru_cache
+from functools import cache
 from math import inf
 from typing import NamedTuple
 
 from kvpact.identity import ID_BYTES, digest
-from kvpact.membership.storemap import RANGES, StoreMap
+from kvpact.membership.storemap import StoreMap
 from kvpact.store.index import Index
 
-_CLOSED = (0,) * RANGES
+CLOSED = bytes(ID_BYTES)  # the salt of a range that the node may not serve
 
 
-class Tenure(NamedTuple):
+class Lease(NamedTuple):
     until_s: float = -inf
-    salts: Sequence[int] = _CLOSED  # one a range; 0 for those that the node may not serve
+    salts: Sequence[bytes] = (CLOSED,)  # one a range, to be mixed into its blocks' ids
 
 
-@lru_cache(16)
 def salts_of(
-    store_map: StoreMap | None, address: str, lineage: str, handed_over: bool
-) -> Sequence[int]:
+    store_map: StoreMap | None, address: str, contents_id: str, handed_over: bool
+) -> Sequence[bytes]:
     if store_map is None or address not in store_map.nodes:
-        return _CLOSED
-    place = store_map.nodes.index(address)
+        return Lease().salts
+    era = () if store_map.named_before_eras else (store_map.era,)
+
+    @cache
+    def salt(since: int) -> bytes:
+        """Data directories hold blocks under these, so the recipe must not change."""
+        number = int.from_bytes(digest("tenure", contents_id, since, *era)) | 1
+        return number.to_bytes(ID_BYTES, "little")
+
+    own = store_map.nodes.index(address)
     open_before = inf if handed_over else store_map.handover
     return [
-        _salt(lineage, since) if owner == place and since < open_before else 0
+        salt(since) if owner == own and since < open_before else CLOSED
         for owner, since in zip(store_map.owners, store_map.since, strict=True)
     ]
-
-
-@lru_cache(RANGES)
-def _salt(lineage: str, since: int) -> int:
-    return int.from_bytes(digest("tenure", lineage, since)) | 1
 
 
 class Fence:
     def __init__(self, index: Index, clock: Callable[[], float]) -> None:
         """`clock` must go on while the process or its machine is paused."""
-        self.tenure = Tenure()
-        self.store_id = b""
+        self.lease = Lease()
+        self.store_id = b""  # executors that follow another store's maps are turned away
         self._index = index
         self._clock = clock
         self._retired: frozenset[bytes] = frozenset()
 
     @property
     def leased(self) -> bool:
-        return self._clock() < self.tenure.until_s
+        return self._clock() < self.lease.until_s
 
-    def apply(self, tenure: Tenure, retired: frozenset[bytes]) -> None:
-        for generation in retired - self._retired:
-            self._index.retire(generation)
-        self.tenure, self._retired = tenure, retired
+    def apply(self, lease: Lease, retired: frozenset[bytes], store_id: bytes) -> None:
+        if retired is not self._retired:
+            for generation in sorted(retired - self._retired):
+                self._index.retire(generation)
+        self.lease, self._retired, self.store_id = lease, retired, store_id
 
     def names(self, blocks: Sequence[bytes]) -> list[bytes]:
-        return [self.name(block) or b"" for block in blocks]
-
-    def name(self, block: bytes) -> bytes | None:
-        """What the index calls the block, or None if this node may not serve it now."""
-        until_s, salts = self.tenure
-        number = int.from_bytes(block, "little")
-        salt = salts[number & RANGES - 1]
-        if not salt or self._clock() >= until_s:
-            return None
-        return (number ^ salt).to_bytes(ID_BYTES, "little")
+        """What the index calls each block; empty for those that this node may not serve now."""
+        until_s, salts = self.lease
+        if self._clock() >= until_s:
+            return [b""] * len(blocks)
+        ids, mask = b"".join(blocks), len(salts) - 1
+        chosen = [salts[place & mask] for place in struct.unpack("<" + "I12x" * len(blocks), ids)]
+        mixed = (int.from_bytes(ids) ^ int.from_bytes(b"".join(chosen))).to_bytes(len(ids))
+        names = struct.unpack(f"{ID_BYTES}s" * len(blocks), mixed)
+        if CLOSED not in chosen:
+            return list(names)
+        return [b"" if salt is CLOSED else name for name, salt in zip(names, chosen, strict=True)]

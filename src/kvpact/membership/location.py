@@ -2,7 +2,6 @@
 
 import os
 import re
-from importlib.util import find_spec
 from typing import NamedTuple
 
 from kvpact.wire.address import parse_addresses
@@ -21,11 +20,9 @@ def parse_location(text: str) -> Location:
     if not match:
         raise ValueError(
             "a store in etcd is written etcd://HOST:PORT,HOST:PORT/NAME, where NAME is 1 to 64 "
-            "letters, digits, dots, dashes or underscores"
+            "letters, digits, dots, dashes or underscores; a user goes in KVPACT_ETCD_USER"
         )
-    if find_spec("etcd3gw") is None:
-        raise ValueError("a store in etcd needs kvpact's etcd extra: pip install '.[etcd]'")
-    tls_files()  # so that a mistake raises in the caller, and not in its executor
+    tls_files(), login()  # so that a mistake raises in the caller, and not in its executor
     return Location(tuple(sorted(set(parse_addresses(match[1])))), match[2])
 
 
@@ -39,3 +36,11 @@ def tls_files() -> list[str | None]:
         if path and not os.access(path, os.R_OK):
             raise ValueError(f"{name} names {path}, which cannot be read")
     return paths
+
+
+def login() -> tuple[str, str] | None:
+    """The user and password, for an etcd with authentication on."""
+    user, password = (os.environ.get(f"KVPACT_ETCD_{name}") for name in ("USER", "PASSWORD"))
+    if bool(user) != bool(password):
+        raise ValueError("set both KVPACT_ETCD_USER and KVPACT_ETCD_PASSWORD, or neither")
+    return (user, password) if user and password else None

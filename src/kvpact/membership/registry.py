@@ -1,49 +1,96 @@
 """What a store keeps in etcd, as plain data. Keys are relative to the store's prefix."""
 
-import zlib
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from functools import cached_property, lru_cache
 
 from msgspec import DecodeError, Struct, json
 
 from kvpact.membership.storemap import StoreMap, decode_map
 
 MAP = "map"
+OPENED = "opened"  # the last handover whose givers have all let go
+RESTORED = "restored"  # a node has seen etcd go back in time; nobody serves until a new era
 NODES = "nodes/"  # a node's record, rewritten whenever its key under ALIVE is made
 ALIVE = "alive/"  # vanishes with an etcd lease, about two seconds after its node falls silent
-DRAIN = "drain/"
+WAITING = "waiting/"  # the node is alive, but nobody has vouched for this etcd to it yet
+DRAIN = "drain/"  # the node must leave, and stay out until an operator removes the key
 RETIRED = "retired/"  # a generation's id in hex; the value is its name
+LAST_RETIRED = "last-retired"  # rewritten with each of those, so that they need not be read again
+
+BULK_MARKERS = (MAP, LAST_RETIRED)
+EDITORS = 3  # the first living nodes by address read every key, and change the map
+MAX_VOUCHED = 32  # nodes in one transaction; etcd allows it 128 operations
+
+Entries = Mapping[str, tuple[bytes, int]]  # each key's value, and the revision of its last change
 
 
-class Record(Struct, frozen=True):
-    incarnation: str  # of the process
-    seat: str  # the machine and socket, which two living processes cannot share
-    lineage: str  # changes whenever the node's blocks may have missed a write to its address
+class Record(Struct, frozen=True, rename={"socket_id": "seat", "contents_id": "lineage"}):
+    incarnation: str  # one process, for as long as it stays in touch with etcd
+    socket_id: str  # the machine and socket, which two living processes cannot share
+    contents_id: str  # changes whenever the node's blocks may have missed a write to its address
     applied: int  # it serves by no map older than this version
+    capacity_bytes: int = 0
+    away_s: float = 0  # it has stopped for a planned restart, and keeps its ranges this much longer
+
+
+class Waiting(Struct, frozen=True):
+    caller: str  # the incarnation whose roll call this answers, if any
+    remembers: bool  # it has served in this era, and finds nothing missing from etcd
 
 
 @dataclass(frozen=True)
 class Snapshot:
-    """All of a store's keys at one instant."""
+    """A store's keys at one instant. Unless it is `whole`, it has only one node's own keys, and
+    the first few under ALIVE and WAITING."""
 
+    whole: bool
     revisions: Mapping[str, int]  # of each key's last change
     map: StoreMap | None
+    opened: int
     records: Mapping[str, Record]
     alive: frozenset[str]
-    draining: frozenset[str]
+    alive_count: int
+    waiting: Mapping[str, Waiting]
+    unwanted: frozenset[str]  # the nodes under DRAIN, whether or not they have left
     retired: frozenset[bytes]
 
     def unchanged(self, *keys: str) -> dict[str, int]:
         return {key: self.revisions.get(key, 0) for key in keys}
 
     @property
+    def restored(self) -> bool:
+        return RESTORED in self.revisions
+
+    @property
     def handed_over(self) -> bool:
-        """Whether every member has given up what the last handover took from it."""
-        return self.map is None or all(
-            self.records[node].applied >= self.map.handover
-            for node in self.map.nodes
-            if node in self.records
-        )
+        """Whether the ranges of the last handover may be served."""
+        return self.map is None or self.map.handover in (0, self.opened)
+
+    @property
+    def draining(self) -> frozenset[str]:
+        return self.unwanted.intersection(self.records)
+
+    @property
+    def nodes(self) -> list[str]:
+        """The members, and those about to be."""
+        return sorted({*self.records, *(self.map.nodes if self.map else ())})
+
+    @property
+    def missing(self) -> list[str]:
+        """The nodes that were evicted, and have neither come back nor been drained."""
+        lost = self.map.lost if self.map else ()
+        return sorted(set(lost) - self.records.keys() - self.unwanted)
+
+    @cached_property
+    def editors(self) -> list[str]:
+        return sorted(self.alive)[:EDITORS]
+
+    def capacities(self, nodes: list[str]) -> dict[str, int]:
+        """A record that gives none counts as the mean."""
+        given = {n: self.records[n].capacity_bytes for n in nodes if n in self.records}
+        known = [capacity for capacity in given.values() if capacity > 0] or [1]
+        return {node: max(given.get(node, 0), 0) or sum(known) // len(known) for node in nodes}
 
 
 @dataclass(frozen=True)
@@ -56,20 +103,39 @@ class Change:
     cause: str = ""  # for the log
 
 
-def read_snapshot(entries: Mapping[str, tuple[bytes, int]]) -> Snapshot:
-    """From each key's value and revision. Raises ValueError if they are not a store's."""
+def small_keys(node: str | None) -> list[tuple[str, int]]:
+    """What to read beside the map and the retired generations, with the most keys under each
+    prefix (0 for all). ALIVE comes first, since its count is wanted."""
+    if node is None:
+        return [(key, 0) for key in (ALIVE, WAITING, NODES, DRAIN, OPENED, RESTORED)]
+    own = [prefix + node for prefix in (ALIVE, WAITING, NODES, DRAIN)]
+    return [(ALIVE, EDITORS), (WAITING, MAX_VOUCHED), *((k, 0) for k in (*own, OPENED, RESTORED))]
 
-    def under(prefix: str) -> frozenset[str]:
-        return frozenset(key.removeprefix(prefix) for key in entries if key.startswith(prefix))
 
+def read_snapshot(entries: Entries, whole: bool, alive_count: int) -> Snapshot:
+    """Raises ValueError if the entries are not a store's."""
+    under: dict[str, dict[str, bytes]] = {p: {} for p in (NODES, ALIVE, WAITING, DRAIN, RETIRED)}
+    for key, (value, _) in entries.items():
+        prefix, slash, name = key.partition("/")
+        if slash:
+            under.setdefault(prefix + slash, {})[name] = value
     try:
         return Snapshot(
+            whole,
             {key: revision for key, (_, revision) in entries.items()},
             decode_map(entries[MAP][0]) if MAP in entries else None,
-            {n: json.decode(entries[NODES + n][0], type=Record) for n in sorted(under(NODES))},
-            under(ALIVE),
-            under(DRAIN),
-            frozenset(map(bytes.fromhex, under(RETIRED))),
+            int(entries[OPENED][0]) if OPENED in entries else 0,
+            {node: _record(value) for node, value in sorted(under[NODES].items())},
+            frozenset(under[ALIVE]),
+            alive_count,
+            {n: json.decode(value, type=Waiting) for n, value in sorted(under[WAITING].items())},
+            frozenset(under[DRAIN]),
+            frozenset(map(bytes.fromhex, under[RETIRED])),
         )
-    except (DecodeError, ValueError, zlib.error) as error:
+    except (DecodeError, ValueError) as error:
         raise ValueError(f"its keys in etcd are not a kvpact store's: {error}") from None
+
+
+@lru_cache(4096)
+def _record(value: bytes) -> Record:
+    return json.decode(value, type=Record)

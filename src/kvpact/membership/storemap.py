@@ -1,121 +1,218 @@
-"""Which node owns each range of block ids, and how that changes. Pure: no I/O and no clock."""
+"""Which node owns each range of block ids, and how that changes. Pure: no I/O and no clock.
 
+A block's range is the low bits of its id, read little-endian. The table doubles as the store grows.
+Doubling moves nothing, since both halves of a range keep its owner and its version.
+"""
+
+import heapq
 import zlib
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Mapping
 from functools import lru_cache
-from math import ceil
-from typing import Annotated
+from math import ceil, floor
+from random import Random
 
-from msgspec import Meta, Struct, msgpack
+from msgspec import DecodeError, Struct, msgpack, structs
 
-RANGES = 4096  # a block's range is the low bits of its id, read little-endian
-RAMP_STEPS = 5  # a node takes or gives up its share in this many maps
+from kvpact.identity import digest
+
+MIN_RANGES = 1 << 12
+MAX_RANGES = 1 << 17  # the map must fit in one request to etcd
+RANGES_A_NODE = 24  # at least; so one range more or less changes a share by under 5%
+RAMP_STEPS = 5  # a node takes or gives up its share in up to this many maps
+SMALL_STEP = 1 / 256  # of all ranges: so much may always move at once
 MAX_REMEMBERED = 256
 
-PerRange = Annotated[tuple[int, ...], Meta(min_length=RANGES, max_length=RANGES)]
+Capacities = Mapping[str, int]  # of the nodes that should own ranges
 
 
 class StoreMap(Struct, frozen=True):
     version: int
     nodes: tuple[str, ...]  # the members; one that has just come or is about to go owns nothing
-    owners: PerRange  # places in `nodes`
-    since: PerRange  # the version that assigned each range
+    owners: tuple[int, ...]  # for each range, an index into `nodes`
+    since: tuple[int, ...]  # the version that assigned each range
     handover: int  # the last version that took ranges from nodes that may still be serving them
     lost: tuple[str, ...]  # nodes that were evicted and have not been let back in
+    givers: tuple[str, ...] = ()  # those nodes of the last handover
+    stamps: tuple[int, ...] = ()  # a random number for each recent version; this one's is last
+    era: str = ""  # random. No block outlives its era. Empty in a map of release 0.1
+    named_before_eras: bool = True  # the era began with the blocks of such a map, and kept them
 
     def __post_init__(self) -> None:
+        count = len(self.owners)
+        if not MIN_RANGES <= count == len(self.since) <= MAX_RANGES or count.bit_count() != 1:
+            raise ValueError(f"a map cannot have {count} ranges")
         if not 0 <= min(self.owners) <= max(self.owners) < len(self.nodes):
             raise ValueError("a range has no owner")
+        if self.era and not self.stamps:
+            raise ValueError("the map has no stamp")
 
     def shares(self) -> dict[str, int]:
         """How many ranges each member owns."""
-        counts = _count(self.owners)
-        return {node: counts[place] for place, node in enumerate(self.nodes)}
+        counts = Counter(self.owners)
+        return {node: counts[index] for index, node in enumerate(self.nodes)}
 
-
-@lru_cache(2)
-def _count(owners: tuple[int, ...]) -> Counter[int]:
-    return Counter(owners)
+    def store_id(self, name: str) -> bytes:
+        """What an executor and a node compare, to be sure that they follow the same maps."""
+        return digest("store", name, self.era)
 
 
 def encode_map(store_map: StoreMap) -> bytes:
     return zlib.compress(msgpack.encode(store_map))
 
 
-@lru_cache(2)
-def decode_map(data: bytes) -> StoreMap:
-    return msgpack.decode(zlib.decompress(data), type=StoreMap)
+def unpack_map(data: bytes) -> StoreMap:
+    """Raises ValueError."""
+    try:
+        return msgpack.decode(zlib.decompress(data), type=StoreMap)
+    except (zlib.error, DecodeError) as error:
+        raise ValueError(str(error)) from None
 
 
-def first_map(nodes: Collection[str]) -> StoreMap:
-    owners = tuple(index * len(nodes) // RANGES for index in range(RANGES))
-    return StoreMap(1, tuple(sorted(nodes)), owners, (1,) * RANGES, 0, ())
+decode_map = lru_cache(1)(unpack_map)  # the same bytes give the same object
 
 
-def evict(old: StoreMap, victims: Collection[str], heirs: Collection[str]) -> StoreMap:
+def first_map(capacities: Capacities, rng: Random) -> StoreMap:
+    nodes, ranges = tuple(sorted(capacities)), _ranges_for(capacities)
+    total, running = sum(capacities.values()), 0
+    owners: list[int] = []
+    for index, node in enumerate(nodes):
+        running += capacities[node]
+        owners += [index] * (ranges * running // total - len(owners))
+    return begin_era(StoreMap(0, nodes, tuple(owners), (1,) * ranges, 0, ()), rng)
+
+
+def next_version(old: StoreMap, rng: Random) -> StoreMap:
+    stamps = (*old.stamps, rng.getrandbits(32))[-MAX_REMEMBERED:]
+    return structs.replace(old, version=old.version + 1, stamps=stamps)
+
+
+def begin_era(old: StoreMap, rng: Random, keep_blocks: bool = False) -> StoreMap:
+    """The same owners, with every range empty. Only a map that has no era can `keep_blocks`."""
+    assert not (keep_blocks and old.era)
+    era = rng.randbytes(12).hex()
+    return structs.replace(next_version(old, rng), era=era, named_before_eras=keep_blocks)
+
+
+def evict(old: StoreMap, victims: Collection[str], heirs: Capacities, rng: Random) -> StoreMap:
     """Deal out all ranges of nodes that have certainly stopped serving."""
-    draft = _Draft(old, heirs)
+    draft = _Draft(old, heirs, len(old.owners))
+    poorest = draft.heap(heirs, 1)
     for victim in victims:
-        if victim in draft.held:
-            while draft.held[victim]:
-                draft.move(victim, draft.poorest(heirs))
-            del draft.held[victim]
-    return draft.finish(old.handover, victims)
+        while draft.held.get(victim):
+            heir = poorest[0][1]
+            draft.move(victim, heir)
+            heapq.heapreplace(poorest, (draft.surplus(heir), heir))
+        draft.held.pop(victim, None)
+    return draft.finish(victims, rng)
 
 
-def is_even(store_map: StoreMap, wanted: Collection[str]) -> bool:
-    shares = store_map.shares()
-    return shares.keys() == set(wanted) and max(shares.values()) - min(shares.values()) <= 1
+def is_even(store_map: StoreMap, capacities: Capacities) -> bool:
+    """Whether exactly these nodes are members, each within one range of its fair share."""
+    shares, ranges = store_map.shares(), len(store_map.owners)
+    return (
+        shares.keys() == capacities.keys()
+        and ranges >= _ranges_for(capacities)
+        and all(abs(shares[n] - fair) < 1 for n, fair in _fair(capacities, ranges).items())
+    )
 
 
-def step(old: StoreMap, wanted: Collection[str]) -> StoreMap:
-    """One step towards even shares for `wanted`. A newcomer owns nothing in its first map, so
-    that executors are connected before it does; a leaver stays for one map after its last range."""
-    draft = _Draft(old, wanted)
-    takers = [node for node in old.nodes if node in wanted]
-    budget = ceil(RANGES / len(wanted) / RAMP_STEPS)
-    for leaver in (node for node in old.nodes if node not in wanted):
-        if not draft.held[leaver]:
+def step(
+    old: StoreMap, capacities: Capacities, silent: Collection[str], rng: Random
+) -> StoreMap | None:
+    """One step towards fair shares, or None if none can be made without the `silent` nodes.
+
+    A newcomer owns nothing in its first map, so that executors can connect before it does. A
+    leaver stays for one map after its last range, in which it lets go of that range.
+    """
+    draft = _Draft(old, capacities, max(len(old.owners), _ranges_for(capacities)))
+    for leaver in old.nodes:
+        if leaver not in capacities and not draft.held[leaver]:
             del draft.held[leaver]
-        elif takers:
-            for _ in range(min(budget, len(draft.held[leaver]))):
-                draft.move(leaver, draft.poorest(takers))
-    while hungry := [node for node in takers if draft.gained[node] < budget]:
-        poor, rich = draft.poorest(hungry), max(takers, key=draft.count)
-        if draft.count(rich) - draft.count(poor) <= 1:
-            break
-        draft.move(rich, poor)
-    return draft.finish(old.version + 1 if draft.gained else old.handover, ())
+    draft.even_out([node for node in old.nodes if node in draft.held and node not in silent])
+    new = draft.finish((), rng)
+    if draft.givers:
+        return structs.replace(new, handover=new.version, givers=tuple(sorted(draft.givers)))
+    return None if (new.nodes, len(new.owners)) == (old.nodes, len(old.owners)) else new
+
+
+def _ranges_for(capacities: Capacities) -> int:
+    """Enough for the smallest node, unless it is under a quarter of the mean."""
+    total = sum(capacities.values())
+    needed = RANGES_A_NODE * min(total / min(capacities.values()), 4 * len(capacities))
+    return min(max(1 << (ceil(needed) - 1).bit_length(), MIN_RANGES), MAX_RANGES)
+
+
+def _fair(capacities: Capacities, ranges: int) -> dict[str, float]:
+    total = sum(capacities.values())
+    return {node: ranges * capacity / total for node, capacity in capacities.items()}
 
 
 class _Draft:
-    def __init__(self, old: StoreMap, newcomers: Collection[str]) -> None:
-        self.held: dict[str, list[int]] = {node: [] for node in (*old.nodes, *newcomers)}
-        self.gained: Counter[str] = Counter()
+    def __init__(self, old: StoreMap, capacities: Capacities, ranges: int) -> None:
+        self.held: dict[str, list[int]] = {node: [] for node in (*old.nodes, *capacities)}
+        self.givers: set[str] = set()
         self._old = old
-        self._since = list(old.since)
+        self._fair = _fair(capacities, ranges)
+        owners = old.owners * (ranges // len(old.owners))
+        self._since = list(old.since) * (ranges // len(old.owners))
         # The range that a node gives up first is its newest, which holds the fewest blocks.
-        for index in sorted(range(RANGES), key=old.since.__getitem__):
-            self.held[old.nodes[old.owners[index]]].append(index)
+        for index in sorted(range(ranges), key=self._since.__getitem__):
+            self.held[old.nodes[owners[index]]].append(index)
 
-    def count(self, node: str) -> int:
-        return len(self.held[node])
+    def surplus(self, node: str) -> float:
+        return len(self.held[node]) - self._fair.get(node, 0)
 
-    def poorest(self, nodes: Collection[str]) -> str:
-        return min(nodes, key=self.count)
+    def heap(self, nodes: Iterable[str], sign: int) -> list[tuple[float, str]]:
+        return sorted((sign * self.surplus(node), node) for node in nodes)
 
     def move(self, giver: str, taker: str) -> None:
         index = self.held[giver].pop()
         self.held[taker].append(index)
-        self.gained[taker] += 1
+        self.givers.add(giver)
         self._since[index] = self._old.version + 1
 
-    def finish(self, handover: int, victims: Collection[str]) -> StoreMap:
-        nodes, owners = tuple(sorted(self.held)), [0] * RANGES
+    def even_out(self, nodes: list[str]) -> None:
+        """A range moves only from above a fair share to below one, and only while one of the two
+        is a whole range off. A node that is less off waits for those that are, even if they have
+        no part in this step. So no range moves twice, and none for a rounding's sake."""
+        small = floor(len(self._since) * SMALL_STEP)
+        mean = len(self._since) / len(self._fair)
+        left = {n: max(ceil(self._fair.get(n, mean) / RAMP_STEPS), small) for n in nodes}
+        richest, poorest = self.heap(nodes, -1), self.heap(nodes, 1)
+        later = [0, *(self.surplus(node) for node in self.held if node not in left)]
+        more_extra, more_lack = max(later), -min(later)
+        while richest and poorest:
+            giver, taker = richest[0][1], poorest[0][1]
+            extra, lack = self.surplus(giver), -self.surplus(taker)
+            if min(extra, lack) <= 0 or max(extra, lack) < 1:
+                break
+            if extra < 1 <= more_extra or lack < 1 <= more_lack:
+                break
+            self.move(giver, taker)
+            left[taker] -= 1
+            left[giver] -= giver not in self._fair  # only a leaver's giving is ramped
+            if left[taker]:
+                heapq.heapreplace(poorest, (self.surplus(taker), taker))
+            else:
+                heapq.heappop(poorest)
+                more_lack = max(more_lack, lack - 1)
+            if left[giver]:
+                heapq.heapreplace(richest, (-self.surplus(giver), giver))
+            else:
+                heapq.heappop(richest)
+                more_extra = max(more_extra, extra - 1)
+
+    def finish(self, victims: Collection[str], rng: Random) -> StoreMap:
+        nodes, owners = tuple(sorted(self.held)), [0] * len(self._since)
         for place, node in enumerate(nodes):
             for index in self.held[node]:
                 owners[index] = place
         lost = [n for n in dict.fromkeys((*self._old.lost, *victims)) if n not in self.held]
-        version, recent = self._old.version + 1, tuple(lost[-MAX_REMEMBERED:])
-        return StoreMap(version, nodes, tuple(owners), tuple(self._since), handover, recent)
+        return structs.replace(
+            next_version(self._old, rng),
+            nodes=nodes,
+            owners=tuple(owners),
+            since=tuple(self._since),
+            lost=tuple(lost[-MAX_REMEMBERED:]),
+        )

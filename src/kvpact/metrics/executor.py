@@ -11,7 +11,7 @@ from kvpact import codes
 from kvpact.client.results import KINDS, REASONS, VERDICTS, Pressure
 from kvpact.client.stats import read_stats
 from kvpact.ipc.channel import CODES, OUTCOMES, STATE
-from kvpact.ipc.records import OFFLOAD, READY, RELOAD, Config, Outlook
+from kvpact.ipc.records import OFFLOAD, READY, RELOAD, Config, Readiness
 
 LATENCY_BUCKETS_S = (0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5)
 
@@ -25,10 +25,10 @@ Labels = tuple[str, ...]
 
 class ExecutorMetrics(Collector):
     def __init__(
-        self, config: Config, words: Sequence[int], outlook: Callable[[], Outlook]
+        self, config: Config, words: Sequence[int], readiness: Callable[[], Readiness]
     ) -> None:
         self._words = words
-        self._outlook = outlook
+        self._readiness = readiness
         self._limit = config.max_queued_blocks
         self._who = {"replica": config.ranks[0], "rank": str(config.rank)}
         self._latency = Histogram(
@@ -49,9 +49,16 @@ class ExecutorMetrics(Collector):
         self._timers[kind].observe(time.monotonic() - taken_s)
 
     def collect(self) -> Iterator[Metric]:
-        ready = self._words[STATE] == READY
-        stats = read_stats(self._words, self._outlook(), ready, self._limit, None)
-        yield self._family("ready", "1 while the rank takes work.", {(): ready})
+        formed = self._words[STATE] == READY
+        stats = read_stats(self._words, self._readiness(), formed, self._limit, None)
+        for name, about, value in (
+            ("ready", "1 while the rank takes work.", stats.ready),
+            ("generation_private", "1 while it shares no blocks.", stats.generation_private),
+            ("generation_retired", "1 once the store refuses it.", stats.generation_retired),
+            ("prefix_blocks_total", "Blocks in the chains of matches.", stats.prefix_blocks),
+            ("prefix_hits_total", "Blocks of those that were found.", stats.prefix_hits),
+        ):
+            yield self._family(name, about, {(): value})
         yield self._family("pressure", "0 when idle, 1 when work is refused.", {(): stats.pressure})
         yield self._family(
             "queued_blocks",

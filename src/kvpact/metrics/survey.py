@@ -1,19 +1,23 @@
-"""How each node of a store is doing, from its own counters."""
+"""How each node of a store is doing, from its own counters and the map."""
 
 from collections.abc import Mapping
+from typing import TYPE_CHECKING
 
 from msgspec import Struct, structs
 
-from kvpact.backends.locator import normalize_store
+from kvpact.stores.locator import EtcdStore, FixedStore, parse_store
 from kvpact.wire.query import ask_nodes
 from kvpact.wire.store_messages import AskStats, NodeStats
+
+if TYPE_CHECKING:
+    from kvpact.membership.registry import Snapshot
 
 RATED = ("requests", "bytes_in", "bytes_out", "hits", "misses", "published", "evicted")
 
 
 class NodeStatus(Struct):
     address: str
-    health: str = "ok"  # or joining, draining, down
+    health: str = "ok"  # or down; with etcd also joining, draining, restarting and evicted
     cause: str | None = None
     share: float | None = None  # of the blocks, by the map in etcd
     fill: float | None = None
@@ -25,68 +29,78 @@ class StoreStatus(Struct):
     nodes: list[NodeStatus]
     map_version: int | None = None
     trouble: str | None = None  # with etcd; the nodes are then those last known
+    drained: list[str] = []  # nodes that are kept out on purpose
 
     @property
     def well(self) -> bool:
-        return not self.trouble and all(node.health != "down" for node in self.nodes)
+        return not self.trouble and all(node.health == "ok" for node in self.nodes)
 
 
 class Survey:
     def __init__(self, store: str, timeout_s: float) -> None:
-        self._store = normalize_store(store)
-        if self._store.startswith("valkey://"):
+        parsed = parse_store(store)
+        if not isinstance(parsed, FixedStore | EtcdStore):
             raise ValueError(
                 "a Valkey store has no kvpact nodes to ask; use `valkey-cli INFO` for its memory "
                 "and evictions, and the executors' metrics for its health"
             )
-        self._timeout_s = timeout_s
+        self._store, self._timeout_s = parsed, timeout_s
         self._members: StoreStatus | None = None
+        self._store_id = b""
         self._earlier: Mapping[str, NodeStats] = {}
 
     def look(self) -> StoreStatus:
         members = self._members = self._find_members()
-        addresses = [node.address for node in members.nodes]
-        outcomes = ask_nodes(addresses, AskStats(0), timeout_s=self._timeout_s)
-        answers = {
-            a: o for a, o in zip(addresses, outcomes, strict=True) if isinstance(o, NodeStats)
-        }
-        nodes = [
-            _measured(node, outcome, self._earlier.get(node.address))
-            if isinstance(outcome, NodeStats)
-            else structs.replace(
-                node, health="down", cause=str(outcome).removeprefix(f"{node.address}: ")
-            )
-            for node, outcome in zip(members.nodes, outcomes, strict=True)
-        ]
-        self._earlier = answers
+        addresses = [node.address for node in members.nodes if node.health != "evicted"]
+        replies = ask_nodes(addresses, AskStats(0), None, self._timeout_s, self._store_id)
+        outcomes = dict(zip(addresses, replies, strict=True))
+        nodes = []
+        for node in members.nodes:
+            outcome = outcomes.get(node.address)
+            if isinstance(outcome, NodeStats):
+                node = _measured(node, outcome, self._earlier.get(node.address))
+            elif outcome and not node.cause:
+                cause = str(outcome).removeprefix(f"{node.address}: ")
+                node = structs.replace(node, health="down", cause=cause)
+            nodes.append(node)
+        self._earlier = {a: o for a, o in outcomes.items() if isinstance(o, NodeStats)}
         return structs.replace(members, nodes=nodes)
 
     def _find_members(self) -> StoreStatus:
-        if not self._store.startswith("etcd://"):
-            return StoreStatus([NodeStatus(address) for address in self._store.split(",")])
+        if isinstance(self._store, FixedStore):
+            return StoreStatus([NodeStatus(address) for address in self._store.nodes])
+        from kvpact.membership.admin import Admin
+
+        admin = Admin(self._store)
         try:
-            return _members_in_etcd(self._store)
+            snapshot = admin.existing()
         except ConnectionError as error:
             if self._members is None:
                 raise
             return structs.replace(self._members, trouble=str(error))
+        self._store_id = admin.store_id(snapshot)
+        return _members_in(snapshot)
 
 
-def _members_in_etcd(store: str) -> StoreStatus:
-    from kvpact.membership.location import parse_location
-
-    location = parse_location(store)
-    from kvpact.membership.admin import Admin
-
-    admin = Admin(location)
-    addresses, snapshot = admin.nodes(), admin.snapshot()
+def _members_in(snapshot: "Snapshot") -> StoreStatus:
     ranges = snapshot.map.shares() if snapshot.map else {}
+    capacities = snapshot.capacities([n for n in snapshot.nodes if n not in snapshot.unwanted])
+    all_ranges, all_bytes = max(sum(ranges.values()), 1), sum(capacities.values())
     nodes = []
-    for address in addresses:
-        share = ranges.get(address, 0) / max(sum(ranges.values()), 1)
-        health = "draining" if address in snapshot.draining else "ok" if share else "joining"
-        nodes.append(NodeStatus(address, health, share=share))
-    return StoreStatus(nodes, snapshot.map.version if snapshot.map else None)
+    for address in snapshot.nodes:
+        node = NodeStatus(address, share=ranges.get(address, 0) / all_ranges)
+        if address in snapshot.records and snapshot.records[address].away_s:
+            node.health, node.cause = "restarting", "it was stopped, and its share waits for it"
+        elif address in snapshot.unwanted:
+            node.health = "draining"
+        elif ranges.get(address, -1) <= all_ranges * capacities[address] / all_bytes - 1:
+            # While a leaver gives up its share, every other node is short of its own.
+            node.health = "ok" if node.share and snapshot.draining else "joining"
+        nodes.append(node)
+    cause = "it fell silent, and others took its share; start it again, or drain it"
+    nodes += [NodeStatus(address, "evicted", cause, 0) for address in snapshot.missing]
+    version = snapshot.map.version if snapshot.map else None
+    return StoreStatus(nodes, version, drained=sorted(snapshot.unwanted - snapshot.draining))
 
 
 def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> NodeStatus:

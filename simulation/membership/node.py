@@ -1,0 +1,99 @@
+"""One node's process. Its blocks are a dictionary, since membership sees only their names."""
+
+from greenlet import greenlet
+
+from kvpact.membership.client import TIMEOUT_S, EtcdError
+from kvpact.membership.etcd import Etcd
+from kvpact.membership.fence import Fence
+from kvpact.membership.history import Memory
+from kvpact.membership.lease import RESTART_S, Applicant, LeaseKeeper, keep_ranges
+from kvpact.membership.rounds import Rounds
+
+CLOCK_DRIFT = 0.02
+NAME = "store"
+
+
+class DataDirectory:
+    def __init__(self):
+        self.blocks, self.retired, self.memory = {}, set(), Memory()
+
+    def retire(self, generation):
+        self.retired.add(generation)
+
+
+class Node:
+    """It can be paused or killed at any call to etcd, and between a snapshot and its lease."""
+
+    def __init__(self, world, applicant: Applicant, directory=None):
+        self.world, self.applicant, self.address = world, applicant, applicant.address
+        self.directory = directory or DataDirectory()
+        self.alive, self.paused_until_s, self.cut_until_s, self.slow_until_s = True, 0.0, 0.0, 0.0
+        self.stale, self.stale_until_s = None, 0.0
+        self.cut_after_next_s = 0.0  # one more snapshot reaches it, as late as can be
+        self._rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
+        self.fence = Fence(self.directory, self.now)
+        self.keeper = LeaseKeeper(applicant, self.directory.memory, bool(directory), world.rng)
+        self._thread = greenlet(self._run)
+        self.soon(0, self._thread.switch)
+
+    def now(self):
+        return self.world.clock.now * self._rate
+
+    def pause(self, seconds):
+        self.paused_until_s = max(self.paused_until_s, self.world.clock.now + seconds)
+
+    def stop_for_restart(self):
+        self.alive = False
+        if change := keep_ranges(self.world.snapshot(), self.applicant, RESTART_S):
+            self.world.operator.commit(change)
+
+    def end(self):
+        self._thread.throw()
+
+    def soon(self, delay_s, action, *args):
+        self.world.clock.after(delay_s, self._wake, action, args)
+
+    def _wake(self, action, args):
+        clock = self.world.clock
+        if clock.now < self.paused_until_s:
+            clock.at(self.paused_until_s + self.world.rng.random() / 1000, self._wake, action, args)
+        elif self.alive:
+            action(*args)
+
+    def _sleep(self, seconds):
+        self.soon(seconds, self._thread.switch)
+        self._thread.parent.switch()
+
+    def _run(self):
+        rounds = Rounds(
+            Etcd(self, NAME, self.now), self.keeper, self.address, self.now, self._enforce
+        )
+        while not self.keeper.drained:
+            self._sleep(rounds.run_one())
+        self.alive = False
+
+    def _enforce(self, snapshot):
+        self.directory.memory = self.keeper.memory
+        self._sleep(0.001)
+        store_id = snapshot.map.store_id(NAME) if snapshot.map else b""
+        self.fence.apply(self.keeper.lease, snapshot.retired, store_id)
+
+    def call(self, path, request, _):
+        """A call that timed out may still take effect, much later."""
+        world, clock, rng, replies = self.world, self.world.clock, self.world.rng, [None]
+        there_s, back_s = rng.uniform(0, 0.003), rng.uniform(0, 0.003)
+        if clock.now < self.slow_until_s:
+            there_s, back_s = 4 * rng.random() ** 8, rng.random() ** 4
+        if self.cut_after_next_s and "compare" not in request and path == "kv/txn":
+            clock.after(0.01, world.etcd.end_leases, self.address)
+            clock.after(0.01, setattr, self, "cut_until_s", clock.now + self.cut_after_next_s)
+            back_s, self.cut_after_next_s = 0.98 * TIMEOUT_S, 0.0
+        away_until_s = max(self.cut_until_s, world.etcd.down_until_s)
+        there_s += max(world.race(request), away_until_s - clock.now)
+        stale = self.stale if clock.now < self.stale_until_s else None
+        if there_s < TIMEOUT_S or clock.chance(0.3):
+            clock.after(there_s, lambda: replies.append(world.etcd.call(path, request, stale)))
+        self._sleep(min(there_s + back_s, TIMEOUT_S))
+        if replies[-1] is None or there_s + back_s >= TIMEOUT_S:
+            raise EtcdError("no answer")
+        return replies[-1]

@@ -1,0 +1,187 @@
+"""What happens to the store. A seed picks one story, and everything in it."""
+
+from kvpact.membership.registry import DRAIN, Change
+from kvpact.membership.silences import LEASE_OVER_S
+from kvpact.membership.storemap import is_even
+from simulation.checks import Violation
+from simulation.membership.world import World
+
+FORMED_S = 3.0
+STORM_S = 45.0
+CALM_S = 40.0
+FAILOVER_S = 10.0
+LOST_S = 22.0  # from a backup to its restore
+FAULTS = (
+    *("pause", "pause", "cut", "cut", "slow", "stale", "restart", "planned", "drain", "join"),
+    *("late cut", "twin", "outage", "leases", "retire"),
+)
+
+
+def simulate(seed, trace=None, story=None):
+    world = World(seed, trace)
+    try:
+        (story or (storm, storm, restore, nuisance)[seed % 4])(world)
+    finally:
+        for node in world.nodes:
+            node.end()
+    return world.counts
+
+
+def storm(world):
+    """Anything at any time; then all heals, and then one node dies."""
+    clock, at_s, world.races_until_s = world.clock, 0.0, STORM_S
+    world.traffic(STORM_S + CALM_S, writes=True)
+    while (at_s := at_s + world.rng.expovariate(1 / 3)) < STORM_S:
+        clock.at(at_s, _strike, world)
+    clock.run(STORM_S + 20)
+    twins = {node.address: node for node in world.living()}
+    for node in world.living():
+        node.alive = twins[node.address] is node
+    snapshot = world.snapshot()
+    for address in snapshot.records.keys() - twins.keys():  # one may be taken to be restarting
+        world.operator.commit(Change(put={DRAIN + address: b""}))
+    world.join()
+    world.join()
+    clock.run(STORM_S + CALM_S + 5)
+    _require_fair_shares(world)
+    world.rng.choice([node for node in world.living() if node.fence.leased]).alive = False
+    clock.run(clock.now + FAILOVER_S)
+    _require_service(world, f"a dead node's share has no home after {FAILOVER_S} s")
+
+
+def _strike(world):
+    rng, now, nodes = world.rng, world.clock.now, world.living()
+    node, seconds = rng.choice(nodes or [None]), rng.uniform(0, 16)
+    kind = rng.choice(FAULTS) if node else "join"
+    world.clock.note("fault", kind, node and node.address, f"{seconds:.1f}")
+    world.counts[kind] += 1
+    if kind == "pause":
+        node.pause(seconds)
+    elif kind == "cut":
+        node.cut_until_s = now + seconds
+    elif kind == "late cut":
+        node.cut_after_next_s = seconds
+    elif kind == "slow":
+        for slowed in nodes:
+            slowed.slow_until_s = now + seconds
+    elif kind == "stale":  # its member of etcd answers reads from the past
+        node.stale, node.stale_until_s = world.etcd.backup(), now + seconds
+    elif kind == "restart":
+        world.restart(node, seconds, world.clock.chance(0.7))
+    elif kind == "planned":
+        node.stop_for_restart()
+        world.restart(node, seconds, with_blocks=True)
+    elif kind == "drain":
+        world.drain(node)
+    elif kind == "twin":  # the address moves to another machine while the old one lives
+        node.cut_until_s = now + seconds
+        world.join(node.address)
+        world.clock.after(seconds + 3, setattr, node, "alive", False)
+    elif kind == "outage":
+        world.etcd.down_until_s = now + seconds
+    elif kind == "leases":
+        world.etcd.end_leases()
+    elif kind == "retire":
+        world.retire()
+    else:
+        world.join()
+
+
+def restore(world):
+    """Some nodes leave after a backup, their blocks are written anew, and etcd is put back to the
+    backup. Then they return, while the nodes that know better may be late, or dead."""
+    clock, rng = world.clock, world.rng
+    empty = world.etcd.backup()
+    clock.run(FORMED_S)
+    world.traffic(STORM_S + CALM_S, writes=True)
+    clock.run(FORMED_S + 3)
+    backup, nodes = rng.choice([empty, *[world.etcd.backup()] * 7]), world.living()
+    leavers = rng.sample(nodes, rng.choice([rng.randrange(1, len(nodes)), len(nodes) - 1]))
+    down_s = rng.choice([0, rng.uniform(0, 8)])
+    for node in leavers:
+        kind = rng.choice(["kill", "kill", "pause", "drain", "twin"])
+        clock.note("fault", kind, node.address)
+        if kind == "pause":
+            node.pause(LOST_S + down_s)
+        elif kind == "drain":
+            world.drain(node)
+        else:
+            node.alive = False
+        if kind == "twin":
+            world.join(node.address)
+    if clock.chance(0.3):
+        world.retire()
+    clock.run(clock.now + LOST_S)
+    world.counts["restore"] += 1
+    world.retired_s.clear()  # the operator must retire them again
+    world.restore(backup, down_s)
+    stayers = [node for node in world.living() if node not in leavers]
+    fate = rng.choice(["run", "late", "restart", "dead"])
+    if fate == "dead" and 2 * len(leavers) > len(nodes):
+        fate = "late"  # nothing that is left could tell this from an outage
+    clock.note("fault", "restore", f"{down_s:.1f}", "empty" * (backup is empty), fate)
+    for node in stayers:
+        late_s = down_s + rng.choice([rng.random(), 1]) * (LEASE_OVER_S - 1.25)
+        if fate == "dead" or node.address in [leaver.address for leaver in leavers]:
+            node.alive = False
+        elif fate == "restart":
+            world.restart(node, late_s, with_blocks=True)
+        elif fate == "late":
+            node.cut_until_s = clock.now + late_s
+    for node in leavers:
+        clock.after(down_s + rng.random(), world.start, node, True)
+        clock.at(STORM_S + 4, world.start, node, True)
+    clock.run(STORM_S + CALM_S)
+    _require_fair_shares(world)
+    _require_service(world, "the store did not come back after a restore")
+
+
+def nuisance(world):
+    """Faults that must neither change the map nor lose a block."""
+    clock, rng = world.clock, world.rng
+    clock.run(FORMED_S)
+    before = world.snapshot().map
+    _require_service(world, "the store did not form")
+    world.traffic(STORM_S, writes=False)
+    while clock.now < STORM_S:
+        node, seconds = rng.choice(world.living()), rng.choice([3, rng.uniform(0, 3)])
+        kind = rng.choice(["pause", "restart", "both", "planned", "all planned", "outage"])
+        clock.note("fault", kind, node.address, f"{seconds:.1f}")
+        if kind == "pause":
+            node.pause(seconds)
+        elif kind == "restart":
+            world.restart(node, seconds, with_blocks=True)
+        elif kind == "both":  # the new process is paused before it has reached etcd
+            node.alive = False
+            clock.run(clock.now + seconds + 0.5)
+            world.start(node, with_blocks=True)
+            world.nodes[-1].pause(seconds)
+        elif kind.endswith("planned"):
+            seconds = rng.uniform(0, 55)
+            for stopped in world.living() if kind == "all planned" else [node]:
+                stopped.stop_for_restart()
+                world.restart(stopped, rng.uniform(0, seconds), with_blocks=True)
+        else:  # in which a node may be away too, and return a moment after etcd
+            world.etcd.end_leases()
+            node.pause(1)
+            clock.run(clock.now + 1)
+            seconds = rng.choice([seconds, 60])
+            world.restore(world.etcd.backup(), seconds)  # nothing is lost, and leases start again
+            seconds += 3 if seconds >= 3 else 1
+            node.pause(seconds)
+        clock.run(clock.now + seconds + rng.uniform(0.5, 2))
+    clock.run(clock.now + FAILOVER_S)
+    if world.snapshot().map != before or not world.everywhere(world.read, 0):
+        raise Violation("steady map", "a nuisance changed the map or lost a block")
+
+
+def _require_fair_shares(world):
+    snapshot = world.snapshot()
+    wanted = sorted({node.address for node in world.living()} - snapshot.unwanted)
+    if not is_even(snapshot.map, snapshot.capacities(wanted)):
+        raise Violation("recovery", "the living nodes have no fair shares")
+
+
+def _require_service(world, failure):
+    if not (world.everywhere(world.write) and world.everywhere(world.read, world.generation)):
+        raise Violation("recovery", failure)

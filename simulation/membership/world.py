@@ -1,0 +1,154 @@
+"""A store, its clients, and the checks on what they are served."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from math import inf
+from types import SimpleNamespace
+
+from kvpact.identity import generation_id
+from kvpact.membership.etcd import Etcd
+from kvpact.membership.lease import Applicant
+from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, RETIRED, Change
+from kvpact.membership.silences import LEASE_OVER_S
+from simulation.checks import Violation
+from simulation.clock import Clock
+from simulation.membership.etcd import Server
+from simulation.membership.node import NAME, Node
+
+BLOCKS = 24
+TRAFFIC_GAP_S = 0.04
+
+
+@dataclass
+class Written:
+    begun_s: float
+    reported_s: float
+
+
+class World:
+    def __init__(self, seed, trace=None):
+        self.clock = Clock(seed, trace)
+        self.rng, self.etcd, self.counts = self.clock.rng, Server(self.clock), Counter()
+        self.operator = self._direct()
+        self.blocks = [self.rng.randbytes(16) for _ in range(BLOCKS)]
+        self.nodes, self.maps = [], []
+        self.races_until_s = self._held_until_s = 0.0
+        self.generation, self.retired_s = 0, {}
+        self._history = defaultdict(list)
+        for _ in range(self.rng.randint(2, 5)):
+            self.join()
+
+    def _direct(self):
+        gateway = SimpleNamespace(call=lambda path, request, _: self.etcd.call(path, request))
+        return Etcd(gateway, NAME, lambda: self.clock.now)
+
+    def snapshot(self):
+        return self.operator.snapshot()
+
+    def living(self):
+        return [node for node in self.nodes if node.alive]
+
+    def join(self, address=None):
+        """With an `address`, another machine claims it."""
+        number, capacity = len(self.nodes), self.rng.choice([1, 1, 2])
+        self.nodes.append(Node(self, Applicant(address or f"n{number}", f"s{number}", capacity)))
+
+    def start(self, node, with_blocks):
+        """Only the last process at a socket has a successor."""
+        same = [other for other in self.nodes if other.applicant == node.applicant]
+        if same[-1] is node and not node.alive:
+            self.nodes.append(Node(self, node.applicant, node.directory if with_blocks else None))
+
+    def restart(self, node, down_s, with_blocks):
+        node.alive = False
+        self.clock.after(down_s, self.start, node, with_blocks)
+
+    def drain(self, node):
+        self.operator.commit(Change(put={DRAIN + node.address: b""}))
+
+    def retire(self):
+        key = RETIRED + generation_id(str(self.generation)).hex()
+        self.operator.commit(Change(put={key: b"", LAST_RETIRED: b""}))
+        self.retired_s[self.generation] = self.clock.now + LEASE_OVER_S
+        self.generation += 1
+
+    def restore(self, backup, down_s):
+        self.etcd.down_until_s = self.clock.now + down_s
+        self.etcd.restore(backup)
+        self.operator = self._direct()
+
+    def race(self, request):
+        """An aimed fault: evictions are held on their way while the victim gets through again.
+        Returns how long this request is held."""
+        now, steps = self.clock.now, request.get("success", ())
+        if now > self.races_until_s or len(steps) < 2:
+            return 0
+        deleted = tuple(step.get("request_delete_range", {}).get("key") for step in steps)
+        victims = [
+            n for n in self.living() if f"/kvpact/{NAME}/{NODES}{n.address}".encode() in deleted
+        ]
+        if victims and self._held_until_s < now and self.clock.chance(0.6):
+            self.counts["race"] += 1
+            self._held_until_s = now + self.rng.uniform(0, 3)
+            for victim in victims:
+                victim.slow_until_s = victim.cut_until_s = victim.stale_until_s = 0.0
+        return max(0, self._held_until_s - now) if victims else 0
+
+    def traffic(self, until_s, writes):
+        """Some clients have the current map, and some any older one."""
+        rng, current = self.rng, self.snapshot().map
+        if current and [current] != self.maps[-1:]:
+            self.maps.append(current)
+            self.counts["maps"] += 1
+            self.clock.note("map", current.version, current.era[:4], current.shares())
+        self._check_one_owner()
+        for block in rng.sample(self.blocks, 4) if self.maps else ():
+            if node := self._owner(rng.choice([self.maps[-1], rng.choice(self.maps)]), block):
+                action = self.write if writes and self.clock.chance(0.4) else self.read
+                node.soon(rng.random() / 100, action, node, block, self.clock.now)
+        if self.clock.now < until_s:
+            self.clock.after(TRAFFIC_GAP_S, self.traffic, until_s, writes)
+
+    def write(self, node, block, begun_s):
+        """A block's id covers its generation, as in an executor."""
+        if name := self._name(node, block, self.generation):
+            written = node.directory.blocks[name] = Written(begun_s, self.clock.now)
+            self._history[block, self.generation].append(written)
+            self.counts["stored"] += 1
+        return bool(name)
+
+    def read(self, node, block, begun_s, generation=None):
+        generation = self.rng.randint(0, self.generation) if generation is None else generation
+        if not (served := node.directory.blocks.get(self._name(node, block, generation))):
+            return False
+        for other in self._history[block, generation]:
+            if served.reported_s < other.begun_s and other.reported_s < begun_s:
+                raise Violation("one write", f"{node.address} served a replaced write")
+        if begun_s > self.retired_s.get(generation, inf):
+            raise Violation("retired", f"{node.address} served generation {generation}")
+        self.counts["hit"] += 1
+        return True
+
+    def everywhere(self, action, *args):
+        """Whether the action succeeds now for every block, by the current map."""
+        store_map = self.snapshot().map
+        owners = [(self._owner(store_map, block), block) for block in self.blocks]
+        return all(node and action(node, block, self.clock.now, *args) for node, block in owners)
+
+    def _name(self, node, block, generation):
+        if generation_id(str(generation)) in node.directory.retired:
+            return b""
+        return node.fence.names([block[:-1] + bytes([generation])])[0]
+
+    def _owner(self, store_map, block):
+        """Any process that has the address, as a client's link may be an old one."""
+        index = int.from_bytes(block, "little") % len(store_map.owners)
+        address = store_map.nodes[store_map.owners[index]]
+        return self.rng.choice([n for n in self.living() if n.address == address] or [None])
+
+    def _check_one_owner(self):
+        nodes = self.living()
+        for names in zip(*(node.fence.names(self.blocks) for node in nodes), strict=True):
+            if len(names) - names.count(b"") > 1:
+                owners = [node.address for node, name in zip(nodes, names, strict=True) if name]
+                raise Violation("one owner", f"{owners} serve one block at {self.clock.now:.2f}")

@@ -1,0 +1,186 @@
+"""Calls to etcd's JSON gateway. Every call blocks, so executors and nodes make them from a thread.
+
+Whatever goes wrong, and whatever answers in etcd's place, the caller sees an `EtcdError`.
+"""
+
+import http.client
+import random
+import ssl
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from typing import Any, Protocol, TypeVar
+
+from msgspec import DecodeError, Struct, json
+
+from kvpact.membership.location import Location, login, tls_files
+from kvpact.wire.address import split_address
+
+TIMEOUT_S = 1.0
+LOGIN_TIMEOUT_S = 5.0  # etcd hashes the password slowly, and a fleet may log in at once
+MAX_REPLY_BYTES = 64 << 20
+
+_FAILURES = (OSError, http.client.HTTPException, DecodeError, ValueError, RecursionError)
+
+Request = Mapping[str, Any]  # bytes in it go as base64
+R = TypeVar("R")
+
+
+class EtcdError(ConnectionError):
+    """The call may or may not have taken effect. The next one goes to another member."""
+
+
+class Header(Struct, frozen=True):
+    revision: int
+    cluster_id: str = ""
+
+
+class Pair(Struct):
+    key: bytes
+    mod_revision: int
+    value: bytes = b""
+
+
+class Range(Struct):
+    kvs: list[Pair] = []
+    count: int = 0  # of all keys in the range, whatever the limit
+
+
+class Result(Struct):
+    response_range: Range | None = None
+
+
+class Transacted(Struct):
+    header: Header
+    succeeded: bool = False
+    responses: list[Result] = []
+
+
+class Granted(Struct):
+    ID: int
+
+
+class Event(Struct):
+    kv: Pair
+    type: str = "PUT"
+
+
+class Notice(Struct):
+    events: list[Event] = []
+    canceled: bool = False
+    cancel_reason: str = ""
+
+
+class Streamed(Struct):
+    result: Notice
+
+
+class _LoggedIn(Struct):
+    token: str
+
+
+class _Failure(Struct):
+    message: str
+
+
+class Gateway(Protocol):
+    def call(self, path: str, request: Request, reply: type[R]) -> R: ...
+
+    def watch(self, request: Request, quiet_s: float) -> Iterator[Event]: ...
+
+
+class _TokenError(http.client.HTTPException):
+    """etcd has forgotten the token, or its users have changed since."""
+
+
+class Client:
+    def __init__(self, location: Location) -> None:
+        self._endpoints = random.sample(location.endpoints, len(location.endpoints))
+        self._connection: http.client.HTTPConnection | None = None
+        self._login = login()
+        self._token = ""
+
+    def call(self, path: str, request: Request, reply: type[R]) -> R:
+        with self._member():
+            try:
+                response = self._post_as_user(path, request, TIMEOUT_S)
+            except _TokenError:
+                response = self._post_as_user(path, request, TIMEOUT_S)
+            return json.decode(response.read(MAX_REPLY_BYTES), type=reply, strict=False)
+
+    def watch(self, request: Request, quiet_s: float) -> Iterator[Event]:
+        """The latest event of each notice, until `quiet_s` pass with none. A member that is cut
+        off looks just as quiet, so the next call goes to another."""
+        with self._member(), suppress(TimeoutError):
+            response = self._post_as_user("watch", {"create_request": request}, quiet_s)
+            while True:
+                if not (line := response.readline(MAX_REPLY_BYTES)):
+                    raise http.client.HTTPException("it closed the watch")
+                notice = json.decode(line, type=Streamed, strict=False).result
+                if notice.canceled:
+                    raise http.client.HTTPException(notice.cancel_reason or "it ended the watch")
+                yield from notice.events[-1:]
+        self._next_member()
+
+    def _post_as_user(
+        self, path: str, request: Request, timeout_s: float
+    ) -> http.client.HTTPResponse:
+        if self._login and not self._token:
+            user = {"name": self._login[0], "password": self._login[1]}
+            reply = self._post("auth/authenticate", user, LOGIN_TIMEOUT_S).read(MAX_REPLY_BYTES)
+            self._token = json.decode(reply, type=_LoggedIn).token
+        return self._post(path, request, timeout_s)
+
+    def _post(self, path: str, request: Request, timeout_s: float) -> http.client.HTTPResponse:
+        connection = self._connection = self._connection or _connect(self._endpoints[0])
+        if connection.sock is None:
+            connection.connect()
+        connection.sock.settimeout(timeout_s)
+        headers = {"Authorization": self._token} if self._token else {}
+        connection.request("POST", f"/v3/{path}", json.encode(request), headers)
+        response = connection.getresponse()
+        if response.status == http.HTTPStatus.OK:
+            return response
+        message = _message(response)
+        if self._token and ("auth token" in message or "auth store" in message):
+            self._token = ""
+            raise _TokenError(message)
+        if "user name is empty" in message:
+            message = "it wants a user: set KVPACT_ETCD_USER and KVPACT_ETCD_PASSWORD"
+        raise http.client.HTTPException(message)
+
+    @contextmanager
+    def _member(self) -> Iterator[None]:
+        try:
+            yield
+        except _FAILURES as error:
+            endpoint = self._endpoints[0]
+            self._next_member()
+            cause = getattr(error, "strerror", None) or str(error)
+            if isinstance(error, DecodeError):
+                cause = f"its reply is not etcd's ({cause})"
+            cause = "".join(filter(str.isprintable, cause))[:200]
+            raise EtcdError(f"etcd at {endpoint}: {cause}") from None
+
+    def _next_member(self) -> None:
+        if self._connection:
+            self._connection.close()
+        self._connection = None
+        self._endpoints.append(self._endpoints.pop(0))
+
+
+def _connect(endpoint: str) -> http.client.HTTPConnection:
+    authority, certificate, key = tls_files()
+    if not (authority or certificate):
+        return http.client.HTTPConnection(*split_address(endpoint), timeout=TIMEOUT_S)
+    context = ssl.create_default_context(cafile=authority)
+    if certificate:
+        context.load_cert_chain(certificate, key)
+    return http.client.HTTPSConnection(*split_address(endpoint), timeout=TIMEOUT_S, context=context)
+
+
+def _message(response: http.client.HTTPResponse) -> str:
+    body = response.read(MAX_REPLY_BYTES)
+    try:
+        return json.decode(body, type=_Failure).message
+    except (DecodeError, UnicodeError):  # from a proxy, or from the gateway itself
+        return f"{response.status} {response.reason}: {body[:200].decode(errors='replace')}"

@@ -1,0 +1,119 @@
+"""When the map changes. Snapshots go in and transactions come out: no I/O, no clock.
+
+No two nodes serve a range at once, because a range moves in one of two ways:
+
+- By word. Its new owner waits until every giver's record says that it has applied that map.
+- By eviction, once the owner has certainly stopped serving (see `silences`). The transaction
+  fails if the owner's record has changed meanwhile.
+
+Several nodes edit at once, and a compare-and-swap on the map picks one proposal.
+"""
+
+from math import inf
+from random import Random
+
+from kvpact.membership import storemap
+from kvpact.membership.registry import MAP, NODES, OPENED, Change, Snapshot
+from kvpact.membership.silences import Silences
+from kvpact.membership.storemap import StoreMap
+
+STEP_GAP_S = 1.0
+PROBATION_S = 5.0  # how long an evicted node must stay alive to be let back in
+MAX_VICTIMS = 100  # etcd allows 128 operations in a transaction
+MAX_NAMED = 8  # nodes in one line of the log
+
+
+class MapEditor:
+    def __init__(self, silences: Silences, rng: Random) -> None:
+        self.busy = False  # ranges are moving, so the next snapshot is wanted soon
+        self._silences, self._rng = silences, rng
+        self._step_s = -inf
+        self._stepped_from: object = None
+        self._at_rest: object = None  # the last state from which no step could be made
+
+    def propose(self, snapshot: Snapshot, now: float) -> Change | None:
+        """For a node that holds a lease by this whole snapshot."""
+        current = snapshot.map
+        if (start := current.version if current else snapshot.alive) != self._stepped_from:
+            self._stepped_from, self._step_s = start, now + STEP_GAP_S
+        self.busy = True
+        if current is None:
+            return self._create(snapshot) if now >= self._step_s else None
+        wanted = snapshot.capacities(self._wanted(snapshot, current))
+        if eviction := self._evict(snapshot, current, wanted):
+            return eviction
+        if not snapshot.handed_over:
+            return _open(snapshot, current)
+        silent = {n for n in current.nodes if n not in snapshot.alive or n in snapshot.waiting}
+        state = (current.version, current.stamps[-1:], wanted, silent)
+        self.busy = state != self._at_rest
+        if not self.busy or now < self._step_s:
+            return None
+        if new := storemap.step(current, wanted, silent, self._rng):
+            return _publish(snapshot, new, _purpose(current, new, wanted))
+        self._at_rest = state
+        return None
+
+    def _create(self, snapshot: Snapshot) -> Change | None:
+        """Nodes that start together share the first map, with no ramp."""
+        if nodes := sorted(snapshot.alive - snapshot.unwanted):
+            first = storemap.first_map(snapshot.capacities(nodes), self._rng)
+            return _publish(snapshot, first, "the store is new")
+        return None
+
+    def _wanted(self, snapshot: Snapshot, current: StoreMap) -> list[str]:
+        """Who should own ranges. The last member cannot be drained."""
+        newcomers = [
+            node
+            for node in snapshot.records
+            if node in snapshot.alive
+            and node not in snapshot.waiting
+            and (node not in current.lost or self._silences.alive_s(node) > PROBATION_S)
+        ]
+        return sorted({*current.nodes, *newcomers} - snapshot.unwanted or current.nodes)
+
+    def _evict(
+        self, snapshot: Snapshot, current: StoreMap, wanted: dict[str, int]
+    ) -> Change | None:
+        planned = {n: r.away_s for n, r in snapshot.records.items() if n not in snapshot.unwanted}
+        stopped = self._silences.stopped()
+        victims = [n for n in stopped if stopped[n] > planned.get(n, 0)][:MAX_VICTIMS]
+        if not victims:
+            return None
+        living = [node for node in wanted if node in snapshot.alive]
+        members = set(current.nodes)
+        heirs = [node for node in living if node in members] or living or snapshot.editors
+        new = storemap.evict(current, victims, snapshot.capacities(heirs), self._rng)
+        records = tuple(NODES + node for node in victims)
+        return Change(
+            snapshot.unchanged(MAP, *records),
+            {MAP: storemap.encode_map(new)},
+            records,
+            f"map {new.version}: the lease of {_listed(victims)} ran out",
+        )
+
+
+def _open(snapshot: Snapshot, current: StoreMap) -> Change | None:
+    """A giver with no record was evicted, and one that is away said that it has stopped."""
+    records = [snapshot.records[node] for node in current.givers if node in snapshot.records]
+    if all(record.applied >= current.handover or record.away_s for record in records):
+        return Change(snapshot.unchanged(MAP), {OPENED: b"%d" % current.handover})
+    return None
+
+
+def _publish(snapshot: Snapshot, new: StoreMap, cause: str) -> Change:
+    put = {MAP: storemap.encode_map(new)}
+    delete = () if snapshot.map else (OPENED,)
+    return Change(snapshot.unchanged(MAP), put, delete, f"map {new.version}: {cause}")
+
+
+def _purpose(old: StoreMap, new: StoreMap, wanted: dict[str, int]) -> str:
+    before, after = old.shares(), new.shares()
+    leaving = [f"{node} drains" for node in old.nodes if node not in wanted]
+    gaining = [f"{node} joins" for node in after if after[node] > before.get(node, -1)]
+    return _listed(leaving or (gaining if len(old.owners) == len(new.owners) else []))
+
+
+def _listed(items: list[str]) -> str:
+    more = f" and {len(items) - MAX_NAMED} more" if len(items) > MAX_NAMED else ""
+    return ", ".join(items[:MAX_NAMED]) + more or "the ranges are split"

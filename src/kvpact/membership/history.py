@@ -1,0 +1,90 @@
+"""How nodes notice that etcd has gone back in time. Pure: no I/O and no clock.
+
+A restored etcd can show a node owning ranges that have since been written elsewhere. To a node
+that was away all along it looks like an etcd that was merely down, so only other nodes can tell:
+
+- Every node keeps a `Memory` of the latest map that it served by, in its data directory too. One
+  that finds etcd without that map stops the store, and a new era begins with every range empty.
+- A node that starts, or was out of touch for a whole lease, serves nothing until a node that holds
+  a lease has vouched for this etcd.
+- If none holds a lease, the first waiting node calls the roll. The era goes on only if more than
+  half of the members remember it and miss nothing.
+"""
+
+from collections.abc import Collection
+from random import Random
+
+from msgspec import Struct
+
+from kvpact.membership import storemap
+from kvpact.membership.registry import MAP, NODES, OPENED, RESTORED, WAITING, Change, Snapshot
+from kvpact.membership.silences import LEASE_OVER_S
+
+MAX_ERAS = 16
+
+
+class Memory(Struct, frozen=True):
+    eras: tuple[str, ...] = ()  # that the node has served in; the latest is last
+    version: int = 0
+    stamp: int = 0
+    retired: int = 0  # how many generations
+
+    def after(self, snapshot: Snapshot) -> "Memory":
+        current = snapshot.map
+        if current is None or not current.era:
+            return self
+        eras = tuple(dict.fromkeys((*self.eras, current.era)))[-MAX_ERAS:]
+        return Memory(eras, current.version, current.stamps[-1], len(snapshot.retired))
+
+    def contradicts(self, snapshot: Snapshot) -> bool:
+        """Whether etcd lacks something that the node has seen in it. An era that is new to the
+        node began empty, so nothing from before it matters."""
+        current = snapshot.map
+        if current is None or not current.era:
+            return bool(self.eras)
+        if self.eras[-1:] != (current.era,):
+            return current.era in self.eras
+        age = current.version - self.version
+        forked = 0 <= age < len(current.stamps) and current.stamps[-1 - age] != self.stamp
+        return age < 0 or forked or len(snapshot.retired) < self.retired
+
+
+def close_roll_call(snapshot: Snapshot, caller: str, waited_s: float, rng: Random) -> Change | None:
+    """The change that lets `caller` serve, and so vouch for the others; None while it must wait.
+
+    Absent members get a whole lease to appear, since they may be the only ones that know better.
+    By then any lease from a lost etcd has ended too.
+    """
+    current, call = snapshot.map, snapshot.records[caller].incarnation
+    present = {node for node, answer in snapshot.waiting.items() if answer.caller == call}
+    members = current.nodes if current else ()
+    absent = [node for node in members if node not in present]
+    if not present >= snapshot.alive or (
+        (absent or snapshot.restored) and waited_s <= LEASE_OVER_S
+    ):
+        return None
+    witnesses = [node for node in members if node in present and snapshot.waiting[node].remembers]
+    expect = snapshot.unchanged(MAP, RESTORED, NODES + caller)
+    delete = (WAITING + caller, RESTORED, *(() if current else (OPENED,)))
+    if snapshot.restored:
+        cause = "etcd has gone back in time, so every range starts empty"
+        if current:
+            new = storemap.begin_era(current, rng)
+        else:
+            new = storemap.first_map(snapshot.capacities(sorted(present)), rng)
+    elif current is None or (2 * len(witnesses) > len(members) and current.era):
+        return Change(expect, delete=delete)
+    elif 2 * len(witnesses) > len(members):
+        new, cause = storemap.begin_era(current, rng, keep_blocks=True), "the map is upgraded"
+    elif waited_s <= _expected_s(snapshot, absent):
+        return None
+    else:
+        new = storemap.begin_era(current, rng)
+        cause = "too few nodes can show that etcd is current, so every range starts empty"
+    return Change(expect, {MAP: storemap.encode_map(new)}, delete, f"map {new.version}: {cause}")
+
+
+def _expected_s(snapshot: Snapshot, absent: Collection[str]) -> float:
+    """How long nodes that stopped for a planned restart may take to come back."""
+    records = [snapshot.records[node] for node in absent if node in snapshot.records]
+    return max((record.away_s for record in records), default=-1)

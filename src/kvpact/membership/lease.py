@@ -1,0 +1,188 @@
+"""What one node may serve, and until when. Snapshots go in and transactions come out: no I/O and
+no clock.
+
+A node serves by the last snapshot that showed it alive and not waiting, for LEASE_S from when it
+asked for that snapshot. `editor` says why no other node serves its ranges meanwhile, and `history`
+why the snapshot can be believed.
+
+    unregistered --registers--> waiting --is vouched for--> serving --is drained--> ended
+         ^------- a lease's time without a snapshot, an eviction, or a restored etcd
+"""
+
+from math import inf
+from random import Random
+from typing import NamedTuple
+
+from msgspec import json, structs
+
+from kvpact.membership import storemap
+from kvpact.membership.editor import MapEditor
+from kvpact.membership.fence import Lease, salts_of
+from kvpact.membership.history import Memory, close_roll_call
+from kvpact.membership.registry import (
+    ALIVE,
+    MAP,
+    MAX_VOUCHED,
+    NODES,
+    RESTORED,
+    WAITING,
+    Change,
+    Record,
+    Snapshot,
+    Waiting,
+)
+from kvpact.membership.silences import LEASE_S, Silences
+
+RESTART_S = 60.0  # how long a node that stops for a planned restart keeps its ranges
+
+
+class Applicant(NamedTuple):
+    """What a node says of itself."""
+
+    address: str
+    socket_id: str
+    capacity_bytes: int
+
+
+class LeaseKeeper:
+    def __init__(self, node: Applicant, memory: Memory, resumed: bool, rng: Random) -> None:
+        """`resumed` says that the node has its predecessor's blocks, and `memory` is then that
+        process's last."""
+        self.lease = Lease()
+        self.memory = memory  # must be saved before `lease` is put into force
+        self.obstacle = "it has not reached etcd"  # why the last snapshot gave no lease
+        self.registered = False  # its key under ALIVE should be kept alive
+        self.busy = False  # the next snapshot is wanted soon
+        self.reads_all = False  # the next snapshot should be whole
+        self.leaving = False  # it was drained while this process ran
+        self.drained = False  # and etcd has been told, so the process should end
+        self._node, self._resumed, self._rng = node, resumed, rng
+        self._silences = Silences()
+        self._editor = MapEditor(self._silences, rng)
+        self._incarnation = ""  # of a registration since which the node has stayed in touch
+        self._has_served = False
+        self._asked_s = -inf
+        self._restored_revision = 0
+        self._salted: tuple[object, ...] = ()  # what the salts below were made from
+        self._salts = self.lease.salts
+
+    def observe(self, snapshot: Snapshot, asked_s: float, now: float) -> Change | None:
+        """Put `lease` into force before making the change."""
+        address, record = self._node.address, snapshot.records.get(self._node.address)
+        self._silences.note(snapshot, now)
+        restored_revision = snapshot.revisions.get(RESTORED, 0)
+        gone_back = self.memory.contradicts(snapshot) and not restored_revision
+        if (
+            now - self._asked_s > LEASE_S
+            or restored_revision > self._restored_revision
+            or gone_back
+        ):
+            self._incarnation, self.lease = "", Lease()
+        self._asked_s, self._restored_revision = asked_s, restored_revision
+        self.registered = self.busy = False
+        self.reads_all = address in snapshot.editors or address == min(snapshot.waiting, default="")
+        if gone_back:
+            self.obstacle = "etcd has gone back in time"
+            cause = "etcd has gone back in time, so the store stops"
+            return Change(snapshot.unchanged(MAP, RESTORED), {RESTORED: b""}, cause=cause)
+        if address in snapshot.unwanted and not (snapshot.map and address in snapshot.map.nodes):
+            return self._stay_out(snapshot, record)
+        if not (record and record.incarnation == self._incarnation and address in snapshot.alive):
+            return self._register(snapshot, record, now)
+        if address in snapshot.waiting:
+            return self._wait(snapshot)
+        if snapshot.restored:  # a word that was given before it counts for nothing
+            return self._register(snapshot, record, now)
+        return self._serve(snapshot, record, asked_s, now)
+
+    def _stay_out(self, snapshot: Snapshot, record: Record | None) -> Change | None:
+        """Only the process that was drained ends, so that a supervisor's next one stays up."""
+        address, self.lease = self._node.address, Lease()
+        self.obstacle = f"it was drained; `kvpact drain --undo {address}` lets it join again"
+        self.leaving = self._has_served
+        self.drained = self.leaving and not (record and record.socket_id == self._node.socket_id)
+        if record and record.socket_id == self._node.socket_id:
+            keys = (NODES + address, ALIVE + address, WAITING + address)
+            return Change(snapshot.unchanged(MAP, NODES + address), delete=keys)
+        return None
+
+    def _register(self, snapshot: Snapshot, old: Record | None, now: float) -> Change | None:
+        address, socket_id, capacity_bytes = self._node
+        takes_over = old is not None and old.socket_id != socket_id
+        if takes_over and address not in self._silences.stopped():
+            self.obstacle = f"a node on another machine or socket is registered as {address}"
+            return None
+        self.obstacle = "it is registering in etcd"
+        self._silences.forget()
+        put = {ALIVE + address: b""}
+        if old and old.incarnation == self._incarnation and now < self.lease.until_s:
+            record = old  # etcd dropped the key too soon; the node serves on meanwhile
+        else:
+            self._incarnation, self.lease = self._rng.randbytes(12).hex(), Lease()
+            # A data directory resumes only if it was the last to serve this socket.
+            contents_id = old.contents_id if old and not takes_over else self._incarnation
+            version = snapshot.map.version if snapshot.map else 0
+            record = Record(self._incarnation, socket_id, contents_id, version, capacity_bytes)
+            put[WAITING + address] = json.encode(Waiting("", self._remembers(snapshot)))
+        put[NODES + address] = json.encode(record)
+        if takes_over and snapshot.map:  # so that a backup from before it is noticed
+            new = storemap.next_version(snapshot.map, self._rng)
+            put[MAP] = storemap.encode_map(new)
+            cause = f"map {new.version}: another machine has become {address}"
+            return Change(snapshot.unchanged(MAP, NODES + address), put, cause=cause)
+        return Change(snapshot.unchanged(MAP, NODES + address), put)
+
+    def _wait(self, snapshot: Snapshot) -> Change | None:
+        """The first waiting node calls the roll once nobody is left to vouch; the others answer."""
+        address, first = self._node.address, min(snapshot.waiting)
+        self.lease, self.registered, self.busy = Lease(), True, True
+        self.obstacle = "it waits for other nodes to confirm that etcd is current"
+        calls = address == first and snapshot.whole and snapshot.alive.issubset(snapshot.waiting)
+        caller = self._incarnation if calls else snapshot.waiting[first].caller
+        answer = Waiting(caller, self._remembers(snapshot))
+        if caller and answer != snapshot.waiting[address]:
+            key = WAITING + address
+            return Change(snapshot.unchanged(key, NODES + address), {key: json.encode(answer)})
+        if calls:
+            return close_roll_call(snapshot, address, self._silences.alive_s(address), self._rng)
+        return None
+
+    def _remembers(self, snapshot: Snapshot) -> bool:
+        era = snapshot.map.era if snapshot.map else None
+        return self._resumed if era == "" else self.memory.eras[-1:] == (era,)
+
+    def _serve(
+        self, snapshot: Snapshot, record: Record, asked_s: float, now: float
+    ) -> Change | None:
+        address, current = self._node.address, snapshot.map
+        salted = (current, address, record.contents_id, snapshot.handed_over)
+        if salted != self._salted:
+            self._salted, self._salts = salted, salts_of(*salted)
+        self.lease, self.memory = Lease(asked_s + LEASE_S, self._salts), self.memory.after(snapshot)
+        self.obstacle, self.registered, self._has_served, self.leaving = "", True, True, False
+        self.busy = current is None or not snapshot.handed_over
+        if current and address in current.givers and record.applied < current.handover:
+            applied = json.encode(structs.replace(record, applied=current.version))
+            return Change(snapshot.unchanged(NODES + address), {NODES + address: applied})
+        if snapshot.whole and address in snapshot.editors:
+            change = self._editor.propose(snapshot, now)
+            self.busy |= self._editor.busy
+            if change:
+                return change
+        return _vouch(snapshot)
+
+
+def _vouch(snapshot: Snapshot) -> Change | None:
+    keys = tuple(WAITING + node for node in list(snapshot.waiting)[:MAX_VOUCHED])
+    return Change(snapshot.unchanged(*keys), delete=keys) if keys else None
+
+
+def keep_ranges(snapshot: Snapshot, node: Applicant, away_s: float) -> Change | None:
+    """Starts the count towards the node's eviction again, and makes it `away_s` longer. No process
+    may be serving at the node's socket. A node that is to be drained gets no more time."""
+    key, record = NODES + node.address, snapshot.records.get(node.address)
+    if not record or record.socket_id != node.socket_id or node.address in snapshot.unwanted:
+        return None
+    record = structs.replace(record, incarnation="stopped", away_s=max(record.away_s, away_s))
+    gone = (ALIVE + node.address, WAITING + node.address)
+    return Change(snapshot.unchanged(key), {key: json.encode(record)}, gone)

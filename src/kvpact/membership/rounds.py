@@ -1,0 +1,57 @@
+"""A node's loop over etcd. The simulation runs it as it is, with a clock and an etcd of its own."""
+
+import logging
+from collections.abc import Callable
+from math import inf
+
+from kvpact.membership.client import EtcdError
+from kvpact.membership.etcd import Etcd
+from kvpact.membership.lease import LeaseKeeper
+from kvpact.membership.registry import Snapshot
+
+IDLE_GAP_S = 0.4
+BUSY_GAP_S = 0.05
+MAX_GAP_S = 0.8  # well within the time for which etcd keeps a silent node's key
+ROUNDS_A_SECOND = 1250  # of all nodes together; a larger store has longer gaps
+
+log = logging.getLogger(__name__)
+
+
+class Rounds:
+    def __init__(
+        self,
+        etcd: Etcd,
+        keeper: LeaseKeeper,
+        address: str,
+        clock: Callable[[], float],
+        enforce: Callable[[Snapshot], None],
+    ) -> None:
+        """`enforce` returns once the keeper's memory is saved and its lease is in force."""
+        self.trouble = keeper.obstacle  # why the last round gave no lease
+        self._etcd, self._keeper, self._address = etcd, keeper, address
+        self._clock, self._enforce = clock, enforce
+        self._kept_s = -inf
+        self._least_gap_s = 0.0
+
+    def run_one(self) -> float:
+        """Returns how long to wait until the next."""
+        try:
+            busy = self._round()
+        except EtcdError as error:
+            self.trouble, busy = str(error), self._clock() < self._keeper.lease.until_s
+        return max(BUSY_GAP_S if busy else IDLE_GAP_S, self._least_gap_s)
+
+    def _round(self) -> bool:
+        keeper, asked_s = self._keeper, self._clock()
+        snapshot = self._etcd.snapshot(None if keeper.reads_all else self._address)
+        change = keeper.observe(snapshot, asked_s, self._clock())
+        self.trouble = keeper.obstacle
+        self._enforce(snapshot)
+        crowd_gap_s = min(snapshot.alive_count / ROUNDS_A_SECOND, MAX_GAP_S)
+        self._least_gap_s = crowd_gap_s / 4 if keeper.reads_all else crowd_gap_s
+        if keeper.registered and asked_s - self._kept_s >= IDLE_GAP_S:
+            self._etcd.keep_alive()
+            self._kept_s = asked_s
+        if change and self._etcd.commit(change) and change.cause:
+            log.info("%s", change.cause)
+        return bool(change) or keeper.busy

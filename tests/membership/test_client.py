@@ -1,0 +1,156 @@
+"""Reaching etcd: over TLS, as a user, through its log, and with something else in its place."""
+
+import http.server
+import subprocess
+import threading
+import time
+
+import pytest
+from cluster import eventually
+from membership.blocks import KEYS, hits, store_all
+
+from kvpact.membership.admin import Admin
+from kvpact.membership.client import Client, EtcdError
+from kvpact.membership.etcd import Etcd
+from kvpact.membership.location import parse_location
+
+HEADER = b'{"header":{"revision":"1"},"succeeded":true}'
+NONSENSE = [
+    (502, b"<html>502 Bad Gateway</html>\n"),
+    (200, b"<html>Please log in</html>\n"),
+    (200, b""),
+    (200, b"[]\n"),
+    (200, b"null\n"),
+    (200, b'{"header":{"revision":"x"}}\n'),
+    (200, b'{"header":{"revision":"1"},"responses":[{"response_range":{"kvs":[{"key":"?"}]}}]}\n'),
+    (200, b'{"result":{"events":[{}]}}\n'),
+    (200, b'{"result":{"canceled":true}}\n'),
+    (200, b'{"error":{"message":"no leader"}}\n'),
+    (200, b'{"x":' + b"[" * 100_000),
+    (500, b'{"message":"\xff\x1b"}'),
+    (302, b""),
+    (None, b"SSH-2.0\r\n"),
+]
+
+
+def open_etcd(url):
+    location = parse_location(url)
+    return Etcd(Client(location), location.name, time.monotonic)
+
+
+@pytest.fixture(scope="module")
+def impostor():
+    """Answers the paths in `spoiled` with `reply`, and any other as an empty etcd would."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            status, body = server.reply if server.spoiled in self.path else (200, HEADER)
+            if status:
+                self.send_response(status)
+                self.end_headers()
+            self.wfile.write(body)
+            server.answered += 1
+
+        def log_message(self, *_):
+            pass
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.url, server.answered = f"etcd://127.0.0.1:{server.server_port}/s", 0
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.mark.parametrize("reply", NONSENSE, ids=range(len(NONSENSE)))
+def test_whatever_answers_in_etcds_place_is_an_etcd_error(impostor, reply):
+    etcd, impostor.reply = open_etcd(impostor.url), reply
+    for impostor.spoiled, call in [
+        ("txn", etcd.snapshot),
+        ("txn", lambda: list(etcd.follow_map(0, 5))),
+        ("watch", lambda: list(etcd.follow_map(0, 5))),
+    ]:
+        with pytest.raises(EtcdError) as raised:
+            call()
+        assert str(raised.value).isprintable()
+
+
+def test_executors_and_nodes_outlive_a_proxys_error_page(impostor, cluster):
+    impostor.spoiled, impostor.reply = "watch", NONSENSE[0]
+    (executor,) = cluster.replica(ranks=1, ready=False, store=impostor.url).ranks
+    node, before = cluster.node("1MiB", "--join", impostor.url), impostor.answered
+    eventually(lambda: impostor.answered > before + 12)
+    assert node.alive and executor.stats().executor_restarts == 0
+
+
+@pytest.mark.etcd
+def test_every_snapshot_goes_through_etcds_log_and_changes_nothing(store_alone):
+    client, etcd = Client(parse_location(store_alone.url)), open_etcd(store_alone.url)
+    before = client.call("maintenance/status", {}, dict)
+    for _ in range(5):
+        etcd.snapshot()
+    after = client.call("maintenance/status", {}, dict)
+    assert int(after["raftIndex"]) >= int(before["raftIndex"]) + 5
+    assert after["header"]["revision"] == before["header"]["revision"]
+
+
+@pytest.mark.etcd
+@pytest.mark.slow
+def test_a_store_works_with_authentication_on(store_alone, monkeypatch):
+    store = store_alone
+
+    root, prefix = Client(parse_location(store.url)), f"/kvpact/{store.name}".encode()
+    for user, right in (("root", "READWRITE"), ("node", "READWRITE"), ("rank", "READ")):
+        keys = {"permType": right, "key": prefix + b"/", "range_end": prefix + b"0"}
+        root.call("auth/user/add", {"name": user, "password": "sesame"}, dict)
+        root.call("auth/role/add", {"name": user}, dict)
+        root.call("auth/role/grant", {"name": user, "perm": keys}, dict)
+        root.call("auth/user/grant", {"user": user, "role": user}, dict)
+    root.call("auth/enable", {}, dict)
+    with pytest.raises(EtcdError, match="KVPACT_ETCD_USER"):
+        open_etcd(store.url).snapshot()
+    monkeypatch.setenv("KVPACT_ETCD_USER", "node")
+    with pytest.raises(ValueError, match="KVPACT_ETCD_PASSWORD"):
+        parse_location(store.url)
+    monkeypatch.setenv("KVPACT_ETCD_PASSWORD", "wrong")
+    with pytest.raises(EtcdError, match="authentication failed"):
+        open_etcd(store.url).snapshot()
+
+    monkeypatch.setenv("KVPACT_ETCD_PASSWORD", "sesame")
+    store.admin = Admin(parse_location(store.url))
+    store.nodes(1)
+    monkeypatch.setenv("KVPACT_ETCD_USER", "rank")
+    replica = store.replica()
+    store_all(replica, "a")
+    monkeypatch.setenv("KVPACT_ETCD_USER", "node")
+    store.members[0].kill()  # which ends every token
+    store.members[0].start()
+    newcomer = store.node()
+    store.admin.wait_even(2, 30)
+    store_all(replica, "b")
+    assert hits(replica, "b") == len(KEYS) and newcomer.stats().blocks
+
+
+@pytest.mark.etcd
+def test_etcd_is_reached_over_tls_with_a_client_certificate(cluster, tmp_path, monkeypatch):
+    certificate, key = tmp_path / "cert.pem", tmp_path / "key.pem"
+    make = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/O=test"]
+    make += ["-addext", "subjectAltName=IP:127.0.0.1"]
+    subprocess.run([*make, "-out", certificate, "-keyout", key], check=True, capture_output=True)
+    address = cluster.address()
+    member = cluster.add_etcd([address], tmp_path).members[0]
+    member.command = [w.replace(f"http://{address}", f"https://{address}") for w in member.command]
+    member.command += [f"--cert-file={certificate}", f"--key-file={key}", "--client-cert-auth"]
+    member.command += [f"--trusted-ca-file={certificate}"]
+    member.start()
+
+    url = f"etcd://{address}/n"
+    for name, path in (("CACERT", certificate), ("CERT", certificate), ("KEY", key)):
+        monkeypatch.setenv(f"KVPACT_ETCD_{name}", str(path))
+    assert Admin(parse_location(url)).snapshot().map is None
+    monkeypatch.delenv("KVPACT_ETCD_KEY")
+    with pytest.raises(ValueError, match="KVPACT_ETCD_KEY"):
+        parse_location(url)
+    monkeypatch.delenv("KVPACT_ETCD_CERT")
+    with pytest.raises(EtcdError):
+        open_etcd(url).snapshot()

@@ -1,0 +1,63 @@
+"""No replaced write is served when etcd goes back in time, or an address changes stores."""
+
+import shutil
+import time
+
+import pytest
+from membership.blocks import KEYS, hits, offload, settled_hits, store_all
+
+from kvpact.cli import main
+
+pytestmark = [pytest.mark.etcd, pytest.mark.slow]
+
+
+def test_a_restored_etcd_brings_back_no_replaced_write(store_alone, tmp_path):
+    """The node that returns missed everything, and the only one that knows has been restarted."""
+    store, (member,) = store_alone, store_alone.members
+    leaver, stayer = (store.node("--data-dir", tmp_path / name) for name in "ab")
+    store.admin.wait_even(2, 30)
+    replica, backup = store.replica(), tmp_path / "backup"
+    store_all(replica, "old")
+    member.pause()  # a copy of its files leaves no sign, as `etcdutl snapshot restore` might
+    shutil.copytree(tmp_path / "etcd-0", backup)
+    member.resume()
+    leaver.kill()
+    store_all(replica, "new", 30)
+
+    stayer.kill()
+    member.kill()
+    shutil.rmtree(tmp_path / "etcd-0")
+    backup.rename(tmp_path / "etcd-0")
+    member.start()
+    leaver.start()
+    late_s = time.monotonic() + 3
+    while time.monotonic() < late_s:
+        assert hits(replica, "new") == 0
+    stayer.start()
+    assert settled_hits(replica, "new", 30) == 0
+    store_all(replica, "newer")
+    assert leaver.stats().slices_in
+
+
+@pytest.mark.parametrize("same_name", [False, True], ids=["another name", "another etcd"])
+def test_a_node_of_another_store_at_a_members_address_is_not_used(
+    store, store_alone, cluster, same_name, capsys
+):
+    (node,) = store.nodes(1)
+    replica = store.replica()
+    store_all(replica, "a")
+    node.kill()
+    other = (
+        f"etcd://{store_alone.members[0].address}/{store.name}" if same_name else store.url + "x"
+    )
+    node.command[node.command.index(store.url)] = other
+    node.start()
+    store_all(store.replica(store=other, generation="g2"), "b")
+
+    probed_s = time.monotonic() + 3
+    while time.monotonic() < probed_s:
+        assert not any(offload(replica, "c").ok) and not replica.ranks[0].stats().ready
+        time.sleep(0.05)
+    assert node.stats().blocks == len(KEYS)
+    assert main(["status", "--store", store.url, "--interval", "0.05"]) == 1
+    assert "another store" in capsys.readouterr().out

@@ -1,0 +1,97 @@
+"""What an operator does to a store in etcd, and sees of it."""
+
+import json
+import re
+import time
+
+import pytest
+from cluster import eventually
+from membership.blocks import KEYS, settled_hits, store_all
+
+from kvpact.cli import main
+from kvpact.membership.etcd import ALIVE_TTL_S
+from kvpact.membership.silences import LEASE_OVER_S
+
+pytestmark = [pytest.mark.etcd, pytest.mark.slow]
+
+
+@pytest.fixture
+def status(store, capsys):
+    def look():
+        """The exit status, and each node's health."""
+        capsys.readouterr()
+        code = main(["status", "--store", store.url, "--interval", "0.05", "--json"])
+        nodes = json.loads(capsys.readouterr().out)["nodes"]
+        return code, {node["address"]: node["health"] for node in nodes}
+
+    return look
+
+
+def test_status_shows_shares_by_capacity_and_misses_a_dead_node_until_it_is_drained(
+    store, cluster, status, capsys
+):
+    large, small = (
+        cluster.node("3MiB", "--join", store.url),
+        cluster.node("1MiB", "--join", store.url),
+    )
+    store.admin.wait_even(2, 30)
+    assert main(["status", "--store", store.url, "--interval", "0.05"]) == 0
+    assert re.search(rf"{large.address} +ok +75.0%", capsys.readouterr().out)
+    small.kill()
+    assert status() == (1, {large.address: "ok", small.address: "down"})
+    eventually(lambda: small.address not in store.map.nodes, 30)
+    assert status() == (1, {large.address: "ok", small.address: "evicted"})
+    assert main(["drain", small.address, "--store", store.url]) == 0
+    assert status() == (0, {large.address: "ok"})
+    assert main(["status", "--store", store.url + "-mistyped"]) == 2
+    assert "is its name right?" in capsys.readouterr().err
+
+
+def test_a_planned_restart_of_any_nodes_keeps_their_ranges_and_blocks(store, status, tmp_path):
+    nodes = [store.node("--data-dir", tmp_path / name) for name in "abc"]
+    store.admin.wait_even(3, 30)
+    replica, before = store.replica(), store.map
+    store_all(replica, "a")
+    for node in nodes:
+        node.process.terminate()
+        assert node.process.wait(10) == 0
+    for node in nodes[:2]:
+        node.start()
+    time.sleep(ALIVE_TTL_S + LEASE_OVER_S + 2)
+    eventually(lambda: [status()[1][node.address] for node in nodes] == ["ok", "ok", "restarting"])
+    nodes[2].start()
+    assert settled_hits(replica, "a") == len(KEYS)
+    assert store.map == before and status()[0] == 0
+
+
+def test_a_drain_outlasts_restarts_until_it_is_undone(store, status, capsys):
+    stayer, leaver = store.nodes(2)
+    assert main(["drain", leaver.address, "--store", store.url]) == 0
+    assert leaver.process.wait(10) == 0
+    leaver.start()
+
+    def refusal():
+        with pytest.raises(ConnectionError) as raised:
+            leaver.stats()
+        return str(raised.value)
+
+    eventually(lambda: "kvpact drain --undo" in refusal())
+    assert leaver.alive and status() == (0, {stayer.address: "ok"})
+    assert main(["drain", "--undo", stayer.address, "--store", store.url]) == 2
+    assert f"these were: {leaver.address}" in capsys.readouterr().err
+    assert main(["drain", "--undo", leaver.address, "--store", store.url]) == 0
+    eventually(lambda: status() == (1, {stayer.address: "ok", leaver.address: "joining"}))
+    eventually(lambda: status() == (0, {stayer.address: "ok", leaver.address: "ok"}), 30)
+
+
+def test_each_map_is_logged_once_and_a_node_that_left_is_forgotten(store, capfd):
+    _, second = store.nodes(2)
+    replica = store.replica()
+    second.kill()
+    eventually(lambda: second.address not in replica.ranks[0].stats().nodes, 30)
+    second.start()
+    store.admin.wait_even(2, 60)
+    eventually(lambda: replica.ranks[0].stats().nodes.get(second.address) == 1)
+    log = capfd.readouterr().err
+    assert sorted(map(int, re.findall(r"map (\d+): \w", log))) == [*range(1, store.map.version + 1)]
+    assert re.findall(r"store node \S+ is (\w+)", log) == ["sick"]

@@ -1,0 +1,155 @@
+"""The shipped membership code under simulated faults, and the bugs that those must catch."""
+
+from dataclasses import replace
+from functools import partial
+from math import inf
+from unittest.mock import patch
+
+import pytest
+from planted import assert_caught
+
+from kvpact.membership import editor, fence, history, lease, silences, storemap
+from kvpact.membership.etcd import Etcd
+from kvpact.membership.registry import MAP, WAITING, Snapshot
+from simulation.membership import simulate
+from simulation.membership.stories import nuisance, restore, storm
+
+SEEDS_TO_CATCH_A_BUG = 150
+
+
+@pytest.mark.parametrize(
+    "seeds", [range(4), pytest.param(range(4, 60), marks=pytest.mark.slow)], ids=["few", "many"]
+)
+def test_the_promises_hold_through_membership_faults(seeds):
+    runs = [simulate(seed) for seed in seeds]
+    assert all(run["hit"] and run["stored"] for run in runs)
+    assert sum(run["maps"] for run in runs) > 2 * len(runs)
+
+
+def around(owner, name, wrapper):
+    """`wrapper` is given the real function, and then its arguments."""
+    real = getattr(owner, name)
+    return patch.object(owner, name, lambda *args, **named: wrapper(real, *args, **named))
+
+
+def lease_never_checked():
+    return around(
+        fence.Fence,
+        "apply",
+        lambda real, me, new, *rest: real(me, new._replace(until_s=inf), *rest),
+    )
+
+
+def lease_counted_from_the_reply():
+    return around(
+        lease.LeaseKeeper, "observe", lambda real, me, seen, _, now: real(me, seen, now, now)
+    )
+
+
+def lease_rests_on_a_plain_read():
+    return patch.object(Etcd, "_current_revision", lambda me: me._transact({}).header)
+
+
+def etcds_lease_is_trusted():
+    return patch.object(silences, "LEASE_OVER_S", 0)
+
+
+def eviction_ignores_a_revival():
+    def careless(real, me, snapshot, *rest):
+        change = real(me, snapshot, *rest)
+        return change and replace(change, expect=snapshot.unchanged(MAP))
+
+    return around(editor.MapEditor, "_evict", careless)
+
+
+def handover_does_not_wait():
+    return patch.object(Snapshot, "handed_over", True)
+
+
+def regained_range_keeps_its_blocks():
+    return patch.object(fence, "digest", lambda *_: b"the same")
+
+
+def second_machine_does_not_wait():
+    return around(
+        lease.LeaseKeeper,
+        "__init__",
+        lambda real, me, node, *rest: real(me, node._replace(socket_id=""), *rest),
+    )
+
+
+def retire_is_not_learned():
+    return around(
+        fence.Fence, "apply", lambda real, me, new, _, id_: real(me, new, frozenset(), id_)
+    )
+
+
+def outage_counts_as_silence():
+    return patch.object(silences.Silences, "forget", lambda me: None)
+
+
+def planned_restart_counts_as_a_crash():
+    return patch("simulation.membership.node.RESTART_S", 0)
+
+
+def going_back_is_not_noticed():
+    return patch.object(history.Memory, "contradicts", lambda *_: False)
+
+
+def returning_node_trusts_etcd():
+    def at_once(real, *args):
+        change = real(*args)
+        put = (
+            {key: value for key, value in change.put.items() if WAITING not in key}
+            if change
+            else {}
+        )
+        return change and replace(change, put=put)
+
+    return around(lease.LeaseKeeper, "_register", at_once)
+
+
+def roll_call_does_not_wait_for_the_absent():
+    return patch.object(history, "LEASE_OVER_S", -1)
+
+
+def a_minority_may_keep_the_era():
+    def same_era(real, old, rng, keep_blocks=False):
+        return storemap.next_version(old, rng) if old.era and not restored else real(old, rng)
+
+    def call(real, snapshot, *rest):
+        restored[:] = [True] * snapshot.restored
+        with around(storemap, "begin_era", same_era):
+            return real(snapshot, *rest)
+
+    restored = []
+    return around(lease, "close_roll_call", call)
+
+
+def slow(*case):
+    return pytest.param(*case, marks=pytest.mark.slow)
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize(
+    ("bug", "story", "promise"),
+    [
+        (lease_never_checked, storm, "one owner"),
+        slow(lease_counted_from_the_reply, storm, "one owner"),
+        slow(lease_rests_on_a_plain_read, storm, "one owner"),
+        (etcds_lease_is_trusted, storm, "one owner"),
+        slow(eviction_ignores_a_revival, storm, "one owner"),
+        (handover_does_not_wait, storm, "one owner"),
+        slow(regained_range_keeps_its_blocks, storm, "one write"),
+        slow(second_machine_does_not_wait, storm, "one owner"),
+        slow(retire_is_not_learned, storm, "retired"),
+        slow(outage_counts_as_silence, nuisance, "steady map"),
+        slow(planned_restart_counts_as_a_crash, nuisance, "steady map"),
+        (going_back_is_not_noticed, restore, "one write"),
+        slow(returning_node_trusts_etcd, restore, "one write"),
+        slow(roll_call_does_not_wait_for_the_absent, restore, "one write"),
+        slow(a_minority_may_keep_the_era, restore, "one write"),
+    ],
+)
+def test_a_planted_bug_is_caught(bug, story, promise):
+    assert_caught(bug, promise, partial(simulate, story=story), SEEDS_TO_CATCH_A_BUG)
