@@ -12,9 +12,9 @@ from kvpact.harness.faults.schedule import read_schedule
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History, Life
 from kvpact.harness.history.tables import DTYPES, Recorder, Table, read_tables
-from kvpact.harness.load.driver import CAUSES
+from kvpact.harness.load.recording import CAUSES
 from kvpact.harness.plan import Plan
-from kvpact.harness.workloads.requests import Chat
+from kvpact.harness.workloads import Chat
 from kvpact.linux import memfd_create
 
 PLAN = Plan(
@@ -51,27 +51,40 @@ class Story:
         more.setdefault("cause", "" if writes else "absent")
         self._operation(t.RELOAD, at, keys, verdict, replica, writes=writes, **more)
 
+    def match(self, at, keys, hits, replica=1, **more):
+        verdicts = [t.HIT] * hits + [t.MISS] * (len(keys) - hits)
+        more.setdefault("cause", "absent")
+        self._operation(t.MATCH, at, keys, verdicts, replica, **more)
+
     def _operation(self, kind, at, keys, verdict, replica, on=None, **common):
         self._next_id += 1
         for rank in range(self.plan.ranks):
             fields = {"at": at, "keys": keys, "verdict": verdict} | common
             fields |= (on or {}).get(rank, {})
             if fields["keys"]:
-                self._on_rank((replica, rank), t.op_number(kind, self._next_id), **fields)
+                self._on_rank((replica, rank), kind, **fields)
         return self._next_id
 
     def _on_rank(
-        self, who, op, at, keys, verdict, took=0.01, generation=0, cause="", writes=(), stamped=None
+        self, who, kind, at, keys, verdict, took=0.01, generation=0, cause="", writes=(), **more
     ):
+        """`more` has `stamped`, `place`, `keys_digest`, `request` and `wanted`."""
+        op = t.op_number(kind, self._next_id)
         for key in keys:
             self.add(who, Table.KEYS, op, key, 1)
-        self.add(who, Table.SUBMITS, op, us(at), 0, generation)
+        if "place" in more:
+            self.add(who, Table.PLACES, op, len(keys), more["place"])
+        wanted = more.get("wanted", (0, 0 if kind == t.OFFLOAD else len(keys)))
+        request = more.get("request", self._next_id)
+        self.add(who, Table.SUBMITS, op, us(at), 0, generation, request, 0, *wanted)
         if verdict is None:
             return
-        self.add(who, Table.VERDICTS, op, len(keys), verdict, CAUSES.index(cause))
-        self.add(who, Table.REPORTS, op, us(took), cause.startswith("refused"), generation)
+        for code in verdict if isinstance(verdict, list) else [verdict] * len(keys):
+            self.add(who, Table.VERDICTS, op, 1, code, CAUSES.index(cause) * (code < t.STORED))
+        refused, digest = cause.startswith("refused"), more.get("keys_digest", 0)
+        self.add(who, Table.REPORTS, op, us(took), refused, generation, digest)
         for position, (key, write) in enumerate(zip(keys, writes, strict=False)):
-            origin = generation if stamped is None else stamped
+            origin = more.get("stamped", generation)
             self.add(who, Table.READS, op, position, 1, write - key, origin)
 
     def add(self, who, table, *values):

@@ -17,7 +17,7 @@ from kvpact.harness.cluster.process import is_running
 from kvpact.harness.history.file import load
 
 KVPACT = [sys.executable, "-m", "kvpact"]
-SMALL = "--ranks 2 --store-nodes 2 --capacity 16MiB --slice-bytes 5000 --request-blocks 8"
+SMALL = "--ranks 2 --store-nodes 2 --capacity 16MiB --slice-bytes 5000"
 
 
 def kvpact(words, *more, expect=0):
@@ -28,7 +28,8 @@ def kvpact(words, *more, expect=0):
 
 
 def bench(words, *more):
-    return json.loads(kvpact(f"bench --json {SMALL} {words}", *more).stdout)
+    shape = "" if "--trace" in words else "--request-blocks 8"
+    return json.loads(kvpact(f"bench --json {SMALL} {shape} {words}", *more).stdout)
 
 
 @contextlib.contextmanager
@@ -42,15 +43,22 @@ def started(words, *more):
             process.kill()
 
 
-def test_a_run_is_reported_checked_and_drawn(tmp_path):
-    report = bench("--replicas 2 --seconds 1.5 --think 0.1 --history", tmp_path / "h")
+@pytest.mark.parametrize(
+    ("keys", "rules"),
+    [
+        ("", ("damaged", "unreadable", "unmatched", "other_keys")),
+        ("--plain-keys --ids none", ("damaged", "replaced", "unreadable")),
+    ],
+)
+def test_a_run_is_reported_checked_and_drawn(tmp_path, keys, rules):
+    report = bench(f"--replicas 2 --seconds 1.5 --think 0.1 {keys} --history", tmp_path / "h")
     assert report["stored_ratio"] == 1
     assert 0.5 < report["hit_ratio"] <= 1 and report["hit_per_s"] > 0
     assert report["cpu_s_per_gb"] > 0 and report["driver_cpu_s"] > 0
-    assert all(report["checks"][rule]["checked"] for rule in ("damaged", "replaced", "unreadable"))
+    assert all(report["checks"][rule]["checked"] for rule in rules)
     assert json.loads(kvpact("check --json", tmp_path / "h").stdout) == report
     kvpact("timeline", tmp_path / "h", "-o", tmp_path / "run.svg")
-    assert "reload wait" in (tmp_path / "run.svg").read_text()
+    assert "prefix hits" in (tmp_path / "run.svg").read_text()
 
 
 def test_a_trace_reloads_its_stored_prefix_and_offloads_the_rest(tmp_path):
@@ -60,6 +68,14 @@ def test_a_trace_reloads_its_stored_prefix_and_offloads_the_rest(tmp_path):
     report = bench("--replicas 2 --speed 10 --seconds 1.5 --trace", tmp_path / "t")
     assert (sum(report["series"]["stored"]), sum(report["series"]["hit"])) == (7, 5)
     assert report["hit_ratio"] == report["ideal_hit_ratio"] == 5 / 12
+
+
+def test_a_request_may_be_longer_than_an_operation(tmp_path):
+    lines = [{"timestamp": ms, "hash_ids": [*range(n)]} for ms, n in ((0, 4200), (2500, 4300))]
+    (tmp_path / "t").write_text("\n".join(map(json.dumps, lines)))
+    small = "--ranks 2 --store-nodes 2 --capacity 64MiB --slice-bytes 64"
+    series = json.loads(kvpact(f"bench --json {small} --trace", tmp_path / "t").stdout)["series"]
+    assert (sum(series["stored"]), sum(series["prefix_hits"])) == (4300, 4200)
 
 
 def test_check_fails_on_a_bad_history(story, tmp_path):
@@ -78,6 +94,7 @@ def test_check_fails_on_a_bad_history(story, tmp_path):
         ("--history /no/such/folder/h", "folder that exists"),
         ("--capacity 1MiB", "at least one block"),
         ("--capacity 900GiB --store-nodes 1000", "GiB is available"),
+        ("--workload race --mix 1:1", "--mix is for the chat or prompt workload"),
         ("--machine a", "needs --rank-machines"),
     ],
 )
@@ -132,7 +149,7 @@ def test_replicas_that_span_machines_merge_into_one_history(tmp_path):
         assert [machine.wait(60) for machine in machines] == [0, 0, 0]
     report = json.loads(kvpact("check --json", tmp_path).stdout)
     assert (report["missing_ranks"], report["stored_ratio"], report["clock_skew_ms"]) == (0, 1, 100)
-    assert report["checks"]["replaced"]["checked"] > 0
+    assert report["checks"]["unmatched"]["checked"] > 0
 
 
 @pytest.mark.slow
@@ -152,7 +169,7 @@ def test_replicas_that_span_machines_merge_into_one_history(tmp_path):
     ],
 )
 def test_a_fault_bites_and_the_replica_recovers(fault):
-    report = bench("--ranks 3 --seconds 14 --faults", f"1 {fault} for=3")
+    report = bench("--ranks 3 --seconds 14 --plain-keys --faults", f"1 {fault} for=3")
     series = report["series"]
     assert series["failed"][2] + series["refused"][2] > 0
     assert series["failed"][13] + series["refused"][13] == 0 < series["stored"][13]
@@ -182,7 +199,8 @@ def test_every_crash_point_is_reached_and_survived(tmp_path, target, points):
 def test_a_rolling_switch_empties_each_replicas_view():
     report = bench("--replicas 2 --seconds 4 --think 1 --faults", "2 switch replica:* over=1")
     assert report["faults"] == 2 and report["checks"]["old_bytes"]["checked"] > 0
-    assert report["series"]["miss"][2] > 0 < report["series"]["stored"][3]
+    series = report["series"]
+    assert series["wanted"][2] - series["prefix_hits"][2] > 0 < series["stored"][3]
 
 
 @pytest.mark.slow

@@ -1,5 +1,6 @@
 import dataclasses
 import struct
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -24,11 +25,11 @@ def test_any_rows_survive_packing(values):
 
 def test_a_journal_torn_by_a_kill_keeps_its_whole_records():
     def row(*words):
-        return struct.pack("<12q", *words, *[0] * (12 - len(words)))
+        return struct.pack(f"<{len(words)}q", *words).ljust(t.ROW_BYTES, b"\0")
 
     whole = row(Table.KEYS, 5, 1, 2) + row(Table.SUBMITS, 5, 9, 0, 0)
     tables = read_tables(whole + row(Table.VERDICTS, 5, 1, t.STORED, 0) + b"\4\0\0")
-    assert tables[Table.SUBMITS].tolist() == [(5, 9, 0, 0)]
+    assert tables[Table.SUBMITS].tolist() == [(5, 9, 0, 0, 0, 0, 0, 0)]
     assert len(tables[Table.VERDICTS]) == 0
 
 
@@ -67,6 +68,51 @@ def test_a_damaged_file_is_named(story, tmp_path, kept, message):
     path.write_bytes(path.read_bytes()[:kept])
     with pytest.raises(HarnessError, match=message):
         load(path)
+
+
+@pytest.mark.parametrize(
+    ("name", "figures"),
+    [
+        ("0.1.0-chat.kvh", (131.11, 0.53714, 0.97714, 518.98)),
+        ("0.1.0-trace.kvh", (1052.5, 0.035289, 0.039413, 28.47)),
+    ],
+)
+def test_a_history_of_the_first_release_gives_the_figures_that_it_gave_then(name, figures):
+    history = load(Path(__file__).parent / "histories" / name)
+    findings, outcomes = check_history(history)
+    report = summarize(history, outcomes, findings)
+    now = report.stored_per_s, report.hit_ratio, report.ideal_hit_ratio, report.reload_p99_ms
+    assert now == pytest.approx(figures, rel=1e-3)
+    assert findings.rules["replaced"].checked > 0 == findings.violations
+
+
+def test_prefix_hits_end_at_a_requests_first_miss_in_any_part(story):
+    story.change_plan(capacity_bytes=1 << 20)
+    writes = story.offload(1, [1, 2, 3, 4, 5, 6], place=7)
+    for part, hit in (([1, 2], True), ([3, 4], False), ([5, 6], True)):
+        story.match(2, part, 2, request=90, wanted=(1 if part[0] == 1 else 0, 2))
+        part = [key for key in part if key != 1]  # the replica holds the prompt itself
+        found = [writes[key - 1] for key in part] if hit else ()
+        story.reload(2, part, found, request=90, wanted=(0, 0))
+    history = story.history()
+    findings, outcomes = check_history(history)
+    report = summarize(history, outcomes, findings)
+    assert (report.hit_ratio, report.ideal_hit_ratio) == (1 / 5, 1)
+    assert (report.series.wanted[2], report.series.prefix_hits[2]) == (5, 1)
+
+
+def test_the_busiest_node_and_the_extra_copies(story):
+    story.change_plan(store_nodes=3, seconds=10)
+    story.offload(1, range(20), place=7)
+    for node, blocks in enumerate((12, 6, 3)):
+        story.node(0, node=node)
+        story.node(10, node=node, slices_in=3 * blocks, published=blocks, requests=10)
+    history = story.history()
+    findings, outcomes = check_history(history)
+    report = summarize(history, outcomes, findings)
+    assert report.extra_copy_ratio == pytest.approx(1 / 20)
+    assert report.busiest_node["bytes"].over_mean == pytest.approx(12 / 7)
+    assert (report.busiest_node["requests"].over_mean, len(report.busiest_node)) == (1, 2)
 
 
 def test_the_figures_of_a_small_run(story):

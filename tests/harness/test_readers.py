@@ -1,5 +1,7 @@
 """Traces and fault schedules, as people write and save them."""
 
+import json
+
 import msgspec
 import pytest
 from hypothesis import HealthCheck, given, settings
@@ -9,7 +11,7 @@ from kvpact.harness.errors import HarnessError
 from kvpact.harness.faults.actions import ACTIONS
 from kvpact.harness.faults.schedule import read_schedule
 from kvpact.harness.plan import Fault
-from kvpact.harness.workloads.trace import pace, read_trace
+from kvpact.harness.workloads.trace_file import read_trace
 
 TRACE = """\
 {"timestamp": 1000, "input_length": 5, "hash_ids": [70, 71]}
@@ -24,30 +26,72 @@ TRACE = """\
         "\ufeff" + TRACE.replace("\n", "\r\n\r\n"),
         "\n".join(reversed(TRACE.split("\n"))),
         TRACE + '{"timestamp": 0, "hash_ids": []}',
+        TRACE.replace("[70", '["c0ffee"'),
+        "[" + TRACE.strip().replace("\n", ",\n") + "]",
     ],
 )
 def test_a_trace_reads_alike_however_it_was_saved(tmp_path, saved):
     (tmp_path / "t").write_bytes(saved.encode())
-    trace = read_trace(tmp_path / "t")
-    assert [(r.due_s, r.chain) for r in trace.listed] == [(0, [0, 1]), (4, [0, 2])]
-    assert [r.due_s for r in pace(trace, 8, None).listed] == [0, 0.5]
-    assert len(pace(trace, 8, 0.4).listed) == 1
+    assert replayed(tmp_path / "t") == [(0, [0, 1]), (4, [0, 2])]
+
+
+def replayed(path, unit=None):
+    """With the blocks numbered in the order that they are first asked for."""
+    numbers, requests = {}, read_trace(path, unit).requests(0, 1, 0)
+    return [(r.due_s, [numbers.setdefault(key, len(numbers)) for key in r.chain]) for r in requests]
+
+
+def lines(*objects):
+    return "\n".join(map(json.dumps, objects))
+
+
+def test_a_bailian_trace_is_in_seconds_and_an_id_counts_only_after_the_same_prefix(tmp_path):
+    chats = {61.5: [8, 8, 9], 64.0: [8, 8, 9, 5], 65.0: [7, 8, 9]}
+    common = {"chat_id": 1, "parent_chat_id": -1}
+    (tmp_path / "t").write_text(
+        lines(*({"timestamp": s, "hash_ids": ids} | common for s, ids in chats.items()))
+    )
+    assert replayed(tmp_path / "t") == [(0, [0, 1, 2]), (2.5, [0, 1, 2, 3]), (3.5, [4, 5, 6])]
+    assert replayed(tmp_path / "t", "ms")[1][0] == pytest.approx(0.0025)
+
+
+@pytest.mark.parametrize("inner_s", [1, 11])
+@pytest.mark.parametrize(("scope", "second"), [("local", [2, 3]), ("global", [0, 1])])
+def test_agent_sessions_read_alike_from_lines_or_from_a_folder(tmp_path, inner_s, scope, second):
+    subagent = {"t": 10, "type": "subagent", "requests": [{"t": inner_s, "hash_ids": [1, 5]}]}
+    sessions = [
+        {"hash_id_scope": scope, "requests": [{"t": 0, "hash_ids": [1, 2]}, subagent]},
+        {"hash_id_scope": scope, "requests": [{"t": 3, "hash_ids": [1, 2]}]},
+    ]
+    for number, session in enumerate(sessions):
+        (tmp_path / f"{number}.json").write_text(json.dumps(session, indent=2))
+    (tmp_path / "all").write_text(lines(*sessions))
+    assert (
+        replayed(tmp_path)
+        == replayed(tmp_path / "all")
+        == [(0, [0, 1]), (3, second), (11, [0, max(second) + 1])]
+    )
+
+
+def test_a_prefix_that_many_conversations_leave_is_a_shared_prompt(tmp_path):
+    chains = [[1, 2, 10 + n] for n in range(8)] + [[5, 6, 7]] * 20 + [[1, 3]]
+    (tmp_path / "t").write_text(lines(*({"timestamp": 0, "hash_ids": ids} for ids in chains)))
+    assert [r.shared for r in read_trace(tmp_path / "t").recorded] == [2] * 8 + [0] * 20 + [1]
 
 
 @pytest.mark.parametrize(
     ("line", "message"),
     [
         (b'{"timestamp": 1, "hash_ids": [1', "line 3: .*truncated"),
-        (b'{"timestamp": 1}', "line 3: .*missing required field `hash_ids`"),
+        (b'{"timestamp": 1}', "line 3: no `hash_ids`"),
+        (b'{"delay": 1, "hash_ids": [1]}', "line 3: no `timestamp`"),
+        (b'{"requests": [{"t": 2}]}', "line 3: the request at t=2 has no `hash_ids`"),
         (b'{"timestamp": -1, "hash_ids": [1]}', "line 3: .*timestamp"),
-        (b'{"timestamp": 1, "hash_ids": ["a"]}', "line 3: Expected `int`, got `str`"),
-        (b'{"timestamp": 1, "hash_ids": [4, 4]}', "line 3: an id occurs twice"),
-        (b'{"timestamp": 1, "hash_ids": %a}' % list(range(4097)), "line 3: .*<= 4096"),
+        (b'{"timestamp": 1, "hash_ids": [0.5]}', "line 3: Expected `int . str`, got `float`"),
         (b'{"x": ' + b"[" * 100_000, "line 3"),
-        (b" " * (2 << 20), "line 3: over"),
         (b"\xff\xfe", "not UTF-8"),
     ],
-    ids=range(9),
+    ids=range(8),
 )
 def test_a_malformed_trace_gets_its_line_and_cause(tmp_path, line, message):
     (tmp_path / "t").write_bytes(TRACE.encode() + line)
@@ -108,6 +152,9 @@ def test_a_drawn_schedule_repeats_from_its_seed_and_holds_every_kind(plan):
     faults = read_schedule("random:7", plan)
     assert faults == read_schedule("random", plan, seed=7) != read_schedule("random:8", plan)
     assert len(faults) > 500
-    assert {fault.action for fault in faults} == set(ACTIONS) - {"join"}  # a drain ends in one
+    assert {fault.action for fault in faults} == set(ACTIONS) - {
+        "join",
+        "stop",
+    }  # others do as much
     assert {f.target for f in faults} == {t for action in ACTIONS.values() for t in action.targets}
     assert len(read_schedule(";".join(f"{f.at_s} {f}" for f in faults), plan)) == len(faults)

@@ -2,12 +2,25 @@ import itertools
 import random
 from collections import Counter
 
+import msgspec
 import pytest
 
 from kvpact.harness.history import tables as t
 from kvpact.harness.load.due import DueOperations
 from kvpact.harness.load.slices import Slices
-from kvpact.harness.workloads.requests import FIRST_PROMPT_KEY, Chat, Request
+from kvpact.harness.workloads import Agents, Chat, Race, Request, Script, Steps, Trace
+from kvpact.harness.workloads.requests import FIRST_PROMPT_KEY
+from kvpact.harness.workloads.trace import Recorded
+
+RECORDED = [Recorded(n / 2, [(0, 1), (1 + 9 * (n // 2), 3 + n % 2)], 1) for n in range(40)]
+WORKLOADS = [
+    Chat(2, 500),
+    Chat(2, 2000, 0.7, 160, prompts=1, prompt_blocks=200),
+    Agents(2, 5000, sessions=7),
+    Race(2, 2000),
+    Steps(2, [(5, 100), (15, 400)]),
+    Trace(RECORDED, split=3, copies=4),
+]
 
 
 def play(chat, replica, replicas, from_s, until_s):
@@ -18,13 +31,35 @@ def play(chat, replica, replicas, from_s, until_s):
 @pytest.mark.parametrize("reload_share", [0, 25 / 85, 0.95])
 def test_the_chat_offers_its_rate_and_mix(reload_share):
     requests = play(Chat(1, 1000, reload_share, think_s=0.1), 3, 24, 50, 200)
-    reloads, offloads = (sum(len(r[field]) for r in requests) for field in (2, 3))
+    reloads = sum(len(r.chain) - r.fresh for r in requests)
+    offloads = sum(len(r.chain) if r.rewrite else r.fresh for r in requests)
     assert (reloads + offloads) / 150 == pytest.approx(1000, rel=0.05)
     assert reloads / (reloads + offloads) == pytest.approx(reload_share, abs=0.015)
 
 
-def test_a_restarted_rank_finds_its_place_and_reuses_no_id():
-    chat = Chat(2, 500)
+@pytest.mark.parametrize("workload", WORKLOADS, ids=range(6))
+def test_a_block_has_one_prefix_and_was_brought_before_it_is_wanted(workload):
+    requests = [request for replica in range(3) for request in play(workload, replica, 3, 0, 20)]
+    before = {}
+    for request in sorted(requests, key=lambda request: request.due_s):
+        chain = request.chain
+        assert len(chain) <= workload.longest_request
+        if not isinstance(workload, Trace):
+            assert all(key in before for key in chain[request.shared : len(chain) - request.fresh])
+        for earlier, key in itertools.pairwise([None, *chain]):
+            assert before.setdefault(key, earlier) == earlier
+    assert len(before) < 0.9 * sum(len(request.chain) for request in requests)
+
+
+def test_copies_of_a_trace_share_its_prompt_and_nothing_else():
+    one, many = (play(Trace(RECORDED, split=3, copies=n), 0, 1, 0, 99) for n in (1, 4))
+    assert len(many) == 4 * len(one) and one[0].chain == list(range(12))
+    assert {tuple(request.chain[: request.shared]) for request in many} == {(0, 1, 2)}
+    assert max(Counter(key for request in many for key in request.chain[3:]).values()) == 2
+
+
+@pytest.mark.parametrize("chat", WORKLOADS, ids=range(6))
+def test_a_restarted_rank_finds_its_place_and_reuses_no_id(chat):
     whole, rest = play(chat, 1, 2, 0, 20), play(chat, 1, 2, 7.3, 20)
     assert rest == [request for request in whole if request.due_s >= 7.3]
     assert [request.number for request in whole] == list(range(len(whole)))
@@ -32,10 +67,10 @@ def test_a_restarted_rank_finds_its_place_and_reuses_no_id():
 
 
 def test_conversations_return_to_other_replicas_and_popularity_is_uneven():
-    chat, written, reloads, moved = Chat(3, 500), {}, Counter(), 0
+    chat, written, reloads, moved = Chat(3, 500, fixed_load=True), {}, Counter(), 0
     requests = [(r, replica) for replica in range(4) for r in play(chat, replica, 4, 0, 20)]
     for request, replica in sorted(requests, key=lambda pair: pair[0].due_s):
-        assert len(set(request.offload)) == len(request.offload) <= chat.largest_operation
+        assert len(set(request.offload)) == len(request.offload) <= chat.least_slots
         own = [key for key in request.reload if key < FIRST_PROMPT_KEY]
         moved += any(written[key] != replica for key in own)  # each was offloaded before
         reloads.update(request.reload)
@@ -44,33 +79,48 @@ def test_conversations_return_to_other_replicas_and_popularity_is_uneven():
     assert reloads[FIRST_PROMPT_KEY] > 20 * reloads.total() / len(reloads)
 
 
-@pytest.mark.parametrize("retry_blocks", [0, 50])
-def test_ranks_derive_the_same_operations_whatever_order_verdicts_come_in(retry_blocks):
-    def submitted(order_seed):
-        field = "offload" if retry_blocks else "chain"
-        requests = [Request(n, n / 8, **{field: range(n * 9, n * 9 + 6)}) for n in range(60)]
-        due = DueOperations(iter(requests), 99, 99, retry_blocks)
-        order, open_operations, seen = random.Random(order_seed), [], {k: [] for k in range(3)}
-        for tick in itertools.count():
-            due.advance(tick / 5)
-            for kind in seen:
-                while operation := due.head(kind):
-                    seen[kind].append((operation.op_id, list(operation.keys)))
-                    open_operations.append(operation)
-                    due.pop(kind)
-            if due.finished:
-                return seen
-            if open_operations:
-                done = open_operations.pop(order.randrange(len(open_operations)))
-                done.ok = [position < done.op_id % 7 for position in range(len(done.keys))]
+def submitted(plan, requests, order_seed, hits):
+    """Every kind's operations, when verdicts come in a random order."""
+    plan = msgspec.structs.replace(plan, workload=Script(requests), seconds=99)
+    due, order = DueOperations(plan, iter(requests)), random.Random(order_seed)
+    open_operations, seen = [], {kind: [] for kind in range(len(t.KINDS))}
+    for tick in itertools.count():
+        due.advance(tick / 5)
+        for kind in seen:
+            while operation := due.head(kind):
+                seen[kind].append((operation.op_id, list(operation.blocks)))
+                open_operations.append(operation)
+                due.pop(kind)
+        if due.finished:
+            return seen
+        if open_operations:
+            done = open_operations.pop(order.randrange(len(open_operations)))
+            due.ended(done, [n < hits(done.op_id) for n in range(len(done.blocks))])
 
-    seen = submitted(0)
-    assert all(submitted(seed) == seen for seed in range(1, 5))
+
+@pytest.mark.parametrize("retries", [False, True])
+def test_ranks_derive_the_same_operations_whatever_order_verdicts_come_in(plan, retries):
+    plan, field = (
+        msgspec.structs.replace(plan, naive_retries=retries),
+        ("chain", "offload")[retries],
+    )
+    requests = [Request(n, n / 8, **{field: range(n * 9, n * 9 + 6)}) for n in range(60)]
+    requests.append(Request(60, 9, **{field: range(900, 950)}))
+    seen, *others = (submitted(plan, requests, seed, lambda n: n % 7) for seed in range(5))
+    assert others == [seen] * 4
     assert all(operations == sorted(operations) for operations in seen.values())
-    if retry_blocks:
+    if retries:
         assert dict(seen[t.OFFLOAD])[15] == [*range(135, 141), 30, 31, 32]
     else:
         assert (dict(seen[t.RELOAD])[2], dict(seen[t.OFFLOAD])[2]) == ([18, 19], [20, 21, 22, 23])
+
+
+def test_a_long_chain_goes_in_parts_and_a_cached_prompt_is_not_reloaded(plan):
+    plan = msgspec.structs.replace(plan, slots=4, prompt_cache=True)
+    seen = submitted(plan, [Request(0, 0, chain=range(10), shared=3)], 0, [4, 1, 2].__getitem__)
+    assert seen[t.LOOKUP] == [(0, [0, 1, 2, 3]), (1, [4, 5, 6, 7]), (2, [8, 9])]
+    assert seen[t.RELOAD] == [(0, [3]), (1, [4])]
+    assert seen[t.OFFLOAD] == [(1, [5, 6, 7]), (2, [8, 9])]
 
 
 @pytest.mark.parametrize("size", [32, 100, 4096, 4097, 4096 + 24, 20_001])

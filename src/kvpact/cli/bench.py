@@ -4,6 +4,13 @@ import argparse
 
 from kvpact.cli.arguments import Subparsers, count, named, number, output, say, size, slice_size
 
+WORKLOADS = {
+    "chat": "multi-turn chat, the default",
+    "prompt": "longer chats, a quarter of them with one 200-block prompt",
+    "agents": "1,000-block prefixes and many short turns",
+    "race": "all replicas bring the same new prompt at once",
+}
+
 
 def add_parser(subparsers: Subparsers) -> None:
     about = "run replicas and a store under load and faults, and check the history"
@@ -11,7 +18,8 @@ def add_parser(subparsers: Subparsers) -> None:
     parser.set_defaults(run=run)
     _add_cluster(parser.add_argument_group("cluster"))
     _add_load(parser.add_argument_group("load"))
-    _add_chat(parser.add_argument_group("the built-in chat workload"))
+    _add_chat(parser.add_argument_group("the chat and prompt workloads"))
+    _add_trace(parser.add_argument_group("a trace"))
     _add_machines(parser.add_argument_group("many machines (the same command on each)"))
     add = parser.add_argument_group("faults and output").add_argument
     add("--faults", help="'random', 'random:SEED', a file, or lines such as '5 pause node:2 for=3'")
@@ -34,6 +42,7 @@ def _add_cluster(group: argparse._ArgumentGroup) -> None:
     )
     add("--etcd", action="store_true", help="start an etcd of 3 members, for the nodes' map")
     add("--store-options", default="", metavar="TEXT", help="for each node; {node} is its number")
+    add("--data-dir", type=named, metavar="DIR", help="where the nodes keep blocks across restarts")
     add("--valkey", type=named, metavar="PROGRAM", help="start this valkey-server as the nodes")
     add("--slots", type=count(1, 1 << 20), metavar="N", help="a rank's, for each direction")
     add("--max-queued-blocks", type=count(1, 1 << 20), metavar="N", help="as for Executor")
@@ -45,32 +54,49 @@ def _add_load(group: argparse._ArgumentGroup) -> None:
     add("--seconds", type=number(0.1, 50_000), help="default 10, or a trace to its end")
     add("--warmup", type=number(0, 10_000), default=0.0, help="seconds first, left out of figures")
     add("--rate", type=number(0.1, 1e8), help="blocks a second in all; default 354 a replica")
-    add("--trace", type=named, metavar="FILE", help="replay this Mooncake trace, not the chat")
-    add("--speed", type=number(1e-3, 1e6), help="replay the trace this many times faster")
+    add("--workload", choices=WORKLOADS, help="; ".join(map(": ".join, WORKLOADS.items())))
+    add("--prompt-blocks", type=count(1, 900), metavar="N", help="the length of a shared prompt")
+    add("--prompt-cache", action="store_true", help="replicas hold the shared prompts themselves")
+    add("--plain-keys", action="store_true", help="look blocks up under plain keys, with no match")
+    add(
+        "--ids",
+        choices=("all", "matches", "none"),
+        help="the calls that have an op_id; default: matches, or all with plain keys",
+    )
     add("--patience", type=number(0, 1e4), default=1.0, help="seconds that work waits for slots")
-    add("--if-absent", action="store_true", help="offload with if_absent=True")
-    add("--naive-retries", action="store_true", help="offload failed blocks again, for ever")
-    add("--seed", type=count(0, 1 << 62), default=0, help="of the chat and of random faults")
+    add("--if-absent", action="store_true", help="offload plain keys with if_absent=True")
+    add("--naive-retries", action="store_true", help="offload failed plain keys again, for ever")
+    add("--seed", type=count(0, 1 << 62), default=0, help="of the workload and of random faults")
 
 
 def _add_chat(group: argparse._ArgumentGroup) -> None:
     add = group.add_argument
-    add("--mix", default="60:25", metavar="OFFLOADS:RELOADS", help="in blocks; default 60:25")
-    add("--request-blocks", type=count(1, 2048), default=24, metavar="N", help="mean; default 24")
-    add("--think", type=number(0, 1e4), default=0.5, help="mean seconds between turns; default 0.5")
-    add("--prompts", type=count(1, 65536), default=16, metavar="N", help="shared; default 16")
-    add("--prompt-share", type=number(0, 1), default=0.25, help="of requests; default 0.25")
-    add("--rewrite-share", type=number(0, 1), default=0.02, help="of requests; default 0.02")
-    add("--steady", action="store_true", help="turns of one size, at even gaps")
+    add("--mix", metavar="OFFLOADS:RELOADS", help="in blocks; default 60:25")
+    add("--request-blocks", type=count(1, 2048), metavar="N", help="mean; default 24")
+    add("--think", type=number(0, 1e4), dest="think_s", help="mean seconds to a turn; default 0.5")
+    add("--prompts", type=count(1, 65536), metavar="N", help="shared; default 16")
+    add("--prompt-share", type=number(0, 1), help="of requests; default 0.25")
+    add("--rewrite-share", type=number(0, 1), help="of requests; default 0.02")
+    add("--steady", action="store_true", default=None, help="turns of one size, at even gaps")
+
+
+def _add_trace(group: argparse._ArgumentGroup) -> None:
+    add = group.add_argument
+    add("--trace", type=named, metavar="PATH", help="in Mooncake's, Bailian's or WEKA's format")
+    add("--speed", type=number(1e-3, 1e6), help="replay it this many times faster")
+    add("--split", type=count(1, 512), metavar="N", help="make each block this many")
+    add("--copies", type=count(1, 1024), metavar="N", help="overlay this many, shifted in time")
+    add("--time-unit", choices=("s", "ms", "us", "ns"), help="default: that of the format")
 
 
 def _add_machines(group: argparse._ArgumentGroup) -> None:
     add = group.add_argument
     add("--rank-machines", metavar="HOSTS", help="such as a,b or gpu[0-99]; ranks are dealt out")
     add("--store-machines", metavar="HOSTS", help="for the nodes; default: the rank machines")
+    add("--etcd-machines", metavar="HOSTS", help="run etcd on these; --etcd takes the first 3")
     add("--machine", metavar="HOST", help="which of those this one is")
     add("--start-at", type=number(0, 1e11), metavar="UNIX_TIME", help="when the load starts")
-    add("--first-port", type=count(1024, 65000), default=7400, help="on each; default 7400")
+    add("--first-port", type=count(1026, 65000), default=7400, help="on each; default 7400")
 
 
 def run(args: argparse.Namespace) -> int:
@@ -81,7 +107,7 @@ def run(args: argparse.Namespace) -> int:
 
     plan = plan_from(args)
     if args.trace:
-        say(f"the replay takes {plan.seconds:,.0f} s; --speed and --seconds shorten it")
+        say(f"the replay takes {plan.seconds:,.1f} s; see --speed, --seconds and --time-unit")
     recorded = run(plan, say, args.machine or "", args.log)
     if args.history:
         save(recorded, args.history)

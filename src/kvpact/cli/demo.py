@@ -6,9 +6,9 @@ from kvpact.cli.arguments import Subparsers, output
 
 FAULTS = "3 pause node:1 for=3; 11 kill rank:0.5 for=1"
 INTRODUCTION = """\
-Two replicas of 8 ranks serve multi-turn chat: they offload new blocks to 3 store nodes, and
-reload returning conversations. A node will pause for 3 s, then a rank will be killed and
-started again. Every reloaded byte is verified, and the history is checked at the end.
+Two replicas of 8 ranks serve multi-turn chat: each request is matched against 3 store nodes,
+reloads its stored prefix and offloads the rest. A node will pause for 3 s, then a rank will be
+killed and started again. Every reloaded byte is verified, and the history is checked at the end.
 """
 
 
@@ -28,7 +28,7 @@ def run(args: argparse.Namespace) -> int:
     from kvpact.harness.options import fresh_name
     from kvpact.harness.plan import Plan
     from kvpact.harness.run import run
-    from kvpact.harness.workloads.requests import Chat
+    from kvpact.harness.workloads import Chat
 
     plan = Plan(
         name=fresh_name(),
@@ -39,6 +39,8 @@ def run(args: argparse.Namespace) -> int:
         slots=160,
         seconds=24,
         store_nodes=3,
+        placed_keys=True,
+        ids="matches",
         capacity_bytes=128 << 20,
     )
     plan = msgspec.structs.replace(plan, faults=read_schedule(FAULTS, plan))

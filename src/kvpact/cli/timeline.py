@@ -11,7 +11,7 @@ FORMATS = (".png", ".svg", ".pdf")
 
 
 def add_parser(subparsers: Subparsers) -> None:
-    about = "draw a history: goodput, refusals, reload wait and memory, with the faults marked"
+    about = "draw a history: goodput, prefix hits, reload wait and memory, with the faults marked"
     parser = subparsers.add_parser("timeline", help=about, description=about)
     parser.set_defaults(run=run)
     add_history_arguments(parser)
@@ -25,7 +25,7 @@ def run(args: argparse.Namespace) -> int:
     if not importlib.util.find_spec("matplotlib"):
         raise HarnessError("drawing needs kvpact's plot extra: pip install '.[plot]' in a clone")
     from kvpact.harness.history.outcomes import concatenate, join_replicas
-    from kvpact.harness.report.figures import make_series
+    from kvpact.harness.report.series import make_series
     from kvpact.harness.report.timeline import draw
 
     history = read_history(args)

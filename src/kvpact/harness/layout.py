@@ -3,6 +3,7 @@
 import os
 
 from kvpact.harness.cluster import LocalStore, Node, Process
+from kvpact.harness.cluster.etcd import LocalEtcd
 from kvpact.harness.cluster.process import start_all, stop_all
 from kvpact.harness.cluster.relay import Relay
 from kvpact.harness.errors import HarnessError
@@ -55,10 +56,13 @@ class Layout:
         self.relays: dict[tuple[str, int], Relay] = {}
         self._relayed = {group for fault in plan.faults for group in relayed_groups(plan, fault)}
         self.node_addresses = node_addresses
-        members = self._free_addresses(plan.etcd_members)
-        self.etcd = store.add_etcd(members) if members else None
+        self.etcd = self._add_etcd() if plan.etcd_members else None
+        store.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
+        self._system_cores = self._set_cores_aside(plan.system_cores)
         self._add_nodes(node_addresses)
-        self._cores = self._set_cores_aside(sum(map(self._is_local, rank_addresses)))
+        self._cores = self._set_cores_aside(
+            plan.own_cores * sum(map(self._is_local, rank_addresses))
+        )
         for replica in range(plan.replicas):
             first = replica * plan.ranks
             self._add_replica(replica, rank_addresses[first : first + plan.ranks])
@@ -71,14 +75,12 @@ class Layout:
         return not self.plan.spread or address.rpartition(":")[0] == self._machine
 
     def _set_cores_aside(self, count: int) -> list[int]:
-        """Leaves each scheduler a core that no other process of the run may use."""
-        if not self.plan.own_cores:
-            return []
+        """Cores that no process of the run uses unless it is given them."""
         cores = sorted(os.sched_getaffinity(0))
         if len(cores) <= count:
-            raise HarnessError(f"--own-cores needs over {count} cores, and {len(cores)} are free")
-        os.sched_setaffinity(0, cores[count:])
-        return cores[:count]
+            raise HarnessError(f"the run needs over {count} cores, and {len(cores)} are free")
+        os.sched_setaffinity(0, cores[: len(cores) - count])
+        return cores[len(cores) - count :]
 
     def _behind_relay(self, group: str, index: int, addresses: list[str]) -> list[str]:
         """Where the group's processes listen: behind a relay if a fault will need one."""
@@ -99,24 +101,35 @@ class Layout:
             return self.etcd.url_behind_relay(group, index)
         return self.etcd.url
 
+    def _add_etcd(self) -> LocalEtcd:
+        spread = self.plan.spread
+        if spread is None:
+            return self._store.add_etcd(self._free_addresses(self.plan.etcd_members))
+        clients, peers = (
+            [f"{machine}:{spread.first_port - below}" for machine in spread.etcd_machines]
+            for below in (2, 1)
+        )
+        return self._store.add_etcd(clients, peers=peers, host=self._machine)
+
     def _add_nodes(self, addresses: list[str]) -> None:
         for index, address in enumerate(addresses):
             if self._is_local(address):
                 (listen,) = self._behind_relay("node", index, [address])
                 flags = [word.replace("{node}", str(index)) for word in self.plan.store_options]
                 if self.etcd:
-                    flags += ["--join", self._store_for("node", index), "--advertise", address]
+                    flags += ["--join", self._store_for("node", index)]
+                if not self.plan.valkey and (self.etcd or listen != address):
+                    flags += ["--advertise", address]
                 node = self._store.add_node(self.plan.capacity_bytes, *flags, address=listen)
-                node.name, self.nodes[index] = f"node {index}", node
+                node.name, node.cores = f"node {index}", self._system_cores
+                self.nodes[index] = node
 
     def _add_replica(self, replica: int, addresses: list[str]) -> None:
         store = self._store_for("replica", replica)
         for rank, listen in enumerate(self._behind_relay("replica", replica, addresses)):
             if self._is_local(listen):
-                core = self._cores.pop() if self._cores else None
-                config = RankConfig(
-                    self.plan, replica, rank, store, addresses, listen, -1, core, None
-                )
+                cores = self._cores.pop() if self._cores else None, self._system_cores or None
+                config = RankConfig(self.plan, replica, rank, store, addresses, listen, *cores)
                 self.ranks[replica, rank] = Rank(self._context, config)
 
     @property
@@ -127,5 +140,5 @@ class Layout:
         late = self.plan.late_nodes()
         first = [node for index, node in self.nodes.items() if index not in late]
         start_all([*(self.etcd.processes if self.etcd else ()), *first, *self.relays.values()])
-        if self.etcd:
+        if self.etcd and (self.etcd.members or not self.plan.spread):
             self.etcd.wait_formed(self.plan.store_nodes - len(late))

@@ -1,26 +1,39 @@
 """Turns the options of `kvpact bench` into a plan, and refuses those that make none."""
 
 import argparse
+import math
 import os
 import re
 import secrets
 import shlex
 import time
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from kvpact.harness.errors import HarnessError
 from kvpact.harness.faults.schedule import read_schedule
 from kvpact.harness.plan import RELAYED_ACTIONS, Plan, Spread
-from kvpact.harness.workloads.requests import Chat, Script, Workload
-from kvpact.harness.workloads.trace import pace, read_trace
-from kvpact.wire.address import parse_addresses
+from kvpact.harness.workloads import Agents, Chat, Race, Script, Steps, Trace, Workload
+from kvpact.harness.workloads.requests import PEAK_BLOCKS_PER_S
+from kvpact.harness.workloads.trace_file import read_trace
+from kvpact.stores.locator import FixedStore, parse_store
 
-PEAK_BLOCKS_PER_S = 85_000 / 240  # one replica's share of the fleet's offloads and reloads
+# The options that shape each built-in workload, by the names of its fields.
+_CHAT = ["mix", "request_blocks", "think_s", "prompts", "prompt_share", "rewrite_share", "steady"]
+SHAPES = {
+    "chat": [*_CHAT, "prompt_blocks"],
+    "prompt": [*_CHAT, "prompt_blocks"],
+    "agents": ["prompt_blocks"],
+    "race": ["prompt_blocks"],
+    "trace": ["speed", "split", "copies", "time_unit"],
+}
+LONG_PROMPT = {"prompts": 1, "prompt_blocks": 200, "request_blocks": 160, "reload_share": 0.7}
 DEFAULT_SECONDS = 10.0
 DEFAULT_CAPACITY_BYTES = 1 << 30
 ETCD_MEMBERS = 3
+FEW_NODES = 8  # which are sampled more often, so that more is known of their evictions
 MAX_RUN_S = 60_000
 MAX_MACHINES = 100_000
 # By default each half of a pool holds this much load, within these bounds.
@@ -30,8 +43,12 @@ POOL_SLOTS = 16_384
 
 
 def plan_from(args: argparse.Namespace) -> Plan:
-    workload, seconds = _trace(args) if args.trace else _chat(args)
-    spread, fixed_list = _spread(args), args.store and "://" not in args.store
+    workload, seconds = _trace(args) if args.trace else _built_in(args)
+    spread, named = _spread(args), _named_store(args.store)
+    plain_keys = args.plain_keys or args.naive_retries or args.if_absent
+    options = _words(args.store_options)
+    if args.data_dir:
+        options += ["--data-dir", str(Path(args.data_dir).expanduser() / "node-{node}")]
     plan = Plan(
         name=f"bench-{spread.start_unix_s:.0f}" if spread else fresh_name(),
         workload=workload,
@@ -42,11 +59,15 @@ def plan_from(args: argparse.Namespace) -> Plan:
         seconds=seconds,
         warmup_s=args.warmup,
         patience_s=args.patience,
-        store_nodes=_count_nodes(args.store) if fixed_list else args.store_nodes,
+        store_nodes=len(named.nodes) if isinstance(named, FixedStore) else args.store_nodes,
         capacity_bytes=args.capacity or (0 if args.store else DEFAULT_CAPACITY_BYTES),
         store=args.store,
-        store_options=_words(args.store_options),
-        etcd_members=ETCD_MEMBERS if args.etcd else 0,
+        store_options=options,
+        etcd_members=len(spread.etcd_machines) if spread else ETCD_MEMBERS * args.etcd,
+        placed_keys=not plain_keys,
+        ids=args.ids or ("all" if plain_keys else "matches"),
+        prompt_cache=args.prompt_cache,
+        node_sample_s=0.1 if args.store_nodes <= FEW_NODES else 0.5,
         max_queued_blocks=args.max_queued_blocks,
         if_absent=args.if_absent,
         naive_retries=args.naive_retries,
@@ -65,13 +86,15 @@ def fresh_name() -> str:
 
 
 def default_slots(workload: Workload, slice_bytes: int) -> int:
-    wanted = round(workload.blocks_per_s * POOL_S) if isinstance(workload, Chat) else POOL_SLOTS
-    return max(workload.largest_operation, min(wanted, POOL_BYTES // slice_bytes, POOL_SLOTS))
+    wanted = POOL_SLOTS
+    if not isinstance(workload, Script | Steps | Trace):
+        wanted = round(workload.blocks_per_s * POOL_S)
+    return max(workload.least_slots, min(wanted, POOL_BYTES // slice_bytes, POOL_SLOTS))
 
 
-def _count_nodes(store: str) -> int:
+def _named_store(store: str | None) -> object:
     try:
-        return len(parse_addresses(store))
+        return store and parse_store(store)
     except ValueError as error:
         raise HarnessError(f"--store: {error}") from None
 
@@ -83,54 +106,85 @@ def _words(text: str) -> list[str]:
         raise HarnessError(f"--store-options: {error}") from None
 
 
-def _chat(args: argparse.Namespace) -> tuple[Chat, float]:
-    if args.speed:
-        raise HarnessError("--speed is for --trace; set the chat's pace with --rate")
-    mix = re.fullmatch(r"([0-9]{1,9}):([0-9]{1,9})", args.mix)
+def _shape(args: argparse.Namespace, name: str) -> dict[str, Any]:
+    """The options that were given for the workload. One that is for another is refused."""
+    fields = sorted({field for fields in SHAPES.values() for field in fields})
+    given = {field: getattr(args, field) for field in fields if getattr(args, field) is not None}
+    for field in given.keys() - SHAPES[name]:
+        flag = "--" + field.removesuffix("_s").replace("_", "-")
+        homes = " or ".join(workload for workload, fields in SHAPES.items() if field in fields)
+        raise HarnessError(f"{flag} is for the {homes} workload, and this run has {name}")
+    if args.naive_retries and name != "chat":
+        raise HarnessError(f"--naive-retries is for the chat workload, and this run has {name}")
+    return given
+
+
+def _built_in(args: argparse.Namespace) -> tuple[Workload, float]:
+    name = args.workload or "chat"
+    shape, seconds = _shape(args, name), args.warmup + (args.seconds or DEFAULT_SECONDS)
+    blocks_per_s = args.rate / args.replicas if args.rate else PEAK_BLOCKS_PER_S
+    if name == "race":
+        return Race(args.seed, blocks_per_s, **shape), seconds
+    if name == "agents":
+        return agents_for(args.replicas, args.seed, blocks_per_s, **shape), seconds
+    if "mix" in shape:
+        shape["reload_share"] = _reload_share(shape.pop("mix"))
+    shape = (LONG_PROMPT if name == "prompt" else {}) | shape
+    return Chat(args.seed, blocks_per_s, fixed_load=args.naive_retries, **shape), seconds
+
+
+def agents_for(replicas: int, seed: int, blocks_per_s: float, **shape: Any) -> Agents:
+    """With as many sessions as leave each about a second between its turns."""
+    sessions = max(2, round(replicas * blocks_per_s / Agents(seed, 1).prefix_blocks))
+    while math.gcd(sessions, replicas) > 1:
+        sessions += 1
+    return Agents(seed, blocks_per_s, sessions, **shape)
+
+
+def _reload_share(text: str) -> float:
+    mix = re.fullmatch(r"([0-9]{1,9}):([0-9]{1,9})", text)
     if not mix or not int(mix[1]) or int(mix[2]) > 99 * int(mix[1]):
-        raise HarnessError(f"--mix is like 60:25, with at least 1% offloads, not {args.mix!r}")
-    chat = Chat(
-        seed=args.seed,
-        blocks_per_s=args.rate / args.replicas if args.rate else PEAK_BLOCKS_PER_S,
-        reload_share=int(mix[2]) / (int(mix[1]) + int(mix[2])),
-        request_blocks=args.request_blocks,
-        think_s=args.think,
-        prompts=args.prompts,
-        prompt_share=args.prompt_share,
-        rewrite_share=args.rewrite_share,
-        steady=args.steady,
-    )
-    return chat, args.warmup + (args.seconds or DEFAULT_SECONDS)
+        raise HarnessError(f"--mix is like 60:25, with at least 1% offloads, not {text!r}")
+    return int(mix[2]) / (int(mix[1]) + int(mix[2]))
 
 
-def _trace(args: argparse.Namespace) -> tuple[Script, float]:
+def _trace(args: argparse.Namespace) -> tuple[Trace, float]:
     if args.speed and args.rate:
         raise HarnessError("give --speed or --rate, not both: each sets the trace's pace")
-    if args.naive_retries:
-        raise HarnessError("--naive-retries is for the chat workload, not for --trace")
-    trace, speed = read_trace(Path(args.trace)), args.speed or 1.0
-    if args.rate and trace.listed[-1].due_s:
-        speed = args.rate * trace.listed[-1].due_s / sum(len(r.chain) for r in trace.listed)
-    whole_s = trace.listed[-1].due_s / speed + 0.1
+    if args.workload:
+        raise HarnessError("give --trace or --workload, not both")
+    shape = _shape(args, "trace")
+    trace = read_trace(Path(args.trace), shape.pop("time_unit", None))
+    trace = msgspec.structs.replace(trace, **shape)
+    if args.rate and trace.seconds:
+        trace = msgspec.structs.replace(trace, speed=args.rate * trace.seconds / trace.blocks)
+    whole_s = trace.seconds + 0.1
     seconds = min(whole_s, args.warmup + args.seconds) if args.seconds else whole_s
-    return pace(trace, speed, seconds), seconds
+    if trace.copies == 1:  # what is never played need not be kept, nor have slots
+        played = [request for request in trace.recorded if request.at_s / trace.speed < seconds]
+        trace = msgspec.structs.replace(trace, recorded=played)
+    return trace, seconds
 
 
 def _spread(args: argparse.Namespace) -> Spread | None:
     needed = (args.rank_machines, args.machine, args.start_at)
-    if not any((*needed, args.store_machines)):
+    if not any((*needed, args.store_machines, args.etcd_machines)):
         return None
     if not all(needed):
         raise HarnessError("a run on many machines needs --rank-machines, --machine and --start-at")
     ranks, nodes = _hosts(args.rank_machines), _hosts(args.store_machines or args.rank_machines)
-    if args.machine not in ranks + nodes:
-        raise HarnessError(f"--machine {args.machine} is in neither list of machines")
+    etcd = list(dict.fromkeys(nodes + ranks))[:ETCD_MEMBERS] if args.etcd else []
+    etcd = _hosts(args.etcd_machines) if args.etcd_machines else etcd
+    if len(set(etcd)) < len(etcd):
+        raise HarnessError("--etcd-machines names a machine twice")
+    if args.machine not in ranks + nodes + etcd:
+        raise HarnessError(f"--machine {args.machine} is in no list of machines")
     if not 0 < args.start_at - time.time() < MAX_RUN_S:
         raise HarnessError(f"--start-at must lie shortly ahead of now, which is {time.time():.0f}")
     loopback = all(host == "localhost" or host.startswith("127.") for host in ranks + nodes)
     if not loopback and not os.environ.get("KVPACT_SECRET"):
         raise HarnessError("off loopback, set KVPACT_SECRET to the same value on every machine")
-    return Spread(ranks, nodes, args.first_port, args.start_at)
+    return Spread(ranks, nodes, args.first_port, args.start_at, etcd)
 
 
 def _hosts(text: str) -> list[str]:
@@ -146,25 +200,27 @@ def _hosts(text: str) -> list[str]:
 
 
 def _validate(plan: Plan) -> None:
-    largest, actions = plan.workload.largest_operation, {fault.action for fault in plan.faults}
+    largest, actions = plan.workload.least_slots, {fault.action for fault in plan.faults}
     block_bytes = plan.ranks * plan.slice_bytes
-    if plan.slots < largest:
+    if plan.naive_retries and plan.slots < largest:  # a chain is cut into parts that fit
         raise HarnessError(f"--slots must be at least {largest}, the longest operation")
     if not plan.store and plan.capacity_bytes < block_bytes:
         raise HarnessError(f"--capacity must hold at least one block, of {block_bytes} bytes")
     if plan.valkey and (plan.store or plan.spread or plan.etcd_members):
         raise HarnessError("--valkey starts a store on one machine; name any other with --store")
     if plan.seconds > MAX_RUN_S:
-        raise HarnessError(f"a run lasts up to {MAX_RUN_S} s; use --seconds or --speed")
+        raise HarnessError(
+            f"a run lasts up to {MAX_RUN_S} s; use --seconds, --speed or --time-unit"
+        )
     if plan.warmup_s >= plan.seconds:
         raise HarnessError(f"--warmup is longer than the trace, which lasts {plan.seconds:.1f} s")
-    if plan.spread and actions & set(RELAYED_ACTIONS):
+    if plan.spread and actions & {*RELAYED_ACTIONS, "isolate"}:
         raise HarnessError(
-            "partition and slow work on one machine; across machines, do them in the network "
-            "and name them to `kvpact check --faults`"
+            "partition, slow and isolate work on one machine; across machines, do them in the "
+            "network and name them to `kvpact check --faults`"
         )
-    if plan.etcd_members and (plan.store or plan.spread or plan.valkey):
-        raise HarnessError("--etcd starts kvpact nodes on one machine; name others with --store")
+    if plan.etcd_members and (plan.store or plan.valkey):
+        raise HarnessError("--etcd starts kvpact nodes; name a store that is running with --store")
     if not (plan.etcd_members or plan.store) and any(fault.needs_etcd for fault in plan.faults):
         raise HarnessError("join, drain, isolate and faults of etcd need --etcd")
     if len(plan.late_nodes()) == plan.store_nodes:

@@ -1,10 +1,13 @@
 """Everything that defines a run. Every machine and process of the run holds the same plan."""
 
 import re
+from typing import Literal
 
 import msgspec
 
-from kvpact.harness.workloads.requests import POSITION_BITS, Workload
+from kvpact.harness.workloads import Workload
+from kvpact.harness.workloads.requests import POSITION_BITS
+from kvpact.stores.locator import EtcdStore, FixedStore, ValkeyStore, parse_store
 
 RELAYED_ACTIONS = ("partition", "slow")
 RANK_TARGETS = ("rank", "scheduler", "executor", "leader")
@@ -57,6 +60,7 @@ class Spread(msgspec.Struct, frozen=True):
     store_machines: list[str]
     first_port: int
     start_unix_s: float
+    etcd_machines: list[str] = []
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -75,17 +79,29 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     store_options: list[str] = []
     etcd_members: int = 0  # of an etcd that the run starts, for its nodes' map
     max_queued_blocks: int | None = None
+    placed_keys: bool = False  # chains are matched; otherwise looked up, under plain keys
+    ids: Literal["all", "matches", "none"] = "all"  # which calls have one; lookups count as matches
+    prompt_cache: bool = False  # replicas hold the shared prompts, and never reload them
     if_absent: bool = False
     naive_retries: bool = False
     own_cores: bool = False
+    system_cores: int = 0  # that the nodes and the executors are confined to; 0: not confined
     valkey: str | None = None  # the program that the run starts as its nodes
     node_sample_s: float = 0.5
     faults: list[Fault] = []
     spread: Spread | None = None
 
     @property
+    def named_store(self) -> FixedStore | EtcdStore | ValkeyStore | None:
+        return parse_store(self.store) if self.store else None
+
+    @property
     def has_map(self) -> bool:
-        return bool(self.etcd_members) or (self.store or "").lower().startswith("etcd://")
+        return bool(self.etcd_members) or isinstance(self.named_store, EtcdStore)
+
+    @property
+    def on_valkey(self) -> bool:
+        return bool(self.valkey) or isinstance(self.named_store, ValkeyStore)
 
     def without_password(self) -> "Plan":
         store = self.store and re.sub(r"(?s)://.*@", "://", self.store)

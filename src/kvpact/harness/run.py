@@ -23,10 +23,11 @@ from kvpact.harness.faults.injector import Injector
 from kvpact.harness.history.file import History
 from kvpact.harness.history.tables import DTYPES, Table
 from kvpact.harness.layout import Layout, spread_addresses
-from kvpact.harness.load.driver import CAUSES, DRAIN_TIMEOUT_S
+from kvpact.harness.load.driver import DRAIN_TIMEOUT_S
 from kvpact.harness.load.meter import Clock, usage_of
+from kvpact.harness.load.recording import CAUSES
 from kvpact.harness.plan import Plan
-from kvpact.wire.address import parse_addresses
+from kvpact.stores.locator import FixedStore
 from kvpact.wire.query import node_stats
 
 START_DELAY_NS = 200_000_000  # for every rank to learn the origin before it has passed
@@ -159,9 +160,9 @@ class _Run:
 
     def _watched_nodes(self) -> dict[int, str]:
         """This machine's own, or a fixed list that the run did not start, from one machine."""
-        store = self._plan.store
-        if store and "://" not in store and (0, 0) in self._layout.ranks:
-            return dict(enumerate(parse_addresses(store)))
+        store = self._plan.named_store
+        if isinstance(store, FixedStore) and (0, 0) in self._layout.ranks:
+            return dict(enumerate(store.nodes))
         return {index: node.address for index, node in self._layout.nodes.items()}
 
     async def _watch(
@@ -184,7 +185,8 @@ class _Run:
         except OSError:
             return  # down or paused, which the gap in its samples shows
         counts = stats.staged_bytes, stats.slices_in, stats.slices_out, stats.published
-        self._node_rows.append((clock.now_us(), index, pid, *usage_of(pid), *counts, stats.evicted))
+        more = stats.evicted, stats.requests, stats.capacity_bytes
+        self._node_rows.append((clock.now_us(), index, pid, *usage_of(pid), *counts, *more))
 
     async def _show_progress(self, clock: Clock) -> None:
         ranks, gap_s = self._layout.ranks.values(), max(1, round(self._plan.seconds / 60))

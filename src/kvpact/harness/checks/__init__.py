@@ -1,10 +1,12 @@
 """Holds a history against the six promises.
 
 `agreement` compares the ranks of each replica, `writes` compares reloads with offloads across
-replicas, and `liveness` judges time, memory and load against the recorded faults.
+replicas, `readable` looks for stored blocks that were not found, and `liveness` and `recovery`
+judge time, memory and load against the recorded faults.
 """
 
-from kvpact.harness.checks import agreement, liveness, writes
+from kvpact.harness.checks import agreement, liveness, readable, recovery, writes
+from kvpact.harness.checks.events import renumber
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.history.file import History
 from kvpact.harness.history.outcomes import Outcomes, concatenate, join_replicas
@@ -25,6 +27,11 @@ def check_history(
     outcomes = concatenate(replicas)
     for life in history.lives:
         agreement.check_life(life, findings)
-    writes.check(history, outcomes, findings)
-    liveness.check(history, outcomes, findings)
+    if len(outcomes.blocks):
+        keys = renumber(outcomes.blocks["key"], outcomes.of_blocks("generation"))
+        writes.check(history, outcomes, keys, findings)
+        if not history.missing_ranks:
+            readable.check(history, outcomes, keys, findings)
+    liveness.check(history, findings)
+    recovery.check(history, outcomes, findings)
     return findings, outcomes

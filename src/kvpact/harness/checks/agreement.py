@@ -27,6 +27,12 @@ def _check_rank(outcomes: Outcomes, record: RankRecord, findings: Findings) -> N
         record.verdict != agreed,
         lambda b: f"{place(b)}: {t.VERDICTS[record.verdict[b]]}, elsewhere {t.VERDICTS[agreed[b]]}",
     )
+    findings.judge(
+        "other_keys",
+        record.keys_digest != 0,
+        record.keys_digest != outcomes.operations["keys_digest"],
+        lambda operation: f"{outcomes.name(operation)}, rank {record.rank}",
+    )
     findings.judge("unanimity", positive, record.key != blocks["key"], place)
     other_generation = record.submitted & (record.generation != outcomes.operations["generation"])
     findings.judge("straddle", positive, other_generation[blocks["operation"]], place)

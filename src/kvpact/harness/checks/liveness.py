@@ -1,28 +1,21 @@
-"""The rules about time, memory and load, which depend on what faults held and when."""
+"""The rules about time and memory, which depend on what faults held and when."""
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
 
 from kvpact.harness.checks.findings import Findings
-from kvpact.harness.checks.moves import Move, possible_moves
 from kvpact.harness.faults.actions import ACTIONS
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History, Life
-from kvpact.harness.history.outcomes import Array, Outcomes
+from kvpact.harness.history.outcomes import Array
 from kvpact.harness.history.tables import Rows, Table
 from kvpact.harness.load.meter import CALL_LIMIT_US
 from kvpact.harness.plan import Fault
 
 COMPLETION_LIMIT_S = 2.0
-RECOVERY_LIMIT_S = 10.0
-LOAD_LIMIT = 1.1
-LOAD_WINDOW_S = 1.0
-LOAD_NOISE_SIGMAS = 4  # hashing gives a node its share only on average
-MIN_OFFLOADS_TO_JUDGE = 3
-MIN_BLOCKS_TO_JUDGE = 20  # a node's expected share, below which it may get none by chance
 # Without a core of its own a scheduler waits its turn, even after a page fault. Sleeping or
 # computing for this long is more than a turn explains.
 SHARED_CORE_LIMIT_US = 100_000
@@ -30,32 +23,38 @@ GROWTH_LIMITS = {"kib": 16 << 10, "fds": 32}
 MIN_SAMPLES_TO_JUDGE = 8
 
 
-def check(history: History, outcomes: Outcomes, findings: Findings) -> None:
+def known_faults(history: History) -> list[Fault]:
+    """A fault is recorded by the machine that did it. Where machines are missing, the plan stands
+    in for what their nodes and etcd suffered."""
     faults = [fault for fault in history.faults if fault.action != "switch"]
-    # A fault is recorded by the machine that did it. So a replica is judged only if all its ranks
-    # are here, and where machines are missing, the plan stands in for what their nodes suffered.
-    ranks = Counter(replica for replica, _ in {(life.replica, life.rank) for life in history.lives})
-    whole = {replica for replica, count in ranks.items() if count == history.plan.ranks}
     if history.missing_ranks:
-        faults += [fault for fault in history.plan.faults if fault.target == "node"]
+        faults += [fault for fault in history.plan.faults if fault.target in ("node", "etcd")]
+    return faults
+
+
+def whole_replicas(history: History) -> set[int]:
+    """Those whose ranks, and so whose faults, are all in this history."""
+    ranks = Counter(replica for replica, _ in {(life.replica, life.rank) for life in history.lives})
+    return {replica for replica, count in ranks.items() if count == history.plan.ranks}
+
+
+def check(history: History, findings: Findings) -> None:
+    faults, whole = known_faults(history), whole_replicas(history)
     for crash in history.crashes:
         findings.judge_one("crashed", True, crash)
     for life in history.lives:
-        felt = [fault for fault in faults if _concerns(fault, life.replica)]
+        felt = [fault for fault in faults if concerns(fault, life.replica)]
         if life.replica in whole:
             _check_completions(history, life, felt, findings)
         _check_calls(history, life, findings)
         _check_growth(life, felt, findings)
-    _check_replicas_recover(history, outcomes, whole, faults, findings)
-    if not history.missing_ranks:
-        _check_nodes_recover(history, outcomes, faults, findings)
 
 
-def _concerns(fault: Fault, replica: int) -> bool:
+def concerns(fault: Fault, replica: int) -> bool:
     return fault.target in ("node", "etcd") or fault.index == replica
 
 
-def _during(faults: list[Fault], begin_s: float, end_s: float) -> list[Fault]:
+def during(faults: list[Fault], begin_s: float, end_s: float) -> list[Fault]:
     return [fault for fault in faults if fault.at_s <= end_s and fault.until_s >= begin_s]
 
 
@@ -67,7 +66,7 @@ def _check_completions(history: History, life: Life, felt: list[Fault], findings
     end_s = begin_s + reports["wait_us"] / 1e6
 
     def around(report: int) -> list[Fault]:
-        return _during(felt, begin_s[report] - COMPLETION_LIMIT_S, end_s[report] + skew_s)
+        return during(felt, begin_s[report] - COMPLETION_LIMIT_S, end_s[report] + skew_s)
 
     def describe(report: int) -> str:
         name = f"rank {life.replica}.{life.rank}, {t.op_name(int(reports['op'][report]))}"
@@ -157,97 +156,3 @@ def _by_process(rows: Rows) -> Iterator[tuple[str, Rows]]:
         for pid in np.unique(rows["executor_pid"]):
             if pid and len(own := rows[rows["executor_pid"] == pid]) >= MIN_SAMPLES_TO_JUDGE:
                 yield "executor", own
-
-
-def healings(faults: list[Fault], end_s: float) -> Iterator[Fault]:
-    """The faults after whose end no fault holds for the whole time that recovery may take."""
-    last: Fault | None = None
-    for fault in sorted(faults, key=lambda fault: fault.at_s):
-        if last and fault.at_s > last.until_s + RECOVERY_LIMIT_S:
-            yield last
-        if not last or fault.until_s > last.until_s:
-            last = fault
-    if last and last.until_s + RECOVERY_LIMIT_S <= end_s:
-        yield last
-
-
-def _check_replicas_recover(
-    history: History,
-    outcomes: Outcomes,
-    replicas: set[int],
-    faults: list[Fault],
-    findings: Findings,
-) -> None:
-    operations = outcomes.operations
-    whole = outcomes.count(outcomes.blocks["verdict"] >= t.STORED) == operations["size"]
-    offloads: dict[int, list[tuple[float, bool]]] = defaultdict(list)
-    if faults:
-        chosen = (operations["kind"] == t.OFFLOAD) & np.isin(operations["replica"], list(replicas))
-        columns = operations["replica"][chosen], operations["due_us"][chosen] / 1e6, whole[chosen]
-        for replica, due_s, stored in zip(*(column.tolist() for column in columns), strict=True):
-            offloads[replica].append((due_s, stored))
-    for replica, tries in offloads.items():
-        felt = [fault for fault in faults if _concerns(fault, replica)]
-        for fault in healings(felt, history.plan.seconds):
-            since = [stored for at, stored in tries if 0 <= at - fault.until_s < RECOVERY_LIMIT_S]
-            if len(since) >= MIN_OFFLOADS_TO_JUDGE:
-                description = f"replica {replica}, healed at {fault.until_s:.1f} s"
-                findings.judge_one("replica_stuck", not any(since), description)
-
-
-def _check_nodes_recover(
-    history: History, outcomes: Outcomes, faults: list[Fault], findings: Findings
-) -> None:
-    plan, moves = history.plan, possible_moves(history)
-    offloads = outcomes.operations[outcomes.operations["kind"] == t.OFFLOAD]
-    for fault in healings([fault for fault in faults if fault.target == "node"], plan.seconds):
-        healed_s = fault.until_s
-        until_s = healed_s + RECOVERY_LIMIT_S
-        sick = _during(faults, healed_s - RECOVERY_LIMIT_S, healed_s)
-        for node in sorted({fault.index for fault in sick if fault.target == "node"}):
-            rows = history.nodes[history.nodes["node"] == node]
-            rows = rows[(rows["at_us"] >= healed_s * 1e6) & (rows["at_us"] <= until_s * 1e6)]
-            _check_node_load(history, node, rows, offloads, moves, findings)
-            share = _share_of_blocks(history, offloads, healed_s, until_s, set())
-            if share >= MIN_BLOCKS_TO_JUDGE and not _during(faults, healed_s + 1e-6, until_s):
-                unused = len(rows) < 2 or rows["published"][-1] == rows["published"][0]
-                findings.judge_one(
-                    "node_unused", unused, f"node {node}, healed at {healed_s:.1f} s"
-                )
-
-
-def _share_of_blocks(
-    history: History, offloads: Rows, begin_s: float, end_s: float, away: set[int]
-) -> float:
-    """One node's share of the blocks on offer in this time, and of what those `away` left."""
-    live = (offloads["last_report_us"] >= begin_s * 1e6) & (offloads["due_us"] <= end_s * 1e6)
-    offered, late = float(offloads["size"][live].sum()), history.plan.late_nodes(end_s)
-    left = offered - sum(_blocks_taken(history, node, begin_s, end_s) for node in away)
-    nodes = history.plan.store_nodes
-    return max(offered / (nodes - len(late)), left / (nodes - len(late | away)))
-
-
-def _blocks_taken(history: History, node: int, begin_s: float, end_s: float) -> float:
-    rows = history.nodes[history.nodes["node"] == node]
-    if not len(rows):
-        return 0.0
-    gains = np.diff(rows["slices_in"], prepend=0).clip(0)  # a restart resets the counter
-    before, after = np.interp([begin_s, end_s], rows["at_us"] / 1e6, gains.cumsum())
-    return float(after - before) / history.plan.ranks
-
-
-def _check_node_load(
-    history: History, node: int, rows: Rows, offloads: Rows, moves: list[Move], findings: Findings
-) -> None:
-    plan, step = history.plan, max(1, round(LOAD_WINDOW_S / history.plan.node_sample_s))
-    for first, last in zip(rows[::step], rows[step::step], strict=False):
-        begin_s, end_s = first["at_us"] / 1e6, last["at_us"] / 1e6
-        away = {m.node for m in moves if m.begin_s <= end_s and m.end_s >= begin_s} - {node}
-        usual = _share_of_blocks(history, offloads, begin_s, end_s, away)
-        sent = (last["slices_in"] - first["slices_in"]) / plan.ranks
-        findings.judge_one(
-            "storm",
-            sent > LOAD_LIMIT * usual + LOAD_NOISE_SIGMAS * math.sqrt(usual + 1),
-            f"node {node} from {begin_s:.1f} s to {end_s:.1f} s: {sent:.0f} blocks, "
-            f"against a share of {usual:.0f}",
-        )

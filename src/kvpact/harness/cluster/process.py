@@ -67,6 +67,7 @@ class Process:
         self.name, self.command, self.context = name, command, context
         # numpy's thread pool is of no use here, and a scheduler's process should have none.
         self.env = os.environ | {"OPENBLAS_NUM_THREADS": "1"} | context.environment
+        self.cores: Sequence[int] = ()  # that it is confined to
         self.end_expected = False  # somebody is killing it, so its end is no crash
         self.ready = False  # it has said so since its latest start
         self._handle: psutil.Process | None = None  # None once its end has been noted
@@ -95,9 +96,10 @@ class Process:
         self.poll()
         self.end_expected = self.ready = False
         self._partial_line = b""
+        confine = ["taskset", "-c", ",".join(map(str, self.cores))] if self.cores else []
         log: dict[str, Any] = {"stderr": self.context.log} if self.context.log else {}
         self.process = subprocess.Popen(
-            self.command,
+            [*confine, *self.command],
             bufsize=0,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,

@@ -15,11 +15,13 @@ from kvpact.harness.history.outcomes import Outcomes
 from kvpact.harness.history.tables import Rows
 from kvpact.harness.options import default_slots, fresh_name
 from kvpact.harness.plan import Plan
+from kvpact.harness.report.prefixes import count_prefixes, ideal_hits
 from kvpact.harness.run import Say, run
-from kvpact.harness.workloads.requests import Workload
+from kvpact.harness.workloads import Workload
 
 NODE_CAPACITY_BLOCKS = 256
 NODE_SAMPLE_S = 0.1
+MAIN_JOB: dict[str, Any] = {"placed_keys": True, "ids": "matches"}
 
 
 class Measure(NamedTuple):
@@ -45,6 +47,13 @@ class Result(NamedTuple):
         first, last = np.interp([begin_s, end_s], rows["at_us"] / 1e6, moved)
         return float(last - first) / (end_s - begin_s)
 
+    def prefix_hits_kept(self, begin_s: float, end_s: float) -> float:
+        """Of those that an ideal LRU gives the requests due in this time."""
+        prefixes, ideal = count_prefixes(self.outcomes), ideal_hits(self.history, self.outcomes)
+        assert ideal is not None
+        due = (prefixes.due_us >= begin_s * 1e6) & (prefixes.due_us < end_s * 1e6)
+        return float(prefixes.hits[due].sum() / max(1, ideal[due].sum()))
+
     def violations(self) -> Measure:
         broken = [rule for rule, tally in self.findings.rules.items() if tally.violations]
         measured = f"{self.findings.violations} {', '.join(broken)}".strip()
@@ -58,12 +67,18 @@ class Setting:
     store_nodes: int
     slice_bytes: int
     own_cores: bool
+    link_bytes_per_s: int  # for the drill of a full link
+    cores: int  # for that of starved cores
     history_path: Path | None
     log_path: Path | None
     say: Say
 
+    @property
+    def block_bytes(self) -> int:
+        return self.ranks * self.slice_bytes
+
     def play(self, workload: Workload, seconds: float, faults: str, **more: Any) -> Result:
-        block_bytes = self.ranks * self.slice_bytes
+        """`more` is for the plan. Of several runs, the last leaves its history."""
         plan = Plan(
             name=fresh_name(),
             workload=workload,
@@ -73,11 +88,15 @@ class Setting:
             slots=default_slots(workload, self.slice_bytes),
             seconds=seconds,
             store_nodes=self.store_nodes,
-            capacity_bytes=max(NODE_CAPACITY_BLOCKS * block_bytes // self.store_nodes, 64 << 20),
+            capacity_bytes=max(
+                NODE_CAPACITY_BLOCKS * self.block_bytes // self.store_nodes, 64 << 20
+            ),
             own_cores=self.own_cores,
             node_sample_s=NODE_SAMPLE_S,
         )
-        plan = msgspec.structs.replace(plan, faults=read_schedule(faults, plan), **more)
+        plan = msgspec.structs.replace(plan, **more)
+        if faults:
+            plan = msgspec.structs.replace(plan, faults=read_schedule(faults, plan))
         history = run(plan, self.say, log_path=self.log_path)
         if self.history_path:
             save(history, self.history_path)

@@ -12,7 +12,7 @@ import numpy as np
 from kvpact.harness.drills.common import Measure, Result, Setting
 from kvpact.harness.history import tables as t
 from kvpact.harness.plan import Fault
-from kvpact.harness.workloads.requests import Request, Script
+from kvpact.harness.workloads import Request, Script
 
 STEP_S = 0.1
 ROUND_STEPS = 80

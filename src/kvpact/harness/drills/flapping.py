@@ -5,14 +5,15 @@ its schedulers offload every failed block again until it is stored.
 """
 
 import itertools
+import math
 
 import numpy as np
 
-from kvpact.harness.checks.liveness import LOAD_LIMIT, LOAD_WINDOW_S
+from kvpact.harness.checks.recovery import LOAD_LIMIT, LOAD_WINDOW_S
 from kvpact.harness.drills.common import Measure, Result, Setting
 from kvpact.harness.history import tables as t
-from kvpact.harness.options import PEAK_BLOCKS_PER_S
-from kvpact.harness.workloads.requests import Chat
+from kvpact.harness.workloads import Chat
+from kvpact.harness.workloads.requests import PEAK_BLOCKS_PER_S
 
 HEADROOM = 1.5
 WARM_S = 2.0
@@ -22,7 +23,8 @@ UP_S = (1.0, 2.0, 3.0, 5.0, 2.0, 1.0)  # between flaps: before, during and after
 AFTER_S = 15.0
 BACK_LIMIT_S = 5.0
 # Offloads only: they are what a naive client retries, and misses would hide a rise in load.
-WORKLOAD = Chat(seed=1, blocks_per_s=PEAK_BLOCKS_PER_S * 60 / 85, reload_share=0, steady=True)
+# Plain keys, since placed ones would go to the other nodes.
+WORKLOAD = Chat(1, PEAK_BLOCKS_PER_S * 60 / 85, reload_share=0, steady=True, fixed_load=True)
 
 
 def flapping(setting: Setting) -> list[Measure]:
@@ -51,7 +53,7 @@ def flapping(setting: Setting) -> list[Measure]:
 
 def naive(setting: Setting) -> list[Measure]:
     result = _play(setting, naive_retries=True)
-    peak = _peak_load(result)
+    peak = _peak_load(result, until_s=result.history.plan.seconds)  # the link's cap ends there
     measured = f"{peak:.2f} x usual (its link carries {HEADROOM})"
     return [
         _baseline(result),
@@ -77,10 +79,10 @@ def _baseline(result: Result) -> Measure:
     return Measure("stored before the first flap", f"{share:.1%}", ">= 99%", share >= 0.99)
 
 
-def _peak_load(result: Result) -> float:
+def _peak_load(result: Result, until_s: float = math.inf) -> float:
     """Over every window between two of the node's samples, against the time before the flaps."""
     rows = result.node(0)
-    rows = rows[rows["at_us"] < result.history.plan.seconds * 1e6]  # the link's cap ends there
+    rows = rows[rows["at_us"] < until_s * 1e6]
     at_s, slices = rows["at_us"] / 1e6, rows["slices_in"]
     ends = np.searchsorted(at_s, at_s + LOAD_WINDOW_S)
     begins = np.flatnonzero((ends < len(rows)) & (at_s >= FIRST_FLAP_S - LOAD_WINDOW_S))

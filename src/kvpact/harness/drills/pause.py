@@ -1,15 +1,17 @@
 """Store nodes pause while every replica keeps offering its share of the fleet's peak."""
 
+from typing import Any
+
 import numpy as np
 
-from kvpact.harness.checks.liveness import RECOVERY_LIMIT_S
-from kvpact.harness.drills.common import Measure, Result, Setting
+from kvpact.harness.checks.recovery import RECOVERY_LIMIT_S
+from kvpact.harness.drills.common import MAIN_JOB, Measure, Result, Setting
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.tables import Table
-from kvpact.harness.options import PEAK_BLOCKS_PER_S
 from kvpact.harness.plan import Fault
 from kvpact.harness.report.figures import summarize
-from kvpact.harness.workloads.requests import Chat
+from kvpact.harness.workloads import Chat, Steps, Workload
+from kvpact.harness.workloads.requests import PEAK_BLOCKS_PER_S
 
 WARM_S = 3.0
 PAUSE_AT_S = 10.0
@@ -17,35 +19,54 @@ NOTICED_S = 1.5
 FLAT_MIB = 2.0
 NO_WAIT_MS = 250.0  # half of what waiting for a silent node takes
 USUAL_SHARE = 0.95
-# Steady, so that little work straddles the edges of a window; no prompt, so no hot node.
-WORKLOAD = Chat(seed=1, blocks_per_s=PEAK_BLOCKS_PER_S, think_s=0.1, prompt_share=0, steady=True)
+LOST_SHARES = 3.36  # of prefix hits, in one node's shares of the store: 7% on 48 nodes
+# The same blocks are on offer in any stretch of time, and plain keys never go to another node. So
+# the other nodes' load can be compared with their own before the pause.
+EVEN_LOAD = Steps(1, [(60.0, PEAK_BLOCKS_PER_S)], chain_blocks=8, reload_share=25 / 85, kept=32)
+CHAT = Chat(seed=1, blocks_per_s=PEAK_BLOCKS_PER_S, prompt_share=0, steady=True)
 
 
 def node_pause(setting: Setting) -> list[Measure]:
-    result, pause = _play(setting, "node:0", 3)
-    usual = _carried_by_others(result, WARM_S, pause.at_s)
-    during = _carried_by_others(result, pause.at_s + NOTICED_S, pause.until_s)
-    share = during / usual if usual else 0.0
-    name = f"other nodes' load from {NOTICED_S} s into the pause"
-    load = Measure(name, f"{share:.1%} of usual", f">= {USUAL_SHARE:.0%}", share >= USUAL_SHARE)
-    return [load, *_measures(result, pause)]
+    """Once with plain keys, and once as the main job runs."""
+    plain, pause = _play(setting, EVEN_LOAD, "node:0", 3)
+    measures = [*_load_of_others(plain, pause), *_measures(plain, pause)]
+    measures = [measure._replace(name=f"plain keys: {measure.name}") for measure in measures]
+    result, pause = _play(setting, CHAT, "node:0", 3, **MAIN_JOB)
+    kept = result.prefix_hits_kept(pause.at_s, pause.until_s)
+    least = 1 - LOST_SHARES / setting.store_nodes
+    name = "prefix hits kept during the pause"
+    measures.append(Measure(name, f"{kept:.1%}", f">= {max(0, least):.0%}", kept >= least))
+    return measures + _measures(result, pause)
 
 
-def _carried_by_others(result: Result, begin_s: float, end_s: float) -> float:
-    """Slices for each block on offer, because the reloads on offer vary widely within 1.5 s."""
+def _load_of_others(result: Result, pause: Fault) -> list[Measure]:
+    """As it is, and for each block on offer."""
     operations, others = result.outcomes.operations, range(1, result.history.plan.store_nodes)
-    due = (operations["due_us"] >= begin_s * 1e6) & (operations["due_us"] < end_s * 1e6)
-    offered_per_s = int(operations["size"][due].sum()) / (end_s - begin_s)
-    return sum(result.slices_per_s(node, begin_s, end_s) for node in others) / offered_per_s
+    loads = []
+    for begin_s, end_s in (WARM_S, pause.at_s), (pause.at_s + NOTICED_S, pause.until_s):
+        due = (operations["due_us"] >= begin_s * 1e6) & (operations["due_us"] < end_s * 1e6)
+        offered = int(operations["size"][due & (operations["kind"] == t.LOOKUP)].sum())
+        carried = sum(result.slices_per_s(node, begin_s, end_s) for node in others)
+        loads.append(np.array([carried, carried / offered * (end_s - begin_s)]))
+    names = (
+        f"other nodes' load from {NOTICED_S} s into the pause",
+        "the same for each block offered",
+    )
+    return [
+        Measure(name, f"{share:.1%} of usual", f">= {USUAL_SHARE:.0%}", share >= USUAL_SHARE)
+        for name, share in zip(names, (loads[1] / loads[0]).tolist(), strict=True)
+    ]
 
 
 def store_pause(setting: Setting) -> list[Measure]:
-    return _measures(*_play(setting, "node:*", 60))
+    return _measures(*_play(setting, CHAT, "node:*", 60, **MAIN_JOB))
 
 
-def _play(setting: Setting, target: str, for_s: float) -> tuple[Result, Fault]:
+def _play(
+    setting: Setting, workload: Workload, target: str, for_s: float, **more: Any
+) -> tuple[Result, Fault]:
     seconds = PAUSE_AT_S + for_s + RECOVERY_LIMIT_S + 2
-    result = setting.play(WORKLOAD, seconds, f"{PAUSE_AT_S} pause {target} for={for_s}")
+    result = setting.play(workload, seconds, f"{PAUSE_AT_S} pause {target} for={for_s}", **more)
     return result, result.history.faults[0]
 
 

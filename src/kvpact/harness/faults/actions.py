@@ -28,6 +28,13 @@ THROTTLE_PERIOD_S = 0.1
 
 
 @contextlib.asynccontextmanager
+async def _stop(active: ActiveFault) -> AsyncIterator[None]:
+    await active.kill(signal.SIGTERM)
+    yield
+    await active.revive()
+
+
+@contextlib.asynccontextmanager
 async def _kill(active: ActiveFault) -> AsyncIterator[None]:
     await active.kill()
     yield
@@ -137,6 +144,7 @@ _PROCESSES = (*RANK_TARGETS, "node")
 ACTIONS = {
     "kill": Action(_kill, (*_PROCESSES, "etcd"), fatal=True),
     "restart": Action(_kill, (*_PROCESSES, "etcd"), fatal=True),
+    "stop": Action(_stop, ("node",), fatal=True),
     "crash": Action(_crash, _PROCESSES, {"point": ""}, fatal=True),
     "pause": Action(_pause, (*_PROCESSES, "etcd")),
     "partition": Action(_partition, _PROCESSES, {"way": "both", "from": "peers"}),

@@ -72,12 +72,12 @@ class ActiveFault:
         await wait_until(lambda: not rank.alive or rank.executor(), EXECUTOR_WAIT_S)
         return rank.executor()
 
-    async def kill(self) -> None:
+    async def kill(self, number: signal.Signals = signal.SIGKILL) -> None:
         if self.fault.target == "executor":
-            send_signal(await self.processes(), signal.SIGKILL)
+            send_signal(await self.processes(), number)
         else:
             self.child.end_expected = True
-            send_signal(self.child.itself(), signal.SIGKILL)
+            send_signal(self.child.itself(), number)
             killed = self.child.process  # freeing a large arena takes the kernel a while
             await wait_until(lambda: killed.poll() is not None, START_TIMEOUT_S)
 

@@ -37,6 +37,11 @@ async def drain(active: ActiveFault) -> AsyncIterator[None]:
         with contextlib.suppress(ConnectionError):
             draining = address in (await asyncio.to_thread(etcd.admin().snapshot)).draining
         await asyncio.sleep(POLL_GAP_S)
+    while not scene.over:
+        with contextlib.suppress(ConnectionError):
+            await asyncio.to_thread(etcd.admin().end_drain, address)
+            break
+        await asyncio.sleep(POLL_GAP_S)
     await active.revive()
 
 

@@ -85,7 +85,7 @@ def _parse_line(line: str, plan: Plan) -> Iterator[Fault]:
 
 def _default_for_s(action: str, target: str) -> float | None:
     replaced_at_once = ACTIONS[action].fatal and target == "executor"
-    return 0.0 if action in ("restart", "switch", "join") or replaced_at_once else None
+    return 0.0 if action in ("restart", "stop", "switch", "join") or replaced_at_once else None
 
 
 def _parse_target(word: str, action: str, plan: Plan) -> tuple[str, list[tuple[int, int]]]:
@@ -166,7 +166,8 @@ def draw_schedule(plan: Plan, seed: int) -> list[Fault]:
         at_s += draw.expovariate(1 / MEAN_GAP_S)
         if at_s % (STORM_S + CALM_S) > STORM_S:
             at_s += STORM_S + CALM_S - at_s % (STORM_S + CALM_S)
-    for begin_s in range(1, int(plan.seconds), int(STORM_S + CALM_S)) if plan.etcd_members else ():
+    own_etcd = plan.etcd_members and not plan.spread
+    for begin_s in range(1, int(plan.seconds), int(STORM_S + CALM_S)) if own_etcd else ():
         faults += draw_storm(draw, plan, begin_s, min(begin_s + STORM_S, plan.seconds - calm_s))
     return sorted(faults, key=lambda fault: fault.at_s)
 

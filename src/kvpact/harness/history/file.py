@@ -13,12 +13,15 @@ import msgspec
 import numpy as np
 
 from kvpact.harness.errors import HarnessError
-from kvpact.harness.history.tables import COLUMNS, DTYPES, Rows, Table
+from kvpact.harness.history.tables import COLUMNS, DTYPES, ID_BITS, LOOKUP, RELOAD, Rows, Table
 from kvpact.harness.plan import Fault, Plan
+from kvpact.sizes import MAX_KEYS
 
-MAGIC = b"kvpact history 1\n"
+MAGIC = b"kvpact history 2\n"
+# Format 1, of kvpact 0.1.0, has fewer tables and columns. New ones always go at the end.
+FIRST_MAGIC = b"kvpact history 1\n"
 _RISING_COLUMNS = frozenset(
-    "op first due_us at_us driver_cpu_ms api_cpu_ms executor_cpu_ms executor_pid".split()  # noqa: SIM905
+    "op first request due_us at_us driver_cpu_ms api_cpu_ms executor_cpu_ms executor_pid".split()  # noqa: SIM905
 )
 _LZMA_PRESET = 4
 
@@ -85,18 +88,32 @@ def save(history: History, path: Path) -> None:
 def load(path: Path) -> History:
     try:
         with path.open("rb") as file:
-            if file.read(len(MAGIC)) != MAGIC:
-                raise HarnessError(f"{path} is not a history from this version of `kvpact bench`")
-            return _unfold(msgspec.msgpack.decode(lzma.decompress(file.read()), type=_File))
+            magic, packed = file.read(len(MAGIC)), file.read()
+        if magic in (MAGIC, FIRST_MAGIC):
+            history = _unfold(msgspec.msgpack.decode(lzma.decompress(packed), type=_File))
+            return _upgraded(history) if magic == FIRST_MAGIC else history
     except OSError as error:
         raise HarnessError(f"cannot read {path}: {error.strerror}") from None
     except (lzma.LZMAError, msgspec.DecodeError, ValueError) as error:
         raise HarnessError(f"{path} is damaged or cut short: {error}") from None
+    raise HarnessError(f"{path} is not a history, or is from a later version of `kvpact bench`")
+
+
+def _upgraded(history: History) -> History:
+    """Each request was one operation of each kind, and wanted all of its lookup or its reload."""
+    for life in history.lives:
+        submits = life.tables[Table.SUBMITS]
+        kinds = submits["op"] >> ID_BITS
+        asking = LOOKUP if (kinds == LOOKUP).any() else RELOAD
+        submits["request"] = submits["op"] & (1 << ID_BITS) - 1
+        submits["wanted_to"] = np.where(kinds == asking, MAX_KEYS, 0)
+    return history
 
 
 def _unfold(content: _File) -> History:
-    lives = [Life(replica, rank, closed, {}) for replica, rank, closed, _ in content.lives]
-    for column, (table, packed) in enumerate(zip(Table, content.tables, strict=True)):
+    empty = {table: np.empty(0, dtype) for table, dtype in DTYPES.items()}
+    lives = [Life(replica, rank, closed, dict(empty)) for replica, rank, closed, _ in content.lives]
+    for column, (table, packed) in enumerate(zip(Table, content.tables, strict=False)):
         ends = np.cumsum([counts[column] for *_, counts in content.lives], dtype=np.int64)
         for life, rows in zip(lives, np.split(_unpack(table, packed), ends), strict=False):
             life.tables[table] = rows
@@ -124,8 +141,8 @@ def _pack(table: Table, rows: Rows) -> list[list[bytes]]:
 
 
 def _unpack(table: Table, columns: list[list[bytes]]) -> Rows:
-    rows = np.empty(len(columns[0][0]), DTYPES[table])
-    for name, planes in zip(COLUMNS[table].split(), columns, strict=True):
+    rows = np.zeros(len(columns[0][0]), DTYPES[table])
+    for name, planes in zip(COLUMNS[table].split(), columns, strict=False):
         zigzag = np.zeros(len(rows), np.uint64)
         for plane, data in enumerate(planes):
             zigzag |= np.frombuffer(data, np.uint8).astype(np.uint64) << np.uint64(8 * plane)
@@ -164,4 +181,4 @@ def _histories_in(folder: Path) -> list[Path]:
 
 def _has_magic(path: Path) -> bool:
     with path.open("rb") as file:
-        return file.read(len(MAGIC)) == MAGIC
+        return file.read(len(MAGIC)) in (MAGIC, FIRST_MAGIC)

@@ -23,12 +23,17 @@ _OPERATION = np.dtype(
         for name in (
             *("replica", "op", "kind", "generation", "start", "size", "due_us"),
             *("first_submit_us", "last_submit_us", "first_report_us", "last_report_us"),
+            *("request", "position", "wanted_from", "wanted_to", "keys_digest", "retry_after_us"),
         )
     ]
 )
 # `write`: an offloaded block's own number, or that of the write which a reload's bytes came from.
+# `place`: 0 for a plain key. Two placed keys are equal if their `key` and their `place` are.
 _BLOCK = np.dtype(
-    [("operation", "i4"), ("verdict", "u1"), ("cause", "u1"), ("key", "i8"), ("write", "i8")]
+    [
+        *(("operation", "i4"), ("verdict", "u1"), ("cause", "u1")),
+        *(("key", "i8"), ("place", "i4"), ("write", "i8")),
+    ]
 )
 
 
@@ -51,6 +56,31 @@ class Outcomes:
         """For each operation, how many of its blocks are in the mask."""
         return np.bincount(self.blocks["operation"][mask], minlength=len(self.operations))
 
+    def leading(self, mask: Array) -> Array:
+        """For each operation, how many blocks come before its first one outside the mask."""
+        leading: Array = self.operations["size"].copy()
+        outside = np.flatnonzero(~mask)
+        operations, firsts = np.unique(self.blocks["operation"][outside], return_index=True)
+        leading[operations] = outside[firsts] - self.operations["start"][operations]
+        return leading
+
+    def requests(self) -> Array:
+        """For each operation, a number from 0 that only the operations of its request share."""
+        names = self.operations["replica"] << t.ID_BITS | self.operations["request"]
+        return np.unique(names, return_inverse=True)[1]
+
+    def after_whole_parts(self, mask: Array) -> Array:
+        """For each operation, whether its request's earlier ones of that kind lie in the mask."""
+        operations = self.operations
+        order = np.lexsort((operations["op"], operations["replica"]))
+        series = (self.requests() * len(t.KINDS) + operations["kind"])[order]
+        broken = (self.count(mask) < operations["size"])[order]
+        before: Array = np.cumsum(broken) - broken
+        at_first_part = np.maximum.accumulate(np.where(np.diff(series, prepend=-1) != 0, before, 0))
+        whole = np.empty(len(operations), bool)
+        whole[order] = before == at_first_part
+        return whole
+
     def name(self, operation: int) -> str:
         row = self.operations[operation]
         when = f"{row['first_submit_us'] / 1e6:.3f} s"
@@ -69,13 +99,14 @@ class RankRecord:
     rank: int
     submitted: Array  # for each operation
     generation: Array
+    keys_digest: Array  # 0 unless it is a match that completed
     key: Array  # for each block
     verdict: Array
     write: Array
     read_generation: Array
 
 
-def within_runs(counts: Array) -> Array:
+def count_up(counts: Array) -> Array:
     """0 to count - 1, for each count in turn."""
     offsets: Array = np.arange(counts.sum()) - np.repeat(np.cumsum(counts) - counts, counts)
     return offsets
@@ -110,19 +141,23 @@ class _Join:
         operations["size"] = np.maximum(operations["size"], sizes)
         at = self._find(submits)
         operations["due_us"][at] = submits["due_us"]
-        operations["generation"][at] = submits["generation"]
+        for column in ("generation", "request", "position", "wanted_from", "wanted_to"):
+            operations[column][at] = submits[column]
         submitted_us = submits["due_us"] + submits["lag_us"]
         _widen(operations, at, "submit_us", submitted_us)
         reports = life.tables[Table.REPORTS]
         reported_us = submitted_us[np.searchsorted(submits["op"], reports["op"])]
-        _widen(operations, self._find(reports), "report_us", reported_us + reports["wait_us"])
+        at = self._find(reports)
+        _widen(operations, at, "report_us", reported_us + reports["wait_us"])
+        for column in ("keys_digest", "retry_after_us"):
+            operations[column][at] = np.maximum(operations[column][at], reports[column])
 
     def _find(self, rows: Rows) -> Array:
         return np.searchsorted(self._ops, rows["op"])
 
-    def _places(self, rows: Rows, positions: Array) -> Array:
+    def _blocks_of(self, rows: Rows, positions: Array) -> Array:
         starts = self.outcomes.operations["start"][self._find(rows)] + positions
-        places: Array = np.repeat(starts, rows["count"]) + within_runs(rows["count"])
+        places: Array = np.repeat(starts, rows["count"]) + count_up(rows["count"])
         return places
 
     def read_rank(self, rank: int, lives: list[Life]) -> RankRecord:
@@ -131,6 +166,7 @@ class _Join:
             rank,
             submitted=np.zeros(operations, bool),
             generation=np.zeros(operations, np.int64),
+            keys_digest=np.zeros(operations, np.int64),
             key=np.full(blocks, -1),
             verdict=np.zeros(blocks, np.uint8),
             write=np.full(blocks, NO_WRITE),
@@ -145,13 +181,20 @@ class _Join:
         record.submitted[self._find(submits)] = True
         record.generation[self._find(submits)] = submits["generation"]
 
+        rows = tables[Table.REPORTS]
+        record.keys_digest[self._find(rows)] = rows["keys_digest"]
+
+        rows = tables[Table.PLACES]
+        at = self._blocks_of(rows, _starts_within_operation(rows))
+        blocks["place"][at] = np.repeat(rows["place"], rows["count"])
+
         rows = tables[Table.KEYS]
-        at = self._places(rows, _starts_within_operation(rows))
-        record.key[at] = np.repeat(rows["first"], rows["count"]) + within_runs(rows["count"])
+        at = self._blocks_of(rows, _starts_within_operation(rows))
+        record.key[at] = np.repeat(rows["first"], rows["count"]) + count_up(rows["count"])
         blocks["key"][at] = record.key[at]
 
         rows = tables[Table.VERDICTS]
-        at = self._places(rows, _starts_within_operation(rows))
+        at = self._blocks_of(rows, _starts_within_operation(rows))
         record.verdict[at] = np.repeat(rows["verdict"], rows["count"])
         blocks["verdict"] = np.maximum(blocks["verdict"], record.verdict)
         blocks["cause"][at] = np.maximum(
@@ -159,7 +202,7 @@ class _Join:
         )
 
         rows = tables[Table.READS]
-        at = self._places(rows, rows["position"])
+        at = self._blocks_of(rows, rows["position"])
         record.write[at] = record.key[at] + np.repeat(rows["offset"], rows["count"])
         record.read_generation[at] = np.repeat(rows["generation"], rows["count"])
         whole = at[record.read_generation[at] != t.DAMAGED]

@@ -2,13 +2,14 @@
 
 Rows go straight to a file, so those of a killed rank count. An operation is recorded before it
 is submitted, and its report right after. Times are microseconds since the run's start. Blocks
-are recorded as runs, so an operation costs a few rows however long it is.
+are recorded in stretches, so an operation costs a few rows however long it is.
 """
 
 import enum
+import itertools
 import os
 import struct
-from collections.abc import Iterable
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -16,8 +17,8 @@ from numpy.typing import NDArray
 
 Rows = NDArray[Any]  # a structured array, with an int64 field for each column
 
-KINDS = ("offload", "reload", "lookup")
-OFFLOAD, RELOAD, LOOKUP = range(3)
+KINDS = ("offload", "reload", "lookup", "match")
+OFFLOAD, RELOAD, LOOKUP, MATCH = range(4)
 VERDICTS = ("unreported", "undecided", "failed", "miss", "stored", "hit")
 UNREPORTED, UNDECIDED, FAILED, MISS, STORED, HIT = range(6)
 CALLS = ("submit", "poll")
@@ -39,32 +40,38 @@ class Table(enum.IntEnum):
     SUBMIT_TIMES = enum.auto()
     SAMPLES = enum.auto()
     NODES = enum.auto()
+    PLACES = enum.auto()
 
 
 COLUMNS = {
     Table.KEYS: "op first count",
-    Table.SUBMITS: "op due_us lag_us generation",
+    # `request` numbers the replica's requests. `position` is that of the operation's first block
+    # in the request's chain. `wanted_from` and `wanted_to` bound those of its own blocks that count
+    # towards the hit ratio.
+    Table.SUBMITS: "op due_us lag_us generation request position wanted_from wanted_to",
+    Table.PLACES: "op count place",  # a number for what its placed keys hold beside the hash
     Table.VERDICTS: "op count verdict cause",
-    Table.REPORTS: "op wait_us refused generation",
-    # `offset` is the write's number less the key, which is the same along a run.
+    # `keys_digest` is of the placed keys that a match gave.
+    Table.REPORTS: "op wait_us refused generation keys_digest retry_after_us",
+    # `offset` is the write's number less the key, which is the same along a stretch.
     Table.READS: "op position count offset generation",
     Table.TOUCHES: "at_us",  # a slot changed after it was handed back
     Table.SWITCHES: "at_us generation",  # switch_generation returned
     Table.SLOW_CALLS: "at_us call wall_us cpu_us preemptions sleeps",
     Table.SUBMIT_TIMES: "at_us wall_us count",  # a histogram
     Table.SAMPLES: "at_us submit_max_us driver_cpu_ms api_cpu_ms rank_kib rank_fds "
-    "executor_pid executor_cpu_ms executor_kib executor_fds",
+    "executor_pid executor_cpu_ms executor_kib executor_fds epoch sick_nodes",
     Table.NODES: "at_us node pid cpu_ms kib fds staged_bytes slices_in slices_out published "
-    "evicted",
+    "evicted requests capacity_bytes",
 }
 DTYPES = {
     table: np.dtype([(name, "<i8") for name in names.split()]) for table, names in COLUMNS.items()
 }
 _WORDS = {table: 1 + len(names.split()) for table, names in COLUMNS.items()}
 _ROW_WORDS = max(_WORDS.values())
-_PACKERS = {
-    table: struct.Struct(f"<{words}q{(_ROW_WORDS - words) * 8}x") for table, words in _WORDS.items()
-}
+_ROW = struct.Struct(f"<{_ROW_WORDS}q")
+_ZEROS = (0,) * _ROW_WORDS
+ROW_BYTES = _ROW.size
 
 
 def op_number(kind: int, op_id: int) -> int:
@@ -81,18 +88,14 @@ class Recorder:
         self._unwritten = bytearray()
 
     def add(self, table: Table, *values: int) -> None:
-        self._unwritten += _PACKERS[table].pack(table, *values)
+        """Columns that are left out at the end are 0."""
+        self._unwritten += _ROW.pack(table, *values, *_ZEROS[len(values) + 1 :])
 
-    def add_keys(self, op: int, keys: Iterable[int]) -> None:
-        first = count = 0
-        for key in keys:
-            if count and key != first + count:
-                self.add(Table.KEYS, op, first, count)
-                count = 0
-            if not count:
-                first = key
-            count += 1
-        self.add(Table.KEYS, op, first, count)
+    def add_keys(self, op: int, keys: Sequence[int]) -> None:
+        numbers = np.array(keys, np.int64)
+        edges = [0, *(np.flatnonzero(numbers[1:] != numbers[:-1] + 1) + 1).tolist(), len(keys)]
+        for start, stop in itertools.pairwise(edges):
+            self.add(Table.KEYS, op, keys[start], stop - start)
 
     def flush(self) -> None:
         while self._unwritten:
@@ -103,7 +106,7 @@ def read_tables(data: bytes) -> dict[Table, Rows]:
     """A rank's tables, those of operations sorted by operation. A torn end is dropped."""
     count = len(data) // (_ROW_WORDS * 8)
     words = np.frombuffer(data, "<i8", count * _ROW_WORDS).reshape(count, _ROW_WORDS)
-    while len(words) and words[-1, 0] in (Table.KEYS, Table.VERDICTS):
+    while len(words) and words[-1, 0] in (Table.KEYS, Table.PLACES, Table.VERDICTS):
         words = words[:-1]  # the row that they lead up to was never written
     tables = {}
     for table, dtype in DTYPES.items():

@@ -1,22 +1,18 @@
 """One rank's scheduler: plays the workload open loop, through the public API only."""
 
 import bisect
-import itertools
 import select
-import struct
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Sequence
 
-from kvpact import Completion, Executor, Pressure, Reason, Submission
+from kvpact import Completion, Executor, Submission
 from kvpact.harness.history import tables as t
-from kvpact.harness.history.tables import Recorder, Table, op_number
+from kvpact.harness.history.tables import Recorder, Table
 from kvpact.harness.load.due import DueOperations, Operation
 from kvpact.harness.load.meter import Clock, Meter
+from kvpact.harness.load.recording import Recording, block_hash, generation_number
 from kvpact.harness.load.slices import Slices
 from kvpact.harness.plan import Plan
-
-CAUSES = ["", t.TOO_LATE, *(reason.name.lower() for reason in Reason)]
-CAUSES += [f"refused_{pressure.name.lower()}" for pressure in Pressure]
 
 TICK_S = 0.25
 TICKS_A_SAMPLE = 4
@@ -24,19 +20,11 @@ SWITCH_TIMEOUT_S = 0.25  # short, and tried again, so that the rank keeps pollin
 DRAIN_TIMEOUT_S = 10.0
 LINGER_S = 1.0  # a rank that closed at once would fail its peers' last operations
 VERIFY_STEP_BYTES = 4 << 20  # verified between two polls, so that it does not delay them
-
-_KEY = struct.Struct("<q")
-_KIND_CODES = {name: code for code, name in enumerate(t.KINDS)}
-_VERDICT_CODES = {name: code for code, name in enumerate(t.VERDICTS)}
-_REASON_CODES = {None: 0} | {reason: CAUSES.index(reason.name.lower()) for reason in Reason}
+NO_GENERATION = "given up"
 
 
 def generation_name(plan: Plan, generation: int) -> str:
     return f"{plan.name}-{generation}"
-
-
-def _generation_number(name: str) -> int:
-    return int(name.rpartition("-")[2])
 
 
 class Driver:
@@ -54,18 +42,17 @@ class Driver:
         self._plan, self._replica, self._executor = plan, replica, executor
         self._slices, self._recorder, self._clock = slices, recorder, clock
         self._meter = Meter(recorder, clock)
-        requests = plan.workload.requests(replica, plan.replicas, from_s)
-        retry_blocks = plan.workload.largest_operation if plan.naive_retries else 0
-        self._due = DueOperations(requests, plan.seconds, plan.patience_s, retry_blocks)
+        self._recording = Recording(recorder, clock)
+        self._due = DueOperations(plan, plan.workload.requests(replica, plan.replicas, from_s))
         self._free = {
             t.OFFLOAD: deque(range(plan.slots)),
             t.RELOAD: deque(range(plan.slots, 2 * plan.slots)),
         }
-        self._open: dict[int, Operation] = {}
+        self._open: dict[Submission, Operation] = {}
         self._unverified: deque[tuple[Operation, int]] = deque()  # with the first position left
         self._switch_times = plan.switch_times(replica)
-        self._generation = _generation_number(executor.generation or "")
-        self.blocks: Counter[str] = Counter()  # by verdict, so far
+        self._generation = generation_number(executor.generation or "")
+        self.blocks = self._recording.blocks
 
     def run(self, on_tick: Callable[[], None]) -> None:
         ticks, close_s = 0, self._plan.seconds + DRAIN_TIMEOUT_S
@@ -73,7 +60,7 @@ class Driver:
         while (now_s := self._clock.now_s()) < close_s:
             if now_s >= tick_s:
                 if ticks % TICKS_A_SAMPLE == 0:
-                    self._meter.sample(self._executor.stats().executor_pid)
+                    self._meter.sample(self._executor.stats())
                 on_tick()
                 ticks, tick_s = ticks + 1, now_s + TICK_S
             self._step(now_s)
@@ -87,7 +74,7 @@ class Driver:
         if wanted != self._generation:
             self._switch(wanted)
         self._due.advance(now_s)
-        for kind in (t.LOOKUP, t.RELOAD, t.OFFLOAD):
+        for kind in (t.RELOAD, t.OFFLOAD, self._due.asking_kind):
             self._submit_due(kind, wanted)
         if self._unverified:
             self._verify_some()
@@ -103,7 +90,7 @@ class Driver:
             self._take(completions)
 
     def _close(self) -> None:
-        self._meter.sample(self._executor.stats().executor_pid, last=True)
+        self._meter.sample(self._executor.stats(), last=True)
         self._take(self._executor.close())
         while self._unverified:
             self._verify_some()
@@ -122,89 +109,100 @@ class Driver:
 
     def _can_submit(self, kind: int) -> bool:
         operation = self._due.head(kind)
-        return operation is not None and len(operation.keys) <= len(self._free[kind])
+        if operation is None:
+            return False
+        if kind in self._free:
+            return len(operation.blocks) <= len(self._free[kind])
+        reload = self._due.head(t.RELOAD)  # one that cannot be given up holds new requests back
+        return not (reload and self._due.overdue(reload, self._clock.now_s()))
+
+    def _has_id(self, kind: int) -> bool:
+        return self._plan.ids == "all" or (self._plan.ids == "matches" and kind not in self._free)
 
     def _submit_due(self, kind: int, generation: int) -> None:
+        """Peers cannot tell that a call without an id was skipped, if the next has the same keys.
+        So such a reload waits for as long as it takes, and such an offload is given up aloud."""
         while operation := self._due.head(kind):
             # A request that arrived before a switch was computed under the old weights.
-            stale = bisect.bisect(self._switch_times, operation.due_s) != generation
-            if stale or self._due.overdue(operation, self._clock.now_s()):
-                self._record_submit(operation, generation)
-                self._record_refusal(operation, t.TOO_LATE, generation)
-            elif kind == t.LOOKUP or self._can_submit(kind):
+            stale = bisect.bisect(self._switch_times, operation.request.due_s) != generation
+            overdue = self._due.overdue(operation, self._clock.now_s())
+            if stale or self._lacks_match(operation):
+                self._give_up(operation, generation)
+            elif overdue and (self._has_id(kind) or kind != t.RELOAD):
+                self._give_up(operation, generation, aloud=kind == t.OFFLOAD)
+            elif self._can_submit(kind):
                 self._submit(operation, generation)
             else:
                 return
             self._due.pop(kind)
 
+    def _lacks_match(self, operation: Operation) -> bool:
+        if operation.kind == t.MATCH:
+            return operation.after is not None and operation.after.completion is None
+        return self._plan.placed_keys and bool(operation.request.chain) and not operation.keys
+
+    def _give_up(self, operation: Operation, generation: int, aloud: bool = False) -> None:
+        self._recording.submitting(operation, generation)
+        if aloud and not self._has_id(operation.kind):  # a refusal is a vote, and reads no slot
+            keys = operation.keys or list(map(block_hash, operation.blocks))
+            slots, if_absent = range(len(keys)), self._plan.if_absent
+            self._executor.offload(None, keys, slots, if_absent=if_absent, generation=NO_GENERATION)
+        self._recording.refused(operation, t.TOO_LATE, generation)
+        self._due.ended(operation, [False] * len(operation.blocks))
+
     def _submit(self, operation: Operation, generation: int) -> None:
-        if operation.kind != t.LOOKUP:
+        if operation.kind in self._free:
             take = self._free[operation.kind].popleft
-            operation.slots = [take() for _ in operation.keys]
+            operation.slots = [take() for _ in operation.blocks]
         if operation.kind == t.OFFLOAD:
             first_write = self._plan.first_write(self._replica, operation.op_id)
-            self._slices.stamp(operation.slots, operation.keys, first_write, generation)
+            self._slices.stamp(operation.slots, operation.blocks, first_write, generation)
         elif operation.kind == t.RELOAD:
             self._check_untouched(operation.slots)
-        self._record_submit(operation, generation)
+        self._recording.submitting(operation, generation)
         self._recorder.flush()
-        pressure = self._call(operation).pressure
-        if pressure is None:
-            self._open[op_number(operation.kind, operation.op_id)] = operation
-        else:
-            self._record_refusal(operation, f"refused_{pressure.name.lower()}", generation)
-            self._release(operation.kind, operation.slots)
+        submission = self._call(operation)
+        if submission.pressure is None:
+            self._open[submission] = operation
+            return
+        cause = f"refused_{submission.pressure.name.lower()}"
+        self._recording.refused(operation, cause, generation, submission.retry_after_s)
+        self._ended(operation, submission.result())
+        self._release(operation.kind, operation.slots)
 
     def _call(self, operation: Operation) -> Submission:
-        executor, op_id, slots = self._executor, operation.op_id, operation.slots
-        keys = list(map(_KEY.pack, operation.keys))
+        executor, slots = self._executor, operation.slots
+        op_id = operation.op_id if self._has_id(operation.kind) else None
+        keys = operation.keys or list(map(block_hash, operation.blocks))
         self._meter.start()
         if operation.kind == t.OFFLOAD:
             submission = executor.offload(op_id, keys, slots, if_absent=self._plan.if_absent)
         elif operation.kind == t.RELOAD:
             submission = executor.reload(op_id, keys, slots)
-        else:
+        elif operation.kind == t.LOOKUP:
             submission = executor.lookup(op_id, keys)
+        else:
+            earlier = operation.after.completion if operation.after else None
+            submission = executor.match(op_id, keys, after=earlier)
         self._meter.stop(t.SUBMIT)
         return submission
-
-    def _record_submit(self, operation: Operation, generation: int) -> None:
-        op, due_us = op_number(operation.kind, operation.op_id), int(operation.due_s * 1e3) * 1000
-        self._recorder.add_keys(op, operation.keys)
-        operation.submitted_us = self._clock.now_us()
-        self._recorder.add(Table.SUBMITS, op, due_us, operation.submitted_us - due_us, generation)
-
-    def _record_refusal(self, operation: Operation, cause: str, generation: int) -> None:
-        op, count = op_number(operation.kind, operation.op_id), len(operation.keys)
-        verdict = t.FAILED if operation.kind == t.OFFLOAD else t.MISS
-        self._recorder.add(Table.VERDICTS, op, count, verdict, CAUSES.index(cause))
-        self._recorder.add(Table.REPORTS, op, 0, True, generation)
-        if operation.kind != t.LOOKUP:
-            self.blocks[t.VERDICTS[verdict] if cause == t.TOO_LATE else "refused"] += count
-        operation.ok = [False] * count
 
     def _take(self, completions: list[Completion]) -> None:
         now_us = self._clock.now_us()
         for done in completions:
-            assert done.op_id is not None
-            op = op_number(_KIND_CODES[done.kind], done.op_id)
-            operation = self._open.pop(op)  # a second completion ends the rank, and shows so
-            outcomes = zip(done.verdicts, done.reasons, strict=True)
-            for (verdict, reason), run in itertools.groupby(outcomes):
-                count, code = len(list(run)), _VERDICT_CODES[verdict]
-                self._recorder.add(Table.VERDICTS, op, count, code, _REASON_CODES[reason])
-                if operation.kind != t.LOOKUP:
-                    self.blocks[t.VERDICTS[code]] += count
-            generation = _generation_number(done.generation)
-            self._recorder.add(
-                Table.REPORTS, op, now_us - operation.submitted_us, False, generation
-            )
-            operation.ok = done.ok
+            operation = self._open.pop(done.submission)  # a second one ends the rank, and shows so
+            self._recording.completed(operation, done, now_us)
+            self._ended(operation, done)
             if operation.kind == t.RELOAD:
                 self._unverified.append((operation, 0))
             else:
                 self._release(operation.kind, operation.slots)
         self._recorder.flush()
+
+    def _ended(self, operation: Operation, done: Completion) -> None:
+        if operation.kind == t.MATCH:
+            operation.completion, operation.keys = done, done.keys
+        self._due.ended(operation, done.ok)
 
     def _release(self, kind: int, slots: Sequence[int]) -> None:
         if slots:
@@ -213,28 +211,17 @@ class Driver:
     def _verify_some(self) -> None:
         operation, start = self._unverified.popleft()
         assert operation.ok is not None
-        end = min(len(operation.keys), start + max(1, VERIFY_STEP_BYTES // self._plan.slice_bytes))
+        end = min(
+            len(operation.blocks), start + max(1, VERIFY_STEP_BYTES // self._plan.slice_bytes)
+        )
         if hits := [position for position in range(start, end) if operation.ok[position]]:
-            self._record_reads(operation, hits)
+            slots, blocks = [operation.slots[n] for n in hits], [operation.blocks[n] for n in hits]
+            self._recording.read(operation, hits, self._slices.verify(slots, blocks))
         if len(hits) < end - start:
             self._slices.clear(operation.slots[start:end])
         self._release(t.RELOAD, operation.slots[start:end])
-        if end < len(operation.keys):
+        if end < len(operation.blocks):
             self._unverified.appendleft((operation, end))
-
-    def _record_reads(self, operation: Operation, positions: list[int]) -> None:
-        keys = [operation.keys[position] for position in positions]
-        found = self._slices.verify([operation.slots[position] for position in positions], keys)
-        # Blocks form a run while they are neighbours and have the same offset and generation.
-        marks = [
-            (position - nth, *((read[0] - key, read[1]) if read else (0, t.DAMAGED)))
-            for nth, (position, key, read) in enumerate(zip(positions, keys, found, strict=True))
-        ]
-        op, nth = op_number(t.RELOAD, operation.op_id), 0
-        for (_, offset, generation), run in itertools.groupby(marks):
-            count = len(list(run))
-            self._recorder.add(Table.READS, op, positions[nth], count, offset, generation)
-            nth += count
 
     def _check_untouched(self, slots: Sequence[int]) -> None:
         if slots and self._slices.touched(slots):

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import psutil
 
+from kvpact import Stats
 from kvpact.harness.history.tables import SUBMIT, Recorder, Table
 
 CALL_LIMIT_US = 1000
@@ -77,7 +78,8 @@ class Meter:
             step = 1 << max(0, wall_us.bit_length() - HISTOGRAM_BITS)
             self._submit_times[-(-wall_us // step) * step] += 1
 
-    def sample(self, executor_pid: int | None, last: bool = False) -> None:
+    def sample(self, stats: Stats, last: bool = False) -> None:
+        executor_pid = stats.executor_pid
         now_us, api_cpu_ms = self._clock.now_us(), self._api_cpu_ns // 10**6
         rank, executor = usage_of(psutil.Process().pid), usage_of(executor_pid)
         self._recorder.add(
@@ -85,6 +87,7 @@ class Meter:
             *(now_us, self._submit_max_us, time.process_time_ns() // 10**6 - api_cpu_ms),
             *(api_cpu_ms, rank.private_kib, rank.fds),
             *((executor_pid or 0) if executor.fds else 0, *executor),
+            *(stats.epoch % (1 << 62), sum(share < 1 for share in stats.nodes.values())),
         )
         self._submit_max_us = 0
         self._samples += 1

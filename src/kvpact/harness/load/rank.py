@@ -18,6 +18,7 @@ from kvpact.lifetime import exit_with_parent
 from kvpact.logs import log_to_stderr
 
 READY_TIMEOUT_S = 60.0
+NAMESPACE = Namespace(model="kvpact-bench", dtype="uint8")
 
 
 class RankConfig(msgspec.Struct):
@@ -27,9 +28,10 @@ class RankConfig(msgspec.Struct):
     store: str
     ranks: list[str]
     listen: str
-    record_fd: int
-    core: int | None
-    origin_ns: int | None  # None: wait for the replica to form, then read it from stdin
+    core: int | None  # the scheduler's own
+    executor_cores: list[int] | None
+    record_fd: int = -1
+    origin_ns: int | None = None  # None: wait for the replica to form, then read it from stdin
 
 
 class Status(msgspec.Struct):
@@ -57,9 +59,10 @@ def _open(config: RankConfig, pool: HostPool) -> Executor:
         ranks=config.ranks,
         rank=config.rank,
         listen=config.listen,
-        namespace=Namespace(model="kvpact-bench", dtype="uint8"),
+        namespace=NAMESPACE,
         generation=generation_name(plan, bisect.bisect(plan.switch_times(config.replica), now_s)),
         max_queued_blocks=plan.max_queued_blocks,
+        cpus=config.executor_cores,
     )
 
 

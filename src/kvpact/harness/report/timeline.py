@@ -1,4 +1,4 @@
-"""Draws a run: goodput, refusals, reload wait and memory, with its faults marked."""
+"""Draws a run: goodput, prefix hits, refusals, reload wait and memory, with its faults marked."""
 
 from collections.abc import Sequence
 from pathlib import Path
@@ -9,16 +9,16 @@ from matplotlib.figure import Figure
 from matplotlib.patches import Patch
 
 from kvpact.harness.history.file import History
-from kvpact.harness.report.figures import Series
+from kvpact.harness.report.series import Series
 
 LABELLED_FAULTS = 12  # with more, the marks go without text
 _BLUE, _GREEN, _ORANGE, _RED, _GREY = "#0072b2", "#009e73", "#e69f00", "#d55e00", "#888888"
 
 
 def draw(history: History, series: Series, step_s: float, path: Path) -> None:
-    figure = Figure(figsize=(12, 11), layout="constrained")
-    rows = figure.subplots(6, sharex=True, height_ratios=(2, 3, 2, 2, 2, 1.5))
-    faults, goodput, negatives, wait, memory, descriptors = rows
+    figure = Figure(figsize=(12, 12), layout="constrained")
+    rows = figure.subplots(7, sharex=True, height_ratios=(2, 3, 2, 2, 2, 2, 1.5))
+    faults, goodput, prefixes, negatives, wait, memory, descriptors = rows
     edges_s = np.arange(len(series.offered) + 1) * step_s
 
     def plot(axes: Axes, values: Sequence[float | None], label: str, colour: str) -> None:
@@ -32,6 +32,8 @@ def draw(history: History, series: Series, step_s: float, path: Path) -> None:
     plot(goodput, rate(series.offered), "offered", _GREY)
     plot(goodput, rate(np.add(series.stored, series.hit).tolist()), "stored + hit", _BLUE)
     plot(goodput, rate(series.hit), "hit", _GREEN)
+    counts = zip(series.prefix_hits, series.wanted, strict=True)
+    plot(prefixes, [100 * hits / n if n else None for hits, n in counts], "reloaded", _GREEN)
     plot(negatives, rate(series.refused), "refused", _RED)
     plot(negatives, rate(series.failed), "failed", _ORANGE)
     plot(negatives, rate(series.miss), "miss", _GREY)
@@ -42,7 +44,12 @@ def draw(history: History, series: Series, step_s: float, path: Path) -> None:
 
     if any(series.reload_p99_ms):
         wait.set_yscale("log")
-    titles = ["goodput\nblocks/s", "negatives\nblocks/s", "reload wait\nms"]
+    titles = [
+        "goodput\nblocks/s",
+        "prefix hits\n% of wanted",
+        "negatives\nblocks/s",
+        "reload wait\nms",
+    ]
     titles += ["private memory\nMiB, largest", "descriptors\nmost"]
     for axes, title in zip(rows[1:], titles, strict=True):
         axes.set_ylabel(title)

@@ -1,47 +1,77 @@
-"""Reads a trace in Mooncake's format: a JSON object a line, with `timestamp` and `hash_ids`."""
+"""Recorded traffic, replayed."""
 
-from pathlib import Path
-from typing import Annotated
+import heapq
+import itertools
+from collections.abc import Iterator
 
 import msgspec
 
-from kvpact.harness.errors import HarnessError
-from kvpact.harness.textfile import numbered_lines
-from kvpact.harness.workloads.requests import Request, Script
+from kvpact.harness.workloads.requests import Request
 from kvpact.sizes import MAX_KEYS
 
-
-class _Line(msgspec.Struct):
-    timestamp: Annotated[float, msgspec.Meta(ge=0)]  # milliseconds
-    hash_ids: Annotated[list[int], msgspec.Meta(max_length=MAX_KEYS)]
+COPY_BITS = 36  # a copy's own keys have its number above these
 
 
-def read_trace(path: Path) -> Script:
-    """The trace's requests in time order, timed from the first, with ids renumbered from 0."""
-    lines = [_parse(text, f"{path}, line {number}") for number, text in numbered_lines(path)]
-    lines = sorted((line for line in lines if line.hash_ids), key=lambda line: line.timestamp)
-    if not lines:
-        raise HarnessError(f"{path} holds no request with a block in it")
-    keys: dict[int, int] = {}
-    requests = []
-    for number, line in enumerate(lines):
-        chain = [keys.setdefault(hash_id, len(keys)) for hash_id in line.hash_ids]
-        requests.append(Request(number, (line.timestamp - lines[0].timestamp) / 1000, chain=chain))
-    return Script(requests)
+class Recorded(msgspec.Struct, frozen=True, array_like=True):
+    at_s: float  # from the first request
+    stretches: list[tuple[int, int]]  # the chain: a first block and a count, of rising numbers
+    shared: int  # blocks
+
+    @property
+    def blocks(self) -> int:
+        return sum(count for _, count in self.stretches)
 
 
-def _parse(text: str, place: str) -> _Line:
-    try:
-        line = msgspec.json.decode(text, type=_Line)
-    except (msgspec.DecodeError, RecursionError) as error:
-        hint = 'each line is one object, such as {"timestamp": 0, "hash_ids": [1, 2]}'
-        raise HarnessError(f"{place}: {error}; {hint}") from None
-    if len(set(line.hash_ids)) < len(line.hash_ids):
-        raise HarnessError(f"{place}: an id occurs twice in `hash_ids`, but each names one block")
-    return line
+class Trace(msgspec.Struct, frozen=True, tag=True):
+    """Requests in time order, dealt to the replicas in turn.
 
+    Each of the `copies` starts further into the trace and wraps around at its end. Copies have
+    the shared prompts in common, and no other block.
+    """
 
-def pace(trace: Script, speed: float, seconds: float | None) -> Script:
-    """The trace sped up, then cut off after `seconds` of replay."""
-    paced = [request._replace(due_s=request.due_s / speed) for request in trace.listed]
-    return Script([request for request in paced if seconds is None or request.due_s < seconds])
+    recorded: list[Recorded]
+    speed: float = 1.0
+    split: int = 1  # blocks for each recorded one
+    copies: int = 1
+
+    @property
+    def seconds(self) -> float:
+        return self.recorded[-1].at_s / self.speed
+
+    @property
+    def blocks(self) -> int:
+        return sum(request.blocks for request in self.recorded) * self.split * self.copies
+
+    @property
+    def longest_request(self) -> int:
+        return max(request.blocks for request in self.recorded) * self.split
+
+    @property
+    def least_slots(self) -> int:
+        return min(self.longest_request, MAX_KEYS)
+
+    def requests(self, replica: int, replicas: int, from_s: float) -> Iterator[Request]:
+        arrivals = heapq.merge(*map(self._arrivals, range(self.copies)))
+        own = itertools.islice(arrivals, replica, None, replicas)
+        for number, (due_s, copy, index) in enumerate(own):
+            if due_s >= from_s:
+                yield self._request(number, due_s, copy, self.recorded[index])
+
+    def _arrivals(self, copy: int) -> Iterator[tuple[float, int, int]]:
+        """When, which copy and which request. What wraps around counts as a copy of its own."""
+        whole_s = self.recorded[-1].at_s
+        shift_s = whole_s * copy / self.copies
+        for wrapped in (False, True):
+            for index, request in enumerate(self.recorded):
+                if (request.at_s < shift_s) == wrapped:
+                    at_s = request.at_s - shift_s + wrapped * whole_s
+                    yield at_s / self.speed, 2 * copy + wrapped, index
+
+    def _request(self, number: int, due_s: float, copy: int, recorded: Recorded) -> Request:
+        chain: list[int] = []
+        for first, count in recorded.stretches:
+            chain += range(first * self.split, (first + count) * self.split)
+        shared = recorded.shared * self.split
+        if copy:
+            chain[shared:] = [key + (copy << COPY_BITS) for key in chain[shared:]]
+        return Request(number, due_s, chain=chain, shared=shared)

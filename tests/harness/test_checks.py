@@ -75,7 +75,7 @@ def test_a_slot_written_after_its_return(story):
 
 
 EXCUSES = {
-    "eviction": lambda story: story.node(4, evicted=1),
+    "eviction": lambda story: story.node(4, evicted=1, slices_in=2),
     "fault": lambda story: story.fault("2 restart node:0"),
     "rival in progress": lambda story: story.offload(4.9, [1], t.FAILED, took=0.3),
 }
@@ -89,8 +89,107 @@ def test_a_stored_block_that_misses(story, excuse):
     if excuse:
         EXCUSES[excuse](story)
     story.reload(5, [1])
-    story.node(6, evicted=int(excuse == "eviction"))
+    story.node(6, **({"evicted": 1, "slices_in": 2} if excuse == "eviction" else {}))
     assert story.broken() == (set() if excuse else {"unreadable"})
+
+
+@pytest.mark.parametrize(
+    ("valkey", "blocks_after", "expected"),
+    [(None, 9, {"unreadable"}), (None, 11, set()), ("v", 9, set())],
+)
+def test_a_full_node_keeps_a_block_for_a_tenth_of_its_capacity(
+    story, valkey, blocks_after, expected
+):
+    story.change_plan(capacity_bytes=100 * 512, valkey=valkey)
+    story.node(0.5, evicted=50, slices_in=600)
+    story.offload(1, [1])
+    story.reload(5, [1])
+    story.node(6, evicted=50 + blocks_after, slices_in=600 + 3 * blocks_after)
+    assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    ("faults", "excused"),
+    [
+        ("1 slow node:1 for=30", False),
+        ("1 throttle node:0 for=30", False),
+        ("1 partition node:0 for=9.5", False),
+        ("1 pause node:0 for=9.5", False),
+        ("1 partition rank:0.1 from=store for=9.5", False),
+        ("1 kill rank:0.1 for=1", False),
+        ("1 pause node:0 for=6; 7 pause node:1 for=6", False),
+        ("1 partition node:0 for=10.5", True),
+        ("1 pause node:0 for=6; 7 partition rank:0.1 from=store for=6", True),
+        ("1 kill rank:0.0 for=1; 1 kill rank:0.1 for=1", True),
+        ("20 restart node:1", True),
+    ],
+)
+def test_only_a_lost_machine_or_a_long_break_excuses_a_miss(story, faults, excused):
+    story.change_plan(store_nodes=2)
+    story.fault(faults)
+    story.offload(0.99, [1])
+    story.reload(25, [1])
+    for node in range(2):
+        story.node(50, node=node)
+    assert story.broken() == (set() if excused else {"unreadable"})
+
+
+@pytest.mark.parametrize(
+    ("hits", "cause", "expected"),
+    [(3, "absent", set()), (2, "absent", {"unmatched"}), (0, "node_unhealthy", set())],
+)
+def test_a_match_finds_the_whole_prefix_of_either_racing_writer(story, hits, cause, expected):
+    story.offload(1, [1, 2, 3], place=7)
+    story.offload(1, [1, 2, 4, 5], place=9, replica=1)
+    story.match(2, [1, 2, 3, 6], hits, cause=cause)
+    story.node(6)
+    assert story.broken() == expected
+
+
+def test_a_match_need_not_find_what_was_stored_after_a_gap(story):
+    story.offload(1, [1, 2], [t.FAILED, t.STORED], place=7)
+    story.offload(2, [1], place=9)
+    story.match(3, [1, 2], 1)
+    story.node(6)
+    assert story.broken() == set()
+
+
+@pytest.mark.parametrize(("again", "expected"), [(True, set()), (False, {"unmatched"})])
+def test_a_match_need_not_find_what_hung_on_an_evicted_prefix(story, again, expected):
+    story.change_plan(capacity_bytes=100 * 512)
+    story.node(0)
+    story.offload(1, [1], place=7)
+    story.node(9, evicted=200, slices_in=900)
+    story.offload(10, [2], place=8)
+    if again:
+        story.offload(11, [1], place=9)
+    story.match(12, [1, 2], 1)
+    story.node(13, evicted=202, slices_in=906)
+    assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    ("place", "verdict", "expected"),
+    [(7, t.HIT, set()), (9, t.STORED, set()), (7, t.STORED, {"rewritten"})],
+)
+def test_a_placed_key_is_written_once_and_replaces_no_other(story, place, verdict, expected):
+    first = story.offload(1, [1], place=7)
+    story.offload(2, [1], verdict, place=place)
+    story.reload(3, [1], first)
+    story.node(6)
+    assert story.broken() == expected
+
+
+def test_a_placed_key_that_misses(story):
+    story.offload(1, [1], place=7)
+    story.reload(3, [1])
+    story.node(6)
+    assert story.broken() == {"unreadable"}
+
+
+def test_ranks_with_different_keys_from_one_match(story):
+    story.match(1, [1], 0, keys_digest=5, on={2: {"keys_digest": 6}})
+    assert story.broken() == {"other_keys"}
 
 
 def test_an_eviction_or_a_fault_before_the_write_excuses_nothing(story):
@@ -261,20 +360,13 @@ def test_a_node_carries_only_what_the_map_took_from_another(
 @pytest.mark.parametrize(
     ("faults", "excused_until_s"),
     [
-        ("7 pause node:0 for=3", 12),
-        ("1 pause node:0 for=4; 6 pause node:0 for=4", 12),
-        ("1 pause node:0 for=4; 5 pause node:1 for=4", 11),
-        ("1 partition node:0 for=9", 12),
-        ("1 partition rank:0.1 from=store for=9", 12),
-        ("1 isolate replica:0 for=9", 12),
-        ("1 kill etcd:0-2 for=9", 12),
         ("10 join node:1", 20),
         ("1 drain node:0 for=9", 20),
         ("1 pause node:0 for=9", 25),
         ("1 isolate node:0 for=9", 25),
         ("3 kill node:0 for=3; 7 pause node:0 for=3", 25),  # paused before it has registered
         ("1 kill node:0 for=9; 20 pause node:1 for=1", 36),  # the return waits for node 1
-        ("1 kill node:0 for=9; 26 pause node:1 for=1", 29),
+        ("1 kill node:0 for=9; 26 pause node:1 for=1", 25),
     ],
 )
 @pytest.mark.parametrize(("after_s", "expected"), [(-0.1, set()), (0.1, {"unreadable"})])
@@ -288,6 +380,28 @@ def test_a_map_excuses_a_miss_only_while_it_may_move(
     for node in range(2):
         story.node(50, node=node)
     assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        "7 pause node:0 for=3",
+        "1 pause node:0 for=4; 6.5 pause node:0 for=4",
+        "1 pause node:0 for=4; 5 pause node:1 for=4",
+        "1 partition node:0 for=9",
+        "1 partition rank:0.1 from=store for=9",
+        "1 isolate replica:0 for=9",
+        "1 kill etcd:0-2 for=9",
+    ],
+)
+def test_a_fault_that_moves_no_range_excuses_no_miss(story, faults):
+    story.change_plan(store_nodes=2, etcd_members=3)
+    story.fault(faults)
+    story.offload(0.5, [1])
+    story.reload(13, [1])
+    for node in range(2):
+        story.node(50, node=node)
+    assert story.broken() == {"unreadable"}
 
 
 @pytest.mark.parametrize(("load", "expected"), [(1, set()), (0, {"node_unused"}), (1.6, {"storm"})])

@@ -1,0 +1,177 @@
+"""More load than a link or some cores can carry, and a node far slower than its peers.
+
+Three in ten requests want a chain that was stored at the start, and the others bring a new one.
+"""
+
+import itertools
+import os
+import shutil
+import sys
+from typing import Any
+
+import numpy as np
+
+from kvpact.harness.drills.common import MAIN_JOB, Measure, Result, Setting
+from kvpact.harness.drills.window import Window
+from kvpact.harness.errors import HarnessError
+from kvpact.harness.history.tables import Table
+from kvpact.harness.workloads import Steps
+from kvpact.harness.workloads.requests import PEAK_BLOCKS_PER_S
+
+USUAL = 0.8
+# Seconds, and load over capacity. The first step stores the chains that are wanted later.
+STEPS = [(4.0, 0.4), (12.0, USUAL), (8.0, 3.0), (5.0, USUAL), (8.0, 10.0), (5.0, USUAL)]
+SETTLE_S = 1.0  # left out at the start of a step
+GOODPUT_SHARE = 0.9
+OFFLOAD_SHARE = 0.05  # of capacity, below which offloads count as starved
+FAIR_SHARE = 0.8
+NORMAL_LIMIT_S = 2.0
+CHAIN_BLOCKS = 16
+KEPT_CHAINS = 8
+SLOTS = 512
+NODE_BLOCKS = 1024
+
+LINK_QUEUE = "20ms"
+IN_NAMESPACE = "KVPACT_DRILL_NAMESPACE"
+
+RUNG_S = 2.5
+RUNG_FACTOR = 1.35
+BYTES_A_CORE_S = (100 << 20, 2 << 30)  # what the search for capacity starts from, and ends at
+
+SLOW_RATE = "5MB"
+SLOW_AT_S, SLOW_FOR_S = 5.0, 15.0
+SLOW_MARGIN = 0.05  # two runs differ by a few percent
+SLOW_WAIT_FACTOR = 1.25
+
+
+def full_link(setting: Setting) -> list[Measure]:
+    """All traffic, the ranks' own included, shares one loopback link in a private namespace."""
+    if not os.environ.get(IN_NAMESPACE):
+        _start_again_behind_link(setting.link_bytes_per_s)
+    return _overload(setting, setting.link_bytes_per_s / setting.block_bytes)
+
+
+def _start_again_behind_link(bytes_per_s: int) -> None:
+    """`tc` runs only as the child of `unshare`, so it cannot touch the machine's own network."""
+    path = f"{os.environ.get('PATH', '')}:/usr/sbin:/sbin"
+    for program in ("unshare", "ip", "tc"):
+        if not shutil.which(program, path=path):
+            raise HarnessError(f"this drill needs `{program}`, of util-linux or iproute2")
+    shape = (
+        f"tbf rate {bytes_per_s}bps burst {max(bytes_per_s // 500, 1 << 18)} latency {LINK_QUEUE}"
+    )
+    script = f'ip link set lo up && tc qdisc add dev lo root {shape} && exec "$@"'
+    command = ["unshare", "--map-root-user", "--net", "sh", "-c", script, "sh"]
+    environment = os.environ | {IN_NAMESPACE: "1", "PATH": path}
+    os.execvpe("unshare", [*command, sys.executable, "-m", "kvpact", *sys.argv[1:]], environment)
+
+
+def starved_cores(setting: Setting) -> list[Measure]:
+    """Nodes and executors share a few cores. A first run finds the most that those can do."""
+    least, most = (setting.cores * rate / setting.block_bytes for rate in BYTES_A_CORE_S)
+    rungs = [(RUNG_S, rate) for rate in np.exp(np.arange(*np.log([least, most, RUNG_FACTOR])))]
+    ladder = _play(setting, [(2 * RUNG_S, least), *rungs], system_cores=setting.cores)
+    begins_s = [(2 + rung) * RUNG_S for rung in range(len(rungs))]
+    capacity = max(Window(ladder, at_s + 0.5, at_s + RUNG_S).goodput_per_s for at_s in begins_s)
+    if not capacity:
+        raise HarnessError("nothing was stored at any rate; give more --cores")
+    return _overload(setting, capacity, system_cores=setting.cores)
+
+
+def _play(
+    setting: Setting, steps: list[tuple[float, float]], faults: str = "", **more: Any
+) -> Result:
+    """`steps` has rates for all replicas together."""
+    each = [(seconds, float(rate) / setting.replicas) for seconds, rate in steps]
+    return setting.play(
+        Steps(1, each, CHAIN_BLOCKS, kept=KEPT_CHAINS),
+        sum(seconds for seconds, _ in steps),
+        faults,
+        slots=SLOTS,
+        capacity_bytes=NODE_BLOCKS * setting.block_bytes,
+        node_sample_s=0.5,
+        **MAIN_JOB | more,
+    )
+
+
+def _overload(setting: Setting, capacity: float, **more: Any) -> list[Measure]:
+    result = _play(setting, [(seconds, load * capacity) for seconds, load in STEPS], **more)
+    edges_s = [0.0, *itertools.accumulate(seconds for seconds, _ in STEPS)]
+    usual = Window(result, edges_s[1] + SETTLE_S, edges_s[2])
+    carried = usual.goodput_per_s / (USUAL * capacity)
+    measured = f"{carried:.0%} of {USUAL * capacity:,.0f} blocks/s"
+    measures = [Measure(f"{USUAL}x: goodput", measured, ">= 95%", carried >= 0.95)]
+    for step in (2, 4):
+        begin_s, end_s, calm_end_s = edges_s[step : step + 3]
+        own = _under_load(Window(result, begin_s + SETTLE_S, end_s), usual, capacity)
+        trouble_s = Window(result, end_s, calm_end_s).last_trouble_s(2 * usual.reload_p99_ms)
+        back_s = max(0.0, trouble_s - end_s)
+        own.append(
+            Measure("normal again after", f"{back_s:.1f} s", "<= 2 s", back_s <= NORMAL_LIMIT_S)
+        )
+        measures += [m._replace(name=f"{STEPS[step][1]:g}x: {m.name}") for m in own]
+    return [*measures, *_steadiness(result), result.violations()]
+
+
+def _under_load(loaded: Window, usual: Window, capacity: float) -> list[Measure]:
+    def share(name: str, value: float, least: float, of: str = "") -> Measure:
+        return Measure(name, f"{value:.0%}{of}", f">= {least:.0%}", value >= least)
+
+    def wait(name: str, value_ms: float) -> Measure:
+        limit_ms = 2 * usual.reload_p99_ms
+        return Measure(name, f"{value_ms:.0f} ms", f"<= {limit_ms:.0f} ms", value_ms <= limit_ms)
+
+    hits, usual_hits = loaded.prefix_hits_per_s, usual.prefix_hits_per_s
+    return [
+        share("goodput", loaded.goodput_per_s / capacity, GOODPUT_SHARE, " of capacity"),
+        Measure("prefix hits", f"{hits:,.0f}/s", f">= {usual_hits:,.0f}/s", hits >= usual_hits),
+        share("offloads", loaded.stored_per_s / capacity, OFFLOAD_SHARE, " of capacity"),
+        wait("admitted reloads, p99", loaded.reload_p99_ms),
+        wait("the rest turned away, p99", loaded.turned_away_p99_ms),
+        share("  with a time to try again", loaded.signalled_share, 0.99),
+        share("least replica's goodput", loaded.least_share, FAIR_SHARE, " of the mean"),
+    ]
+
+
+def _steadiness(result: Result) -> list[Measure]:
+    history = result.history
+    samples = [life.tables[Table.SAMPLES] for life in history.lives]
+    samples = [rows[(rows["at_us"] > SETTLE_S * 1e6)] for rows in samples]
+    samples = [rows[rows["at_us"] < history.plan.seconds * 1e6] for rows in samples]
+    sick = max(int(rows["sick_nodes"].max(initial=0)) for rows in samples)
+    causes = [
+        history.causes.index(cause) for cause in ("node_unhealthy", "refused_store_unhealthy")
+    ]
+    blocks = int(np.isin(result.outcomes.blocks["cause"], causes).sum())
+    breaks = max(np.count_nonzero(np.diff(rows["epoch"])) for rows in samples)
+    return [
+        Measure("nodes marked sick", f"{sick}, costing {blocks:,} blocks", "0", not sick + blocks),
+        Measure("most epochs that a replica broke", f"{breaks}", "0", not breaks),
+    ]
+
+
+def slow_node(setting: Setting) -> list[Measure]:
+    """The same run twice: one node is stopped, and then it is slow."""
+    steps = [(SLOW_AT_S + SLOW_FOR_S, PEAK_BLOCKS_PER_S * setting.replicas)]
+    results = [
+        _play(setting, steps, f"{SLOW_AT_S} {fault}")
+        for fault in ("pause node:0", f"slow node:0 delay=0 rate={SLOW_RATE}")
+    ]
+    stopped, slow = (Window(result, SLOW_AT_S, SLOW_AT_S + SLOW_FOR_S) for result in results)
+
+    def rate(name: str, value: float, beside: float) -> Measure:
+        target = f"{beside:,.0f}/s when stopped, less {SLOW_MARGIN:.0%}"
+        return Measure(name, f"{value:,.0f}/s", target, value >= (1 - SLOW_MARGIN) * beside)
+
+    wait_ms, beside_ms = slow.answer_p99_ms, stopped.answer_p99_ms
+    return [
+        rate("goodput", slow.goodput_per_s, stopped.goodput_per_s),
+        rate("prefix hits", slow.prefix_hits_per_s, stopped.prefix_hits_per_s),
+        Measure(
+            "matches and reloads, p99",
+            f"{wait_ms:.0f} ms",
+            f"{beside_ms:.0f} ms when stopped, times {SLOW_WAIT_FACTOR}",
+            wait_ms <= SLOW_WAIT_FACTOR * beside_ms,
+        ),
+        *(result.violations() for result in results),
+    ]
