@@ -80,7 +80,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     etcd_members: int = 0  # of an etcd that the run starts, for its nodes' map
     max_queued_blocks: int | None = None
     placed_keys: bool = False  # chains are matched; otherwise looked up, under plain keys
-    ids: Literal["all", "matches", "none"] = "all"  # which calls have one; lookups count as matches
+    # The calls that have an id. With "matches", lookups have one too, and the others a label.
+    ids: Literal["all", "matches", "none"] = "all"
     prompt_cache: bool = False  # replicas hold the shared prompts, and never reload them
     if_absent: bool = False
     naive_retries: bool = False

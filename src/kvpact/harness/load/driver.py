@@ -113,6 +113,8 @@ class Driver:
             return False
         if kind in self._free:
             return len(operation.blocks) <= len(self._free[kind])
+        if self._plan.ids != "none":
+            return True
         reload = self._due.head(t.RELOAD)  # one that cannot be given up holds new requests back
         return not (reload and self._due.overdue(reload, self._clock.now_s()))
 
@@ -120,15 +122,15 @@ class Driver:
         return self._plan.ids == "all" or (self._plan.ids == "matches" and kind not in self._free)
 
     def _submit_due(self, kind: int, generation: int) -> None:
-        """Peers cannot tell that a call without an id was skipped, if the next has the same keys.
-        So such a reload waits for as long as it takes, and such an offload is given up aloud."""
+        """Peers cannot tell that a call with no id or label was skipped, if the next has the same
+        keys. So such a reload waits for as long as it takes, and an offload is given up aloud."""
         while operation := self._due.head(kind):
             # A request that arrived before a switch was computed under the old weights.
             stale = bisect.bisect(self._switch_times, operation.request.due_s) != generation
             overdue = self._due.overdue(operation, self._clock.now_s())
             if stale or self._lacks_match(operation):
                 self._give_up(operation, generation)
-            elif overdue and (self._has_id(kind) or kind != t.RELOAD):
+            elif overdue and (self._plan.ids != "none" or kind != t.RELOAD):
                 self._give_up(operation, generation, aloud=kind == t.OFFLOAD)
             elif self._can_submit(kind):
                 self._submit(operation, generation)
@@ -144,9 +146,8 @@ class Driver:
     def _give_up(self, operation: Operation, generation: int, aloud: bool = False) -> None:
         self._recording.submitting(operation, generation)
         if aloud and not self._has_id(operation.kind):  # a refusal is a vote, and reads no slot
-            keys = operation.keys or list(map(block_hash, operation.blocks))
-            slots, if_absent = range(len(keys)), self._plan.if_absent
-            self._executor.offload(None, keys, slots, if_absent=if_absent, generation=NO_GENERATION)
+            operation.slots = range(len(operation.blocks))
+            self._call(operation, computed_under=NO_GENERATION)
         self._recording.refused(operation, t.TOO_LATE, generation)
         self._due.ended(operation, [False] * len(operation.blocks))
 
@@ -170,15 +171,18 @@ class Driver:
         self._ended(operation, submission.result())
         self._release(operation.kind, operation.slots)
 
-    def _call(self, operation: Operation) -> Submission:
-        executor, slots = self._executor, operation.slots
+    def _call(self, operation: Operation, computed_under: str | None = None) -> Submission:
+        executor, slots, if_absent = self._executor, operation.slots, self._plan.if_absent
         op_id = operation.op_id if self._has_id(operation.kind) else None
+        label = operation.op_id if op_id is None and self._plan.ids != "none" else None
         keys = operation.keys or list(map(block_hash, operation.blocks))
         self._meter.start()
         if operation.kind == t.OFFLOAD:
-            submission = executor.offload(op_id, keys, slots, if_absent=self._plan.if_absent)
+            submission = executor.offload(
+                op_id, keys, slots, if_absent=if_absent, generation=computed_under, label=label
+            )
         elif operation.kind == t.RELOAD:
-            submission = executor.reload(op_id, keys, slots)
+            submission = executor.reload(op_id, keys, slots, label=label)
         elif operation.kind == t.LOOKUP:
             submission = executor.lookup(op_id, keys)
         else:
