@@ -1,15 +1,60 @@
-"""Bugs to plant, to show that the checks can fail. Each is a context manager."""
+"""Bugs to plant, to show that the checks can fail. Each is a context manager.
 
+Each takes one safeguard out of the shipped code. If that code moves, planting the bug raises.
+"""
+
+import inspect
+import sys
+import textwrap
+import time
 from contextlib import contextmanager
 from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from kvpact.agreement import log, tally
+from kvpact import Executor, codes
+from kvpact.agreement import log, member, tally
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Phase, Tail
+from kvpact.agreement.pairing import Pairer
 from kvpact.agreement.seal import Seal
+from kvpact.client.repeats import Repeats
+from kvpact.executor.holds import Holds
+from kvpact.executor.nodes import Nodes
+from kvpact.executor.offload_order import OffloadOrder
+from kvpact.executor.operations import Operations
+from kvpact.executor.peers import Peers
+from kvpact.executor.private_names import PrivateNames
+from kvpact.executor.scheduler import SchedulerLink
+from kvpact.executor.walk import Walk
+from kvpact.executor.watch import Watch
+from kvpact.ipc.records import Learned, Named
+from kvpact.store import eviction
 from kvpact.store.index import Index
+
+
+def _edit(owner, name, old, new):
+    """Replace one piece of a method's source."""
+    method = getattr(owner, name)
+    source = textwrap.dedent(inspect.getsource(method))
+    if source.count(old) != 1:
+        raise LookupError(f"{method.__qualname__} does not have {old!r} exactly once")
+    defined = {}
+    exec(source.replace(old, new), vars(sys.modules[method.__module__]), defined)
+    return patch.object(owner, name, defined[name])
+
+
+def _wrap(owner, name, wrapper):
+    """`wrapper` is given the method, and then its arguments."""
+    method = getattr(owner, name)
+    return patch.object(owner, name, lambda *args, **named: wrapper(method, *args, **named))
+
+
+def _disable(owner, name):
+    return patch.object(owner, name, lambda *args: None)
+
+
+# Agreement.
 
 
 def report_before_majority():
@@ -18,62 +63,158 @@ def report_before_majority():
 
 def takeover_drops_accepted():
     """The proposer trusts its own log and ignores those of its peers."""
-    on_promise = Seal.on_promise
 
-    def careless(seal, rank, promise):
+    def careless(on_promise, seal, rank, promise):
         return on_promise(seal, rank, replace(promise, tail=seal._log.tail()))
 
-    return patch.object(Seal, "on_promise", careless)
+    return _wrap(Seal, "on_promise", careless)
 
 
 @contextmanager
 def restarted_rank_votes():
     """A restarted rank takes part in the seal of its old epoch, and its peers let it."""
-    on_other_epoch, pursue_seal = Member._on_other_epoch, Member._pursue_seal
 
-    def rejoin(member, peer, status, now):
-        if status.phase is Phase.SEALING and not member.roster:
-            member._join(status.roster, now)
-            member._freeze("restarted", now)
+    def rejoin(on_other_epoch, own, peer, status, now):
+        if status.phase is Phase.SEALING and not own.roster:
+            own.phase, own.roster = Phase.RUNNING, status.roster
+            own.epoch = member.epoch_id(status.roster)
+            own._freeze("restarted", now)
         else:
-            on_other_epoch(member, peer, status, now)
+            on_other_epoch(own, peer, status, now)
 
-    def trust_all(member, now):
-        with patch.object(member, "_incarnations", [0] * member.size):
-            pursue_seal(member, now)
+    def trust_all(pursue_seal, own, now):
+        with patch.object(own, "_incarnations", [0] * own.size):
+            pursue_seal(own, now)
 
-    with patch.multiple(Member, _on_other_epoch=rejoin, _pursue_seal=trust_all):
+    with _wrap(Member, "_on_other_epoch", rejoin), _wrap(Member, "_pursue_seal", trust_all):
         yield
 
 
 def hit_ignores_write_ids():
-    return patch.object(tally, "_differ", lambda stamps, block: False)
+    return patch.object(tally, "_require_equal", lambda verdict, lists, otherwise: verdict)
+
+
+def successor_invents_failed():
+    def guess(settle, own, tail, now):
+        settle(own, tail if own._seal or tail is None else Tail(own.applied, []), now)
+
+    return _wrap(Member, "_settle", guess)
+
+
+def silence_goes_unnoticed():
+    return patch.object(member, "SUSPECT_S", 60)
+
+
+def silent_links_are_kept():
+    return _disable(Peers, "drop_silent")
+
+
+# Calls without ids, and generations.
+
+
+@contextmanager
+def refusal_without_id_is_no_vote():
+    """The leader hears nothing of a refusal, and calls are paired without their counts."""
+
+    def deaf(take, pairer, rank, offer, now):
+        if offer.handle is not None:
+            take(pairer, rank, offer, now)
+
+    with _wrap(Pairer, "take", deaf), patch.object(Repeats, "count", lambda *args: 0):
+        yield
+
+
+def skipped_call_raises_no_doubt():
+    """A verdict is given while some ranks have made the same call once more than the others."""
+    return patch.object(Pairer, "conclude", lambda pairer, entry, now: pairer._append(entry))
+
+
+def ids_repeat_across_epochs():
+    def forget_epoch(deliver, link, result):
+        if isinstance(result, Named | Learned):
+            result = replace(result, operation=(0, *result.operation[1:]))
+        deliver(link, result)
+
+    return _wrap(SchedulerLink, "deliver", forget_epoch)
+
+
+def private_name_needs_one_switch():
+    """A new private name forms although some rank has not switched since the last was used."""
+    return _edit(PrivateNames, "_update", " and spent.isdisjoint(tokens)", "")
+
+
+def submit_sleeps():
+    def sleepy(submit, *args, **named):
+        time.sleep(0.003)
+        return submit(*args, **named)
+
+    return _wrap(Executor, "_submit", sleepy)
+
+
+# The way to the store.
+
+
+def offloads_overtake():
+    """An `if_absent` offload can then overwrite a later one of the same replica."""
+    return patch.object(OffloadOrder, "enter", lambda order, task, start: start())
+
+
+@contextmanager
+def long_offload_expires():
+    with patch.object(Holds, "due", lambda *args: {}), _disable(Holds, "withdraw_doubtful"):
+        yield
+
+
+def verdict_is_sent_once():
+    def forget(send_verdict, nodes, state, task, verdict):
+        send_verdict(nodes, state, task, verdict)
+        nodes._loop.before_sleep.append(lambda: state.owed.pop(task, None))
+
+    return _wrap(Nodes, "_send_verdict", forget)
+
+
+def nobody_republishes():
+    return _disable(Operations, "republish")
+
+
+def stalled_link_goes_unnoticed():
+    def blind(examine, *args):
+        finding = examine(*args)
+        finding.stalled = None
+        return finding
+
+    return _wrap(Watch, "examine", blind)
+
+
+def reloads_have_no_priority():
+    return _edit(Nodes, "_feed", "reads.flying_slices or state.crowded", "state.crowded")
+
+
+def walk_ignores_forks():
+    return _edit(Walk, "_answered", "(*reach.forks, reach.held)", "(reach.held,)")
+
+
+# The node.
 
 
 def served_before_publish():
-    find = Index.find
+    """A write is published as soon as it is complete."""
 
-    def eager(index, block, order):
-        return index._in_doubt[block][-1] if block in index._in_doubt else find(index, block, order)
+    def eager(staged, index, arrival, sums):
+        outcome, offload = staged(index, arrival, sums), arrival.staging.offload
+        if outcome == codes.whole(codes.STORED) * offload.count:
+            index.settle(offload.tag, outcome)
+        return outcome
 
-    return patch.object(Index, "find", eager)
+    return _wrap(Index, "staged", eager)
 
 
 def expiry_uncovers_old_write():
     def abort(index, staging):
-        index.settle(staging.offload.tag, b"\xff", 0)
+        index.settle(staging.offload.tag, codes.whole(codes.CANCELLED))
 
     return patch.object(Index, "_abandon", abort)
 
 
-def successor_invents_failed():
-    settle = Member._settle
-
-    def guess(member, tail, now):
-        settle(member, tail if member._seal or tail is None else Tail(0, []), now)
-
-    return patch.object(Member, "_settle", guess)
-
-
-def silence_goes_unnoticed():
-    return patch("kvpact.agreement.member.SUSPECT_S", 60)
+def eviction_has_no_floor():
+    return patch.object(eviction, "FLOOR_SHARE", 0)

@@ -1,14 +1,21 @@
-"""The promises, checked as each rank reports."""
+"""The promises that can be judged as each rank reports. `audit.py` has the rest."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from math import inf
 
-from kvpact import codes
-from kvpact.agreement.log import majority
-from simulation.replica import OFFLOAD, RELOAD
+from kvpact import Kind, Reason, Verdict
+from kvpact.chains import hash_of
 
 COMPLETION_BOUND_S = 2.0
 MAX_LOG_ENTRIES = 500
+MIN_CALLS_TO_JUDGE_WAITING = 10
+
+_POSSIBLE = {
+    Kind.OFFLOAD: {Verdict.STORED, Verdict.FAILED},
+    Kind.RELOAD: {Verdict.HIT, Verdict.MISS},
+    Kind.MATCH: {Verdict.HIT, Verdict.MISS},
+    Kind.LOOKUP: {Verdict.HIT, Verdict.MISS},
+}
 
 
 class Violation(AssertionError):
@@ -17,106 +24,131 @@ class Violation(AssertionError):
         self.promise = promise
 
 
-class History:
-    def __init__(self, clock):
-        self.clock = clock
-        self.counts = Counter()
-        self.longest_wait_s = 0.0
+def majority(size):
+    return size // 2 + 1
+
+
+class Checks:
+    def __init__(self, clock, history):
         self.last_fault_s = 0.0
-        self.impaired_until_s = defaultdict(float)
+        self.impaired_until_s = defaultdict(float)  # by rank: it may not reach its peers
+        self.throttled_until_s = 0.0  # bytes may take their time
+        self._clock = clock
+        self._history = history
         self._able_since_s = {}
-        self._outcomes = {}
-        self._reads = {}
-        self._stored_s = defaultdict(dict)  # block -> write -> when first reported stored
-        self._completed = {}  # write -> its place in the order of completion on its node
+        self._calls = defaultdict(lambda: [0, 0])  # by name: made, and those that gave up the core
+
+    def fail(self, promise, detail):
+        raise Violation(promise, f"at {self._clock.now:.4f} s, {detail}")
 
     def require(self, condition, promise, detail):
         if not condition:
-            raise Violation(promise, f"at {self.clock.now:.4f} s, {detail}")
-
-    def completed(self, write):
-        self._completed.setdefault(write, len(self._completed))
+            self.fail(promise, detail)
 
     def report(self, call):
-        self.clock.note(call.rank.name, "reports", call)
-        if codes.UNDECIDED in call.verdict:
+        """Judge a completion or a refusal, while its slots are still as the executor left them."""
+        operation, done, counts = call.operation, call.completion, self._history.counts
+        verdicts = done.verdicts
+        self._clock.note(call.rank.name, "reports", operation.number, done)
+        if len(verdicts) != len(operation.keys) or done.op_id != operation.op_id:
+            self.fail("one outcome", f"{done} does not fit {operation}")
+        if Verdict.UNDECIDED in verdicts:
+            counts["undecided"] += 1
             self._check_undecided(call)
             return
-        self._check_one_outcome(call)
-        for position, code in enumerate(call.verdict):
-            self.counts[{codes.STORED: "stored", codes.HIT: "hit"}.get(code, "negative")] += 1
-            if code <= codes.HIT:
-                self._check_positive(call, position, code)
+        if (
+            set(verdicts)
+            - _POSSIBLE[operation.kind]
+            - ({Verdict.HIT} if operation.if_absent else set())
+        ):
+            self.fail("one outcome", f"{done} cannot end {operation}")
+        first = operation.first = operation.first or call
+        if verdicts != first.completion.verdicts:
+            names = f"{first.rank.name} and {call.rank.name}"
+            self.fail("one outcome", f"{names} report {first.completion} and {done}: {operation}")
+        for verdict, reason in zip(verdicts, done.reasons, strict=True):
+            counts[f"{verdict}: {reason}" if reason else str(verdict)] += 1
+        if Reason.CHECKSUM in done.reasons and not self._history.corrupted:
+            self.fail("one write", f"{operation} was sent bytes that are not its write's")
+        if operation.kind is Kind.MATCH:
+            self._check_match(call)
+        if any(call.ok):
+            self._check_positive(call)
 
-    def _identity(self, call):
-        replica = call.rank.replica.name
-        if call.op_id is not None:
-            return replica, call.kind, call.op_id
-        return (replica, call.epoch, call.operation) if call.operation else call
+    def _check_match(self, call):
+        operation, done = call.operation, call.completion
+        if done.keys != operation.first.completion.keys:
+            self.fail("one outcome", f"ranks are given different keys by {operation}")
+        if tuple(map(hash_of, done.keys)) != operation.keys or any(call.ok[done.leading_hits :]):
+            self.fail("one outcome", f"{done} does not fit {operation}")
 
     def _check_undecided(self, call):
-        self.counts["undecided"] += 1
-        replica = call.rank.replica
-        alive = len(replica.survivors(call.rank.roster))
-        self.require(alive < majority(replica.size), "undecided", f"{alive} alive for {call}")
+        rank, size = call.rank, call.operation.replica.size
+        self.require(not any(call.ok), "undecided", f"{call} is ok")
+        if not rank.closing:
+            epochs = rank.rosters[max(call.epochs_before - 1, 0) :]
+            alive = min((len(rank.replica.survivors(roster)) for roster in epochs), default=size)
+            self.require(alive < majority(size), "undecided", f"{alive} are alive for {call}")
 
-    def _check_one_outcome(self, call):
-        positives = {i: code for i, code in enumerate(call.verdict) if code <= codes.HIT}
-        first, seen = self._outcomes.setdefault(self._identity(call), (call, positives))
-        if positives != seen or (positives and first.keys != call.keys):
-            detail = f"{first.rank.name} reported {first} but {call.rank.name} {call}"
-            self.require(False, "one outcome", detail)
-        if positives and not first.generation == call.generation == call.rank.generation:
-            self.require(False, "no old weights", f"{first} and {call}")
+    def _check_positive(self, call):
+        operation, first = call.operation, call.operation.first
+        if not operation.unanimous:
+            self.fail("one outcome", f"{call.rank.name} reports {call}, which a rank did not make")
+        if (
+            any(other.weights != call.weights for other in operation.calls.values())
+            or call.completion.generation != first.completion.generation
+        ):
+            self.fail("no old weights", f"ranks differ in {list(operation.calls.values())}")
+        if operation.kind is Kind.RELOAD:
+            for position, ok in enumerate(call.ok):
+                if ok:
+                    self._check_hit(call, position)
 
-    def _check_positive(self, call, position, code):
-        block = (call.generation, call.keys[position])
-        if code == codes.STORED:
-            self.require(call.kind == OFFLOAD, "one outcome", f"stored for {call}")
-            write = call.slots[position].write
-            self.require(write in self._completed, "one write", f"{write} was never whole")
-            self._stored_s[block].setdefault(write, self.clock.now)
-        elif call.kind == RELOAD:
-            self._check_hit(call, position, block)
+    def _check_hit(self, call, position):
+        rank, operation = call.rank, call.operation
+        data = rank.slots.read(call.slots[position])
+        write = self._history.write_in(data)
+        if (
+            write is None
+            or data != write.slice(rank.shard, len(data))
+            or hash_of(write.key) != hash_of(operation.keys[position])
+        ):
+            self.fail("one write", f"{rank.name} got {data[:16]} at {position} of {operation}")
+        first = self._history.hits.setdefault((operation, position), write)
+        if first != write:
+            self.fail("one write", f"{operation} mixes {first} and {write}")
+        if any(source.weights != call.weights for source in write.operation.calls.values()):
+            self.fail("no old weights", f"{call} got {write} of other weights")
 
-    def _check_hit(self, call, position, block):
-        data = call.slots.get(position)
-        own = data is not None and (data.rank, data.block[1]) == (call.rank.index, block[1])
-        self.require(own, "one write", f"{call.rank.name} got {data} for {block}")
-        self.require(data.block == block, "no old weights", f"got {data} for {block}")
-        first = self._reads.setdefault((self._identity(call), position), data.write)
-        self.require(first == data.write, "one write", f"{block} mixes {first} and {data}")
-        stored_s = self._stored_s[block]
-        self.require(data.write in stored_s, "one write", f"{data} was not agreed stored")
-        began_s = call.submitted_s
-        for write, reported_s in stored_s.items():
-            if reported_s < began_s and self._completed[write] > self._completed[data.write]:
-                self.require(False, "one write", f"{data} had been replaced by {write}")
+    def count_call(self, name, gave_up_core):
+        tally = self._calls[name]
+        tally[0] += 1
+        tally[1] += gave_up_core
+
+    def check_waiting(self):
+        """The kernel counts each time that a thread blocks, and being preempted does not count.
+        A page fault may block too, so only a call that mostly blocks is judged to wait."""
+        for name, (made, blocked) in self._calls.items():
+            if made >= MIN_CALLS_TO_JUDGE_WAITING and 2 * blocked > made:
+                self.fail("no waiting", f"{blocked} of {made} calls of {name} blocked")
 
     def watch(self, replica):
         """Time the open calls of each rank that can talk with a majority, and bound the logs."""
-        now = self.clock.now
+        now = self._clock.now
         well = {rank for rank in replica.ranks if now > self.impaired_until_s[rank]}
         for rank in replica.ranks:
-            entries = len(rank.executor.member._log.entries)
-            self.require(entries < MAX_LOG_ENTRIES, "bounded state", f"{entries} log entries")
-            able = rank in well and rank.up and rank.executor.alive
-            if able and rank.roster:
-                able = len(well & replica.survivors(rank.roster)) >= majority(replica.size)
+            able = rank in well and rank.serving
+            if able and rank.executor.log_entries >= MAX_LOG_ENTRIES:
+                self.fail("bounded state", f"{rank.name} has {rank.executor.log_entries} entries")
+            if able and rank.in_epoch:
+                able = len(well & replica.survivors(rank.rosters[-1])) >= majority(replica.size)
             since_s = min(now, self._able_since_s.get(rank, inf)) if able else inf
             self._able_since_s[rank] = since_s
             if able and (call := next(iter(rank.calls.values()), None)):
-                self._time(call, max(since_s, self.last_fault_s, call.submitted_s))
+                start_s = max(since_s, self.last_fault_s, self.throttled_until_s, call.submitted_s)
+                self._time(call, now - start_s)
 
-    def _time(self, call, start_s):
-        waited_s = self.clock.now - start_s
-        self.longest_wait_s = max(self.longest_wait_s, waited_s)
+    def _time(self, call, waited_s):
+        self._history.longest_wait_s = max(self._history.longest_wait_s, waited_s)
         if waited_s > COMPLETION_BOUND_S:
-            self.require(False, "completion", f"{call.rank.name} waits {waited_s:.2f} s for {call}")
-
-    def check_at_rest(self, replica):
-        """Once every call is over, nothing of any operation is left."""
-        for rank in replica.ranks:
-            member = rank.executor.member
-            left = rank.calls or member._log.entries or not member.idle
-            self.require(not left, "bounded state", f"{rank.name} is not at rest")
+            self.fail("completion", f"{call.rank.name} waits {waited_s:.2f} s for {call}")

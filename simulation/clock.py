@@ -1,4 +1,4 @@
-"""Simulated time, and processes that can be paused or killed."""
+"""Simulated time, and the one source of randomness of a run."""
 
 from heapq import heappop, heappush
 from itertools import count
@@ -6,10 +6,12 @@ from random import Random
 
 
 class Clock:
-    def __init__(self, seed, trace=None):
+    def __init__(self, seed, trace=None, given=None):
         self.now = 0.0
         self.rng = Random(seed)
-        self._trace = trace
+        self.trace = trace
+        self.unused = set(given or ())  # names that were given, and that nothing has drawn
+        self._given = given or {}
         self._timers = []
         self._order = count()
 
@@ -30,56 +32,15 @@ class Clock:
         self.now, _, action, args = heappop(self._timers)
         action(*args)
 
+    def draw(self, name, options, weights=None):
+        """One of the options, unless the run was given a value of this name."""
+        [drawn] = self.rng.choices(options, weights)
+        self.unused.discard(name)
+        return self._given.get(name, drawn)
+
     def chance(self, probability):
         return self.rng.random() < probability
 
     def note(self, who, *what):
-        if self._trace:
-            self._trace(" ".join(map(str, (f"{self.now:9.4f}", who, *what))))
-
-
-class Process:
-    """Input waits while the process is paused, and is handled in batches."""
-
-    BATCH_S = 0.0005
-
-    def __init__(self, clock, host):
-        self.clock = clock
-        self.host = host
-        self.alive = True
-        self.paused_until_s = 0.0
-        self.links = {}
-        self._inbox = []
-
-    def post(self, action, *args):
-        if not self._inbox:
-            self.clock.after(self.clock.rng.random() * self.BATCH_S, self._wake)
-        self._inbox.append((action, args))
-
-    def after(self, delay_s, action, *args):
-        self.clock.after(delay_s, self.post, action, *args)
-
-    def pause(self, seconds):
-        self.paused_until_s = max(self.paused_until_s, self.clock.now + seconds)
-
-    def kill(self, silent_s=0.0):
-        """Peers notice after `silent_s`. What is still on its way may be lost."""
-        self.alive = False
-        for link in list(self.links):
-            link.close(silent_s, abrupt=self.clock.chance(0.5))
-
-    def end_batch(self):
-        pass
-
-    def _wake(self):
-        if not self.alive:
-            return
-        if self.clock.now < self.paused_until_s:
-            self.clock.at(self.paused_until_s, self._wake)
-            return
-        batch, self._inbox = self._inbox, []
-        for action, args in batch:
-            if self.alive:
-                action(*args)
-        if self.alive:
-            self.end_batch()
+        if self.trace:
+            self.trace(" ".join(map(str, (f"{self.now:9.4f}", who, *what))))

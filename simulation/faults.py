@@ -1,54 +1,46 @@
 """Faults, drawn from the seed. Each one ends by itself."""
 
+from typing import get_args
+
+from kvpact import crashpoints
 from kvpact.agreement.messages import SealMessage
-from simulation.executor import CRASH_POINTS
+from kvpact.chains import hash_of
+from kvpact.wire.store_messages import PURPOSE, Settle
 
 DURATIONS_S = (0.01, 0.1, 0.4, 0.8, 1.05, 1.3, 2.0, 3.5)
 RESTART_DELAYS_S = (0.001, 0.02, 0.2, 1.2, 3.0)
+LONG_S = 13.0  # longer than a node keeps a write without a verdict
+SEAL_TAGS = {kind.__struct_config__.tag for kind in get_args(SealMessage)}
+SETTLE_TAG = Settle.__struct_config__.tag
 
 
 class Faults:
     def __init__(self, world):
         self._world = world
-        self._clock = world.clock
-        self._rng = world.clock.rng
+        self._network = world.network
+        self._clock = clock = world.clock
+        self._rng = rng = clock.rng
         self.end_s = 0.0
-        kinds = [
-            self.pause,
-            self.partition,
-            self.cut_one_path,
-            self.lose_packets,
-            self.slow_down,
-            self.reset_link,
-            self.crash_rank,
-            self.crash_executor,
-            self.crash_many,
-            self.leave_behind,
-            self.leave_behind,
-            self.pause_node,
-            self.restart_node,
-            self.cut_from_node,
-        ]
         # A few kinds a run reach deeper than all kinds in every run.
-        self._kinds = self._rng.sample(kinds, self._rng.choice((1, 2, 3, 5, len(kinds))))
-        self._ambushes = self._rng.choice((0, 2, 6))
-        self._strikes = (self.pause, self.partition, self.cut_one_path, self.crash_now)
+        self._kinds = clock.draw("faults", [rng.sample(KINDS, n) for n in (1, 2, 3, 5, len(KINDS))])
+        self._seal_ambushes = clock.draw("seal_ambushes", (0, 2, 6))
+        self._may_last_long = clock.draw("long_faults", (False, False, True))
+        self._verdict_ambushes = []
+        self._corruptions = 0
         self._armed = True
-        world.spy = self._spy
+        self._network.spy = self._spy
 
     def inject(self):
         replicas = self._world.replicas
         ranks = (replicas[0] if self._clock.chance(0.7) else self._rng.choice(replicas)).ranks
         rank = ranks[0] if self._clock.chance(0.3) else self._rng.choice(ranks)
-        fault = self._rng.choice(self._kinds)
         seconds = self._rng.choice(DURATIONS_S) * self._rng.uniform(0.8, 1.2)
-        self._apply(fault, rank, seconds)
+        self._apply(self._rng.choice(self._kinds), rank, seconds)
 
     def disarm(self):
-        self._armed = False
-        for replica in self._world.replicas:
-            for rank in replica.ranks:
-                rank.executor.doom = None
+        self._armed, self._network.spy = False, None
+        for process in self._world.processes():
+            process.doom = None
 
     def pause(self, rank, seconds):
         rank.executor.pause(seconds)
@@ -56,28 +48,31 @@ class Faults:
 
     def partition(self, rank, seconds):
         ranks = rank.replica.ranks
-        minority = {rank, *self._rng.sample(ranks, self._rng.randint(0, (len(ranks) - 1) // 2))}
+        minority = [rank, *self._rng.sample(ranks, self._rng.randint(0, (len(ranks) - 1) // 2))]
         outward, inward = self._rng.choice(((True, True), (True, False), (False, True)))
         for inside in minority:
-            for outside in set(ranks) - minority:
-                if outward:
-                    self._world.network.cut(inside.name, outside.name, seconds)
-                if inward:
-                    self._world.network.cut(outside.name, inside.name, seconds)
+            for outside in ranks:
+                if outward and outside not in minority:
+                    self._network.cut(inside.name, outside.name, seconds)
+                if inward and outside not in minority:
+                    self._network.cut(outside.name, inside.name, seconds)
         self._mark(minority, seconds)
+
+    def long_partition(self, rank, seconds):
+        self.partition(rank, self._long(seconds))
 
     def cut_one_path(self, rank, seconds):
         other = self._rng.choice(rank.replica.ranks)
-        self._world.network.cut(*self._rng.sample((rank.name, other.name), 2), seconds)
+        self._network.cut(*self._rng.sample((rank.name, other.name), 2), seconds)
         self._mark([rank], seconds)
 
     def lose_packets(self, rank, seconds):
-        self._world.network.lose(rank.name, seconds)
+        self._network.lose(rank.name, seconds)
         self._mark([rank], seconds + 1.4)
 
     def slow_down(self, rank, seconds):
         delay_s = self._rng.choice((0.05, 0.2, 0.45, 0.8))
-        self._world.network.slow(rank.name, seconds, delay_s)
+        self._network.slow(rank.name, seconds, delay_s)
         self._mark([rank], seconds + delay_s)
 
     def reset_link(self, rank, seconds):
@@ -86,25 +81,35 @@ class Faults:
             self._mark([], 0.3)
 
     def crash_rank(self, rank, seconds):
-        self._doom(rank, self._kill_rank)
+        self._doom_executor(rank, self._kill_rank)
 
     def crash_now(self, rank, seconds):
         self._kill_rank(rank)
 
     def crash_executor(self, rank, seconds):
-        self._doom(rank, self._kill_executor)
+        self._doom_executor(rank, self._kill_executor)
+
+    def crash_keeper(self, rank, seconds):
+        """The scheduler's side must start both processes again."""
+        self._doom_executor(rank, self._kill_keeper)
 
     def crash_many(self, rank, seconds):
         ranks = rank.replica.ranks
         for victim in self._rng.sample(ranks, self._rng.randint(1, len(ranks))):
-            self._doom(victim, self._rng.choice((self._kill_rank, self._kill_executor)))
+            self._doom_executor(victim, self._rng.choice((self._kill_rank, self._kill_executor)))
+
+    def close_rank(self, rank, seconds):
+        """An orderly restart."""
+        if rank.up:
+            rank.soon(self._clock.now, rank.restart, seconds)
+            self._mark([rank], seconds + 3.5)
 
     def leave_behind(self, rank, seconds):
         """A bare majority gets the next verdicts, and then suffers."""
         leader, *followers = ranks = rank.replica.ranks
         behind = self._rng.sample(followers, (len(ranks) - 1) // 2)
         for follower in behind:
-            self._world.network.cut(leader.name, follower.name, seconds)
+            self._network.cut(leader.name, follower.name, seconds)
         self._mark(behind, seconds)
         for other in ranks:
             if other not in behind and self._clock.chance(min(0.8, 2.5 / len(ranks))):
@@ -116,57 +121,175 @@ class Faults:
 
     def restart_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)
-        if node.process.alive:
-            node.process.kill()
+
+        def kill():
+            history, now = self._world.history, self._clock.now
+            self._clock.note("FAULT", node.name, f"dies for {seconds:.3f} s")
+            history.evicted |= bool(node.stats().evicted)
+            node.crash()
             self._clock.after(seconds, node.start)
+            history.node_deaths.append((now, now + seconds))
             self._mark([], seconds)
+
+        self._doom(node.process, crashpoints.NODE_POINTS, kill)
 
     def cut_from_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)
-        self._world.network.cut(*self._rng.sample((rank.name, node.name), 2), seconds)
+        self._network.cut(*self._rng.sample((rank.name, node.name), 2), seconds)
         self._mark([], seconds)
 
-    def _spy(self, rank, message):
-        """Strike in the middle of a seal, which a fault at a random time would seldom hit."""
-        if self._ambushes and isinstance(message, SealMessage) and self._clock.chance(0.2):
-            self._ambushes -= 1
-            seconds = self._rng.choice(DURATIONS_S)
-            self._clock.after(0, self._strike, self._rng.choice(rank.replica.ranks), seconds)
+    def stall_link(self, rank, seconds):
+        """One link to a node stops in one direction, while the others go on."""
+        if links := [link for link in rank.executor.links if link.purpose == PURPOSE]:
+            link = self._rng.choice(links)
+            self._rng.choice((link, link, link.other)).stall(seconds)
+            self._mark([], seconds)
+
+    def throttle_node(self, rank, seconds):
+        node, blocks_per_s = self._rng.choice(self._world.nodes), self._rng.choice((2, 10, 100))
+        self._network.throttle([node.name], blocks_per_s * self._world.setup.block_bytes)
+        self._clock.after(seconds, self._network.unthrottle, node.name)
+        checks = self._world.checks
+        checks.throttled_until_s = max(checks.throttled_until_s, self._clock.now + seconds)
+        self._mark([], seconds)
+
+    def corrupt_slice(self, rank, seconds):
+        self._corruptions += 1
+
+    def reset_at_verdict(self, rank, seconds):
+        def strike(link, sender):
+            link.reset()
+            self._mark([], 0.3)
+
+        self._verdict_ambushes += [strike] * self._rng.choice((1, 3))
+
+    def cut_at_verdict(self, rank, seconds):
+        def strike(link, sender):
+            cut_s = self._long(seconds) if self._clock.chance(0.3) else seconds
+            for rank in sender.replica.ranks:
+                self._network.cut(rank.name, link.other.process.host, cut_s)
+            self._mark([], cut_s)
+
+        self._verdict_ambushes.append(strike)
+
+    def crash_at_verdict(self, rank, seconds):
+        """The rank that tells the node dies, or its whole replica does, before the node hears."""
+
+        def strike(link, sender):
+            link.reset()
+            for victim in sender.replica.ranks if self._clock.chance(0.3) else [sender]:
+                self._clock.after(0, self._strike_with, ["crash_now"], victim, seconds)
+            self._mark([], 0.3)
+
+        self._verdict_ambushes.append(strike)
+
+    def _spy(self, link, frame):
+        """Strike at moments that a fault at a random time would seldom hit."""
+        tag = frame.message[1]  # a message is an array that begins with its tag
+        if link.purpose != PURPOSE:
+            if self._seal_ambushes and tag in SEAL_TAGS and self._clock.chance(0.2):
+                self._seal_ambushes -= 1
+                victim = self._rng.choice(link.process.rank.replica.ranks)
+                self._clock.after(0, self._strike, victim, self._rng.choice(DURATIONS_S))
+        elif self._corruptions and frame.sums:
+            self._corruptions -= 1
+            self._corrupt(frame)
+        elif self._verdict_ambushes and tag == SETTLE_TAG and self._clock.chance(0.5):
+            strike = self._verdict_ambushes.pop()
+            self._clock.note("FAULT", "strikes as", link.process.host, "sends a verdict")
+            strike(link, link.process.rank)
+
+    def _corrupt(self, frame):
+        frame.take_slices()
+        if write := self._world.history.write_in(frame.data):
+            self._clock.note("FAULT", "damages", write)
+            self._world.history.corrupted.add(hash_of(write.key))
+            data = frame.data = bytearray(frame.data)
+            data[self._rng.randrange(frame.slice_bytes)] ^= 1
+            self._mark([], 0)
+
+    def _long(self, seconds):
+        return seconds + LONG_S * self._may_last_long
 
     def _strike(self, rank, seconds):
-        if self._armed and rank.executor.alive:
-            self._apply(self._rng.choice(self._strikes), rank, seconds)
+        self._strike_with(["pause", "partition", "cut_one_path", "crash_now"], rank, seconds)
 
-    def _apply(self, fault, rank, seconds):
-        self._clock.note("FAULT", fault.__name__, rank.name, f"{seconds:.3f} s")
+    def _strike_with(self, kinds, rank, seconds):
+        if self._armed and rank.serving:
+            self._apply(self._rng.choice(kinds), rank, seconds)
+
+    def _apply(self, kind, rank, seconds):
+        self._clock.note("FAULT", kind, rank.name, f"{seconds:.3f} s")
         self._world.history.counts["faults"] += 1
         self._mark([], 0)
-        fault(rank, seconds)
+        getattr(self, kind)(rank, seconds)
 
-    def _doom(self, rank, kill):
-        if not rank.executor.alive:
+    def _doom_executor(self, rank, kill):
+        self._doom(rank.executor, crashpoints.EXECUTOR_POINTS, lambda: kill(rank))
+
+    def _doom(self, process, points, kill):
+        """Kill it now, at a named step, or after some number of function calls."""
+        if not process.alive:
             return
         if self._clock.chance(0.3):
-            kill(rank)
+            kill()
+        elif self._clock.chance(0.5):
+            process.doom = (self._rng.choice(points), kill)
         else:
-            rank.executor.doom = (self._rng.choice(CRASH_POINTS), lambda: kill(rank))
+            process.doom = (self._rng.randint(1, self._rng.choice((100, 500))), kill)
 
     def _kill_rank(self, rank):
         delay_s = self._rng.choice(RESTART_DELAYS_S)
         self._clock.note("FAULT", rank.name, f"dies for {delay_s} s")
-        rank.crash(silent_s=delay_s if self._clock.chance(0.3) else 0)
-        self._clock.after(delay_s, rank.boot)
-        self._mark([rank], delay_s)
+        if rank.up:
+            rank.crash(delay_s, silent=self._clock.chance(0.3))
+            self._mark([rank], delay_s)
 
     def _kill_executor(self, rank):
         self._clock.note("FAULT", rank.name, "loses its executor")
-        rank.executor.kill()
-        self._clock.after(self._rng.uniform(0.001, 0.1), rank.start_executor)
+        rank.keeper.lose_executor(self._rng.uniform(0.001, 0.1))
         self._mark([], 0.1)
 
+    def _kill_keeper(self, rank):
+        self._clock.note("FAULT", rank.name, "loses its executor and keeper")
+        rank.keeper.kill()
+        self._mark([], 1.5)
+
     def _mark(self, impaired, seconds):
-        history, end_s = self._world.history, self._clock.now + seconds
-        history.last_fault_s = self._clock.now
-        self.end_s = max(self.end_s, end_s)
+        checks, history, now = self._world.checks, self._world.history, self._clock.now
+        checks.last_fault_s = now
+        history.disturbances.append((now, now + seconds))
+        history.longest_fault_s = max(history.longest_fault_s, seconds)
+        self.end_s = max(self.end_s, now + seconds)
         for rank in impaired:
-            history.impaired_until_s[rank] = max(history.impaired_until_s[rank], end_s)
+            checks.impaired_until_s[rank] = max(checks.impaired_until_s[rank], now + seconds)
+
+
+KINDS = [
+    "pause",
+    "partition",
+    "long_partition",
+    "cut_one_path",
+    "lose_packets",
+    "slow_down",
+    "reset_link",
+    "crash_rank",
+    "crash_rank",
+    "crash_executor",
+    "crash_executor",
+    "crash_keeper",
+    "crash_many",
+    "close_rank",
+    "leave_behind",
+    "leave_behind",
+    "leave_behind",
+    "pause_node",
+    "restart_node",
+    "cut_from_node",
+    "stall_link",
+    "throttle_node",
+    "corrupt_slice",
+    "reset_at_verdict",
+    "cut_at_verdict",
+    "crash_at_verdict",
+]

@@ -4,194 +4,115 @@ python -m simulation.flapping
 """
 
 import argparse
+import resource
 import sys
 from collections import Counter
 from dataclasses import dataclass
+from itertools import count
 from math import inf
-from types import SimpleNamespace
+from random import Random
 
-from kvpact import codes
-from kvpact.health.tracker import Healed, Tracker
+from msgspec import msgpack
+
+from kvpact import Kind
+from kvpact.wire.store_messages import PURPOSE, Ping
 from simulation.clock import Clock
-from simulation.executor import TICK_S
-from simulation.transfers import TIMEOUT_S, NodeLink, Reply, Request
+from simulation.faults import SETTLE_TAG
+from simulation.network import Endpoint
+from simulation.process import Process
+from simulation.world import Setup, running
 
 RANKS = 8
 BLOCKS_PER_S = 85_000 / 48 / 240  # one replica's offloads and reloads on one node, at peak
 OFFLOAD_SHARE = 60 / 85
 CAPACITY = 1.3  # of the usual load
 FLAPS = 7
-WARM_UP_S = 3.0
+TRAFFIC_FROM_S = 1.0
+WARM_UP_S = 4.0
 AFTER_HEALING_S = 10.0
-ROUND_TRIP_S = 0.001
 BINS_A_SECOND = 10
 NAIVE_RETRIES = 3
+NAIVE_TIMEOUT_S = 0.5
 MAX_LOAD = 1.1
 MAX_RESUME_S = 5.0
-
-
-class FlappingNode:
-    """One queue, served at a fixed rate. A connection, a probe and a slice each cost one unit.
-
-    It does all the work that it was sent, even for a client that has given up.
-    """
-
-    name = "node"
-
-    def __init__(self, clock, units_per_s):
-        self.network = self
-        self.sent = Counter()
-        self._clock = clock
-        self._unit_s = 1 / units_per_s
-        self._free_s = self._dead_until_s = 0.0
-        self._links = {}
-
-    def pause(self, seconds):
-        self._free_s = max(self._free_s, self._clock.now) + seconds
-
-    def crash(self, seconds):
-        self._free_s = self._dead_until_s = self._clock.now + seconds
-        for link in list(self._links):
-            self._reset(link)
-
-    def connect(self, owner, _):
-        link = _Link(self, owner)
-        self._links[link] = None
-        self._charge()
-        if self._clock.now < self._dead_until_s:
-            self._clock.after(ROUND_TRIP_S, self._reset, link)
-        return link
-
-    def serve(self, link, request):
-        self._clock.at(self._charge() + ROUND_TRIP_S, self._answer, link, request.number)
-
-    def forget(self, link):
-        self._links.pop(link, None)
-
-    def _charge(self):
-        now = self._clock.now
-        self.sent[int(now * BINS_A_SECOND)] += 1
-        if now >= self._dead_until_s:
-            self._free_s = max(self._free_s, now) + self._unit_s
-        return self._free_s
-
-    def _answer(self, link, number):
-        if link in self._links:
-            link.owner.on_message(link, Reply(number, codes.STORED))
-
-    def _reset(self, link):
-        if link in self._links:
-            link.owner.on_break(link)
-
-
-class _Link:
-    def __init__(self, node, owner):
-        self._node = node
-        self.owner = owner
-
-    def send(self, request):
-        self._node.serve(self, request)
-
-    def close(self):
-        self._node.forget(self)
 
 
 class Client:
     """A replica's traffic to the node: evenly spaced blocks, one slice from each rank."""
 
-    def __init__(self, clock):
-        self.clock = clock
+    def __init__(self, world):
+        self.world = world
+        self.clock = world.clock
         self.stored_s = []  # when each stored block was submitted, and when it was done
-        clock.after(1 + clock.rng.random() / BLOCKS_PER_S, self._next_block)
-        clock.after(clock.rng.random() * TICK_S, self._next_tick)
-
-    def answer(self, block, _, reply):
-        block.missing -= reply.code == codes.STORED
-        if block.offload and not block.missing:
-            self.stored_s.append((block.submitted_s, self.clock.now))
+        self.clock.at(TRAFFIC_FROM_S + self.clock.rng.random() / BLOCKS_PER_S, self._next_block)
 
     def _next_block(self):
-        clock = self.clock
-        clock.after(1 / BLOCKS_PER_S, self._next_block)
-        offload = clock.chance(OFFLOAD_SHARE)
-        self.send(SimpleNamespace(offload=offload, submitted_s=clock.now, missing=RANKS))
-
-    def _next_tick(self):
-        self.clock.after(TICK_S, self._next_tick)
-        self.tick()
+        self.clock.after(1 / BLOCKS_PER_S, self._next_block)
+        self.send(offload=self.clock.chance(OFFLOAD_SHARE))
 
 
-class TrackedReplica(Client):
-    """The real `Tracker`, and a real `Contact` on each rank."""
+class Shipped(Client):
+    """Eight ranks of kvpact."""
 
-    def __init__(self, clock, node):
-        super().__init__(clock)
-        self._tracker = Tracker()
-        self._standing = None
-        self._links = [NodeLink(self._rank(i), node, clock.rng) for i in range(RANKS)]
+    def __init__(self, world, replica):
+        super().__init__(world)
+        self._replica = replica
+        self._keys = world.fresh_keys(1)
 
-    def send(self, block):
-        block_hash = self.clock.rng.getrandbits(32)
-        for link in self._links:
-            if link.admits(block_hash):
-                link.ask((block, 0), "put")
+    def send(self, offload):
+        if offload:
+            self._keys = self.world.fresh_keys(1)
+        kind = Kind.OFFLOAD if offload else Kind.RELOAD
+        operation = self.world.start(self._replica, kind, self._keys)
+        if offload and (call := operation.calls.get(0)):
+            call.then = self._ended
 
-    def tick(self):
-        standing = self._tracker.view(self.clock.now).nodes.get(FlappingNode.name)
-        for link in self._links:
-            if standing != self._standing:
-                link.contact.see(standing, self.clock.now)
-            link.tick()
-        self._standing = standing
-
-    def _rank(self, index):
-        def tell_tracker(message):
-            if isinstance(message, Healed):
-                self._tracker.healed(message.node, self.clock.now)
-            else:
-                self._tracker.trouble(index, message, self.clock.now)
-
-        rank = SimpleNamespace(index=index)
-        executor = SimpleNamespace(clock=self.clock, rank=rank, tell_tracker=tell_tracker)
-        return SimpleNamespace(executor=executor, answer=self.answer)
+    def _ended(self, call):
+        if all(call.ok):
+            self.stored_s.append((call.submitted_s, call.ended_s))
 
 
-class NaiveReplica(Client):
-    """No health: a block without an answer is sent again after the same timeout."""
+class Naive(Client):
+    """No health: a block without an answer is sent again after a fixed timeout. A ping stands for
+    each slice, and costs the node as much."""
 
-    def __init__(self, clock, node):
-        super().__init__(clock)
-        self._node = node
-        self._link = None
-        self._number = 0
-        self._pending = {}
+    def __init__(self, world, number):
+        super().__init__(world)
+        self._process = Process(world.clock, f"naive{number}")
+        self._process.turn = lambda: inf
+        self._network = Endpoint(world.network, self._process)
+        self._link = self._dial = None
+        self._ids = count(1)
+        self._pending = {}  # when the block was submitted if it is an offload, by its last ping
 
-    def send(self, block, retries=NAIVE_RETRIES):
-        if self._link is None:
-            self._link = self._node.connect(self, None)
-        for _ in range(RANKS):
-            self._number += 1
-            self._pending[self._number] = block
-            self._link.send(Request(self._number, "put"))
-        self.clock.after(TIMEOUT_S, self._expire, block, self._number, retries)
+    def send(self, offload):
+        self._process.post(self._attempt, self.clock.now if offload else None, NAIVE_RETRIES)
 
-    def tick(self):
-        pass
+    def on_frame(self, message, sums, slice_bytes):
+        if submitted_s := self._pending.pop(msgpack.decode(message)[1], None):
+            self.stored_s.append((submitted_s, self.clock.now))
 
-    def on_message(self, link, reply):
-        if block := self._pending.pop(reply.number, None):
-            self.answer(block, 0, reply)
+    def on_close(self, cause):
+        self._link = self._dial = None
 
-    def on_break(self, link):
-        link.close()
-        self._link = None
+    def _opened(self, link, greeting):
+        self._link, link.handler = link, self
 
-    def _expire(self, block, last_number, retries):
-        for number in range(last_number, last_number - RANKS, -1):
-            self._pending.pop(number, None)
-        if block.missing and retries:
-            block.missing = RANKS
-            self.send(block, retries - 1)
+    def _attempt(self, submitted_s, retries):
+        if self._dial is None:
+            address = self.world.nodes[0].address
+            self._dial = self._network.dial(address, PURPOSE, b"", self._opened, self.on_close)
+        ids = [next(self._ids) for _ in range(RANKS)]
+        for number in ids if self._link else ():
+            self._link.send(msgpack.encode(Ping(number)))
+        self._pending[ids[-1]] = submitted_s
+        self.clock.after(NAIVE_TIMEOUT_S, self._process.post, self._expire, ids[-1], retries)
+
+    def _expire(self, number, retries):
+        if number in self._pending:
+            submitted_s = self._pending.pop(number)
+            if retries:
+                self._attempt(submitted_s, retries - 1)
 
 
 @dataclass
@@ -204,20 +125,44 @@ class Result:
         return self.peak_load <= MAX_LOAD and max(self.resume_s) <= MAX_RESUME_S
 
 
-def flap(client, replicas, seed):
-    clock, schedule = Clock(seed), Clock(seed).rng
-    usual = replicas * RANKS * BLOCKS_PER_S
-    node = FlappingNode(clock, usual * CAPACITY)
-    clients = [client(clock, node) for _ in range(replicas)]
-    healed_s = WARM_UP_S
-    for _ in range(FLAPS):
-        start_s = healed_s + schedule.choice((0.3, 1, 2, 3, 6)) * schedule.uniform(0.8, 1.2)
-        seconds = schedule.choice((0.02, 0.3, 0.7, 1.5, 3)) * schedule.uniform(0.8, 1.2)
-        clock.at(start_s, schedule.choice((node.pause, node.crash)), seconds)
-        healed_s = start_s + seconds
-    clock.run(healed_s + AFTER_HEALING_S)
-    first_bins = range(int(WARM_UP_S - 1) * BINS_A_SECOND, int(clock.now * BINS_A_SECOND))
-    peak = max(sum(node.sent[first + i] for i in range(BINS_A_SECOND)) for first in first_bins)
+def flap(replicas, seed, naive=False):
+    """A connection, a probe and a slice are each one unit of load. A verdict is none."""
+    clock, schedule, sent = Clock(seed), Random(seed), Counter()
+    setup = Setup(RANKS, 0 if naive else replicas, capacity_blocks=400 * replicas, slots=32)
+    setup.max_queued_blocks = setup.slots
+    with running(clock, setup) as world:
+        [node] = world.nodes
+
+        def tally(link, frame):
+            if link.other.process.host == node.name:
+                sent[int(clock.now * BINS_A_SECOND)] += frame.message[1] != SETTLE_TAG
+
+        def load(first_bin):
+            return sum(sent[first_bin + i] for i in range(BINS_A_SECOND))
+
+        def pause(seconds):
+            node.process.pause(seconds)
+
+        def crash(seconds):
+            node.crash()
+            clock.after(seconds, node.start)
+
+        world.network.spy = tally
+        clients = [Naive(world, number) for number in range(replicas if naive else 0)]
+        clients += [Shipped(world, replica) for replica in world.replicas]
+        clock.run(WARM_UP_S)
+        calm_bins = [int(WARM_UP_S - seconds) * BINS_A_SECOND for seconds in (2, 1)]
+        usual = sum(map(load, calm_bins)) / len(calm_bins)
+        verdicts = 0 if naive else replicas * BLOCKS_PER_S * OFFLOAD_SHARE
+        node.limit(frames_per_s=(usual + verdicts) * CAPACITY)
+        healed_s = WARM_UP_S
+        for _ in range(FLAPS):
+            start_s = healed_s + schedule.choice((0.3, 1, 2, 3, 6)) * schedule.uniform(0.8, 1.2)
+            seconds = schedule.choice((0.02, 0.3, 0.7, 1.5, 3)) * schedule.uniform(0.8, 1.2)
+            clock.at(start_s, schedule.choice((pause, crash)), seconds)
+            healed_s = start_s + seconds
+        clock.run(healed_s + AFTER_HEALING_S)
+    peak = max(map(load, range(calm_bins[-1], int(clock.now * BINS_A_SECOND))))
     resume_s = [
         min((done_s for began_s, done_s in c.stored_s if began_s > healed_s), default=inf)
         - healed_s
@@ -231,9 +176,11 @@ def main():
     parser.add_argument("--replicas", type=int, default=240)
     parser.add_argument("--seed", type=int, default=0)
     args = parser.parse_args()
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))  # each rank's pool is a file
     results = {}
-    for name, client in (("kvpact", TrackedReplica), ("naive retries", NaiveReplica)):
-        result = results[name] = flap(client, args.replicas, args.seed)
+    for name, naive in (("kvpact", False), ("naive retries", True)):
+        result = results[name] = flap(args.replicas, args.seed, naive)
         back = [seconds for seconds in result.resume_s if seconds <= AFTER_HEALING_S]
         print(
             f"{name}: peak load {result.peak_load:.2f}x usual; {len(back)} of {args.replicas} "

@@ -1,99 +1,272 @@
-"""Links that behave as TCP does: in order or broken. Loss and partitions show as delay."""
+"""The paths between hosts, and how a process gets links over them.
 
-from collections import defaultdict
-from math import inf
+Loss and partitions show as delay, as they do through TCP. A host's name is its address without
+the port.
+"""
+
+from collections import defaultdict, deque
+from random import Random
+
+from msgspec import msgpack
+
+from kvpact.wire.links import Refusal
+from simulation.link import Link
 
 RETRANSMIT_S = 0.2
+HANDSHAKE_TRIPS = 2  # round trips before a caller's greeting leaves
+TURN_S = 0.002  # of one link on a pipe
+MIN_TURN_BYTES = 4 << 10
+
+
+def address_of(host):
+    return f"{host}:7000"
+
+
+def host_of(address):
+    return address.rpartition(":")[0]
+
+
+class Pipe:
+    """Limited bandwidth, on which links take turns."""
+
+    def __init__(self, clock, bytes_per_s):
+        self.bytes_per_s = bytes_per_s
+        self.lifted = False
+        self._clock = clock
+        self._line = deque()
+        self._members = set()
+
+    def join(self, link):
+        if link not in self._members:
+            self._members.add(link)
+            self._line.append(link)
+            if len(self._line) == 1:
+                self._serve()
+
+    def _serve(self):
+        count = self._line[0].ready_bytes
+        if not self.lifted:
+            count = min(count, max(int(self.bytes_per_s * TURN_S), MIN_TURN_BYTES))
+        self._clock.after(0 if self.lifted else count / self.bytes_per_s, self._served, count)
+
+    def _served(self, count):
+        link = self._line.popleft()
+        if count := min(count, link.ready_bytes):
+            link.depart(count)
+        if link.ready_bytes:
+            self._line.append(link)
+        else:
+            self._members.remove(link)
+        if self._line:
+            self._serve()
 
 
 class Network:
-    def __init__(self, clock, delay_s):
+    def __init__(self, clock, delay_s, backs_off=True):
+        """With `backs_off`, a sender tries a cut path again at gaps that double, as TCP does."""
         self.clock = clock
-        self._delay_s = delay_s
+        self.delay_s = delay_s
+        self.listeners = {}  # by host
+        self.uptimes_s = defaultdict(lambda: clock.rng.uniform(10, 1000))  # no two clocks agree
+        self.spy = None  # is shown each link and frame as it is sent
+        self._backs_off = backs_off
         self._cut_until_s = defaultdict(float)
         self._lossy_until_s = defaultdict(float)
         self._slow = defaultdict(lambda: (0.0, 0.0))
+        self._troubled_until_s = 0.0
+        self._inward, self._outward = {}, {}  # pipes, by host
 
     def cut(self, source, target, seconds):
         """Nothing gets from one host to the other. The way back stays open."""
         path = (source, target)
-        self._cut_until_s[path] = max(self._cut_until_s[path], self.clock.now + seconds)
+        self._cut_until_s[path] = max(self._cut_until_s[path], self._trouble(seconds))
 
     def lose(self, host, seconds):
-        self._lossy_until_s[host] = max(self._lossy_until_s[host], self.clock.now + seconds)
+        self._lossy_until_s[host] = max(self._lossy_until_s[host], self._trouble(seconds))
 
     def slow(self, host, seconds, delay_s):
-        self._slow[host] = (self.clock.now + seconds, delay_s)
+        self._slow[host] = (self._trouble(seconds), delay_s)
 
-    def arrival_s(self, source, target):
-        now, random, lossy = self.clock.now, self.clock.rng.random, self._lossy_until_s
-        arrival_s = max(now, self._cut_until_s[source, target]) + self._delay_s * random() ** 3
-        if now < lossy[source] or now < lossy[target]:
+    def throttle(self, hosts, bytes_per_s, duplex=True):
+        """Put the hosts behind one link. Without `duplex`, both directions share its rate."""
+        inward = Pipe(self.clock, bytes_per_s)
+        outward = Pipe(self.clock, bytes_per_s) if duplex else inward
+        for host in hosts:
+            self.unthrottle(host)
+            self._inward[host], self._outward[host] = inward, outward
+
+    def unthrottle(self, host):
+        for pipes in (self._inward, self._outward):
+            if pipe := pipes.pop(host, None):
+                pipe.lifted = True
+
+    def pipe(self, source, target):
+        return self._inward.get(target) or self._outward.get(source)
+
+    def arrival_s(self, path, not_before_s=0.0):
+        """When what is sent now arrives, behind what arrives at `not_before_s`."""
+        now, random = self.clock.now, self.clock.rng.random
+        arrival_s = now + self.delay_s * random() ** 3
+        if now < self._troubled_until_s:
+            arrival_s += self._hold_up_s(path, not_before_s)
+        return max(arrival_s, not_before_s)
+
+    def _hold_up_s(self, path, not_before_s):
+        now, held_s = self.clock.now, 0.0
+        if (until_s := self._cut_until_s[path]) > max(now, not_before_s):
+            held_s = RETRANSMIT_S if self._backs_off else until_s - now
+            while self._backs_off and now + held_s < until_s:
+                held_s = 2 * held_s + RETRANSMIT_S
+        if any(now < self._lossy_until_s[host] for host in path):
             wait_s = RETRANSMIT_S
-            while random() < 0.3 and wait_s < 1:
-                arrival_s, wait_s = arrival_s + wait_s, 2 * wait_s
-        for until_s, delay_s in (self._slow[source], self._slow[target]):
-            if now < until_s:
-                arrival_s += delay_s
-        return arrival_s
+            while self.clock.chance(0.3) and wait_s < 1:
+                held_s, wait_s = held_s + wait_s, 2 * wait_s
+        slow = (self._slow[host] for host in path)
+        return held_s + sum(delay_s for until_s, delay_s in slow if now < until_s)
 
-    def connect(self, caller, listener):
-        """The caller's end of a new link. Both owners get `on_message` and `on_break`."""
-        near, far = Link(self, caller), Link(self, listener)
-        near.other, far.other = far, near
-        if not listener.process.alive:
-            far.close()
-        return near
+    def _trouble(self, seconds):
+        self._troubled_until_s = max(self._troubled_until_s, self.clock.now + seconds)
+        return self.clock.now + seconds
 
 
-class Link:
-    """One end of a link."""
+class Listener:
+    """A listening socket. Callers queue on it while no process accepts."""
 
-    def __init__(self, network, owner):
-        self.owner = owner
-        self.other = None
-        self.open = True
+    def __init__(self, network, host):
+        self.acceptor = None
+        self.backlog = []
         self._network = network
-        self._process = owner.process
-        self._last_s = 0.0
-        self._lost_from_s = inf
-        self._process.links[self] = None
+        self._host = host
+        network.listeners[host] = self
 
-    def send(self, message):
-        if self.open:
-            self._network.clock.at(self._next_arrival_s(), self._arrive, message)
+    def call(self, dial):
+        if self.acceptor and self.acceptor.loop.alive:
+            self.acceptor.answer(dial)
+        else:
+            self.backlog.append(dial)
 
-    def close(self, silent_s=0.0, abrupt=False):
-        if not self.open:
+    def close(self):
+        if self._network.listeners.get(self._host) is self:
+            del self._network.listeners[self._host]
+        while self.backlog:
+            self.backlog.pop().refuse()
+
+
+class Endpoint:
+    """One process's network (`kvpact.wire.links.Network`)."""
+
+    def __init__(self, network, process):
+        self.network = network
+        self.loop = process
+        self.rng = Random(network.clock.rng.getrandbits(64))
+        self._admit = self._opened = None
+
+    def clock(self):
+        return self.network.clock.now + self.network.uptimes_s[self.loop.host]
+
+    def dial(self, address, purpose, greeting, opened, failed):
+        return _Dial(self, host_of(address), purpose, greeting, opened, failed)
+
+    def accept(self, listener, purpose, admit, opened, addresses=()):
+        self._admit, self._opened = admit, opened
+        listener.acceptor, waiting, listener.backlog = self, listener.backlog, []
+        for dial in waiting:
+            self.answer(dial)
+
+    def answer(self, dial):
+        if not dial.over:
+            link = Link(self.network, self.loop, dial.purpose)
+            link.handler = _Visitor(link, self._admit, self._opened)
+            dial.connect(link)
+
+
+class _Visitor:
+    def __init__(self, link, admit, opened):
+        self._link = link
+        self._admit = admit
+        self._opened = opened
+
+    def on_frame(self, message, sums, slice_bytes):
+        link, greeting = self._link, msgpack.decode(message)
+        answer = self._admit(greeting)
+        link.send(msgpack.encode(answer))
+        if isinstance(answer, Refusal):
+            link.flush()
+            link.close(answer.reason, reset=False)
+        else:
+            self._opened(link, greeting)
+
+    def on_close(self, cause):
+        pass
+
+
+class _Dial:
+    """The handshake takes its round trips, but proves no secret."""
+
+    def __init__(self, endpoint, host, purpose, greeting, opened, failed):
+        self.started_s = endpoint.loop.now
+        self.purpose = purpose
+        self._network, self._process = endpoint.network, endpoint.loop
+        self._host = host
+        self._greeting = greeting
+        self._opened = opened
+        self._failed = failed
+        self._link = None
+        self._abandoned = False
+        self._trips = 0
+        self._go()
+
+    @property
+    def over(self):
+        return self._abandoned or not self._process.alive
+
+    def abandon(self):
+        self._abandoned = True
+        if self._link:
+            self._link.close("abandoned")
+
+    def refuse(self):
+        self._come_back(self._process.post, self.on_close, "connection refused")
+
+    def connect(self, far):
+        link = self._link = Link(self._network, self._process, self.purpose)
+        link.other, far.other, link.handler = far, link, self
+        link.send(msgpack.encode(self._greeting))
+        link.flush()
+
+    def on_frame(self, message, sums, slice_bytes):
+        answer = msgpack.decode(message, type=bytes | Refusal)
+        if isinstance(answer, Refusal):
+            self._fail(answer)
+        else:
+            self._opened(self._link, answer)
+
+    def on_close(self, cause):
+        self._fail(Refusal(cause, final=False))
+
+    def _go(self):
+        arrival_s = self._network.arrival_s((self._process.host, self._host))
+        self._network.clock.at(arrival_s, self._arrive)
+
+    def _come_back(self, *then):
+        self._network.clock.at(self._network.arrival_s((self._host, self._process.host)), *then)
+
+    def _arrive(self):
+        if self.over:
             return
-        self.open = False
-        del self._process.links[self]
-        clock = self._network.clock
-        if abrupt:
-            self._lost_from_s = clock.rng.uniform(clock.now, max(clock.now, self._last_s))
-        clock.at(self._next_arrival_s() + silent_s, self.other._process.post, self.other._broke)
+        self._trips += 1
+        if self._host not in self._network.listeners:
+            self.refuse()
+        else:
+            self._come_back(self._go if self._trips < HANDSHAKE_TRIPS else self._call)
 
-    def reset(self):
-        """Break the link from outside. Each end finds out in its own time."""
-        clock = self._network.clock
-        for end in (self, self.other):
-            end._lost_from_s = min(end._lost_from_s, clock.now)
-            end._process.after(clock.rng.choice((0, 0.002, 0.3)), end._broke)
+    def _call(self):
+        if listener := self._network.listeners.get(self._host):
+            listener.call(self)
+        else:
+            self.refuse()
 
-    def _next_arrival_s(self):
-        arrival_s = self._network.arrival_s(self._process.host, self.other._process.host)
-        self._last_s = max(self._last_s, arrival_s)
-        return self._last_s
-
-    def _arrive(self, message):
-        if self._network.clock.now < self._lost_from_s and self.other.open:
-            self.other._process.post(self.other._read, message)
-
-    def _read(self, message):
-        if self.open:
-            self.owner.on_message(self, message)
-
-    def _broke(self):
-        if self.open:
-            self.close()
-            self.owner.on_break(self)
+    def _fail(self, refusal):
+        if not self._abandoned:
+            self.abandon()
+            self._failed(refusal)

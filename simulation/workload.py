@@ -1,98 +1,127 @@
-"""What the schedulers ask for: racing traffic first, then proof that the system works again."""
+"""What the schedulers ask for while faults strike."""
 
+from collections import defaultdict
 from itertools import count
+from math import inf
 
-from simulation.replica import LOOKUP, OFFLOAD, RELOAD
+from kvpact import Kind
+from simulation.process import WAKE_S
 
-KINDS = (OFFLOAD, OFFLOAD, OFFLOAD, RELOAD, RELOAD, RELOAD, LOOKUP)
+KINDS = (*[Kind.OFFLOAD] * 3, *[Kind.RELOAD] * 3, Kind.LOOKUP)
+SLIPS = ("skip", "refuse", "other keys", "cancel", "cancel", "late")
+LATE_S = 1.5
 
 
 class Traffic:
-    """Bursts of calls on a few keys. Now and then a rank skips, strays, cancels or falls behind."""
+    """Bursts of calls, mostly on a few keys that all replicas share. Now and then a rank skips a
+    call, strays, is refused, cancels, falls behind or puts off a switch of generation."""
 
     def __init__(self, replica, keys, until_s):
         self._replica = replica
+        self._world = replica.world
         self._clock = clock = replica.world.clock
         self._rng = rng = clock.rng
         self._keys = keys
         self._until_s = until_s
-        self._mischief = rng.choice((0, 0.05, 0.3)) / replica.size
-        self._without_id = rng.choice((0, 0, 0.3, 1))
-        self._switching = rng.choice((0, 0, 0.03))
-        self._skew_s = rng.choice((0, 0.001, 0.01))
-        self._free_s = [0.0] * replica.size
+        self._mischief = clock.draw("mischief", (0, 0.05, 0.3)) / replica.size
+        self._without_id = clock.draw("without_id", (0, 0, 0.3, 1))
+        self._switching = clock.draw("switching", (0, 0, 0, 0.03)) + 0.03 * replica.private
+        self._skew_s = clock.draw("skew_s", (0, 0.001, 0.01))
+        self._own_keys = clock.draw("own_keys", (0, 0.3, 0.8))
+        self._slips = clock.draw("slips", [SLIPS])
+        self._longest_gap_s = clock.draw("longest_gap_s", (0.1, inf, inf, inf))
+        self._written = []  # keys that no other call rewrites
+        self._fresh = count()
+        self._alike = defaultdict(list)  # calls without ids, by kind and keys
         clock.after(rng.uniform(0, 0.1), self._next)
-
-    @property
-    def generation(self):
-        return self._replica.generation
-
-    @property
-    def end_s(self):
-        return max(self._free_s)
 
     def _next(self):
         if self._clock.now > self._until_s:
             return
-        self._clock.after(self._rng.expovariate(self._rng.choice((4, 300, 300))), self._next)
+        gap_s = self._rng.expovariate(self._rng.choice((4, 300, 300)))
+        self._clock.after(min(gap_s, self._longest_gap_s), self._next)
         if self._clock.chance(self._switching):
-            self.switch(self._replica.generation + 1)
+            # Under private names, a switch without new weights brings a restarted rank back in.
+            same = self._replica.private and self._clock.chance(0.5)
+            self.switch(self._replica.weights + (not same), may_put_off=True)
         else:
             self.call()
 
-    def switch(self, generation):
-        self._replica.generation = generation
+    def switch(self, weights, may_put_off=False):
+        self._replica.weights = weights
         for rank in self._replica.ranks:
-            self._clock.at(self._turn_s(rank, 0.05), rank.switch, generation)
+            put_off = may_put_off and self._clock.chance(0.3 / self._replica.size)
+            calls = self._rng.randint(1, 8) if put_off else 0
+            rank.soon(self._clock.now + self._rng.random() * 0.05, rank.switch, weights, calls)
 
     def call(self):
-        rng = self._rng
-        kind, keys = rng.choice(KINDS), self._some_keys()
+        kind = self._rng.choice(KINDS)
         op_id = None if self._clock.chance(self._without_id) else next(self._replica.ids)
-        if_absent = kind == OFFLOAD and self._clock.chance(0.2)
+        if_absent = kind is Kind.OFFLOAD and self._clock.chance(0.25)
+        self.spread(self.new(kind, op_id, self._some_keys(kind), if_absent))
+
+    def spread(self, operation, then=None, slips=None):
         for rank in self._replica.ranks:
-            slip = ""
-            if self._clock.chance(self._mischief):
-                slip = rng.choice(("skip", "refuse", "other keys", "cancel", "cancel", "late"))
-            if slip != "skip":
-                when_s = self._turn_s(rank, 1.5 if slip == "late" else self._skew_s)
-                own_keys = self._some_keys() if slip == "other keys" else keys
-                self._clock.at(when_s, self._submit, rank, kind, op_id, own_keys, if_absent, slip)
+            self.assign(rank, operation, slips or self._slips, then)
 
-    def _some_keys(self):
-        return tuple(self._rng.sample(self._keys, self._rng.randint(1, min(3, len(self._keys)))))
-
-    def _turn_s(self, rank, skew_s):
+    def assign(self, rank, operation, slips, then=None, after=None):
+        """Have the rank make the call in its own time, or slip. `then` is given the ended call."""
+        slip = self._rng.choice(slips) if self._clock.chance(self._mischief) else ""
+        skew_s = LATE_S if slip == "late" else self._skew_s
         when_s = self._clock.now + self._rng.random() * skew_s
-        self._free_s[rank.index] = max(self._free_s[rank.index], when_s)
-        return self._free_s[rank.index]
+        rank.soon(when_s, self._make, rank, operation, slip, then, after)
+        if slip == "other keys":
+            self._stray(rank, operation, when_s)
 
-    def _submit(self, rank, kind, op_id, keys, if_absent, slip):
-        call = rank.submit(kind, op_id, keys, if_absent, refuse=slip == "refuse")
-        if slip == "cancel":
+    def _stray(self, rank, meant, when_s):
+        keys = self._some_keys(meant.kind)
+        if keys != meant.keys:
+            stray = self.new(meant.kind, meant.op_id, keys, meant.if_absent)
+            stray.passed = self._replica.size - 1
+            rank.soon(when_s, self._make, rank, stray, "")
+
+    def new(self, kind, op_id, keys, if_absent=False):
+        operation = self._world.history.new(self._replica, kind, op_id, keys, if_absent)
+        if op_id is None:
+            self._alike[kind, keys].append(operation)
+        return operation
+
+    def _some_keys(self, kind):
+        rng, keys = self._rng, self._keys
+        if self._clock.chance(self._own_keys):
+            if kind is Kind.OFFLOAD:
+                names = (f"{self._replica.name}-{next(self._fresh)}" for _ in range(3))
+                keys = [name.encode() for name in names]
+                self._written += keys
+            else:
+                keys = self._written[-6:] or keys
+        return tuple(rng.sample(keys, rng.randint(1, min(3, len(keys)))))
+
+    def _make(self, rank, operation, slip, then=None, after=None):
+        if slip in ("skip", "other keys") or self._beyond_telling(rank, operation):
+            operation.passed += 1
+            return
+        call = rank.submit(operation, slip == "refuse", then, after)
+        if call and slip == "cancel":
             self._clock.after(self._rng.expovariate(300), rank.cancel, call)
 
+    def _beyond_telling(self, rank, operation):
+        """Whether this call could pass for one with the same keys that the rank has skipped.
 
-class Script:
-    """Calls that every rank makes at once, each run until it is over."""
-
-    def __init__(self, world):
-        self._world = world
-        self._fresh = count()
-
-    def fresh_keys(self):
-        """An unused key on each node."""
-        keys = {}
-        while len(keys) < len(self._world.nodes):
-            key = f"fresh-{next(self._fresh)}"
-            keys[self._world.home(key)] = key
-        return tuple(keys.values())
-
-    def run(self, replica, kind, keys, refuser=None):
-        """Whether every block ended well. It returns as soon as one rank has reported."""
-        clock, op_id = self._world.clock, next(replica.ids)
-        calls = [rank.submit(kind, op_id, keys, refuse=rank is refuser) for rank in replica.ranks]
-        wait_for = all if refuser else any
-        while not wait_for(call.verdict for call in calls):
-            clock.step()
-        return next(call for call in calls if call.verdict).ok
+        No design can tell that from a correct run, unless the skipped call is over everywhere, or
+        a peer has made both and the leader can know it. So in that case the rank skips this too.
+        """
+        if operation.op_id is not None:
+            return False
+        alike = self._alike[operation.kind, operation.keys]
+        alike = alike[: alike.index(operation) + 1]
+        *earlier, _ = alike
+        now, world = self._clock.now, self._world
+        made = [rank.has_made(other) for other in earlier]
+        if all(made) or all(other.ended_s <= now for other in earlier):
+            return False
+        witnesses = [peer for peer in self._replica.ranks if all(map(peer.has_made, alike))]
+        if not any(made[made.index(False) :]):
+            return not witnesses  # their votes are still to come, and follow their calls
+        known_s = -inf if world.history.disturbances else now - world.setup.delay_s - 2 * WAKE_S
+        return not any(operation.calls[peer.index].submitted_s < known_s for peer in witnesses)

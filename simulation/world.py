@@ -1,117 +1,162 @@
-"""One run: faults under racing traffic, then healing, then proof of progress."""
+"""The hosts of one run, and what every scenario does with them."""
 
-from zlib import crc32
+import logging
+from contextlib import contextmanager
+from dataclasses import dataclass
+from itertools import count
 
-from kvpact.health.tracker import FULL_SHARE
-from simulation.checks import History
-from simulation.clock import Clock
-from simulation.faults import Faults
+from kvpact import Kind
+from kvpact.store.arena import footprint
+from simulation.checks import Checks
+from simulation.history import History
 from simulation.network import Network
-from simulation.node import Node
-from simulation.replica import OFFLOAD, RELOAD, Replica
-from simulation.workload import Script, Traffic
+from simulation.node import NodeHost
+from simulation.rank import Replica
 
-RANK_COUNTS = (1, 2, 3, 8, 16)
-RANK_WEIGHTS = (1, 4, 10, 4, 1)
-RECOVERY_BOUND_S = 10.0
 WATCH_S = 0.1
+RECOVERY_BOUND_S = 10.0
+
+
+@dataclass
+class Setup:
+    ranks: int = 2
+    replicas: int = 1
+    private_replicas: int = 0  # of those
+    nodes: int = 1
+    durable: bool = False  # nodes keep their blocks across restarts
+    capacity_blocks: int = 1000  # of each node
+    slice_sizes: tuple[int, ...] = (64,)  # by shard; the last is repeated
+    ranks_a_shard: int = 1
+    split: bool = False  # a slice is two spans
+    slots: int = 64
+    max_queued_blocks: int | None = None
+    poll_lags_s: tuple[float, ...] = (0.0005,)  # each rank draws one
+    delay_s: float = 0.001  # the most that a message takes
+    backs_off: bool = True
+
+    def __post_init__(self):
+        shards = self.shard_of(self.ranks - 1) + 1
+        self.slice_sizes = (*self.slice_sizes, *self.slice_sizes[-1:] * shards)[:shards]
+
+    @property
+    def block_bytes(self):
+        """What a block takes of a node's capacity."""
+        return footprint(sum(self.slice_sizes))
+
+    def shard_of(self, rank):
+        return rank // self.ranks_a_shard
 
 
 class World:
-    def __init__(self, clock, ranks, replicas=1, nodes=1, capacity_blocks=1000, delay_s=0.001):
+    def __init__(self, clock, setup):
         self.clock = clock
-        self.network = Network(clock, delay_s)
-        self.history = History(clock)
-        self.spy = lambda rank, message: None
-        self.nodes = [Node(self, f"node{i}", capacity_blocks * ranks) for i in range(nodes)]
-        self.replicas = [Replica(self, f"replica{i}", ranks) for i in range(replicas)]
+        self.setup = setup
+        self.history = History()
+        self.checks = Checks(clock, self.history)
+        self.network = Network(clock, setup.delay_s, setup.backs_off)
+        self.capacity_bytes = setup.capacity_blocks * setup.block_bytes
+        self.nodes = [
+            NodeHost(self.network, f"node{i}", self.capacity_bytes, setup.durable)
+            for i in range(setup.nodes)
+        ]
+        self.replicas = [
+            Replica(self, f"replica{i}", private=i < setup.private_replicas)
+            for i in range(setup.replicas)
+        ]
+        self.ranks = [rank for replica in self.replicas for rank in replica.ranks]
+        self._fresh = count()
+        clock.note("world", setup)
         self._watch()
 
-    def home(self, key):
-        return self.nodes[crc32(key.encode()) % len(self.nodes)]
+    def processes(self):
+        return [*(node.process for node in self.nodes), *(rank.executor for rank in self.ranks)]
 
     def wait(self, condition, until_s, promise, detail):
         while not condition():
-            self.history.require(self.clock.now < until_s, promise, detail)
+            self.checks.require(self.clock.now < until_s, promise, detail)
             self.clock.run(self.clock.now + WATCH_S)
 
+    def wait_healthy(self):
+        self.wait(self.healthy, self.clock.now + RECOVERY_BOUND_S, "recovery", "it did not form")
+
     def healthy(self):
-        return all(
-            rank.executor.running
-            and not rank.calls
-            and all(c.connected and c.share == FULL_SHARE for c in rank.executor.store.contacts)
-            for replica in self.replicas
-            for rank in replica.ranks
-        )
+        for rank in self.ranks:
+            if rank.scripted or rank.calls or not rank.up:
+                return False
+            stats = rank.api.stats()
+            if not stats.ready or min(stats.nodes.values()) < 1:
+                return False
+        return True
+
+    def fresh_keys(self, number):
+        return [b"fresh-%d" % next(self._fresh) for _ in range(number)]
+
+    def keys_on(self, node, number):
+        """Fresh keys that belong on this node, found by asking for them."""
+        keys = []
+        while len(keys) < number:
+            before, key = node.stats().misses, self.fresh_keys(1)
+            self.finish(self.run(self.replicas[0], Kind.RELOAD, key))
+            keys += key * (node.stats().misses > before)
+        return keys
+
+    def start(self, replica, kind, keys, refuser=None, if_absent=False):
+        """Have every rank make a call at once."""
+        operation = self.history.new(replica, kind, next(replica.ids), keys, if_absent)
+        for rank in replica.ranks:
+            rank.submit(operation, refuse=rank is refuser)
+        return operation
+
+    def run(self, replica, kind, keys, refuser=None, if_absent=False):
+        """The same, until the first rank has reported, or with a `refuser` until all have."""
+        operation = self.start(replica, kind, keys, refuser, if_absent)
+        while operation.ended_s > self.clock.now and (refuser or not operation.first):
+            self.clock.step()
+        return operation
+
+    def stores_everywhere(self):
+        """Whether every replica stores a block on every node now."""
+        return self.healthy() and all(map(self._stores_everywhere, self.replicas))
+
+    def _stores_everywhere(self, replica):
+        before = [node.stats().slices_in for node in self.nodes]
+        blocks = min(self.setup.capacity_blocks, 3)
+        while any(node.stats().slices_in == n for node, n in zip(self.nodes, before, strict=True)):
+            operation = self.run(replica, Kind.OFFLOAD, self.fresh_keys(blocks))
+            self.finish(operation)
+            if not operation.ok:
+                return False
+        return True
+
+    def finish(self, operation):
+        while operation.ended_s > self.clock.now:
+            self.clock.step()
 
     def _watch(self):
         for replica in self.replicas:
-            self.history.watch(replica)
+            self.checks.watch(replica)
         self.clock.after(WATCH_S, self._watch)
 
 
-def simulate(seed, ranks=None, trace=None):
-    """The run's history. Raises `Violation` if a promise is broken."""
-    clock = Clock(seed, trace)
-    rng = clock.rng
-    drawn_ranks = rng.choices(RANK_COUNTS, RANK_WEIGHTS)[0]
-    ranks = ranks or drawn_ranks
-    replicas = rng.choice((1, 2, 3) if ranks < 8 else (1, 1, 2))
-    capacity_blocks = rng.choice((3, 1000, 1000))
-    delay_s = rng.choice((0.0002, 0.003, 0.02))
-    world = World(clock, ranks, replicas, rng.choice((1, 2)), capacity_blocks, delay_s)
-    world.history.counts[f"runs with {ranks} ranks"] += 1
-    healed_s = _disturb(world)
-    _prove_recovery(world, healed_s + RECOVERY_BOUND_S, evicting=capacity_blocks < 1000)
-    return world.history
+class _ToTrace(logging.Handler):
+    def __init__(self, clock):
+        super().__init__()
+        self._clock = clock
+
+    def emit(self, record):
+        self._clock.note("LOG", record.getMessage())
 
 
-def _disturb(world):
-    """Run traffic and faults, and return when the last fault was over."""
-    clock, rng = world.clock, world.clock.rng
-    until_s = rng.uniform(1, 4)
-    keys = [f"key{i}" for i in range(rng.choice((1, 3, 8)))]
-    traffic = [Traffic(replica, keys, until_s) for replica in world.replicas]
-    faults = Faults(world)
-    for _ in range(rng.choice((0, 1, 2, 3, 5))):
-        start_s = rng.uniform(0, until_s)
-        # Faults come in clusters and among calls, to land inside verdicts and seals.
-        for source in traffic:
-            clock.at(start_s, source.call)
-        for _ in range(rng.choice((1, 1, 2, 4))):
-            start_s = min(start_s + rng.expovariate(rng.choice((1000, 100, 5))), until_s)
-            clock.at(start_s, faults.inject)
-    clock.run(until_s)
-    faults.disarm()
-    generation = max(replica.generation for replica in world.replicas)
-    for source in traffic:
-        if source.generation != generation:
-            source.switch(generation)
-    clock.run(max(until_s, faults.end_s, *(source.end_s for source in traffic)))
-    return clock.now
-
-
-def _prove_recovery(world, deadline_s, evicting):
-    clock, history, script = world.clock, world.history, Script(world)
-
-    def stores_everywhere():
-        return world.healthy() and all(
-            script.run(replica, OFFLOAD, script.fresh_keys()) for replica in world.replicas
-        )
-
-    # What a fault held up can still arrive, and be noticed, a little after it ends.
-    clock.run(clock.now + 1.5)
-    world.wait(stores_everywhere, deadline_s, "recovery", "offloads are not stored again")
-    writer, reader, rival = (clock.rng.choice(world.replicas) for _ in range(3))
-    keys = script.fresh_keys()
-    if not evicting:
-        readable = script.run(writer, OFFLOAD, keys) and script.run(reader, RELOAD, keys)
-        history.require(readable, "saved means readable", f"{keys} missed")
-        script.run(rival, OFFLOAD, keys, refuser=clock.rng.choice(rival.ranks))
-        survived = script.run(reader, RELOAD, keys)
-        history.require(survived, "saved means readable", f"a failed rival hid {keys}")
-    clock.run(clock.now + 0.7)
-    for replica in world.replicas:
-        history.check_at_rest(replica)
-    for node in world.nodes:
-        node.check_at_rest()
+@contextmanager
+def running(clock, setup):
+    """A world whose logs go to the trace, and whose ranks' memory is freed at the end."""
+    log = logging.getLogger("kvpact")
+    kept = log.handlers, log.propagate
+    log.handlers, log.propagate = [_ToTrace(clock)], False
+    world = World(clock, setup)
+    try:
+        yield world
+    finally:
+        log.handlers, log.propagate = kept
+        for rank in world.ranks:
+            rank.abandon()

@@ -1,0 +1,146 @@
+"""What the schedulers asked for and were told. The checks know nothing else of a run."""
+
+import struct
+from collections import Counter
+from dataclasses import dataclass, field
+from math import inf
+from random import Random
+from typing import NamedTuple
+
+from kvpact import Kind, Verdict
+from kvpact.chains import hash_of, is_placed
+from kvpact.sizes import MAX_KEY_BYTES
+
+MAX_SLICE_BYTES = 256 << 10
+LABEL = struct.Struct("<IHH")  # a slice begins with its operation, position and shard
+
+_NOISE = Random(0).randbytes(MAX_SLICE_BYTES + 256)
+
+
+def _short(key):
+    place = key[MAX_KEY_BYTES - 4 : MAX_KEY_BYTES].hex().encode()
+    return hash_of(key) + b"@" + place if is_placed(key) else key
+
+
+@dataclass(eq=False, repr=False)
+class Operation:
+    """One call as the workload means it, whichever ranks then make it."""
+
+    number: int
+    replica: object
+    kind: Kind
+    op_id: int | None
+    keys: tuple[bytes, ...]
+    if_absent: bool = False
+    # For a match, or an offload of its keys: the whole chain up to the last key, and the operation
+    # that covers the blocks before the first.
+    chain: tuple[bytes, ...] = ()
+    basis: "Operation | None" = None
+    calls: dict[int, "Call"] = field(default_factory=dict)  # by rank
+    passed: int = 0  # ranks that have made or skipped it
+    first: "Call | None" = None  # to report a verdict
+
+    @property
+    def unanimous(self):
+        """Whether every rank made the call and none was refused."""
+        calls = self.calls.values()
+        return len(calls) == self.replica.size and all(call.accepted for call in calls)
+
+    @property
+    def began_s(self):
+        return min((call.submitted_s for call in self.calls.values()), default=inf)
+
+    @property
+    def joined_s(self):
+        """When the last rank made the call."""
+        return max(call.submitted_s for call in self.calls.values())
+
+    @property
+    def ended_s(self):
+        """When the last rank had reported, or died."""
+        if self.passed < self.replica.size:
+            return inf
+        return max((call.ended_s for call in self.calls.values()), default=0.0)
+
+    def __repr__(self):
+        keys = b" ".join(map(_short, self.keys)).decode()
+        name = f"{self.kind}{' if absent' * self.if_absent} {self.op_id}"
+        return f"operation {self.number} ({self.replica.name}: {name} of {keys})"
+
+    @property
+    def ok(self):
+        return self.first is not None and all(self.first.ok)
+
+
+@dataclass(eq=False)
+class Call:
+    """One rank's part in an operation."""
+
+    operation: Operation
+    rank: object = field(repr=False)
+    weights: object  # that the rank holds, whatever the generation is called
+    submitted_s: float
+    slots: list[int] = field(repr=False)
+    executor: object = field(repr=False)  # the process at the time
+    epochs_before: int = field(repr=False)
+    generation: str = ""
+    accepted: bool = True
+    cancelled: bool = field(default=False, repr=False)
+    completion: object = None  # for a refusal, its result
+    ok: tuple[bool, ...] = field(default=(), repr=False)
+    ended_s: float = field(default=inf, repr=False)
+    then: object = field(default=None, repr=False)  # is called with the call once it has ended
+
+
+class Write(NamedTuple):
+    operation: Operation
+    position: int
+
+    @property
+    def key(self):
+        return self.operation.keys[self.position]
+
+    @property
+    def verdict(self):
+        """None if no rank has reported one."""
+        first = self.operation.first
+        return first and first.completion.verdicts[self.position]
+
+    @property
+    def stored(self):
+        return self.verdict is Verdict.STORED
+
+    def slice(self, shard, size):
+        number, position = self.operation.number, self.position
+        start = (31 * number + 7 * position + shard) % 256
+        return LABEL.pack(number, position, shard) + _NOISE[start : start + size - LABEL.size]
+
+    def __repr__(self):
+        return f"write {self.operation.number}.{self.position}"
+
+
+class History:
+    def __init__(self):
+        self.operations = []
+        self.counts = Counter()
+        self.longest_wait_s = 0.0
+        self.hits = {}  # the write that a reload got, by operation and position
+        self.node_deaths = []  # when a node was down, from and to
+        self.corrupted = set()  # keys with a slice that was damaged on its way
+        self.disturbances = []  # when a fault was in effect, from and to
+        self.longest_fault_s = 0.0
+        self.evicted = False  # some node has evicted a block
+
+    def new(self, replica, kind, op_id, keys, if_absent=False):
+        number = len(self.operations)
+        self.operations.append(Operation(number, replica, kind, op_id, tuple(keys), if_absent))
+        return self.operations[-1]
+
+    def write_in(self, data):
+        """The write that these bytes say they are from, or None."""
+        number, position, _ = LABEL.unpack_from(data)
+        if number < len(self.operations):
+            operation = self.operations[number]
+            if operation.kind is Kind.OFFLOAD and position < len(operation.keys):
+                return Write(operation, position)
+        return None

@@ -1,0 +1,166 @@
+"""A process that can be paused, or killed between any two function calls."""
+
+import mmap
+import sys
+from collections import deque
+from inspect import CO_GENERATOR
+from math import inf
+from pathlib import Path
+from typing import NamedTuple
+from unittest.mock import patch
+
+import kvpact
+from kvpact import crashpoints
+from kvpact.wire.loop import MAX_STEP_S
+
+WAKE_S = 0.0005  # input that comes within this time may share a turn
+MAX_TURN_S = 0.005  # of work, where reading costs time
+MIN_SLEEP_S = 0.00001
+MAX_TURNS_WITHOUT_SLEEP = 10_000
+
+_SHIPPED = str(Path(kvpact.__file__).parent)
+
+
+class Region(NamedTuple):
+    """Memory with no file behind it, which simulated links do not need."""
+
+    view: memoryview
+
+
+def new_region(size):
+    return Region(memoryview(mmap.mmap(-1, size, mmap.MAP_PRIVATE)))
+
+
+class _Died(BaseException):
+    """Unwinds the turn in which a process dies."""
+
+
+class Process:
+    """The event loop (`kvpact.wire.links.EventLoop`) of an executor or a node."""
+
+    def __init__(self, clock, host):
+        self.clock = clock
+        self.host = host
+        self.now = 0.0
+        self.before_sleep = []
+        self.alive = True
+        self.paused_until_s = 0.0
+        self.links = {}  # the open ones, as an ordered set
+        self.doom = None  # where to die (a crash point or a count of calls), and who kills
+        self.frame_cost_s = 0.0  # of its one core, to read a frame
+        self.frames_read = 0
+        self._inbox = deque()
+        self._woke_s = clock.now
+        self._due_s = self._timer_s = inf
+        self._sleepless = 0
+
+    def turn(self):
+        """Act on the input so far. Returns how long the process may sleep."""
+        raise NotImplementedError
+
+    def flush(self):
+        while self.before_sleep:
+            calls, self.before_sleep = self.before_sleep, []
+            for call in calls:
+                call()
+
+    def post(self, action, *args):
+        if not self._inbox:
+            self.clock.after(self.clock.rng.random() * WAKE_S, self._wake)
+        self._inbox.append((action, args))
+
+    call_from_thread = post
+
+    def rouse(self):
+        """Have a turn soon."""
+        self.post(tuple)
+
+    def pause(self, seconds):
+        self.paused_until_s = max(self.paused_until_s, self.clock.now + seconds)
+
+    def kill(self, silent_s=0.0):
+        """Peers notice after `silent_s`. What is still on its way may be lost."""
+        self.alive = False
+        for link in list(self.links):
+            link.shut(lossy=self.clock.chance(0.5), silent_s=silent_s)
+
+    def _ring(self):
+        if self._timer_s != self.clock.now:
+            return
+        self._timer_s = inf
+        if self._due_s > self.clock.now:
+            self._set_timer()
+        elif not self._inbox:
+            self._inbox.append((tuple, ()))
+            self._wake()
+
+    def _set_timer(self):
+        if self._due_s < self._timer_s:
+            self._timer_s = self._due_s
+            self.clock.at(self._due_s, self._ring)
+
+    def _wake(self):
+        clock = self.clock
+        if not self.alive:
+            return
+        if clock.now < self.paused_until_s:
+            clock.at(self.paused_until_s, self._wake)
+            return
+        self.now += min(clock.now - self._woke_s, MAX_STEP_S)
+        self._woke_s = clock.now
+        sleep_s = self._run_doomed() if self.doom else self._run()
+        if self.alive:
+            self._sleepless = 0 if sleep_s > MIN_SLEEP_S else self._sleepless + 1
+            assert self._sleepless < MAX_TURNS_WITHOUT_SLEEP, f"{self.host} spins"
+            self._due_s = clock.now + max(sleep_s, MIN_SLEEP_S)
+            self._set_timer()
+
+    def _run(self):
+        batch, self._inbox, self.frames_read = self._inbox, deque(), 0
+        while batch and self.frames_read * self.frame_cost_s < MAX_TURN_S:
+            action, args = batch.popleft()
+            action(*args)
+        sleep_s = self.turn()
+        self.flush()
+        if self.frame_cost_s:
+            self.pause(self.frames_read * self.frame_cost_s)
+        if batch:
+            self.rouse()
+            batch += self._inbox
+            self._inbox = batch
+        return sleep_s
+
+    def _run_doomed(self):
+        where, kill = self.doom
+        try:
+            if isinstance(where, str):
+                return self._run_to_crash_point(where)
+            return self._run_counting_calls(where, kill)
+        except _Died:
+            self.doom = None
+            kill()
+            return inf
+
+    def _run_to_crash_point(self, where):
+        def reach(point):
+            if point == where:
+                raise _Died
+
+        with patch.multiple(crashpoints, reach=reach, armed={where: []}):
+            return self._run()
+
+    def _run_counting_calls(self, left, kill):
+        def count(frame, event, _):
+            nonlocal left
+            if event == "call" and frame.f_code.co_filename.startswith(_SHIPPED):
+                # Not in a generator, which may be running only because it is being freed.
+                left -= not frame.f_code.co_flags & CO_GENERATOR
+                if not left:
+                    raise _Died
+
+        sys.setprofile(count)
+        try:
+            return self._run()
+        finally:
+            sys.setprofile(None)
+            self.doom = (left, kill)

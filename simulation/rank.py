@@ -1,0 +1,292 @@
+"""A scheduler on each rank, which knows kvpact only through its public API."""
+
+from collections import deque
+from itertools import count
+from resource import RUSAGE_THREAD, getrusage
+
+from greenlet import greenlet
+
+from kvpact import Executor, Kind, Namespace
+from simulation.history import Call, Write
+from simulation.network import address_of
+from simulation.slots import Slots
+from simulation.system import System
+
+NAMESPACE = Namespace(model="simulated", dtype="bfloat16")
+IDLE_POLL_S = 0.25  # a scheduler without an executor polls unprompted, which starts another
+
+
+class _Executor(Executor):
+    def __init__(self, system, pool, **options):
+        self._system = system
+        super().__init__(pool, **options)
+
+
+class Replica:
+    def __init__(self, world, name, private=False):
+        """With `private`, its ranks name no generation, and agree on private ones."""
+        self.world = world
+        self.name = name
+        self.size = world.setup.ranks
+        self.private = private
+        self.weights = 0  # the latest, which its ranks switch to one by one
+        self.unsettled = False  # a rank has restarted or switched since all opened
+        self.ids = count(1)
+        self.addresses = [address_of(f"{name}-{index}") for index in range(self.size)]
+        self.ranks = [Rank(self, index) for index in range(self.size)]
+
+    def survivors(self, roster):
+        """The ranks whose executor in that epoch is still alive."""
+        return {
+            rank
+            for rank, (incarnation, _) in zip(self.ranks, roster, strict=True)
+            if rank.serving and rank.executor.incarnation == incarnation
+        }
+
+
+class Rank:
+    def __init__(self, replica, index):
+        self.replica = replica
+        self.index = index
+        self.name = f"{replica.name}-{index}"
+        self.shard = replica.world.setup.shard_of(index)
+        self._world = world = replica.world
+        self._clock, self._checks, self._setup = world.clock, world.checks, world.setup
+        self._poll_lag_s = world.clock.rng.choice(world.setup.poll_lags_s)
+        self._script = deque()  # when, what and with which arguments
+        self._latest_weights = 0
+        self._boot()
+
+    @property
+    def keeper(self):
+        return self._system.keeper
+
+    @property
+    def executor(self):
+        """The latest executor process, dead or alive."""
+        return self._system.keeper.executor
+
+    @property
+    def serving(self):
+        return self.up and self.executor.alive and self.executor.started
+
+    @property
+    def scripted(self):
+        """Whether it still has something to do or to wait for, apart from completions."""
+        return bool(self._script or self._blocked)
+
+    def soon(self, when_s, action, *args):
+        """Do this at that time, but after all that the rank was given before."""
+        self._script.append((when_s, action, args))
+        self._clock.at(when_s, self._go_on)
+
+    def has_made(self, operation):
+        """Whether this run of the rank has."""
+        call = operation.calls.get(self.index)
+        return call is not None and call.executor.system is self._system and self.up
+
+    def submit(self, operation, refuse=False, then=None, after=None):
+        """The call, or None if the rank is down or has no slots for it."""
+        operation.passed += 1
+        wanted = len(operation.keys) if operation.kind in (Kind.OFFLOAD, Kind.RELOAD) else 0
+        if not self.up or (slots := self.slots.take(wanted)) is None:
+            return None
+        weights = (self.replica.name, self._weights) if self.replica.private else self._weights
+        now, epochs = self._clock.now, len(self.rosters)
+        call = Call(operation, self, weights, now, slots, self.executor, epochs, then=then)
+        operation.calls[self.index] = call
+        submission = self._make(operation, slots, refuse, after)
+        call.generation = submission.generation
+        self._clock.note(self.name, "submits", operation, submission)
+        if submission.accepted:
+            self.calls[submission] = call
+        else:
+            self._world.history.counts[f"refused: {submission.pressure}"] += 1
+            call.accepted = False
+            self._end(call, self._at_once("result", submission.result))
+        if self._calls_before_switch:
+            self._calls_before_switch -= 1
+            if not self._calls_before_switch:
+                self._script.appendleft((now, self._catch_up, ()))
+                self._clock.after(0, self._go_on)
+        return call
+
+    def cancel(self, call):
+        for submission, open_call in self.calls.items():
+            if open_call is call and not self._blocked:
+                call.cancelled = True
+                self._at_once("cancel", submission.cancel)
+
+    def switch(self, weights, after_calls=0):
+        """A rank puts a switch off only under a name that has been used. Otherwise the contract
+        counts its last switch or opening as this one."""
+        if self._calls_before_switch:
+            self._script.appendleft((self._clock.now, self.switch, (weights,)))
+            self._catch_up()
+            return
+        self._latest_weights = weights
+        if after_calls and self._name_used and self.up:
+            self._calls_before_switch = after_calls
+        else:
+            self._catch_up()
+
+    def finish_switch(self):
+        if self._calls_before_switch:
+            self._catch_up()
+
+    def crash(self, down_s, silent=False):
+        """With `silent` the machine goes, so no peer is told."""
+        self._leave(down_s if silent else 0)
+        self._clock.after(down_s, self._boot)
+
+    def restart(self, down_s):
+        """Close the executor, and open another after `down_s`. None stays closed."""
+        if self.up:
+            self._block(self._close, down_s)
+
+    def abandon(self):
+        """The run is over."""
+        self._script.clear()
+        if self.up:
+            self._leave(0)
+
+    def on_results(self):
+        if not self._poll_due:
+            self._poll_due = True
+            self._clock.after(self._clock.rng.random() * self._poll_lag_s, self._poll)
+
+    def _boot(self):
+        """Start with no memory, and with the latest weights."""
+        setup, replica = self._setup, self.replica
+        self.up, self.closing = True, False
+        self.calls = {}  # by submission
+        self.rosters, self.in_epoch = [], False  # the epochs that its executors have been in
+        self.slots = Slots(self._checks, setup.slots, setup.slice_sizes[self.shard], setup.split)
+        self._weights = self._latest_weights
+        self._blocked = self._poll_due = self._name_used = False
+        self._calls_before_switch = 0
+        self._system = System(self, self._world.network, self._checks)
+        self.api = _Executor(
+            self._system,
+            self.slots.pool,
+            store=[node.address for node in self._world.nodes],
+            ranks=replica.addresses,
+            rank=self.index,
+            namespace=NAMESPACE,
+            generation=self._generation_name(),
+            max_queued_blocks=setup.max_queued_blocks,
+            secret=b"simulated",
+            shard=self.shard,
+        )
+
+    def _generation_name(self):
+        return None if self.replica.private else f"weights-{self._latest_weights}"
+
+    def _make(self, operation, slots, refuse, after):
+        arguments, options = (operation.op_id, operation.keys, slots), {}
+        if operation.kind is Kind.LOOKUP:
+            arguments = arguments[:2]
+        elif operation.kind is Kind.MATCH:
+            arguments, options = arguments[:2], {"after": after}
+        elif operation.kind is Kind.OFFLOAD:
+            size = self.slots.pool.slice_bytes
+            for position, slot in enumerate(slots):
+                self.slots.write(slot, Write(operation, position).slice(self.shard, size))
+            options = {"if_absent": operation.if_absent, "generation": "other" if refuse else None}
+        return self._at_once("submit", getattr(self.api, operation.kind), *arguments, **options)
+
+    def _at_once(self, name, method, *args, **options):
+        """Make a call that must not wait."""
+        before = getrusage(RUSAGE_THREAD).ru_nvcsw
+        result = method(*args, **options)
+        self._checks.count_call(name, getrusage(RUSAGE_THREAD).ru_nvcsw > before)
+        return result
+
+    def _poll(self):
+        self._poll_due = False
+        if not self.up or self._blocked:
+            return
+        while completions := self._at_once("poll", self.api.poll):
+            self._take(completions)
+        if not self.keeper.alive:
+            self._clock.after(IDLE_POLL_S, self._poll)
+
+    def _take(self, completions):
+        for completion in completions:
+            call = self.calls.pop(completion.submission, None)
+            self._checks.require(call, "one completion", "an operation completed twice")
+            self._end(call, completion)
+
+    def _end(self, call, completion):
+        call.completion, call.ok, call.ended_s = completion, tuple(completion.ok), self._clock.now
+        self._checks.report(call)
+        self._name_used |= any(call.ok)
+        self.slots.give(call.slots)
+        if call.then:
+            self._clock.after(0, call.then, call)
+
+    def _go_on(self):
+        script = self._script
+        while script and not self._blocked and script[0][0] <= self._clock.now:
+            _, action, args = script.popleft()
+            action(*args)
+
+    def _block(self, action, *args):
+        """Make a call that waits. The rank does nothing else meanwhile."""
+
+        def run(system):
+            action(system, self.api, *args)
+            if system is self._system:
+                self._blocked = False
+                self._clock.after(0, self._go_on)
+                self.on_results()
+
+        self._blocked = True
+        greenlet(run).switch(self._system)
+
+    def _catch_up(self):
+        self._calls_before_switch = 0
+        if self.up and (self.replica.private or self._weights != self._latest_weights):
+            self.replica.unsettled = True
+            self._block(self._switch)
+
+    def _switch(self, system, api):
+        self._clock.note(self.name, "switches to weights", self._latest_weights)
+        for call in self.calls.values():
+            call.cancelled = True
+        while system.alive:
+            try:
+                completions = api.switch_generation(self._generation_name())
+            except TimeoutError:
+                continue
+            if system.alive:
+                self._take(completions)
+                self._checks.require(not self.calls, "no old weights", "a switch left calls open")
+                self._weights, self._name_used = self._latest_weights, False
+            return
+
+    def _close(self, system, api, down_s):
+        self._clock.note(self.name, "closes")
+        self.closing = True
+        for call in self.calls.values():
+            call.cancelled = True
+        completions = api.close()
+        if system.alive:
+            self._take(completions)
+            self._checks.require(not self.calls, "one completion", "close left calls open")
+            self._checks.require(not self.executor.alive, "slots", "close left the executor alive")
+            self._leave(0)
+            if down_s is not None:
+                self._clock.after(down_s, self._boot)
+
+    def _leave(self, silent_s):
+        self.up, self.replica.unsettled = False, True
+        self.slots.check_untouched()
+        for call in self.calls.values():
+            call.ended_s = self._clock.now
+        self.calls = {}
+        self._system.halt(silent_s)
+        self.api.close()  # only frees what it holds, since its system has halted
+        self.slots.pool.close()
+        self._blocked, self._calls_before_switch = False, 0
+        self._clock.after(0, self._go_on)

@@ -1,0 +1,242 @@
+"""One run: faults under traffic, then healing, then proof that nothing is lost or left over."""
+
+from kvpact import Kind
+from kvpact.chains import is_placed
+from kvpact.store.index import EXPIRY_S
+from simulation.audit import Audit, orphaned
+from simulation.chains import Chains, Conversations
+from simulation.clock import Clock
+from simulation.faults import Faults
+from simulation.history import Write
+from simulation.workload import Traffic
+from simulation.world import RECOVERY_BOUND_S, Setup, running
+
+RANK_COUNTS = (1, 2, 3, 8, 16)
+RANK_WEIGHTS = (1, 4, 10, 4, 1)
+# Slices under 32 KiB are copied, and from 128 KiB offloads have a link of their own.
+SLICE_SIZES = ((24,), (24,), (700,), (16, 700, 100), (32 << 10,), (128 << 10,))
+AFTERSHOCK_S = 1.5  # what a fault held up can still arrive, and be noticed, after it ends
+SWEEP_S = 1.5  # for a node to notice what has expired
+
+
+def race(clock, ranks):
+    """Replicas race on a few keys, in a store that is roomy or tiny."""
+    rng = clock.rng
+    setup = _draw_setup(
+        clock, ranks, clock.draw("capacity", (3, 1000, 1000)), SLICE_SIZES[: 6 if ranks < 8 else 5]
+    )
+    setup.private_replicas = clock.draw("private_replicas", (0, 1), (4, 1))
+    setup.max_queued_blocks = clock.draw("queue", (None, None, 4, 12))
+    with running(clock, setup) as world:
+        until_s = rng.uniform(1, 4)
+        keys = [b"key%d" % i for i in range(clock.draw("keys", (1, 3, 8)))]
+        traffic = [Traffic(replica, keys, until_s) for replica in world.replicas]
+        _disturb(world, traffic, until_s)
+        return _conclude(world)
+
+
+def conversations(clock, ranks):
+    """Replicas race on chains that share prompts. A small capacity makes for short runs."""
+    rng = clock.rng
+    setup = _draw_setup(
+        clock, min(ranks, 8), clock.draw("capacity", (30, 160, 160, 4000)), SLICE_SIZES[:4]
+    )
+    setup.nodes, setup.slots = clock.draw("nodes", (1, 2, 3, 5)), 400
+    with running(clock, setup) as world:
+        until_s, chains = rng.uniform(1, 3), Chains(clock)
+        traffic = [Conversations(replica, chains, until_s) for replica in world.replicas]
+        for source in traffic:
+            source.rivals = [other for other in traffic if other is not source]
+        _disturb(world, traffic, until_s)
+        return _conclude(world, chains.asked)
+
+
+def full(clock, ranks):
+    """A node that is full of blocks in use, and must still keep each new block for a while."""
+    rng = clock.rng
+    setup = Setup(ranks=min(ranks, 3), capacity_blocks=rng.choice((60, 100, 200)))
+    with running(clock, setup) as world:
+        [replica] = world.replicas
+        world.wait_healthy()
+        chains = []
+        for _ in range(rng.randint(30, 60)):
+            length = rng.randint(1, setup.capacity_blocks // rng.choice((5, 12, 25)))
+            recent = chains[-1:]
+            chains.append(world.fresh_keys(length))
+            world.finish(world.run(replica, Kind.OFFLOAD, chains[-1]))
+            for chain in (*recent, *rng.choices(chains, k=rng.choice((0, 1, 3)))):
+                world.finish(world.run(replica, Kind.RELOAD, chain))
+        return _conclude(world)
+
+
+def long(clock, ranks):
+    """An offload takes longer on one slow node than the other keeps a silent write."""
+    rng = clock.rng
+    setup = Setup(ranks=min(ranks, 2), nodes=2, slice_sizes=(128 << 10,), slots=80)
+    with running(clock, setup) as world:
+        [replica] = world.replicas
+        world.wait_healthy()
+        seconds, blocks = EXPIRY_S + rng.uniform(4, 8), 48 // setup.ranks
+        keys = world.keys_on(world.nodes[0], blocks) + world.keys_on(world.nodes[1], 2)
+        rng.shuffle(keys)
+        for node in world.nodes:
+            world.network.throttle([node.name], blocks * setup.block_bytes / seconds)
+        world.checks.throttled_until_s = clock.now + 2 * seconds
+        offload = world.start(replica, Kind.OFFLOAD, keys)
+        world.finish(offload)
+        world.checks.require(offload.ok, "recovery", "an offload that kept moving has failed")
+        for node in world.nodes:
+            world.network.unthrottle(node.name)
+        world.checks.throttled_until_s = clock.now
+        return _conclude(world)
+
+
+SCENARIOS = {race: 70, conversations: 24, full: 4, long: 2}  # and how often each is drawn
+
+
+def simulate(seed, trace=None, **given):
+    """The run's history. Raises `Violation` if a promise is broken.
+
+    `given` fixes what the seed would draw, by the names in the calls of `Clock.draw`.
+    """
+    clock = Clock(seed, trace, given)
+    ranks = clock.draw("ranks", RANK_COUNTS, RANK_WEIGHTS)
+    scenario = clock.draw("scenario", list(SCENARIOS), SCENARIOS.values())
+    history = scenario(clock, ranks)
+    history.counts[f"runs of scenario {scenario.__name__}"] += 1
+    if clock.unused:
+        raise TypeError(f"the run draws nothing called {sorted(clock.unused)}")
+    return history
+
+
+def _draw_setup(clock, ranks, capacity_blocks, slice_sizes):
+    return Setup(
+        ranks=ranks,
+        replicas=clock.draw("replicas", (1, 2, 3) if ranks < 8 else (1, 1, 2)),
+        nodes=clock.draw("nodes", (1, 2)),
+        capacity_blocks=capacity_blocks,
+        slice_sizes=clock.draw("slice_sizes", slice_sizes),
+        ranks_a_shard=clock.draw("ranks_a_shard", (1, 2, ranks), (4, 1, 1)),
+        split=clock.chance(0.2),
+        durable=clock.draw("durable", (False, False, True)),
+        poll_lags_s=clock.draw("poll_lags_s", ((0.0,), (0.0005,), (0.0005, 0.03))),
+        delay_s=clock.draw("delay_s", (0.0002, 0.003, 0.02)),
+        backs_off=clock.draw("backs_off", (False, True)),
+    )
+
+
+def _disturb(world, traffic, until_s):
+    """Run traffic and faults, until the last fault is over and all ranks hold the same weights."""
+    clock, rng = world.clock, world.clock.rng
+    faults = Faults(world)
+    for _ in range(clock.draw("fault_clusters", (0, 1, 2, 3, 5))):
+        start_s = rng.uniform(0, until_s)
+        # Faults come in clusters and among calls, to land inside verdicts and seals.
+        for source in traffic:
+            clock.at(start_s, source.call)
+        for _ in range(rng.choice((1, 1, 2, 4))):
+            start_s = min(start_s + rng.expovariate(rng.choice((1000, 100, 5))), until_s)
+            clock.at(start_s, faults.inject)
+    clock.run(until_s)
+    faults.disarm()
+    for rank in world.ranks:
+        rank.soon(clock.now, rank.finish_switch)
+    clock.run(max(clock.now, faults.end_s))
+    world.wait(
+        lambda: all(rank.up and not rank.scripted for rank in world.ranks),
+        clock.now + RECOVERY_BOUND_S,
+        "recovery",
+        "a rank is still switching or closing",
+    )
+    weights = max(replica.weights for replica in world.replicas)
+    for replica, source in zip(world.replicas, traffic, strict=True):
+        if replica.unsettled if replica.private else replica.weights != weights:
+            source.switch(weights)
+
+
+def _conclude(world, chains=()):
+    clock, history, setup = world.clock, world.history, world.setup
+    deadline_s = clock.now + RECOVERY_BOUND_S
+    clock.run(clock.now + AFTERSHOCK_S)
+    world.wait(world.stores_everywhere, deadline_s, "recovery", "offloads are not stored again")
+    calm_from_s = clock.now
+    for rank in world.ranks:
+        rank.executor.survived = True
+    _read_back(world)
+    _match_again(world, chains)
+    offloads = [o for o in history.operations if o.kind is Kind.OFFLOAD]
+    if any(map(orphaned, offloads)) or history.longest_fault_s > RECOVERY_BOUND_S:
+        clock.run(clock.now + EXPIRY_S + SWEEP_S)  # what an expired write hid must stay hidden
+        _read_back(world)
+    _fail_a_rival(world)
+    _check_at_rest(world)
+    history.evicted |= any(node.stats().evicted for node in world.nodes)
+    Audit(history, setup, calm_from_s).run()
+    world.checks.check_waiting()
+    history.counts[f"runs with {setup.ranks} ranks"] += 1
+    return history
+
+
+def _read_back(world):
+    """Reload every block that was stored under a generation that some replica still has."""
+    stored = {}
+    for operation in world.history.operations:
+        for position, key in enumerate(operation.keys):
+            if Write(operation, position).stored:
+                stored.setdefault((operation.first.completion.generation, is_placed(key)), {})[
+                    key
+                ] = None
+    for (generation, _), keys in stored.items():
+        if readers := [r for r in world.replicas if r.ranks[0].api.generation == generation]:
+            reader, keys, step = world.clock.rng.choice(readers), list(keys), world.setup.slots
+            for start in range(0, len(keys), step):
+                world.finish(world.run(reader, Kind.RELOAD, keys[start : start + step]))
+
+
+def _match_again(world, chains):
+    for chain in dict.fromkeys(chains):
+        reader = world.clock.rng.choice(world.replicas)
+        match = world.start(reader, Kind.MATCH, chain)
+        match.chain = chain
+        world.finish(match)
+        done = match.first.completion
+        if done.leading_hits and world.clock.chance(0.3):
+            reload = world.start(reader, Kind.RELOAD, done.keys[: done.leading_hits])
+            world.finish(reload)
+
+
+def _fail_a_rival(world):
+    """A block is readable as soon as one rank has reported it, and a failed rewrite leaves it."""
+    rng = world.clock.rng
+    writer = rng.choice(world.replicas)
+    sharing = [writer] if writer.private else [r for r in world.replicas if not r.private]
+    reader, rival = rng.choice(sharing), rng.choice(sharing)
+    keys = world.fresh_keys(3)
+    offload = world.run(writer, Kind.OFFLOAD, keys)
+    reload = world.run(reader, Kind.RELOAD, keys)
+    world.finish(reload)
+    world.finish(offload)
+    world.run(rival, Kind.OFFLOAD, keys, refuser=rng.choice(rival.ranks))
+    again = world.run(reader, Kind.RELOAD, keys)
+    if world.setup.capacity_blocks >= 1000 and reload.unanimous:
+        world.checks.require(offload.ok and reload.ok, "saved means readable", f"{keys} missed")
+        world.checks.require(again.ok, "saved means readable", f"a failed rival hid {keys}")
+
+
+def _check_at_rest(world):
+    """Once every call is over, nothing of any operation is left."""
+    clock, checks = world.clock, world.checks
+    clock.run(clock.now + 0.7)
+    for rank in world.ranks:
+        queued = sum(rank.api.stats().queued_blocks.values())
+        at_rest = not (rank.calls or queued) and rank.executor.at_rest
+        checks.require(at_rest, "bounded state", f"{rank.name} is not at rest")
+    for rank in world.ranks:
+        rank.restart(None)
+    world.wait(lambda: not any(rank.up for rank in world.ranks), clock.now + 5, "close", "it hangs")
+    clock.run(clock.now + EXPIRY_S + SWEEP_S)
+    for node in world.nodes:
+        stats = node.stats()
+        clean = not (stats.staged_writes or stats.staged_bytes or stats.connections)
+        clean &= stats.used_bytes == stats.blocks * world.setup.block_bytes
+        checks.require(clean, "bounded state", f"{node.name} is not at rest: {stats}")

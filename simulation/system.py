@@ -1,0 +1,190 @@
+"""A rank's machine: its clock and bells, and the shipped executor as a simulated process."""
+
+from math import inf
+
+from greenlet import getcurrent
+from msgspec import msgpack
+
+from kvpact.agreement.messages import Phase
+from kvpact.client.process import REVIVE_GAP_S
+from kvpact.executor.service import Service
+from kvpact.ipc.channel import Channel, channel_bytes
+from kvpact.ipc.records import Config
+from simulation.network import Endpoint, Listener
+from simulation.process import Process, Region, new_region
+
+START_S = 0.1  # the most that a new keeper takes to start its executor
+
+
+class Bell:
+    def __init__(self, on_ring=None):
+        self.rung = False
+        self.on_ring = on_ring
+        self.waiter = None  # is called at the next ring
+
+    def ring(self):
+        self.rung = True
+        if self.waiter:
+            self.waiter()
+        if self.on_ring:
+            self.on_ring()
+
+    def clear(self):
+        self.rung = False
+
+    def close(self):
+        self.on_ring = None
+
+
+class System:
+    """What the scheduler's side asks of the machine (`kvpact.client.system.System`)."""
+
+    def __init__(self, rank, network, checks):
+        self.rank = rank
+        self.network = network
+        self.alive = True
+        self.keeper = None
+        self._clock = network.clock
+        self._checks = checks
+        self._uptime_s = network.uptimes_s[rank.name]
+        self._wake = None  # ends the wait that is under way
+
+    def now_ns(self):
+        return int((self._uptime_s + self._clock.now) * 1e9)
+
+    def random_bytes(self, count):
+        return self._clock.rng.randbytes(count)
+
+    def new_bell(self):
+        return Bell()
+
+    def wait(self, bells, timeout_s):
+        """Runs the rest of the world meanwhile. On a halted machine, time only seems to pass."""
+        if not self.alive:
+            self._uptime_s += max(timeout_s, 1)
+            return
+        waiter, clock = getcurrent(), self._clock
+        self._checks.require(waiter.parent, "no waiting", "a call waited that must not")
+
+        def resume():
+            if self._wake is resume:
+                self._wake = None
+                waiter.switch()
+
+        self._wake = resume
+        clock.after(0 if any(bell.rung for bell in bells) else max(timeout_s, 1e-6), resume)
+        for bell in bells:
+            bell.waiter = lambda: clock.after(0, resume)
+        waiter.parent.switch()
+        for bell in bells:
+            bell.waiter = None
+
+    def start(self, config, pool, options):
+        config.ranks = list(options.ranks)
+        self.keeper = Keeper(self, config, pool)
+        return self.keeper
+
+    def halt(self, silent_s):
+        """The machine stops. Nothing that the scheduler's side does from now on has an effect."""
+        self.alive = False
+        self.keeper.kill(silent_s)
+        self.keeper.close()
+        if self._wake:
+            self._wake()
+
+
+class Keeper:
+    """A rank's executor process and all its successors (`kvpact.client.system.Process`)."""
+
+    metrics_address = None
+
+    def __init__(self, system, config, pool):
+        self.system = system
+        self.alive = True
+        self.region = Region(pool.memory)
+        self.listener = Listener(system.network, system.rank.name)
+        limit, self._clock = config.max_queued_blocks, system.network.clock
+        memory = new_region(channel_bytes(limit)).view
+        self.channel = Channel(memory, Bell(self._rouse), Bell(system.rank.on_results), limit)
+        self.channel.config.put(msgpack.encode(config))
+        self.executor = ExecutorProcess(self, 0)
+        self._gone = Bell()
+        self._revive_s = self._clock.now + REVIVE_GAP_S
+
+    def revive(self):
+        if not self.alive and self.system.alive and self._clock.now >= self._revive_s:
+            self.alive, self._revive_s = True, self._clock.now + REVIVE_GAP_S
+            self._gone.clear()
+            self.lose_executor(self._clock.rng.random() * START_S)
+
+    def lose_executor(self, successor_after_s):
+        self.executor.kill()
+        self.channel.note_executor_death()
+        self.executor = ExecutorProcess(self, successor_after_s)
+
+    def wait_gone(self, timeout_s):
+        self._revive_s = inf
+        if self.alive and timeout_s:
+            self.system.wait([self._gone], timeout_s)
+
+    def kill(self, silent_s=0.0):
+        self.alive = False
+        self.executor.kill(silent_s)
+        self._gone.ring()
+        self.system.rank.on_results()
+
+    def close(self):
+        self.listener.close()
+
+    def _rouse(self):
+        self.executor.rouse()
+
+
+class ExecutorProcess(Process):
+    """Also the one place that looks inside the executor, at the state of its agreement."""
+
+    def __init__(self, keeper, start_after_s):
+        system = keeper.system
+        super().__init__(system.network.clock, system.rank.name)
+        self.system, self.rank = system, system.rank
+        self.survived = False  # until all had healed
+        self._keeper = keeper
+        self._service = self._member = None
+        self.pause(start_after_s)
+        self.post(self._start)
+
+    @property
+    def started(self):
+        return self._member is not None
+
+    @property
+    def incarnation(self):
+        return self._member.incarnation
+
+    @property
+    def log_entries(self):
+        return len(self._member._log.entries)
+
+    @property
+    def at_rest(self):
+        return self._member.idle and not self.log_entries
+
+    def turn(self):
+        sleep_s, member, rank = self._service.turn(), self._member, self.rank
+        rank.in_epoch = member.phase is not Phase.SETTLED
+        if rank.in_epoch and member.roster not in rank.rosters[-1:]:
+            rank.rosters.append(member.roster)
+        if sleep_s is None:
+            self.flush()
+            self._keeper.kill()
+        return sleep_s
+
+    def _start(self):
+        keeper, channel = self._keeper, self._keeper.channel
+        config = msgpack.decode(channel.config.get(), type=Config)
+        network = Endpoint(self.system.network, self)
+        now_ns = self.system.now_ns
+        self._service = Service(
+            network, channel, config, keeper.region, keeper.listener, now_ns, new_region
+        )
+        self._member = self._service.member
