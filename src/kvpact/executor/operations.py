@@ -52,7 +52,6 @@ class _Operation(Struct, gc=False):
     task: Task | None = None
     moving: bool = False  # the dispatcher has the task
     sums: "array[int] | None" = None  # of its slices, where other ranks hold the same ones
-    publisher: int | None = None  # the rank that tells the store the verdict, if it cannot be any
     verdict: Decided | None = None
 
 
@@ -231,7 +230,6 @@ class Operations:
         if task.offload and layout.shared:
             # Plain keys keep to one sender, so that their offloads stay in order.
             turn = operation.digest[0] if task.placed else 0
-            operation.publisher = layout.sender(0, turn)
             if len(layout.twins) > 1:
                 operation.sums = array("Q")
                 self._summing[handle] = checksums(
@@ -239,7 +237,8 @@ class Operations:
                 )
             if layout.sender(layout.part.rank, turn) != layout.rank:
                 task.codes[:] = codes.whole(codes.STAGED) * len(task.codes)
-                task.offload, task.stamps = None, array("Q")
+                task.stamps = array("Q")
+                self._dispatcher.follow(task)
                 return
         operation.moving = True
         self._dispatcher.start(task, step)
@@ -261,8 +260,8 @@ class Operations:
             self._deliver(Done(verdict.handle, verdict.codes, finding.plan if finding else None))
             if positive:
                 crashpoints.reach("reported")
-        if task and (task.offload or call.kind != OFFLOAD):
-            self._tell_store(operation, task, verdict)
+        if task:
+            self._tell_store(task, verdict)
         same_epoch = operation.epoch == self._member.epoch
         if isinstance(call, CopyStep):
             self._copier.ended(verdict.codes if same_epoch else codes.whole(codes.CANCELLED))
@@ -270,11 +269,9 @@ class Operations:
             names, widest = self._tasks.chain(call)[1], max(self._tasks.layout.sizes)
             self._copier.offer(verdict.index, call.generation, names, finding.copies, widest)
 
-    def _tell_store(self, operation: _Operation, task: Task, verdict: Decided) -> None:
+    def _tell_store(self, task: Task, verdict: Decided) -> None:
         if task.offload and verdict.codes[0] != codes.UNDECIDED:
-            publisher = operation.publisher
-            if publisher is None:
-                publisher = (verdict.index or 0) % self._member.size
+            publisher = (verdict.index or 0) % self._member.size
             # Every rank aborts for itself, since the others may never have seen the operation.
             if publisher == self._member.rank or not codes.any_yes(verdict.codes):
                 self._dispatcher.settle(task, verdict.codes)

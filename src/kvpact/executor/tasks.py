@@ -14,7 +14,7 @@ from kvpact.executor.dispatch import Dispatcher
 from kvpact.executor.layout import Layout
 from kvpact.identity import ID_BYTES, block_ids
 from kvpact.ipc.records import OFFLOAD, RELOAD, Config, Submit
-from kvpact.wire.store_messages import MAX_DESCRIPTION_CHARACTERS, Identify, Offload, Reach
+from kvpact.wire.store_messages import Offload, Reach
 
 NAME_BYTES = ID_BYTES - 4  # a placed block's id is its place and then its name
 SUM_STEP_BYTES = 4 << 20
@@ -30,10 +30,10 @@ class Tasks:
         self._config = config
         self._generation_name = generation_name
         self._dispatcher = dispatcher
-        self._identities: dict[tuple[bytes, str], Identify] = {}  # the last one used
+        self._scopes: dict[tuple[bytes, str], bytes] = {}  # the last one used
 
     def join(self, layout: Layout) -> None:
-        self.layout, self._identities = layout, {}
+        self.layout, self._scopes = layout, {}
 
     def chain(self, match: Submit) -> tuple[list[bytes], list[bytes]]:
         """A match's hashes, and their names followed by that of the block before them."""
@@ -42,13 +42,11 @@ class Tasks:
         if match.after:
             last = match.after.last_hash
             lengths, keys = lengths + bytes((len(last),)), keys + last
-        return hashes, block_ids(
-            self._identity(match.generation).identity, lengths, keys, NAME_BYTES
-        )
+        return hashes, block_ids(self._scope(match.generation), lengths, keys, NAME_BYTES)
 
     def build(self, handle: int, call: Submit | CopyStep, name: bytes) -> tuple[Task, Step]:
         """`name` is the same on all ranks, and belongs to no other operation."""
-        layout, pool, identity = self.layout, None, self._identity(call.generation)
+        layout, pool, scope = self.layout, None, self._scope(call.generation)
         slots: Sequence[int]
         if isinstance(call, CopyStep):
             stretches = [(place, len(list(same))) for place, same in groupby(call.places)]
@@ -57,7 +55,7 @@ class Tasks:
         else:
             size = NAME_BYTES if call.runs else ID_BYTES
             blocks, runs = (
-                block_ids(identity.identity, call.lengths, call.keys, size),
+                block_ids(scope, call.lengths, call.keys, size),
                 [],
             )
             if call.runs:
@@ -81,24 +79,24 @@ class Tasks:
             placed=bool(runs),
             pool=pool,
             counts=layout.rank == 0 and pool is None,
-            identity=identity,
         )
         return task, step
 
-    def _identity(self, generation: bytes) -> Identify:
+    def _scope(self, generation: bytes) -> bytes:
+        """A digest of the identity. The nodes and the log are told what a new one stands for."""
         key = (generation, self._dispatcher.backend.scope)
-        if key not in self._identities:
+        if key not in self._scopes:
             model, dtype, revision, layout = namespace = self._config.namespace
             scope = self.layout.scope(namespace, *key)
             parts = (
                 f"model {model!r:.200}, dtype {dtype!r:.40}, revision {revision!r:.150}, layout "
                 f"{layout!r:.200}, generation {self._generation_name()!r:.200}, {self.layout}"
             )
-            text = parts[:MAX_DESCRIPTION_CHARACTERS]
-            self._identities = {key: Identify(scope, generation, text)}
+            self._scopes = {key: scope}
+            self._dispatcher.identify(scope, generation, parts)
             if not self.layout.rank:
-                log.info("blocks have identity %s: %s, store %.300s", scope.hex(), text, key[1])
-        return self._identities[key]
+                log.info("blocks have identity %s: %s, store %.300s", scope.hex(), parts, key[1])
+        return self._scopes[key]
 
 
 def _placed(names: list[bytes], stretches: list[tuple[int, int]]) -> tuple[list[bytes], list[Run]]:
