@@ -3,7 +3,8 @@
     scripts/test-sglang --collect-only -q      # installs .venv-sglang
     . .venv-sglang/bin/activate && python benchmarks/sglang_adapter.py
 
-Eight ranks make one call at a time from a storage thread, as SGLang does. The paths are:
+Eight ranks make one call at a time from a storage thread, as SGLang does. A call is a match
+and then an offload or a reload. The paths are:
 "bare", with operation ids, a HostPool of its own and ready-made lists; "direct", the same lists
 with op_id=None and SGLang's pool; and "adapter". With "busy", the scheduler's thread spins in
 Python. A call's CPU time bounds how long it can keep the GIL from a scheduler step.
@@ -22,13 +23,14 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 import torch
 from engines.sglang_rig import PAGE_TOKENS, Rank, Replica, store_node
+from sglang.srt.mem_cache.hicache_storage import HiCacheStorageExtraInfo
 
 from kvpact import Executor, HostPool, Namespace
 
 # Slice bytes, pages a call, calls a run.
-CASES = [(4 << 10, 1, 40), (4 << 10, 128, 20), (64 << 10, 128, 6), (2 << 20, 8, 4)]
+CASES = [(4 << 10, 1, 100), (4 << 10, 128, 40), (64 << 10, 128, 10), (2 << 20, 16, 3)]
 PATHS = ("bare", "direct", "adapter")
-KINDS = ("offload", "lookup", "reload")
+KINDS = ("offload", "reload")
 
 
 class TimedRank(Rank):
@@ -51,9 +53,8 @@ class TimedRank(Rank):
 
     def measure(self, path, kind, prompts, pages, busy):
         """Return seconds, the calling thread's CPU seconds, and the blocks that went well."""
-        calls = [
-            getattr(self, f"{path}_call")(kind, self.keys(prompt, pages)) for prompt in prompts
-        ]
+        make = getattr(self, f"{path}_call")
+        calls = [make(kind, self.keys(prompt, pages), f"{prompt}") for prompt in prompts]
 
         def run():
             start, cpu = time.perf_counter(), time.thread_time()
@@ -67,30 +68,34 @@ class TimedRank(Rank):
                 sum(range(1000))
         return result.result()
 
-    def bare_call(self, kind, keys):
+    def bare_call(self, kind, keys, _):
         return api_call(self.bare, self.op_ids, kind, keys)
 
-    def direct_call(self, kind, keys):
+    def direct_call(self, kind, keys, _):
         executor = self.controller.storage_backend.executor
         return api_call(executor, itertools.repeat(None), kind, keys)
 
-    def adapter_call(self, kind, keys):
+    def adapter_call(self, kind, keys, request):
         backend, indices = self.controller.storage_backend, torch.arange(len(keys) * PAGE_TOKENS)
-        return {
-            "offload": lambda: sum(backend.batch_set_v1(keys, indices)),
-            "lookup": lambda: backend.batch_exists(keys),
-            "reload": lambda: sum(backend.batch_get_v1(keys, indices)),
-        }[kind]
+        info = HiCacheStorageExtraInfo(extra_info={"request_id": request})
+
+        def reload():
+            hits = backend.batch_exists(keys, info)
+            return sum(backend.batch_get_v1(keys[:hits], indices, info))
+
+        return reload if kind == "reload" else lambda: sum(backend.batch_set_v1(keys, indices))
 
 
 def api_call(executor, op_ids, kind, keys):
-    keys, slots = [key.encode() for key in keys], list(range(len(keys)))
-    submit = {
-        "offload": lambda op_id: executor.offload(op_id, keys, slots, if_absent=True),
-        "lookup": lambda op_id: executor.lookup(op_id, keys),
-        "reload": lambda op_id: executor.reload(op_id, keys, slots),
-    }[kind]
-    return lambda: sum(submit(next(op_ids)).result().ok)
+    """A match, and then the offload or the reload of its keys."""
+    hashes, slots = [bytes.fromhex(key) for key in keys], list(range(len(keys)))
+    move = getattr(executor, kind)
+
+    def call():
+        found = executor.match(next(op_ids), hashes).result()
+        return sum(move(next(op_ids), found.keys, slots).result().ok)
+
+    return call
 
 
 def run_case(replica, pages, calls, busy, repeats, new_prompts):

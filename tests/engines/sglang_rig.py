@@ -8,12 +8,14 @@ which is one small matrix.
 # ruff: noqa: E402
 import contextlib
 import hashlib
+import itertools
 import json
 import multiprocessing
 import os
 import sys
 import tempfile
 import traceback
+from array import array
 from importlib.machinery import ModuleSpec
 from types import SimpleNamespace
 from unittest.mock import MagicMock
@@ -38,11 +40,16 @@ from sglang.srt.lora.lora_registry import LoRARef
 from sglang.srt.managers import io_struct, mm_schedule
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.allocator import PagedTokenToKVPoolAllocator
-from sglang.srt.mem_cache.base_prefix_cache import CacheRequestHandle
+from sglang.srt.mem_cache.base_prefix_cache import (
+    CacheRequestHandle,
+    InsertParams,
+    MatchPrefixParams,
+)
 from sglang.srt.mem_cache.cache_init_params import CacheInitParams
 from sglang.srt.mem_cache.kv.plan import TREE_TOKEN, TreeSlot
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool, ReqToTokenPool
 from sglang.srt.mem_cache.pool_host import common
+from sglang.srt.mem_cache.radix_cache import RadixKey
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.mem_cache.utils import get_storage_hash_str
 from sglang.srt.runtime_context import SpawnRanks, get_parallel, publish
@@ -144,7 +151,7 @@ def _serve(pipe, rank_class):
 
 
 class Rank:
-    """A prompt is a number and a length in pages. A page's bytes tell its writer, rank and key."""
+    """A prompt is a number and a length in pages. A page's bytes tell its writer, head and key."""
 
     def launch(
         self,
@@ -158,10 +165,11 @@ class Rank:
         weights="first",
         rope_theta=1e4,
         lora=None,
+        kv_heads=8,
         environment=(),
         **arguments,
     ):
-        self.rank = rank
+        self.rank, self._requests = rank, itertools.count()
         os.environ.update(environment)
         arguments |= {} if lora is None else {"lora_paths": [LORA]}
         self.extra_config = json.dumps(BACKEND | {"store": store} | dict(extra))
@@ -174,16 +182,20 @@ class Rank:
             "page_size": PAGE_TOKENS,
             "enable_hierarchical_cache": True,
             "hicache_ratio": 2.0,
+            "hicache_write_policy": "write_back",  # so that only the test starts a backup
             "hicache_storage_backend": "dynamic",
             "hicache_storage_backend_extra_config": self.extra_config,
         }
         server_args = ServerArgs(**defaults | arguments)
+        server_args._model_config = MagicMock(get_total_num_kv_heads=lambda: kv_heads)
         publish(server_args, role="scheduler", ranks=SpawnRanks(world_rank=rank))
         parallel_state.init_distributed_environment(
             ranks, rank, f"file://{directory}/gloo", rank, "gloo"
         )
         parallel_state.initialize_model_parallel()
         initialize_dp_attention_flags(server_args)
+        size, own = get_parallel().attn_tp_size, get_parallel().attn_tp_rank
+        self.head = 0 if dict(model).get("mla") else own * min(kv_heads, size) // size
         params = self.make_cache_params(model)
         self.device_pages = params.token_to_kv_pool_allocator
         self.tree = UnifiedRadixCache(params)
@@ -195,18 +207,21 @@ class Rank:
     def make_cache_params(self, model):
         return _cache_params(**dict(model))
 
-    def backup(self, prompts, pages, writer, *, skip=None):
+    def backup(self, prompts, pages, writer, *, skip=None, held=0):
         """Queue a backup of each prompt, then count the pages acknowledged for each.
 
-        `skip` is a rank and a prompt that this rank leaves out.
+        `skip` is a rank and a prompt that this rank leaves out. The first `held` pages are not
+        written, as if an earlier backup had covered them.
         """
         queued = {}
         for prompt in prompts:
             keys = self.keys(prompt, pages)
-            indices = self.host.alloc(pages * PAGE_TOKENS)
-            for key, start in zip(keys, indices[::PAGE_TOKENS].tolist(), strict=True):
+            indices = self.host.alloc((pages - held) * PAGE_TOKENS)
+            for key, start in zip(keys[held:], indices[::PAGE_TOKENS].tolist(), strict=True):
                 self.host.set_from_flat_data_page(start, self._page(writer, key))
-            queued[prompt] = (indices, _tokens(prompt, pages), keys)
+            tokens = _tokens(prompt, pages)[held * PAGE_TOKENS :]
+            prefix = keys[:held] if self.tree.hicache_storage_pass_prefix_keys else None
+            queued[prompt] = (indices, tokens, keys[held:], prefix)
         if skip and skip[0] == self.rank:
             self.host.free(queued.pop(skip[1])[0])
         torch.distributed.barrier()
@@ -219,12 +234,13 @@ class Rank:
             self.host.free(done.host_indices)
         return list(acknowledged.values())
 
-    def prefetch(self, prompt, pages, writers, *, skip_query=None, skip_read=None):
+    def prefetch(self, prompt, pages, writers, *, skip_query=None, skip_read=None, held=0):
         """Name the writer of each page that comes back, or None where the bytes are nobody's.
 
-        The `skip_` ranks see the request cancelled just before that step, as on a timeout.
+        The `skip_` ranks see the request cancelled just before that step, as on a timeout. The
+        first `held` pages are in SGLang's own tree, and are not asked for.
         """
-        operation = self._query(prompt, pages, skip=skip_query == self.rank)
+        operation = self._query(prompt, pages, held, skip=skip_query == self.rank)
         if not operation.storage_hit_count:
             return []
         operation.host_indices = self.host.alloc(operation.storage_hit_count)
@@ -233,19 +249,33 @@ class Rank:
             self.host.set_from_flat_data_page(start, self._page("nobody", ""))
         if skip_read == self.rank:
             operation.mark_terminate()
-        keys = self.keys(prompt, pages)
+        keys = self.keys(prompt, pages)[held:]
         found = [self._writer(starts[i], keys[i], writers) for i in range(self._read(operation))]
         self.host.free(operation.host_indices)
         return found
 
-    def _query(self, prompt, pages, *, skip):
-        handle = CacheRequestHandle(str(prompt), 0)
+    def _query(self, prompt, pages, held, *, skip):
+        handle = CacheRequestHandle(f"request {next(self._requests)}", 0)
+        tokens, last_hash, prefix = _tokens(prompt, pages), None, []
+        if held:  # as the scheduler asks
+            node = self._hold(tokens[: held * PAGE_TOKENS])
+            last_hash = self.tree.get_last_hash_value(node)
+            prefix = self.tree.get_prefix_hash_values(node)
         if skip:
             self.controller._on_prefetch_dequeue = lambda operation: operation.mark_terminate()
-        self.controller.prefetch(handle, _tokens(prompt, pages))
+        prefix = prefix if self.tree.hicache_storage_pass_prefix_keys else None
+        self.controller.prefetch(handle, tokens[held * PAGE_TOKENS :], last_hash, prefix)
         operation = self.controller.prefetch_hit_queue.get(timeout=REPLY_TIMEOUT_S)
         vars(self.controller).pop("_on_prefetch_dequeue", None)
         return operation
+
+    def _hold(self, tokens):
+        """Put the tokens in SGLang's tree as two nodes, and return the second."""
+        values = self.device_pages.alloc(len(tokens))
+        for length in (PAGE_TOKENS, len(tokens)):
+            key = RadixKey(array("q", tokens[:length]))
+            self.tree.insert(InsertParams(key=key, value=values[:length]))
+        return self.tree.match_prefix(MatchPrefixParams(key=key)).last_device_node
 
     def _read(self, operation):
         self.controller.prefetch_buffer.put(operation)
@@ -261,15 +291,16 @@ class Rank:
 
     def _page(self, writer, key):
         size = self.host.size_per_token * PAGE_TOKENS
-        data = hashlib.shake_128(f"{writer} {get_parallel().attn_tp_rank} {key}".encode()).digest(
-            size
-        )
+        data = hashlib.shake_128(f"{writer} {self.head} {key}".encode()).digest(size)
         return torch.frombuffer(bytearray(data), dtype=self.host.dtype)
 
     def _writer(self, start, key, writers):
         data = self.host.get_data_page(start).view(torch.uint8)
         matches = (w for w in writers if data.equal(self._page(w, key).view(torch.uint8)))
         return next(matches, None)
+
+    def hold_other_bytes(self, rank):
+        self.head += 100 * (rank == self.rank)
 
     def verdicts(self):
         return dict(self.controller.storage_backend.executor.stats().verdicts)
@@ -299,7 +330,8 @@ class Rank:
         loader = self.runner.weight_updater
         loader.update_weights_from_disk = loader.update_weights_from_ipc = load
         loader.load_weights_from_distributed = load
-        return getattr(self.updater, method)(getattr(io_struct, request)(**fields)).success
+        reply = getattr(self.updater, method)(getattr(io_struct, request)(**fields))
+        return getattr(reply, "success", True)  # waking up reports nothing
 
     def overwrite(self, weights):
         """Weights are named by a string, or by a list with one for each rank."""

@@ -6,6 +6,8 @@ import time
 import pytest
 from engines.sglang_rig import Replica, store_node
 
+from kvpact.harness.cluster import local_store
+
 RANKS = 8
 RECOVERY_S = 10
 new_prompt = itertools.count(1).__next__
@@ -49,6 +51,43 @@ def test_a_stored_page_is_acknowledged_and_not_replaced(a, b):
     assert a.prefetch(prompt, 6, "ab") == [list("aaaabb")] * RANKS
 
 
+def test_a_stretch_joins_the_chain_before_it(a, b):
+    prompt = new_prompt()
+    a.backup([prompt], 5, "a")
+    assert b.backup([prompt], 300, "b", held=5) == [[295]] * RANKS
+    assert a.prefetch(prompt, 400, "ab") == [["a"] * 5 + ["b"] * 295] * RANKS
+    assert a.prefetch(prompt, 400, "ab", held=3) == [["a"] * 2 + ["b"] * 295] * RANKS
+
+
+def test_pages_behind_a_prefix_that_the_store_has_lost_are_still_shared(a, b):
+    prompt = new_prompt()
+    assert a.backup([prompt], 9, "a", held=4) == [[5]] * RANKS
+    assert b.prefetch(prompt, 9, "a", held=4) == [["a"] * 5] * RANKS
+    assert b.prefetch(prompt, 9, "a") == [[]] * RANKS
+
+
+def test_a_prompt_stays_on_one_node():
+    with local_store(4, "64MiB") as store, Replica(store.url, ranks=2) as replica:
+        for held in range(0, 60, 20):
+            replica.backup([1], held + 20, "a", held=held)
+        assert replica.prefetch(1, 60, "a") == [["a"] * 60] * 2
+        assert sorted(node.stats().blocks for node in store.nodes) == [0, 0, 0, 60]
+
+
+@pytest.mark.parametrize(
+    ("settings", "copies"),
+    [({"model": {"mla": True}}, 1), ({"kv_heads": 1}, 1), ({"kv_heads": 2}, 2), ({}, 4)],
+    ids=str,
+)
+def test_equal_slices_are_stored_once(settings, copies):
+    with store_node() as node, Replica(node.address, ranks=4, **settings) as replica:
+        assert replica.backup([1], 10, "a") == [[10]] * 4
+        assert node.stats().slices_in == 10 * copies
+        assert replica.prefetch(1, 10, "a") == [["a"] * 10] * 4
+        replica.hold_other_bytes(3)
+        assert replica.backup([2], 10, "a") == [[10 if copies == 4 else 0]] * 4
+
+
 def test_racing_replicas_never_mix(a, b):
     pages, writers = 8, set()
     for first, second in [((a, "a"), (b, "b")), ((b, "b"), (a, "a"))] * 4:
@@ -74,7 +113,10 @@ def test_a_skipped_backup_fails_everywhere_and_ranks_get_back_in_step(a, b, skip
     assert acknowledged[0][4:] == [pages] * 8
     for prompt, count in zip(prompts, acknowledged[0], strict=True):
         assert b.prefetch(prompt, pages, "a") == [["a"] * count] * RANKS
-    assert a.backup([prompts[1]], pages, "a") == [[pages]] * RANKS
+    # Nothing tells a repeat of that call from a late rank's first, until the ranks are in step.
+    repeats = [a.backup([prompts[1]], pages, "a") for _ in range(5)]
+    assert all(counts in ([[0]] * RANKS, [[pages]] * RANKS) for counts in repeats)
+    assert repeats[-1] == [[pages]] * RANKS
 
 
 @pytest.mark.parametrize("step", ["skip_query", "skip_read"])

@@ -1,7 +1,7 @@
-"""SGLang's HiCacheStorage calls, each as one kvpact operation.
+"""SGLang's HiCacheStorage calls, as kvpact operations.
 
 SGLang calls from its own storage threads, never from the scheduler's, and each call waits for
-its verdict. It gives no operation ids, so the ranks' calls are paired by kind and keys.
+its verdict. It gives no operation ids, so the ranks' calls are paired by kind, keys and request.
 """
 
 import contextlib
@@ -9,21 +9,28 @@ import logging
 import secrets
 import threading
 from collections.abc import Callable, Sequence
-from typing import Any, NoReturn
+from functools import partial
+from typing import Any, NoReturn, TypeAlias, TypeVar
 
 import torch
-from sglang.srt.mem_cache.hicache_storage import HiCacheStorage, HiCacheStorageConfig
+from sglang.srt.mem_cache.hicache_storage import (
+    HiCacheStorage,
+    HiCacheStorageConfig,
+    HiCacheStorageExtraInfo,
+)
 from sglang.srt.runtime_context import get_parallel
 
-from kvpact import Executor, GenerationError, HostPool, Submission
-from kvpact.adapters.fingerprint import keys_under
+from kvpact import Executor, GenerationError, HostPool
 from kvpact.adapters.sglang import config, hooks, identity, pool
+from kvpact.adapters.sglang.pages import Pages, Stretch
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.sglang.weights import Version
-from kvpact.sizes import MAX_KEYS
 
 READY_TIMEOUT_S = 10.0
 SWITCH_TIMEOUT_S = 2.0
+
+Answer = TypeVar("Answer")
+ExtraInfo: TypeAlias = "HiCacheStorageExtraInfo | None"
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +39,7 @@ class KvpactStorage(HiCacheStorage):
     """One rank's backend. A page is a block, and this rank's part of it is a slice."""
 
     # SGLang would have one rank write an MLA page, but a verdict needs every rank's vote.
+    # Only one copy is stored all the same.
     requires_rank_local_backup = True
 
     def __init__(self, storage_config: HiCacheStorageConfig, _unused: object = None) -> None:
@@ -39,6 +47,7 @@ class KvpactStorage(HiCacheStorage):
         config.check_engine(storage_config)
         self._config = storage_config
         self._weights = hooks.watch_weights()
+        hooks.pass_whole_prefixes()
         self._switching = threading.Lock()
         self._executor: Executor | None = None
         self._pool: HostPool | None = None
@@ -58,12 +67,14 @@ class KvpactStorage(HiCacheStorage):
             self._pool,
             store=self._options.store,
             rank=get_parallel().attn_tp_group.rank_in_group,
+            shard=config.shard(self._config, mem_pool_host),
             exchange=gather,
             listen=config.listen_address(self._options),
             namespace=identity.namespace(self._config, mem_pool_host),
             generation=self._weights.generation,
             peer_timeout_s=self._options.peer_timeout_s,
         )
+        self._pages = Pages(self._executor)
         try:
             self._executor.wait_ready(READY_TIMEOUT_S)
         except TimeoutError as cause:
@@ -77,36 +88,30 @@ class KvpactStorage(HiCacheStorage):
                 "Use another --hicache-storage-backend for it."
             )
 
-    def batch_exists(self, keys: Sequence[str], extra_info: object = None) -> int:
+    def batch_exists(self, keys: Sequence[str], extra_info: ExtraInfo = None) -> int:
         """Count the leading pages that every rank agrees are stored."""
-        for start in range(0, len(keys), MAX_KEYS):
-            found = self._lookup(keys[start : start + MAX_KEYS])
-            if False in found:
-                return start + found.index(False)
-        return len(keys)
+        return self._run(keys, extra_info, 0, lambda s: self._pages.count(s, _request(extra_info)))
 
     def batch_get_v1(
-        self, keys: Sequence[str], host_indices: torch.Tensor, extra_info: object = None
+        self, keys: Sequence[str], host_indices: torch.Tensor, extra_info: ExtraInfo = None
     ) -> list[bool]:
         slots = pool.slots(host_indices, self.mem_pool_host.page_size)
-        return self._run(keys, lambda blocks, _: self.executor.reload(None, blocks, slots))
+        read = partial(self._pages.read, slots=slots, request=_request(extra_info))
+        return self._run(keys, extra_info, [False] * len(keys), read)
 
     def batch_set_v1(
-        self, keys: Sequence[str], host_indices: torch.Tensor, extra_info: object = None
+        self, keys: Sequence[str], host_indices: torch.Tensor, extra_info: ExtraInfo = None
     ) -> list[bool]:
         slots = pool.slots(host_indices, self.mem_pool_host.page_size)
-        return self._run(
-            keys,
-            lambda blocks, generation: self.executor.offload(
-                None, blocks, slots, if_absent=True, generation=generation
-            ),
-        )
+        write = partial(self._pages.write, slots=slots)
+        return self._run(keys, extra_info, [False] * len(keys), write)
 
     def exists(self, key: str) -> bool:
         return self.batch_exists([key]) == 1
 
     def clear(self) -> None:
         """Stop serving what is stored. Other replicas share the store, so nothing is deleted."""
+        log.warning("kvpact shares no pages with other servers until this one has other weights")
         self._weights.hide_stored_pages(gather(secrets.token_bytes(16))[0])
 
     def close(self) -> None:
@@ -121,23 +126,22 @@ class KvpactStorage(HiCacheStorage):
 
     get = set = batch_get = batch_set = _copying_call
 
-    def _lookup(self, keys: Sequence[str]) -> list[bool]:
-        return self._run(keys, lambda blocks, _: self.executor.lookup(None, blocks))
-
     def _run(
-        self, keys: Sequence[str], submit: Callable[[list[bytes], str], Submission]
-    ) -> list[bool]:
-        """Wait for one operation. It counts only if the weights stayed the same throughout."""
+        self,
+        keys: Sequence[str],
+        extra_info: ExtraInfo,
+        negative: Answer,
+        call: Callable[[Stretch], Answer],
+    ) -> Answer:
+        """The call's answer counts only if the weights were the same before and after it."""
         version = self._weights.current
         if keys and version is not None and self._switch_to(version):
-            submission = submit(
-                keys_under(version.fingerprint, map(bytes.fromhex, keys)), version.generation
-            )
+            prefix = (extra_info and extra_info.prefix_keys) or ()
             with contextlib.suppress(GenerationError):  # another thread switched meanwhile
-                done = submission.result()
+                answer = call(Stretch(version, prefix, keys))
                 if self._weights.current == version:
-                    return list(done.ok)
-        return [False] * len(keys)
+                    return answer
+        return negative
 
     def _switch_to(self, version: Version) -> bool:
         """Follow the weights. This runs in a storage thread, so the scheduler never waits."""
@@ -150,3 +154,7 @@ class KvpactStorage(HiCacheStorage):
                     return False
                 self._generation_number = version.number
             return version.number == self._generation_number
+
+
+def _request(extra_info: ExtraInfo) -> str:
+    return str(((extra_info and extra_info.extra_info) or {}).get("request_id", ""))

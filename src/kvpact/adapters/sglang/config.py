@@ -5,7 +5,7 @@ from typing import Annotated, Any
 import msgspec
 import sglang
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
-from sglang.srt.runtime_context import get_context, get_parallel
+from sglang.srt.runtime_context import get_context, get_parallel, process_model_config
 from sglang.srt.utils.network import NetworkAddress, get_local_ip_auto
 
 # Weight updates are seen by wrapping SGLang's own methods. Another release may add one.
@@ -66,6 +66,22 @@ def weights_at_launch() -> str:
             f"server: launch with it in {FLAG}, as inline JSON"
         )
     return str(argument("weight_version") or "default")
+
+
+def shard(storage: HiCacheStorageConfig, host: Any) -> int:
+    """Ranks with the same number hold equal slices. Their checksums must prove it at each write."""
+    parallel = get_parallel()
+    rank: int = parallel.attn_tp_group.rank_in_group
+    if storage.dcp_size > 1:
+        return rank
+    if storage.is_rank_replicated:  # latent attention
+        return 0
+    if getattr(host, "head_num", None) != 1:
+        return rank
+    # With fewer key-value heads than ranks, neighbouring ranks hold the same head.
+    heads: int = process_model_config().get_total_num_kv_heads()
+    copies, rest = divmod(int(parallel.attn_tp_group.world_size), heads)
+    return rank if rest else rank // copies
 
 
 def listen_address(options: Options) -> str:

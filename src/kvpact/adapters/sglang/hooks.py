@@ -1,4 +1,4 @@
-"""Sees what SGLang does not tell a backend: its model, its weight updates and its cache flushes.
+"""Sees what SGLang does not tell a backend: its model, its updates, its flushes and its chains.
 
 Some of SGLang's methods are wrapped once a process, before the scheduler binds them to requests.
 The wrappers outlive a detach, so a later attach misses nothing. All of this runs on the
@@ -6,6 +6,7 @@ scheduler's thread, on every rank of an attention group at the same step.
 """
 
 import functools
+import logging
 import os
 from collections.abc import Callable
 from typing import Any
@@ -13,6 +14,8 @@ from typing import Any
 from sglang.srt.managers import mm_schedule
 from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
+from sglang.srt.mem_cache.unified_cache.storage_attachment import StorageAttachment
+from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.runtime_context import get_parallel, is_control_broadcast_local
 
 from kvpact.adapters.fingerprint import fingerprint_replica
@@ -35,6 +38,8 @@ UPDATE_METHODS = (
 )
 READ_ONLY_CHECKS = ("checksum", "compare", "raw_checksum", "snapshot")
 
+log = logging.getLogger(__name__)
+
 
 @functools.cache
 def watch_weights() -> Weights:
@@ -44,6 +49,24 @@ def watch_weights() -> Weights:
         _wrap(SchedulerWeightUpdaterManager, name, watcher.update)
     _wrap(HiCacheController, "reset", watcher.flush)
     return watcher.weights
+
+
+@functools.cache
+def pass_whole_prefixes() -> None:
+    """A match needs its chain from the first page.
+
+    SGLang passes the earlier pages only if asked to, and for a prefetch it leaves out those of the
+    last node that it holds.
+    """
+
+    def configure(method: Callable[..., None], attachment: Any, **settings: Any) -> None:
+        method(attachment, **settings | {"hicache_storage_pass_prefix_keys": True})
+
+    def list_prefix(method: Callable[[Any, Any], list[str]], cache: Any, node: Any) -> list[str]:
+        return [*method(cache, node), *cache.tree_core.get_hash_values(node)]
+
+    _wrap(StorageAttachment, "apply_runtime_config", configure)
+    _wrap(UnifiedRadixCache, "get_prefix_hash_values", list_prefix)
 
 
 def _wrap(owner: type, name: str, around: Callable[..., Any]) -> None:
@@ -125,7 +148,9 @@ class _Watcher:
             self._fingerprint = fingerprint_replica(gather(own, parallel.tp_group))
         elif updated or list(own_group) != self._own_group:
             self._fingerprint = nonces[0]
+            log.warning("kvpact cannot read the other groups' weights now, so it shares no pages")
         self._own_group = list(own_group)
-        if self._fingerprint != before:  # or old image embeddings would shape new pages
-            mm_schedule.clear_mm_embedding_cache()
+        if self._fingerprint != before:
+            log.info("kvpact: the weights have fingerprint %s", self._fingerprint.hex())
+            mm_schedule.clear_mm_embedding_cache()  # or old image embeddings would shape new pages
         self.weights.resume(self._fingerprint, cache_is_empty=cache_is_empty)

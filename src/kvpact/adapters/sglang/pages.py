@@ -1,0 +1,123 @@
+"""Finds, reads and writes SGLang's pages through `match`. Every method waits for its verdicts.
+
+SGLang names a stretch of a chain and the pages before it, its prefix. It never writes a prefix
+again while it holds one, so if the store has lost the prefix, no match could reach what follows.
+Such pages get plain keys instead, and are found by servers that hold the same prefix.
+
+Ranks must make the same kvpact calls. So whatever is remembered here comes from an agreed success,
+which every rank has seen. A failure changes nothing, since some rank may have skipped that call.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from sglang.srt.mem_cache.hicache_storage import STORAGE_BATCH_SIZE
+
+from kvpact import ChainEnd, Executor
+from kvpact.adapters.fingerprint import keys_under
+from kvpact.adapters.sglang.weights import Version
+from kvpact.sizes import MAX_KEYS
+
+MAX_REQUESTS = 256  # whose pages have been found and not yet read
+
+
+class Stretch(NamedTuple):
+    """Some pages of one chain, by SGLang's hashes."""
+
+    version: Version
+    prefix: Sequence[str]
+    pages: Sequence[str]
+
+
+class _Placement(NamedTuple):
+    keys: Sequence[bytes]  # one for each page
+    hits: int
+    end: ChainEnd | None  # None if the keys are plain, and then `hits` is not known
+
+
+class Pages:
+    """`count`, `read` and `write` are each called by one thread."""
+
+    def __init__(self, executor: Executor) -> None:
+        self._executor = executor
+        self._found: dict[tuple[Version, str], dict[str, bytes]] = {}  # by request, then by page
+        # The last page of a write that SGLang may be about to continue, and its chain's end.
+        self._unfinished: tuple[Version, str, ChainEnd] | None = None
+
+    def count(self, stretch: Stretch, request: str) -> int:
+        """How many of the leading pages are stored."""
+        label = f"count {request}"
+        placement = self._place(stretch, label)
+        if placement is None:
+            return 0
+        hits = placement.hits
+        if placement.end is None:
+            lookup = self._executor.lookup(None, placement.keys[:MAX_KEYS], label=label)
+            hits = lookup.result().leading_hits
+        if hits:
+            found = dict(zip(stretch.pages[:hits], placement.keys, strict=False))
+            self._found[stretch.version, request] = found
+            for forgotten in list(self._found)[:-MAX_REQUESTS]:
+                self._found.pop(forgotten, None)
+        return hits
+
+    def read(self, stretch: Stretch, slots: Sequence[int], request: str) -> list[bool]:
+        label = f"read {request}"
+        found = self._found.get((stretch.version, request), {})
+        try:
+            keys: Sequence[bytes] = [found[page] for page in stretch.pages]
+        except KeyError:  # SGLang took the pages for stored without asking
+            if (placement := self._place(stretch, label)) is None:
+                return [False] * len(slots)
+            keys = placement.keys
+        ok = list(self._executor.reload(None, keys, slots, label=label).result().ok)
+        if found and ok[-1] and stretch.pages[-1] == next(reversed(found)):
+            self._found.pop((stretch.version, request), None)
+        return ok
+
+    def write(self, stretch: Stretch, slots: Sequence[int]) -> list[bool]:
+        placement = self._continue_write(stretch) or self._place(stretch, "write")
+        if placement is None:
+            return [False] * len(slots)
+        keys, hits, end = placement
+        if hits == len(slots):
+            return [True] * hits
+        offload = self._executor.offload(
+            None, keys[hits:], slots[hits:], if_absent=True, generation=stretch.version.generation
+        )
+        ok = [True] * hits + list(offload.result().ok)
+        if all(ok):
+            full = len(slots) == STORAGE_BATCH_SIZE
+            self._unfinished = (stretch.version, stretch.pages[-1], end) if end and full else None
+        return ok
+
+    def _continue_write(self, stretch: Stretch) -> _Placement | None:
+        """Pages that follow new ones are new too, so they need no match."""
+        if self._unfinished is None or not stretch.prefix:
+            return None
+        version, last_page, end = self._unfinished
+        if (version, last_page) != (stretch.version, stretch.prefix[-1]):
+            return None
+        keys, end = end.grow(_hashes(version, stretch.pages))
+        return _Placement(keys, 0, end)
+
+    def _place(self, stretch: Stretch, label: str) -> _Placement | None:
+        """None if the match failed."""
+        hashes = _hashes(stretch.version, [*stretch.prefix, *stretch.pages])
+        keys: list[bytes] = []
+        hits, end, skipped = 0, None, len(stretch.prefix)
+        for start in range(0, len(hashes), MAX_KEYS):
+            part = hashes[start : start + MAX_KEYS]
+            done = self._executor.match(None, part, after=end, label=label).result()
+            end = done.end
+            if not end.placed:
+                return None
+            keys += done.keys
+            hits += done.leading_hits if hits == start else 0
+        if hits < skipped:
+            return _Placement(hashes[skipped:], 0, None)
+        return _Placement(keys[skipped:], hits - skipped, end)
+
+
+def _hashes(version: Version, pages: Sequence[str]) -> list[bytes]:
+    return keys_under(version.fingerprint, map(bytes.fromhex, pages))
