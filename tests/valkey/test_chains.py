@@ -6,7 +6,10 @@ import pytest
 from cluster import agreed, eventually
 
 from kvpact import Verdict
+from kvpact.backends.valkey.keys import block_keys, write_key
+from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.chains import hash_of
+from kvpact.store.forks import Branches, Walks
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 
@@ -89,3 +92,35 @@ def test_a_shared_prompt_outlives_its_server(cluster, start):
     eventually(lambda: reloaded(replica, prompt) == 16, 10)
     for n in range(10):
         store_chain(replica, chain((f"new while one is down {n}", 8)))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_library_walks_as_a_node_does(start, seed):
+    server, rng = start()[0], random.Random(seed)
+    server.ask("FUNCTION", "LOAD", LIBRARY)
+    stored, walks, seen = {}, Walks(), set()
+
+    def write(key):
+        stamp = rng.getrandbits(62)
+        server.ask("HSET", write_key(key, stamp), "slice", "bytes")
+        for step in ("put", "publish"):
+            server.ask("FCALL", FUNCTION, 0, step, key, f"{stamp:016x}", 1, "generation")
+
+    for _ in range(400):
+        path = [rng.choice(b"aaaaaaaaaaaabbcdefghijklm") for _ in range(rng.randint(1, 4))]
+        ids = [bytes(path[: n + 1]).rjust(16) for n in range(len(path))]
+        keys = block_keys(ids, placed=True)
+        held = next((n for n, block in enumerate(ids) if block not in stored), len(ids))
+        if held:
+            stored[ids[held - 1]].stopped(ids[held] if held < len(ids) else None, 0.0)
+        forks = [(n + 1, stored[ids[n]]) for n in range(held) if stored[ids[n]].is_fork]
+        expected = walks.reach(ids, held, forks, 0.0)
+        answer = server.ask("FCALL", FUNCTION, 0, "walk", b" ".join(keys), "go")
+        assert (answer[0], answer[6:]) == (held, expected.forks)
+        assert answer[1] == expected.shared >= answer[2]
+        seen |= {n for n in range(4) if answer[n]}
+        for block, key in zip(ids, keys, strict=True):
+            if rng.random() < 0.5:  # which may be a second write of the block
+                write(key)
+                stored.setdefault(block, Branches())
+    assert seen == {0, 1, 2, 3}

@@ -1,6 +1,8 @@
 """The library against a model, with steps in any order and any key evicted at any time."""
 
+import hashlib
 import random
+import re
 from dataclasses import dataclass
 
 import pytest
@@ -97,3 +99,21 @@ def test_without_evictions_the_latest_stored_write_hits_once_verdicts_are_in(sta
             model.advance(write)
         latest = model.latest()
         assert model.script("get") == ((codes.HIT, latest) if latest else (codes.ABSENT, 0))
+
+
+def test_blocks_that_the_first_release_stored_stay_readable_until_the_era_ends(start):
+    """It ran a script, and named the era after the replication id."""
+    server, key = start()[0], b"kvpact:{%b}" % (b"ab" * 16)
+    server.ask("EVALSHA", server.ask("SCRIPT", "LOAD", "return 1"), 0)
+    replid = re.search(rb"master_replid:(\w+)", server.ask("INFO", "replication"))[1]
+    server.ask("HSET", key, "state", f"{hashlib.sha1(replid).hexdigest()[:16]}{7:016x}")
+
+    def get():
+        return server.ask("FCALL", FUNCTION, 0, "get", key, "")[0]
+
+    server.ask("FUNCTION", "LOAD", LIBRARY)
+    assert get() == codes.HIT
+    assert server.ask("FCALL", FUNCTION, 0, "check", 60_000) == 1
+    assert get() == codes.ABSENT
+    server.ask("FUNCTION", "LOAD", "REPLACE", LIBRARY)
+    assert get() == codes.ABSENT
