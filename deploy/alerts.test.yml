@@ -46,7 +46,7 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: {severity: critical, replica: a}
-            exp_annotations: {summary: "Replica a lacks a rank or a healthy store."}
+            exp_annotations: {summary: "Replica a lacks a rank, a healthy store or a usable generation."}
 
   - name: one damaged slice and one restart, until they are old
     interval: 1m
@@ -97,3 +97,43 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The store is written over in less than 20 s."}
+
+  - name: a retired generation and a lasting private one, but not a short private spell
+    interval: 1m
+    input_series:
+      - {series: 'kvpact_rank_generation_retired{replica="a", rank="0"}', values: 0x15}
+      - {series: 'kvpact_rank_generation_retired{replica="b", rank="1"}', values: 0 1x14}
+      - {series: 'kvpact_rank_generation_private{replica="a", rank="0"}', values: 1x15}
+      - {series: 'kvpact_rank_generation_private{replica="b", rank="0"}', values: 0x9 1x5}
+    alert_rule_test:
+      - alertname: KvpactRetiredGeneration
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, replica: b}
+            exp_annotations: {summary: "Replica b runs a retired generation, and caches nothing."}
+      - alertname: KvpactPrivateGeneration
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, replica: a}
+            exp_annotations: {summary: "Replica a shares no blocks with any other."}
+
+  - name: prefix hits that are steady and then stop, but not an idle replica
+    interval: 1m
+    input_series:
+      - {series: 'kvpact_rank_prefix_blocks_total{replica="a", rank="0"}', values: 0+1000x150}
+      - {series: 'kvpact_rank_prefix_hits_total{replica="a", rank="0"}', values: 0+400x120 48000x29}
+      - {series: 'kvpact_rank_prefix_blocks_total{replica="idle", rank="0"}', values: 0x150}
+      - {series: 'kvpact_rank_prefix_hits_total{replica="idle", rank="0"}', values: 0x150}
+    alert_rule_test:
+      - {alertname: KvpactPrefixHitsFell, eval_time: 120m}
+      - {alertname: KvpactNoPrefixHits, eval_time: 120m}
+      - alertname: KvpactPrefixHitsFell
+        eval_time: 145m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The prefix hit ratio is under half of its mean over six hours."}
+      - alertname: KvpactNoPrefixHits
+        eval_time: 145m
+        exp_alerts:
+          - exp_labels: {severity: warning, replica: a}
+            exp_annotations: {summary: "Replica a asks for prefixes and finds none."}

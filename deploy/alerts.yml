@@ -21,7 +21,39 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Replica {{ $labels.replica }} lacks a rank or a healthy store."
+          summary: "Replica {{ $labels.replica }} lacks a rank, a healthy store or a usable generation."
+
+      - alert: KvpactRetiredGeneration
+        expr: max by (replica) (kvpact_rank_generation_retired) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Replica {{ $labels.replica }} runs a retired generation, and caches nothing."
+
+      - alert: KvpactPrivateGeneration
+        expr: max by (replica) (kvpact_rank_generation_private) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.replica }} shares no blocks with any other."
+
+      # Against the fleet's own last hours, since a good ratio depends on the traffic.
+      - alert: KvpactPrefixHitsFell
+        expr: >
+          sum(rate(kvpact_rank_prefix_hits_total[10m])) / sum(rate(kvpact_rank_prefix_blocks_total[10m]))
+          < 0.5 * sum(rate(kvpact_rank_prefix_hits_total[6h])) / sum(rate(kvpact_rank_prefix_blocks_total[6h]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The prefix hit ratio is under half of its mean over six hours."
+
+      - alert: KvpactNoPrefixHits
+        expr: >
+          sum by (replica) (increase(kvpact_rank_prefix_hits_total{rank="0"}[15m])) == 0
+          and sum by (replica) (increase(kvpact_rank_prefix_blocks_total{rank="0"}[15m])) > 10000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.replica }} asks for prefixes and finds none."
 
       - alert: KvpactDamagedSlices
         expr: max by (replica) (increase(kvpact_rank_blocks_total{reason="checksum"}[10m])) > 0

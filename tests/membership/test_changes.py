@@ -56,7 +56,7 @@ def test_replicas_share_blocks_and_retire_reaches_a_node_that_was_away(store, tm
 
     away.pause()
     threading.Timer(3, away.resume).start()
-    assert main(["retire", "g1", "--store", store.url]) == 0
+    assert main(["retire", "g1", "--force", "--store", store.url]) == 0
     assert away.address in capsys.readouterr().out
     assert settled_hits(reader, "a") == 0
     assert eventually(lambda: set(offload(writer, "b").reasons) == {Reason.RETIRED})
@@ -70,7 +70,7 @@ def test_a_node_that_was_down_during_a_retire_never_serves_it_from_its_disk(stor
     store_all(new, "new")
     assert hits(new, "new") == len(KEYS)
     node.kill()
-    assert main(["retire", "g1", "--store", store.url]) == 0
+    assert main(["retire", "g1", "--force", "--store", store.url]) == 0
     node.start()
     eventually(lambda: hits(old, "never") or hits(new, "new") == len(KEYS))
     assert hits(old, "never") == 0

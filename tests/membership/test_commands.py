@@ -44,13 +44,13 @@ def test_retire_on_a_fixed_list_names_the_nodes_it_missed_and_fails(cluster, cap
     old, new = cluster.replica(ranks=1), cluster.replica(ranks=1, generation="g2")
     for replica in (old, new):
         assert all(replica.run("offload", KEYS, range(16)).ok)
-    assert main(["retire", "g1", "--store", cluster.store]) == 0
+    assert main(["retire", "g1", "--force", "--store", cluster.store]) == 0
     assert not any(old.run("reload", KEYS, range(16)).ok)
     assert set(old.run("offload", KEYS, range(16)).reasons) == {Reason.RETIRED}
     assert all(new.run("reload", KEYS, range(16)).ok)
 
     away.kill()
-    assert main(["retire", "g2", "--store", cluster.store]) == 1
+    assert main(["retire", "g2", "--force", "--store", cluster.store]) == 1
     errors = capsys.readouterr().err
     assert away.address in errors and reached.address not in errors
     assert reached.stats().blocks == 0

@@ -1,4 +1,5 @@
 import json
+import math
 import os
 import re
 import signal
@@ -15,6 +16,7 @@ import pytest
 from cluster import eventually
 from prometheus_client.parser import text_string_to_metric_families
 
+from kvpact.cli import main
 from kvpact.wire.address import split_address
 
 ROOT = Path(__file__).parents[2]
@@ -59,6 +61,33 @@ def test_the_counts_are_what_happened_and_name_nothing_private(watched):
     for address in (node, rank):
         assert address.startswith("127.0.0.1:")
         assert not re.search(f"prompt|{KEYS[0].hex()}|g1|test-model", get(address))
+
+
+def store_a_chain(replica):
+    """Asks for 3 blocks and finds none, stores them, and then asks for 4 and finds those."""
+    assert all(replica.run("offload", replica.run("match", KEYS[:3]).keys, range(3)).ok)
+    assert replica.run("match", KEYS).leading_hits == 3
+
+
+def test_prefix_hits_and_a_private_or_retired_generation_show(watched):
+    node, _, replica, rank = watched
+
+    def gauges():
+        names = ("ready", "generation_retired", "generation_private")
+        return [value(rank, f"kvpact_rank_{name}") for name in names]
+
+    store_a_chain(replica)
+    assert [value(rank, f"kvpact_rank_prefix_{name}_total") for name in ("blocks", "hits")] == [
+        7,
+        3,
+    ]
+    assert gauges() == [1, 0, 0]
+    assert main(["retire", "g1", "--force", "--store", node.address]) == 0
+    replica.run("offload", KEYS, range(4))
+    eventually(lambda: gauges() == [0, 1, 0])
+    for executor in replica.ranks:
+        executor.switch_generation(None)
+    eventually(lambda: gauges() == [1, 0, 1])
 
 
 def test_a_dead_node_shows(watched):
@@ -137,7 +166,7 @@ class TestWithPrometheus:
         for name in re.findall(r"kvpact_\w+", (ROOT / "deploy/alerts.yml").read_text()):
             assert re.search(rf"^(# TYPE )?{name}[ {{]", "".join(texts), re.MULTILINE), name
 
-    def test_a_server_scrapes_and_alerts(self, cluster, watched, tmp_path):
+    def test_a_server_scrapes_draws_every_panel_and_alerts(self, cluster, watched, tmp_path):
         node, node_address, replica, _ = watched
         config = (ROOT / "deploy/prometheus.yml").read_text().replace("15s", "1s")
         config = config.replace("- alerts.yml", f"- {ROOT / 'deploy/alerts.yml'}")
@@ -160,7 +189,21 @@ class TestWithPrometheus:
         assert query('kvpact_rank_blocks_total{verdict="hit"}') == [3, 3]
         assert query("kvpact_node_sent_slices_total") == [6]
         assert query("ALERTS") == []
+        panels = json.loads((ROOT / "deploy/grafana.json").read_text())["panels"]
+        queries = {
+            (panel["title"], target["refId"]): target["expr"].replace("$__rate_interval", "1m")
+            for panel in panels
+            for target in panel["targets"]
+        }
+        store_a_chain(replica)
+        eventually(lambda: query(queries["Prefix hit ratio", "A"]) == [pytest.approx(3 / 7)], 30)
+        assert query(queries["Nodes serving", "A"]) == [1]
+        assert query(queries["Replicas not ready", "A"]) == [0]
+        avoided = queries.pop(("Nodes that replicas avoid", "A"))
+        for name, expression in queries.items():
+            assert any(map(math.isfinite, query(expression) or ())), name
         os.kill(replica.ranks[0].stats().executor_pid, signal.SIGKILL)
         node.kill()
         for alert in ("ExecutorRestarted", "NodeDown", "NodeAvoided", "ReplicaRefusesWork"):
             eventually(lambda alert=alert: query(f'ALERTS{{alertname="Kvpact{alert}"}}'), 30)
+        assert query(avoided) == [1]

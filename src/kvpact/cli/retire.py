@@ -3,7 +3,22 @@
 import argparse
 import sys
 from collections.abc import Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+if TYPE_CHECKING:
+    from kvpact.stores.locator import EtcdStore, Store
+
+IN_USE_S = 60.0  # since the last request
+TIMEOUT_S = 5.0
+
+
+class Use(NamedTuple):
+    """What a store knows of a generation."""
+
+    known: bool
+    links: int  # open, from executors
+    idle_s: float | None
+    unreached: list[ConnectionError]
 
 
 def add_parser(subparsers: Any) -> None:
@@ -11,41 +26,81 @@ def add_parser(subparsers: Any) -> None:
     parser = subparsers.add_parser("retire", help=about, description=about)
     parser.add_argument("generation", metavar="GENERATION")
     parser.add_argument("--store", required=True, help="HOST:PORT,..., etcd://... or valkey://...")
+    parser.add_argument(
+        "--force", action="store_true", help="even if it is in use, or unknown to the store"
+    )
     parser.set_defaults(run=run)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    from kvpact.backends.locator import normalize_store
     from kvpact.client.generations import check_name
-
-    check_name(arguments.generation)
-    store = normalize_store(arguments.store)
-    if store.startswith("etcd://"):
-        return _retire_in_etcd(store, arguments.generation)
-    if store.startswith("valkey://"):
-        from kvpact.backends.valkey.retire import retire
-
-        return _report(retire(store, arguments.generation), arguments.generation)
-    return _retire_on_list(store.split(","), arguments.generation)
-
-
-def _retire_in_etcd(store: str, generation: str) -> int:
-    from kvpact.membership.admin import Admin
-    from kvpact.membership.location import parse_location
-
-    for error in Admin(parse_location(store)).retire(generation):
-        print(f"{error}; it learns this from etcd before it answers again")
-    print(f"retired {generation!r} in {store}")
-    return 0
-
-
-def _retire_on_list(nodes: list[str], generation: str) -> int:
     from kvpact.identity import generation_id
+    from kvpact.stores.locator import EtcdStore, FixedStore, parse_store
     from kvpact.wire.query import ask_nodes
     from kvpact.wire.store_messages import Retire
 
-    outcomes = ask_nodes(nodes, Retire(1, generation_id(generation)), timeout_s=5)
-    return _report(outcomes, generation)
+    generation = arguments.generation
+    check_name(generation)
+    store = parse_store(arguments.store)
+    if not arguments.force:
+        _confirm(generation, _use_of(store, generation))
+    if isinstance(store, EtcdStore):
+        return _retire_in_etcd(store, generation)
+    if isinstance(store, FixedStore):
+        request = Retire(1, generation_id(generation))
+        return _report(ask_nodes(store.nodes, request, timeout_s=TIMEOUT_S), generation)
+    from kvpact.backends.valkey.retire import retire
+
+    return _report(retire(store, generation), generation)
+
+
+def _use_of(store: "Store", generation: str) -> Use:
+    from kvpact.identity import generation_id
+    from kvpact.metrics.identities import list_identities
+    from kvpact.stores.locator import ValkeyStore
+
+    if isinstance(store, ValkeyStore):
+        from kvpact.backends.valkey.retire import idle_times
+
+        outcomes = idle_times(store, generation)
+        idle = [outcome for outcome in outcomes if isinstance(outcome, float)]
+        unreached = [outcome for outcome in outcomes if isinstance(outcome, ConnectionError)]
+        return Use(bool(idle), 0, min(idle, default=None), unreached)
+    identities, unreached = list_identities(store, TIMEOUT_S, generation_id(generation))
+    idle = [identity.idle_s for identity in identities if identity.idle_s is not None]
+    links = sum(identity.links for identity in identities)
+    return Use(bool(identities), links, min(idle, default=None), unreached)
+
+
+def _confirm(generation: str, use: Use) -> None:
+    """Retiring cannot be undone. Raises ValueError unless it is clearly what was meant."""
+    if not use.known:
+        unreached = f" (could not reach {use.unreached[0]})" if use.unreached else ""
+        raise ValueError(
+            f"the store knows no generation {generation!r}{unreached}. Check the name with "
+            "`kvpact status --identities`, or give --force"
+        )
+    if use.idle_s is not None and use.idle_s < IN_USE_S:
+        sign = f"it was used {use.idle_s:.0f} s ago"
+    elif use.links:
+        sign = "running replicas used it last"
+    else:
+        return
+    warning = f"{generation!r} seems to be in use: {sign}. Its replicas would stop caching"
+    if not sys.stdin.isatty():
+        raise ValueError(f"{warning}. Switch them first, or give --force")
+    print(f"{warning}. Retire it for good? [y/N] ", end="", file=sys.stderr, flush=True)
+    if sys.stdin.readline().strip().lower() not in ("y", "yes"):
+        raise ValueError("nothing was retired")
+
+
+def _retire_in_etcd(store: "EtcdStore", generation: str) -> int:
+    from kvpact.membership.admin import Admin
+
+    for error in Admin(store).retire(generation):
+        print(f"{error}; it learns this from etcd before it answers again")
+    print(f"retired {generation!r} in {store}")
+    return 0
 
 
 def _report(outcomes: Sequence[object], generation: str) -> int:
@@ -54,5 +109,7 @@ def _report(outcomes: Sequence[object], generation: str) -> int:
     for error in missed:
         print(f"kvpact retire: could not reach {error}", file=sys.stderr)
     if missed:
-        print("kvpact retire: they may still serve it; run this again", file=sys.stderr)
+        print(
+            "kvpact retire: they may still serve it; run this again with --force", file=sys.stderr
+        )
     return 1 if missed else 0

@@ -27,7 +27,11 @@ def add_parser(subparsers: Any) -> None:
         default="127.0.0.1:7400",
         help="HOST:PORT,... or etcd://HOST:PORT,.../NAME (default: only %(default)s)",
     )
-    parser.add_argument("--watch", action="store_true", help="go on until interrupted")
+    what = parser.add_mutually_exclusive_group()
+    what.add_argument("--watch", action="store_true", help="go on until interrupted")
+    what.add_argument(
+        "--identities", action="store_true", help="list the models and generations that it holds"
+    )
     parser.add_argument("--json", action="store_true", help="one object a line")
     parser.add_argument(
         "--interval", type=float, default=1.0, metavar="SECONDS", help="for rates (default: 1)"
@@ -46,6 +50,8 @@ def run(arguments: argparse.Namespace) -> int:
     for name in ("interval", "timeout"):
         if not SECONDS[0] <= getattr(arguments, name) <= SECONDS[1]:
             raise ValueError(f"--{name} is {SECONDS[0]:g} to {SECONDS[1]:g} seconds")
+    if arguments.identities:
+        return _show_identities(arguments)
     survey = Survey(arguments.store, arguments.timeout)
     survey.look()
     while True:
@@ -60,20 +66,53 @@ def run(arguments: argparse.Namespace) -> int:
             return 0 if status.well else 1
 
 
-def _table(status: "StoreStatus") -> str:
-    rows = [HEADINGS, *map(_row, status.nodes)]
+def _show_identities(arguments: argparse.Namespace) -> int:
+    from msgspec import json
+
+    from kvpact.metrics.identities import list_identities
+    from kvpact.metrics.survey import parse_own_store
+
+    identities, unreached = list_identities(parse_own_store(arguments.store), arguments.timeout)
+    rows = [
+        (i.id, f"{i.blocks:,}", _size(i.stored_bytes), str(i.links), _duration(i.idle_s))
+        for i in identities
+    ]
+    lines = _aligned([("IDENTITY", "BLOCKS", "SIZE", "LINKS", "IDLE"), *rows], left=1)
+    parts = ["PARTS", *(i.description or "(not used since the nodes started)" for i in identities)]
+    if arguments.json:
+        print(json.encode({"identities": identities}).decode())
+    elif identities:
+        print(_text([f"{line}  {text}" for line, text in zip(lines, parts, strict=True)]))
+    else:
+        print("no node that answered holds any")
+    for error in unreached:
+        print(f"kvpact status: could not reach {error}", file=sys.stderr)
+    return 1 if unreached else 0
+
+
+def _aligned(rows: Sequence[Sequence[str]], left: int) -> list[str]:
+    """Columns with nothing under their heading are left out. The first `left` are text."""
     columns = [column for column in zip(*rows, strict=True) if any(column[1:])]
     padded = [
-        [(cell.ljust if index < 2 else cell.rjust)(max(map(len, column))) for cell in column]
+        [(cell.ljust if index < left else cell.rjust)(max(map(len, column))) for cell in column]
         for index, column in enumerate(columns)
     ]
-    lines = ["  ".join(row).rstrip() for row in zip(*padded, strict=True)]
+    return ["  ".join(row).rstrip() for row in zip(*padded, strict=True)]
+
+
+def _text(lines: Sequence[str]) -> str:
+    """Some of it comes from other machines, and must not steer the terminal."""
+    return "\n".join("".join(filter(str.isprintable, line)) for line in lines)
+
+
+def _table(status: "StoreStatus") -> str:
+    lines = _aligned([HEADINGS, *map(_row, status.nodes)], left=2)
     down = [f"{node.address} is {node.health}: {node.cause}" for node in status.nodes if node.cause]
     drained = [f"drained and kept out: {', '.join(status.drained)}"] * bool(status.drained)
     lines += ["", *down, *drained, _summary(status)]
     if status.trouble:
         lines.append(f"these are the nodes last known: {status.trouble}")
-    return "\n".join("".join(filter(str.isprintable, line)) for line in lines)
+    return _text(lines)
 
 
 def _row(node: "NodeStatus") -> Sequence[str]:

@@ -36,15 +36,19 @@ class StoreStatus(Struct):
         return not self.trouble and all(node.health == "ok" for node in self.nodes)
 
 
+def parse_own_store(store: str) -> FixedStore | EtcdStore:
+    parsed = parse_store(store)
+    if not isinstance(parsed, FixedStore | EtcdStore):
+        raise ValueError(
+            "a Valkey store has no kvpact nodes to ask; use `valkey-cli INFO` for its memory "
+            "and evictions, and the executors' logs and metrics for the rest"
+        )
+    return parsed
+
+
 class Survey:
     def __init__(self, store: str, timeout_s: float) -> None:
-        parsed = parse_store(store)
-        if not isinstance(parsed, FixedStore | EtcdStore):
-            raise ValueError(
-                "a Valkey store has no kvpact nodes to ask; use `valkey-cli INFO` for its memory "
-                "and evictions, and the executors' metrics for its health"
-            )
-        self._store, self._timeout_s = parsed, timeout_s
+        self._store, self._timeout_s = parse_own_store(store), timeout_s
         self._members: StoreStatus | None = None
         self._store_id = b""
         self._earlier: Mapping[str, NodeStats] = {}

@@ -1,0 +1,69 @@
+"""Which identities a store holds blocks for, and which of them are in use."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from kvpact.stores.locator import EtcdStore, FixedStore
+from kvpact.wire.query import ask_nodes
+from kvpact.wire.store_messages import AskIdentities, HeldIdentity, Identities
+
+
+class Identity(Struct):
+    """Summed over the nodes. Replicas share blocks exactly when their `id` is the same."""
+
+    id: str
+    generation_id: str
+    description: str = ""  # empty from the nodes' restart until a replica uses it again
+    blocks: int = 0
+    stored_bytes: int = 0
+    links: int = 0  # open, from executors to nodes
+    idle_s: float | None = None  # None if it was not used since the nodes started
+
+    def add(self, held: HeldIdentity) -> None:
+        self.description = self.description or held.description
+        self.blocks += held.blocks
+        self.stored_bytes += held.stored_bytes
+        self.links += held.links
+        self.idle_s = min((s for s in (self.idle_s, held.idle_s) if s is not None), default=None)
+
+
+class Listing(NamedTuple):
+    identities: list[Identity]  # the largest first
+    unreached: list[ConnectionError]
+
+
+def list_identities(
+    store: FixedStore | EtcdStore, timeout_s: float, generation: bytes | None = None
+) -> Listing:
+    nodes, store_id = _nodes_of(store)
+    rows: dict[tuple[str, bytes, bytes], HeldIdentity] = {}  # a row may move between two pages
+    unreached, skip = [], 0
+    while nodes:
+        pages = ask_nodes(nodes, AskIdentities(1, generation, skip), None, timeout_s, store_id)
+        unreached += [page for page in pages if isinstance(page, ConnectionError)]
+        answers = {n: p for n, p in zip(nodes, pages, strict=True) if isinstance(p, Identities)}
+        for node, page in answers.items():
+            rows |= {(node, held.identity, held.generation): held for held in page.identities}
+        longer = {
+            n: len(p.identities)
+            for n, p in answers.items()
+            if 0 < len(p.identities) < p.total - skip
+        }
+        nodes, skip = list(longer), skip + min(longer.values(), default=0)
+    identities: dict[tuple[str, str], Identity] = {}
+    for held in rows.values():
+        key = (held.identity.hex(), held.generation.hex())
+        identities.setdefault(key, Identity(*key)).add(held)
+    return Listing(sorted(identities.values(), key=lambda found: -found.stored_bytes), unreached)
+
+
+def _nodes_of(store: FixedStore | EtcdStore) -> tuple[Sequence[str], bytes]:
+    if isinstance(store, FixedStore):
+        return store.nodes, b""
+    from kvpact.membership.admin import Admin
+
+    admin = Admin(store)
+    snapshot = admin.existing()
+    return snapshot.nodes, admin.store_id(snapshot)

@@ -1,0 +1,76 @@
+"""The identities that a store holds, and the checks before a generation is retired."""
+
+import io
+import json
+
+import pytest
+
+from kvpact import Namespace
+from kvpact.cli import main, retire
+from kvpact.identity import digest
+from kvpact.wire.store_messages import MAX_LISTED_IDENTITIES
+
+KEYS = [b"%d" % number for number in range(16)]
+
+
+@pytest.fixture
+def replica(cluster):
+    cluster.node(), cluster.node()
+    replica = cluster.replica(ranks=1)
+    assert all(replica.run("offload", KEYS, range(16)).ok)
+    return replica
+
+
+def identities(store, capsys):
+    assert main(["status", "--identities", "--json", "--store", store]) == 0
+    return json.loads(capsys.readouterr().out)["identities"]
+
+
+def test_status_shows_why_two_replicas_share_no_blocks(cluster, replica, capsys):
+    other = cluster.replica(ranks=1, namespace=Namespace("test-model\x1b[2J", "float16"))
+    assert all(other.run("offload", KEYS[:5], range(5)).ok)
+    first, second = identities(cluster.store, capsys)
+    assert (first["blocks"], second["blocks"]) == (16, 5)
+    assert "dtype 'bfloat16'" in first["description"] and "'float16'" in second["description"]
+    cluster.nodes[1].kill()
+    assert main(["status", "--identities", "--store", cluster.store]) == 1
+    table, errors = capsys.readouterr()
+    assert first["id"] in table and "generation 'g1'" in table and "\x1b" not in table
+    assert cluster.nodes[1].address in errors
+
+
+def test_status_lists_more_identities_than_one_answer_holds(cluster, capsys):
+    replica, count = cluster.replica(ranks=1), MAX_LISTED_IDENTITIES + 3
+    for number in range(count):
+        replica.ranks[0].switch_generation(digest(number).hex())
+        assert all(replica.run("offload", KEYS[:1], [0]).ok)
+    assert sum(found["blocks"] for found in identities(cluster.store, capsys)) == count
+
+
+def test_a_mistyped_name_is_refused(cluster, replica, capsys):
+    assert main(["retire", "gl", "--store", cluster.store]) == 2
+    assert "knows no generation 'gl'" in capsys.readouterr().err
+    assert all(cluster.replica(ranks=1, generation="gl").run("offload", KEYS, range(16)).ok)
+
+
+@pytest.mark.parametrize(
+    ("typed", "retired"), [(None, False), ("", False), ("n\n", False), ("Y\n", True)]
+)
+def test_a_generation_in_use_is_retired_only_on_a_yes(
+    cluster, replica, typed, retired, capsys, monkeypatch
+):
+    stdin = io.StringIO(typed if typed is not None else "y\n")
+    stdin.isatty = lambda: typed is not None
+    monkeypatch.setattr("sys.stdin", stdin)
+    assert main(["retire", "g1", "--store", cluster.store]) == (0 if retired else 2)
+    assert "seems to be in use" in capsys.readouterr().err
+    assert any(replica.run("lookup", KEYS).ok) != retired
+
+
+def test_an_idle_replica_counts_as_a_user_until_it_has_gone(cluster, replica, capsys, monkeypatch):
+    monkeypatch.setattr(retire, "IN_USE_S", 0)
+    assert main(["retire", "g1", "--store", cluster.store]) == 2
+    assert "running replicas" in capsys.readouterr().err
+    replica.close()
+    assert main(["retire", "g1", "--store", cluster.store]) == 0
+    assert not any(node.stats().blocks for node in cluster.nodes)
