@@ -1,98 +1,162 @@
-"""What a fleet costs etcd: real store nodes, and the executors' own followers, many to a process.
+"""What a fleet costs etcd, and how soon it follows a change.
+
+The nodes' rounds and the executors' followers are the shipped ones, on many threads of a few
+processes. The nodes hold no blocks.
 
 python -m benchmarks.etcd_load [--nodes 48] [--executors 1920]
 """
 
 import argparse
-import asyncio
 import contextlib
 import multiprocessing
+import os
 import resource
-import tempfile
+import threading
 import time
+from random import SystemRandom
 
-from kvpact.harness.cluster import start_all, stop_all
-from kvpact.harness.etcd import LocalEtcd
-from kvpact.harness.processes import Context, Node, reserve_port
+import psutil
+
+from kvpact.harness.cluster import LocalStore
 from kvpact.lifetime import exit_with_parent
+from kvpact.membership.client import Client
+from kvpact.membership.etcd import Etcd
 from kvpact.membership.follower import Follower
+from kvpact.membership.history import Memory
+from kvpact.membership.lease import Applicant, LeaseKeeper
 from kvpact.membership.location import parse_location
+from kvpact.membership.rounds import Rounds
+from kvpact.membership.storemap import encode_map
 from kvpact.wire.loop import Loop
 
-PROCESSES = 16
+PROCESSES = 16  # of each kind
 SAMPLE_S = 15
+PATIENCE_S = 120
+_spawn = multiprocessing.get_context("spawn")
 
 
-def follow(url, count, place, versions):
+def address_of(number):
+    return f"node{number:04}:7400"
+
+
+def be_nodes(url, numbers, running, lapses):
+    """Each node starts and stops with its entry in `running`."""
+
+    def be_node(number):
+        while not running[number]:
+            time.sleep(0.1)
+        address = address_of(number)
+        keeper = LeaseKeeper(Applicant(address, address, 1), Memory(), False, SystemRandom())
+        etcd = Etcd(Client(location), location.name, time.monotonic)
+        rounds = Rounds(etcd, keeper, address, time.monotonic, lambda _: None)
+        while running[number] and not keeper.drained:
+            until_s = keeper.lease.until_s
+            time.sleep(rounds.run_one())
+            lapses[number] += 0 < until_s < time.monotonic() and not keeper.leaving
+
+    exit_with_parent()
+    location = parse_location(url)
+    for number in numbers:
+        threading.Thread(target=be_node, args=(number,)).start()
+
+
+def be_executors(url, count, versions, index):
     exit_with_parent()
     loop = Loop()
     followers = [Follower(parse_location(url), loop, lambda: None) for _ in range(count)]
     while True:
         loop.run_once(0.1)
-        versions[place] = min(follower.version for follower in followers)
+        versions[index] = min(follower.version for follower in followers)
 
 
-async def sample(label, etcd, nodes, work):
-    def cpu_s(children):
-        return sum(sum(p.cpu_times()[:2]) for child in children for p in child.itself())
-
-    began_s, etcd_s, nodes_s = time.monotonic(), cpu_s(etcd.members), cpu_s(nodes)
-    await work
-    took_s = time.monotonic() - began_s
-    most_mib = max(member.itself()[0].memory_info().rss for member in etcd.members) >> 20
-    print(
-        f"{label}: {took_s:.1f} s; etcd used {(cpu_s(etcd.members) - etcd_s) / took_s:.2f} cores "
-        f"in all and up to {most_mib} MiB a member; a node used "
-        f"{(cpu_s(nodes) - nodes_s) / took_s / len(nodes):.1%} of a core",
-        flush=True,
-    )
+def start(target, *arguments):
+    process = _spawn.Process(target=target, args=arguments, daemon=True)
+    process.start()
+    return psutil.Process(process.pid)
 
 
-async def all_follow(versions, past):
-    """Until every follower has a map later than version `past`."""
-    while min(versions) <= past:
-        await asyncio.sleep(0.02)
+def measure(store, nodes, executors):
+    etcd = store.add_etcd([store.address() for _ in range(3)])
+    for member in etcd.members.values():
+        member.start()
+    admin = etcd.admin()
+    running, lapses = (_spawn.Array("q", nodes + 1, lock=False) for _ in range(2))
+    versions = _spawn.Array("q", PROCESSES, lock=False)
+    groups = {"etcd": [p for member in etcd.members.values() for p in member.itself()]}
+    groups["nodes"] = [
+        start(be_nodes, etcd.url, range(index, nodes + 1, PROCESSES), running, lapses)
+        for index in range(PROCESSES)
+    ]
 
+    def cpu_s():
+        return {name: sum(sum(p.cpu_times()[:2]) for p in group) for name, group in groups.items()}
 
-async def measure(args, context, stack):
-    etcd = LocalEtcd([reserve_port(stack) for _ in range(3)], context, stack)
-    options = ["--capacity", "1MiB", "--threads", "1", "--join", etcd.url]
-    nodes = [Node(n, context, reserve_port(stack), options) for n in range(args.nodes)]
-    spawn = multiprocessing.get_context("spawn")
-    versions = spawn.Array("q", PROCESSES, lock=False)
+    @contextlib.contextmanager
+    def sample(label):
+        began_s, before, first = time.monotonic(), cpu_s(), admin.snapshot().map
+        yield
+        took_s, last = time.monotonic() - began_s, admin.snapshot().map
+        cores = [
+            f"{name} {(now - before.get(name, 0)) / took_s:.2f}" for name, now in cpu_s().items()
+        ]
+        shares = last.shares().values()
+        print(
+            f"{label}: {took_s:.1f} s, {last.version - (first.version if first else 0)} maps; "
+            f"cores: {', '.join(cores)}; etcd up to "
+            f"{max(p.memory_info().rss for p in groups['etcd']) >> 20} MiB a member; map of "
+            f"{len(encode_map(last)):,} bytes, shares {max(shares) / min(shares) - 1:.1%} apart; "
+            f"{sum(lapses)} rounds without a lease so far; load average {os.getloadavg()[0]:.0f}",
+            flush=True,
+        )
 
-    async def version():
-        return await etcd.ask(lambda admin: admin.snapshot().map.version)
+    def until_all_follow(members):
+        while len(admin.snapshot().map.nodes) != members:
+            time.sleep(0.1)
+        admin.wait_even(members, PATIENCE_S)
+        version = admin.snapshot().map.version
+        while min(versions) < version:
+            time.sleep(0.02)
 
-    async def drain():
-        await etcd.ask(lambda admin: admin.start_drain(nodes[1].address))
-        await nodes[1].ended()
-        await all_follow(versions, await version() - 1)
-
-    try:
-        await start_all([*etcd.members, *nodes])
-        await etcd.formed(len(nodes))
-        await sample("nodes alone", etcd, nodes, asyncio.sleep(SAMPLE_S))
-        for place in range(PROCESSES):
-            count = args.executors // PROCESSES
-            spawn.Process(
-                target=follow, args=(etcd.url, count, place, versions), daemon=True
-            ).start()
-        await sample("all executors start", etcd, nodes, all_follow(versions, 0))
-        await sample("at rest", etcd, nodes, asyncio.sleep(SAMPLE_S))
-        before = await version()
-        await nodes[0].kill()
-        await sample("a death, until all know", etcd, nodes[1:], all_follow(versions, before))
-        await sample("a drain, until all know", etcd, nodes[2:], drain())
-    finally:
-        await stop_all([*nodes, *etcd.members])
+    with sample("all nodes start"):
+        running[:nodes] = [1] * nodes
+        admin.wait_even(nodes, PATIENCE_S)
+    with sample("nodes alone"):
+        time.sleep(SAMPLE_S)
+    with sample("all executors start"):
+        count = executors // PROCESSES
+        groups["executors"] = [
+            start(be_executors, etcd.url, count, versions, index) for index in range(PROCESSES)
+        ]
+        until_all_follow(nodes)
+    with sample("at rest"):
+        time.sleep(SAMPLE_S)
+    with sample("an editor dies, until all know"):
+        running[0] = 0
+        until_all_follow(nodes - 1)
+    with sample("a join, until all know"):
+        running[nodes] = 1
+        until_all_follow(nodes)
+    with sample("a drain, until all know"):
+        admin.start_drain(address_of(nodes // 2))
+        until_all_follow(nodes - 1)
+    for member in etcd.members.values():
+        member.kill()
+    time.sleep(10)
+    for member in etcd.members.values():
+        member.start()
+    groups["etcd"] = [p for member in etcd.members.values() for p in member.itself()]
+    with sample("etcd returns after 10 s, until all serve"):
+        while not admin.snapshot().waiting:
+            time.sleep(0.02)
+        until_all_follow(nodes - 1)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=48)
     parser.add_argument("--executors", type=int, default=1920)
+    args = parser.parse_args()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    with tempfile.TemporaryFile("a+b") as log, contextlib.ExitStack() as stack:
-        asyncio.run(measure(parser.parse_args(), Context(log, print), stack))
+    with LocalStore() as local:
+        measure(local, args.nodes, args.executors)
