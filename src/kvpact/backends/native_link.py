@@ -49,7 +49,7 @@ from kvpact.wire.store_messages import (
 from kvpact.wire.transfer import DISCARD, ZERO_COPY_BYTES, Payload
 
 PING_ID = 0
-SECOND_DIAL_S = 0.2  # TCP itself waits a whole second before it repeats a lost first packet
+SECOND_DIAL_S = 0.1  # TCP itself waits a whole second before it repeats a lost first packet
 
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Answer | Reach | Working | Sightings).decode

@@ -90,7 +90,10 @@ class Nodes:
         for node, state in self._watched.items():
             if state.greeting or node in self.shares:
                 share = 0 if state.greeting else self.shares[node][1] / FULL_SHARE
-                troubles[node] = NodeTrouble(share, state.cause, state.turned_away)
+                standing, cause = self._view.nodes.get(node), state.cause
+                if standing and (standing.prober is not None or standing.slow):
+                    cause = standing.cause  # the prober's is the latest
+                troubles[node] = NodeTrouble(share, cause, state.turned_away)
         return troubles
 
     # What the dispatcher asks for.
@@ -151,6 +154,7 @@ class Nodes:
                 state = self._use(node)
                 state.contact.see(standing, self._loop.now)
                 self._note_standing(state)
+                self.changed = True
                 if standing and not standing.share:
                     self._give_up_work(state)
 
@@ -270,6 +274,7 @@ class Nodes:
 
     def _send(self, state: NodeState, lane: Lane, batch: Batch, moves: bool) -> None:
         self._expect_answer(state)
+        state.sent_s = self._loop.now
         lane.sent(batch, len(batch.positions) if moves else 0, self._loop.now)
         self.backend.send(batch)
 

@@ -5,6 +5,8 @@
 - Stalled: it answers, but one of its lanes has stopped moving. Only that lane's link is at fault.
 - Slow: a lane lags, and moves at a small fraction of the speed of the other nodes' lanes. Where a
   shared link or the cores are the limit, all lanes lag alike, so none is slow.
+  Short of CPU, speeds differ at random, so a peer that answers late counts as standing still,
+  and a rank that itself runs late judges nobody.
 """
 
 from collections import OrderedDict
@@ -15,12 +17,15 @@ from statistics import median_low
 
 from kvpact.backends.base import Backend, Batch, Task
 from kvpact.executor.lanes import Lane
-from kvpact.health.patience import LONGEST_TIMEOUT_S, PING_AFTER_S, SHORTEST_TIMEOUT_S, Patience
+from kvpact.health.patience import LONGEST_TIMEOUT_S, SHORTEST_TIMEOUT_S, Patience
 from kvpact.health.tracker import Contact
 
 QUIET_S = 0.02  # a lane that ends batches more often than this is not looked into
 PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone do not add up to this
-PING_GAP_S = 0.2
+PING_AFTER_S = 0.15  # without a request or an answer; a node that is alive answers a ping at once
+PING_AGAIN_S = 0.4
+LATE_S = 0.06  # between ticks, or past the ping
+LATE_MEMORY_S = 1.5
 STALL_EXTRA_S = 0.5  # a lane is given this much longer than its node
 LAG_S = 0.4  # longer than a node waits for a rival's verdict
 LAG_AGAIN_S = 0.1  # for a node that is on trial after it was slow
@@ -47,7 +52,9 @@ class NodeState:
     shown: tuple[bool, str] = (False, "")  # `greeting` and `cause`, as last announced
     used_s: float = 0.0
     heard_s: float = 0.0  # the last sign of life, or the start of the wait if that is later
+    sent_s: float = -inf  # the last batch; its answer would prove as much as a ping's
     pinged_s: float = -inf
+    late_s: float = -inf  # when it last showed a sign of life late
 
     @property
     def queues(self) -> tuple[OrderedDict[Batch, None], ...]:
@@ -76,16 +83,20 @@ class Watch:
         self._patience = Patience()
         self._timeout_s = SHORTEST_TIMEOUT_S
         self._busy_tick_s = inf  # the last tick, if another was due soon after it
+        self._late_s = -inf  # when this process last ran late
 
     def tick(self, now: float, busy: bool) -> None:
-        if now - self._busy_tick_s > PING_AFTER_S:  # this process is short of CPU; so may nodes be
-            self._patience.note(now - self._busy_tick_s, now)
+        if now - self._busy_tick_s > LATE_S:  # this process is short of CPU, and so may nodes be
+            self._patience.note(now - self._busy_tick_s - LATE_S, now)
+            self._late_s = now
         self._busy_tick_s = now if busy else inf
         self._timeout_s = self._patience.timeout_s(now)
 
     def heard(self, state: NodeState, now: float) -> None:
-        if now - state.heard_s > PING_AFTER_S and state.contact.connected and state.waiting:
-            self._patience.note(now - state.heard_s, now)
+        delay_s = now - state.heard_s - PING_AFTER_S  # until then it may have had nothing to say
+        if delay_s > LATE_S and state.contact.connected and state.waiting:
+            self._patience.note(delay_s, now)
+            state.late_s = now
         state.heard_s = now
 
     def examine(self, state: NodeState, now: float) -> Finding:
@@ -103,8 +114,9 @@ class Watch:
         if silence_s > timeout_s:
             finding.silence = f"no answer for {timeout_s:.1f} s"
             finding.congested = timeout_s > SHORTEST_TIMEOUT_S
-        elif silence_s > PING_AFTER_S and state.contact.connected:
-            finding.ping = now - state.pinged_s > (PING_GAP_S if state.probing else PING_AFTER_S)
+        elif min(silence_s, now - state.sent_s) > PING_AFTER_S and state.contact.connected:
+            unanswered = state.probing and state.linked
+            finding.ping = now - state.pinged_s > (PING_AGAIN_S if unanswered else PING_AFTER_S)
         return finding
 
     def _look_for_progress(self, state: NodeState, lane: Lane, now: float) -> None:
@@ -126,11 +138,11 @@ class Watch:
             return ""
         progress = self._backend.progress(state.node, lane.writes)
         lane.timed = (now, progress)
-        if began_s == -inf or now - state.heard_s > 2 * PING_AFTER_S:  # silent, rather
+        if began_s == -inf or now - state.heard_s > PING_AFTER_S + LATE_S:  # silent, rather
             return ""
         rate, usual = (progress - count) / (now - began_s), self._usual_rate(state, lane, now)
         lane.rate, lane.measured_s = rate, now
-        if rate * SLOW_RATIO >= usual:
+        if rate * SLOW_RATIO >= usual or now - self._late_s < LATE_MEMORY_S:
             return ""
         return f"it moves {rate / 1e6:.1f} MB/s, and other nodes {usual / 1e6:.0f}"
 
@@ -140,7 +152,9 @@ class Watch:
             other = peer.writes if lane.writes else peer.reads
             if other is lane:
                 continue
-            if other.flying and other.timed and now - other.timed[0] > LAG_AGAIN_S / 2:
+            if now - peer.late_s < LATE_MEMORY_S:
+                speeds.append((now, 0.0))
+            elif other.flying and other.timed and now - other.timed[0] > LAG_AGAIN_S / 2:
                 moved = self._backend.progress(peer.node, other.writes) - other.timed[1]
                 speeds.append((now, moved / (now - other.timed[0])))
             else:

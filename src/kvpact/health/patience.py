@@ -6,7 +6,6 @@ the rank itself runs late. So the timeout follows the longest recent delay that 
 Timeouts themselves do not count, or one paused node would make the next one slow to notice.
 """
 
-PING_AFTER_S = 0.1  # of silence; a node that is alive answers a ping at once
 SHORTEST_TIMEOUT_S = 0.5
 LONGEST_TIMEOUT_S = 1.5  # a completion is promised within 2 s of a fault
 MARGIN = 8  # the timeout, in units of the longest harmless delay
@@ -18,9 +17,9 @@ class Patience:
         self._delay_s = 0.0  # the longest harmless one, as of `_noted_s`
         self._noted_s = 0.0
 
-    def note(self, silence_s: float, now: float) -> None:
-        """A silence ended in an answer. Before the ping there may have been nothing to say."""
-        self._delay_s = max(self._remembered_s(now), silence_s - PING_AFTER_S)
+    def note(self, delay_s: float, now: float) -> None:
+        """Something came this much later than it should have, but it came."""
+        self._delay_s = max(self._remembered_s(now), delay_s)
         self._noted_s = now
 
     def timeout_s(self, now: float) -> float:

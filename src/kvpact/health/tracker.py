@@ -88,6 +88,8 @@ class Tracker:
     def trouble(self, rank: int, report: Trouble, now: float) -> None:
         record = self._records.setdefault(report.node, _Record())
         if record.prober is not None:
+            if rank == record.prober:
+                record.cause = report.cause
             return
         if self._count_slowness(record, now) if report.slow else _count_strike(record, now):
             relapsed = now - record.ramp_s < RELAPSE_MEMORY_S
