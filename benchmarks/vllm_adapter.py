@@ -86,7 +86,7 @@ def step_cost(cluster, slice_bytes, running, steps):
     for stem in stems:
         engine.add([*stem, 0])
     engine.run()
-    engine.scheduler.kv_cache_manager.evict_blocks(set(range(1, running * 50)))
+    engine.evict_local_blocks()
     stopwatch.watch(
         "scheduler step, all of it", engine.scheduler, ("schedule", "update_from_output")
     )
@@ -106,35 +106,35 @@ def step_cost(cluster, slice_bytes, running, steps):
         print(f"  {label:28} p50 {cuts[49]:7.0f} us   p99 {cuts[98]:7.0f} us")
 
 
-def timed(action):
+def timed(action, *arguments):
     started_at = time.perf_counter()
-    result = action()
-    return time.perf_counter() - started_at, result
+    action(*arguments)
+    return time.perf_counter() - started_at
 
 
 def connector_round(engine, blocks):
     prompt = new_prompt(blocks * BLOCK + 1)
     engine.add(prompt)
-    offload_s, _ = timed(engine.run)
-    engine.scheduler.kv_cache_manager.evict_blocks(set(range(1, blocks + 8)))
+    offload_s = timed(engine.run)
+    engine.evict_local_blocks()
     request = engine.add(prompt)
-    reload_s, _ = timed(engine.run)
+    reload_s = timed(engine.run)
     assert engine.reused[request.request_id] == blocks * BLOCK
     return offload_s, reload_s
 
 
-def bare_round(executor, op_id, blocks):
-    keys, slots = [os.urandom(32) for _ in range(blocks)], range(blocks)
-    offload_s, stored = timed(
-        lambda: executor.offload(op_id, keys, slots, if_absent=True).result(60)
-    )
-    reload_s, loaded = timed(lambda: executor.reload(op_id, keys, slots).result(60))
-    assert all(stored.ok) and all(loaded.ok)
-    return offload_s, reload_s
+def bare_round(executor, op_ids, blocks):
+    hashes, slots = [os.urandom(32) for _ in range(blocks)], range(blocks)
+
+    def after_a_match(move):
+        keys = executor.match(next(op_ids), hashes).result(60).keys
+        assert all(move(next(op_ids), keys, slots).result(60).ok)
+
+    return [timed(after_a_match, move) for move in (executor.offload, executor.reload)]
 
 
 def throughput(cluster, slice_bytes, blocks, rounds):
-    """One prefix at a time on one rank. The connector's time includes scheduling and lookup."""
+    """One prefix at a time on one rank. Both match first; the connector also schedules and copies."""
     engine = InstantEngine(cluster, slice_bytes, blocks + 8, tokens=(blocks + 1) * BLOCK)
     pool, results = HostPool(blocks, slice_bytes), defaultdict(list)
     identity = {"namespace": Namespace("bare", "uint8"), "generation": "first"}
@@ -142,17 +142,19 @@ def throughput(cluster, slice_bytes, blocks, rounds):
         pool, store=cluster.store, rank=0, exchange=lambda mine: [mine], **identity
     ) as executor:
         executor.wait_ready(30)
-        for op_id in range(1, rounds + 2):
-            results["bare API"].append(bare_round(executor, op_id, blocks))
+        op_ids = itertools.count(1)
+        for _ in range(rounds + 1):
+            results["bare API"].append(bare_round(executor, op_ids, blocks))
             results["connector"].append(connector_round(engine, blocks))
     engine.close()
     pool.close()
     print(f"{slice_bytes >> 10} KiB slices, a prefix of {blocks} blocks")
-    for label, times_s in results.items():
-        offload, reload = (
-            blocks / statistics.median(kind) for kind in zip(*times_s[1:], strict=True)
-        )
-        print(f"  {label:10} offload {offload:7.0f} blocks/s   reload {reload:7.0f} blocks/s")
+    bare, ours = (
+        [blocks / statistics.median(kind) for kind in zip(*times_s[1:], strict=True)]
+        for times_s in results.values()
+    )
+    for kind, theirs, mine in zip(("offload", "reload"), bare, ours, strict=True):
+        print(f"  {kind:8} bare {theirs:6.0f}  connector {mine:6.0f} blocks/s  {mine / theirs:.2f}")
 
 
 def main():
@@ -165,8 +167,10 @@ def main():
     os.environ["VLLM_ALLOW_LONG_MAX_MODEL_LEN"] = "1"
     with Cluster() as cluster:
         cluster.node("4GiB")
-        step_cost(cluster, 64 << 10, 256, args.steps)
+        if args.steps:
+            step_cost(cluster, 64 << 10, 256, args.steps)
         throughput(cluster, 2 << 20, 256, args.rounds)
+        throughput(cluster, 512 << 10, 512, args.rounds)
         throughput(cluster, 64 << 10, 1024, args.rounds)
 
 

@@ -10,7 +10,6 @@ each rank a process. Here all sit beside one copy of the model, each with its ow
 import argparse
 import contextlib
 import hashlib
-import subprocess
 import sys
 import threading
 import time
@@ -20,22 +19,13 @@ import torch
 from transformers import AutoModelForCausalLM, DynamicCache
 
 from kvpact import Executor, HostPool, Namespace
+from kvpact.adapters.fingerprint import fingerprint_rank, weights_of
+from kvpact.harness.cluster import local_store
 
 MODEL = "EleutherAI/pythia-70m"
 RANKS = 8
 BLOCK_TOKENS = 64
 QUESTION_TOKENS = 8
-
-
-@contextlib.contextmanager
-def local_store():
-    command = [sys.executable, "-m", "kvpact", "store", "--listen", "127.0.0.1:0"]
-    command += ["--capacity", "256MiB", "--exit-with-parent"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as node:
-        try:
-            yield node.stdout.readline().split()[-1]  # "listening on HOST:PORT"
-        finally:
-            node.terminate()
 
 
 class Replica(contextlib.ExitStack):
@@ -75,19 +65,29 @@ class Replica(contextlib.ExitStack):
         for executor in self.executors:
             executor.wait_ready(timeout_s=30)
 
-    def offload(self, op_id, keys, cache):
-        """Return how many blocks the ranks agree are stored."""
+    def match(self, hashes):
+        """Return how many leading blocks the store has, and the key of every block."""
+        done = agreed([e.match(None, hashes) for e in self.executors])
+        return done.leading_hits, done.keys
+
+    def offload(self, hashes, cache):
+        """Send the blocks that the store lacks. Return how many the ranks agree it now has."""
+        hits, keys = self.match(hashes)
+        if hits == len(keys):
+            return hits
         kv = torch.stack([torch.cat([layer.keys, layer.values]) for layer in cache.layers])
         blocks = kv.unflatten(3, (-1, BLOCK_TOKENS)).movedim(3, 0)
         for slices, heads in zip(self.slices, blocks.chunk(RANKS, dim=3), strict=True):
             slices.copy_(heads)
-        submissions = [e.offload(op_id, keys, range(len(keys))) for e in self.executors]
-        return sum(agreed(submissions).ok)
+        submissions = [e.offload(None, keys[hits:], range(hits, len(keys))) for e in self.executors]
+        return hits + sum(agreed(submissions).ok)
 
-    def reload(self, op_id, keys):
+    def reload(self, hashes):
         """Return a cache of the leading blocks that hit. The caller computes the rest."""
-        submissions = [e.reload(op_id, keys, range(len(keys))) for e in self.executors]
-        hits = agreed(submissions).leading_hits
+        hits, keys = self.match(hashes)
+        if hits:  # A block may have been evicted since the match.
+            submissions = [e.reload(None, keys[:hits], range(hits)) for e in self.executors]
+            hits = agreed(submissions).leading_hits
         cache = DynamicCache()
         if hits:
             kv = torch.cat([slices[:hits].movedim(0, 3) for slices in self.slices], dim=2)
@@ -102,20 +102,13 @@ def agreed(submissions):
     return completions[0]  # All ranks report the same verdicts.
 
 
-def block_keys(tokens):
-    """A key covers its block and everything before it, as the block's bytes do."""
-    chain, keys = hashlib.sha256(), []
+def block_hashes(tokens):
+    """A hash covers its block and everything before it, as the block's bytes do."""
+    chain, hashes = hashlib.sha256(), []
     for block in tokens[0].split(BLOCK_TOKENS):
         chain.update(block.numpy().tobytes())
-        keys.append(chain.digest())
-    return keys
-
-
-def name_weights(model):
-    digest = hashlib.sha256()
-    for parameter in model.parameters():
-        digest.update(parameter.numpy())
-    return digest.hexdigest()[:16]
+        hashes.append(chain.digest())
+    return hashes
 
 
 def logits_after(model, prompt, question, cache):
@@ -141,15 +134,15 @@ def main():
     torch.manual_seed(0)
     prompt = torch.randint(model.config.vocab_size, (1, blocks * BLOCK_TOKENS))
     question = torch.randint(model.config.vocab_size, (1, QUESTION_TOKENS))
-    keys, generation = block_keys(prompt), name_weights(model)
+    hashes, generation = block_hashes(prompt), fingerprint_rank(weights_of(model)).hex()
 
     prefill(model, prompt)  # The first pass is slower, and would flatter the saving.
     computed, compute_ms = timed(prefill, model, prompt)
-    with local_store() as store:
-        with Replica(store, model, generation, blocks) as first:
-            print(f"replica 1 stored {first.offload(1, keys, computed)} of {blocks} blocks")
-        with Replica(store, model, generation, blocks) as second:
-            reloaded, reload_ms = timed(second.reload, 1, keys)
+    with local_store(nodes=2, capacity="256MiB") as store:
+        with Replica(store.url, model, generation, blocks) as first:
+            print(f"replica 1 stored {first.offload(hashes, computed)} of {blocks} blocks")
+        with Replica(store.url, model, generation, blocks) as second:
+            reloaded, reload_ms = timed(second.reload, hashes)
     print(f"replica 2 reloaded {reloaded.get_seq_length()} of {prompt.numel()} tokens")
 
     ours, theirs = (logits_after(model, prompt, question, c) for c in (computed, reloaded))

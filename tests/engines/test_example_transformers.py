@@ -9,6 +9,8 @@ from types import SimpleNamespace
 
 import torch
 
+from kvpact import derive_key
+
 EXAMPLE = Path(__file__).parents[2] / "examples" / "transformers_prefix.py"
 
 
@@ -25,16 +27,20 @@ def test_the_logits_depend_on_every_ranks_slice():
     example = SimpleNamespace(**runpy.run_path(str(EXAMPLE)))
     model = example.AutoModelForCausalLM.from_pretrained(example.MODEL, dtype=torch.float32)
     prompt, question = torch.arange(2 * example.BLOCK_TOKENS)[None], torch.arange(8)[None]
-    keys = example.block_keys(prompt)
     expected = example.logits_after(model, prompt, question, example.prefill(model, prompt))
-    with example.local_store() as store, example.Replica(store, model, "test", 2) as replica:
-        for op_id, zeroed in enumerate([None, *range(example.RANKS)], 1):
+    with (
+        example.local_store(nodes=1, capacity="256MiB") as store,
+        example.Replica(store.url, model, "test", 2) as replica,
+    ):
+        for zeroed in [None, *range(example.RANKS)]:
+            # A placed block is written once, so each case has a chain of its own.
+            hashes = [derive_key(block, str(zeroed)) for block in example.block_hashes(prompt)]
             cache = example.prefill(model, prompt)
             if zeroed is not None:
                 for layer in cache.layers:
                     layer.values[:, zeroed, : example.BLOCK_TOKENS] = 0
-            assert replica.offload(op_id, keys, cache) == 2
+            assert replica.offload(hashes, cache) == 2
             for slices in replica.slices:
                 slices.zero_()
-            logits = example.logits_after(model, prompt, question, replica.reload(op_id, keys))
+            logits = example.logits_after(model, prompt, question, replica.reload(hashes))
             assert logits.equal(expected) == (zeroed is None)

@@ -280,6 +280,14 @@ def test_a_hybrid_model_keeps_its_capacity_and_reloads_exactly(cluster, tmp_path
         assert 10 < stats.slices_out < stats.slices_in  # only what the windows reach
 
 
+def test_ranks_that_share_a_key_value_head_store_it_once(tmp_path):
+    model = write_random_model(tmp_path / "model", "llama", num_hidden_layers=2, hidden_size=256)
+    with two_servers(tmp_path, model, "--tensor-parallel-size", "4") as fleet:
+        assert_shared(fleet)
+        stats = fleet.store.stats()
+        assert (stats.slices_in, stats.slices_out) == (2 * 10, 4 * 10)
+
+
 def test_pipeline_stages_of_different_sizes(tmp_path, monkeypatch):
     monkeypatch.setenv("VLLM_PP_LAYER_PARTITION", "4,2")  # so that the slice sizes differ
     options = ["--tensor-parallel-size", "2", "--pipeline-parallel-size", "2"]

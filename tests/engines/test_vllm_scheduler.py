@@ -57,6 +57,16 @@ def test_layouts_of_the_same_shape_share_nothing(start, monkeypatch, ours, their
     assert start(cache={"layout": theirs}, pool_size="4MiB").generate(PROMPT) == 0
 
 
+def test_latent_attention_is_stored_once_and_only_if_the_ranks_agree(start, store):
+    first, second = (start(ranks=4, cache={"max_tp_shards": 1}) for _ in "ab")
+    first.generate(PROMPT)
+    assert store.stats().used_bytes == 20 * SLICE_BYTES
+    assert second.generate(PROMPT) == PREFIX
+    first.ranks[3].shard = 1  # from now on the model gives this rank other bytes
+    first.generate(PROMPT[::-1])
+    assert second.generate(PROMPT[::-1]) == 0
+
+
 def test_the_last_token_is_always_computed(start):
     start().generate(PROMPT)
     assert start().generate(PROMPT[:PREFIX]) == PREFIX - BLOCK

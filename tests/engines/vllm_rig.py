@@ -163,12 +163,14 @@ class Rank:
             config, KVConnectorRole.WORKER, cache_config
         )
 
-        def join_replica(config, settings, pages):
+        def join_replica(config, settings, pages, equal_ranks):
+            self.shard = rank // equal_ranks
             self.executor = Executor(
                 pages.pool,
                 store=settings.store,
                 rank=rank,
                 ranks=addresses,
+                shard=self.shard,
                 namespace=namespace_of(config, settings, pages.describe()),
                 generation=settings.generation,
             )
@@ -226,6 +228,7 @@ class Engine:
         config = engine_config(
             transfer_config(settings, kv_role=role), overlap=overlap, **dict(engine)
         )
+        config.parallel_config.tensor_parallel_size = ranks
         scheduler_cache, worker_cache = cache_configs(config, blocks, **dict(cache))
         addresses = [cluster.address() for _ in range(ranks)]
         windows = dict(cache).get("windows") or [None] * len(
@@ -293,7 +296,7 @@ class Engine:
 
     def is_matched(self, request):
         chain = self.connector._planner._chains.get(request.request_id)
-        return chain is not None and chain.match is not None and not chain.matching
+        return chain is not None and chain.end is not None and not chain.matching
 
     def run_until_matched(self, request):
         """Leaves the reload to the next step."""
@@ -381,8 +384,12 @@ class Engine:
         # A request that was running when the weights changed keeps its old blocks, as in vLLM.
         life = request_id, request.num_preemptions
         checked = start if self._born_under.setdefault(life, self.weights) == self.weights else 0
-        layers = (layer for rank in self.ranks for layer in rank.layers)
-        for index, (group, window, layer) in enumerate(layers):
+        layers = (
+            (100 * rank.shard + number, *layer)
+            for rank in self.ranks
+            for number, layer in enumerate(rank.layers)
+        )
+        for index, group, window, layer in layers:
             size = layer.shape[2]
             block, offset = torch.tensor(tables[group])[positions // size], positions % size
             cells = torch.arange(layer[0, :, 0].numel()).view(HEADS, -1)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from vllm.v1.request import Request
 
-from kvpact import Completion
+from kvpact import ChainEnd
 from kvpact.adapters.vllm.messages import Outcome, Page
 
 
@@ -20,22 +20,20 @@ class Chain:
     local: int = 0  # leading blocks that vLLM has
     to_match: int = 0  # leading blocks to ask the store about; 0 until the asking begins
     matching: bool = False  # a match is open, or waits for room
-    match: Completion | None = None  # the latest, which names the blocks after `matched`
-    matched: int = 0  # leading blocks that matches have covered
     keys: list[bytes] = field(default_factory=list)  # placed keys of the leading blocks
+    end: ChainEnd | None = None  # of `keys`; it places the blocks that follow
     hits: int = 0  # leading blocks that the store had
     offloaded: int = 0  # leading blocks that need no offload any more
     given_up: bool = False  # there is a gap that nothing will fill, so offloads would be wasted
 
     def note_match(self, outcome: Outcome) -> None:
-        if outcome.match is None:
+        if outcome.end is None:
             self.given_up, self.matching = True, False
             return
-        self.match = outcome.match
-        self.keys += outcome.match.keys
-        self.matched = len(self.keys)
+        self.keys += outcome.keys
+        self.end = outcome.end
         self.hits = self.offloaded = self.hits + outcome.leading_hits
-        self.matching = self.hits == self.matched < self.to_match
+        self.matching = self.hits == len(self.keys) < self.to_match
 
 
 @dataclass(slots=True)

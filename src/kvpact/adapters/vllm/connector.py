@@ -25,7 +25,7 @@ from kvpact.adapters.vllm.model import fingerprint_model
 from kvpact.adapters.vllm.operations import OpenOperations
 from kvpact.adapters.vllm.pages import Pages
 from kvpact.adapters.vllm.planner import Planner
-from kvpact.adapters.vllm.replica import join_replica
+from kvpact.adapters.vllm.replica import count_equal_ranks, join_replica
 from kvpact.adapters.vllm.settings import read_settings, refusal
 from kvpact.adapters.vllm.weights import Weights
 from kvpact.adapters.vllm.worker import Worker
@@ -129,7 +129,8 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         layers = [kv_caches[name] for name in groups]
         pages = Pages(layers, cache.num_blocks, self._settings.pool_bytes, list(groups.values()))
         self._pool_shape = PoolShape(pages.pool.slots, pages.pool.slice_bytes)
-        executor = join_replica(self._vllm_config, self._settings, pages)
+        equal_ranks = count_equal_ranks(self._vllm_config, cache)
+        executor = join_replica(self._vllm_config, self._settings, pages, equal_ranks)
         self._worker = Worker(executor, pages, self._take_fingerprint)
         self.update_flag.watch(self._vllm_config)
         hooks.find_worker(self._vllm_config, self.bind_vllm_worker)

@@ -10,7 +10,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorWorkerMetadata,
 )
 
-from kvpact import Completion, Kind
+from kvpact import ChainEnd, Kind
 
 
 @dataclass
@@ -34,7 +34,7 @@ class Operation(NamedTuple):
     keys: Sequence[bytes]
     pages: Sequence[Page] = ()
     slots: range = range(0)  # in the host pool
-    after: Completion | None = None  # the match that this one continues
+    after: ChainEnd | None = None  # where a match goes on from
 
 
 @dataclass
@@ -59,7 +59,9 @@ class Outcome(NamedTuple):
     leading_hits: int = 0
     decisive: bool = True  # no other rank's outcome can change the answer
     retry_after_s: float = 0.0
-    match: Completion | None = None  # of a match that finished; only rank 0 sends it
+    # Of a match that placed its chain. Only rank 0 sends them, since all ranks have the same.
+    keys: Sequence[bytes] = ()
+    end: ChainEnd | None = None
 
 
 class Fingerprint(NamedTuple):

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from kvpact import Completion, Kind
+from kvpact import ChainEnd, Kind
 from kvpact.adapters.vllm.messages import Operation, Outcome, Page, PoolShape
 from kvpact.sizes import MAX_KEYS
 
@@ -72,7 +72,7 @@ class OpenOperations:
         pages: Sequence[Page] = (),
         slots: range = range(0),
         *,
-        after: Completion | None = None,
+        after: ChainEnd | None = None,
         on_answer: OnAnswer | None = None,
     ) -> None:
         """`on_answer` is called once, as soon as the outcome holds for every rank."""
@@ -127,7 +127,7 @@ class OpenOperations:
         freed = -len(operation.keys) if taken else len(operation.keys)
         if operation.kind is Kind.OFFLOAD:
             self._offload_room += freed
-        elif operation.kind is Kind.LOOKUP:
+        elif operation.kind is Kind.MATCH:
             self.match_room += freed
 
 

@@ -160,15 +160,15 @@ class Planner:
 
     def _issue_matches(self) -> None:
         for request_id, chain in list(self._unmatched.items()):
-            stop = min(chain.to_match, chain.matched + MAX_KEYS)
-            if stop - chain.matched > self._operations.match_room:
+            stop = min(chain.to_match, len(chain.keys) + MAX_KEYS)
+            if stop - len(chain.keys) > self._operations.match_room:
                 break
             del self._unmatched[request_id]
             if self._is_current(chain):
-                hashes = self._hashes(chain, chain.matched, stop)
+                hashes = self._hashes(chain, len(chain.keys), stop)
                 answer = partial(self._note_match, chain)
                 self._operations.open(
-                    Kind.LOOKUP, request_id, hashes, after=chain.match, on_answer=answer
+                    Kind.MATCH, request_id, hashes, after=chain.end, on_answer=answer
                 )
 
     def _note_match(self, chain: Chain, outcome: Outcome) -> None:
@@ -223,15 +223,16 @@ class Planner:
             chain.given_up |= shedding  # for good: a store that recovers gets no backlog
             if not chain.given_up:
                 self._start_matching(chain)
-                if chain.match is not None and not chain.matching:
+                if chain.end is not None and not chain.matching:
                     self._issue_offloads(chain, min(filled, self._layout.hashed_blocks(request)))
 
     def _issue_offloads(self, chain: Chain, filled: int) -> None:
         """Whatever finds no slot now is tried again in the request's next step."""
-        assert chain.match is not None
+        assert chain.end is not None
         request_id = chain.request.request_id
         if filled > len(chain.keys):
-            chain.keys += self._hashes(chain, len(chain.keys), filled)
+            keys, chain.end = chain.end.grow(self._hashes(chain, len(chain.keys), filled))
+            chain.keys += keys
         while chain.offloaded < filled and (
             slots := self._operations.free_slots(Kind.OFFLOAD, filled - chain.offloaded)
         ):

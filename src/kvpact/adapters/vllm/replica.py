@@ -7,6 +7,7 @@ import torch.distributed
 from vllm.config import VllmConfig
 from vllm.distributed.parallel_state import get_pp_group, get_tp_group
 from vllm.utils.network_utils import get_ip, join_host_port
+from vllm.v1.kv_cache_interface import KVCacheConfig
 
 from kvpact import Executor
 from kvpact.adapters.vllm.identity import describe_rank, namespace_of, namespace_of_replica
@@ -19,7 +20,9 @@ logger = logging.getLogger("vllm.kvpact")
 READY_WAIT_S = 10.0
 
 
-def join_replica(config: VllmConfig, settings: Settings, pages: Pages) -> Executor:
+def join_replica(
+    config: VllmConfig, settings: Settings, pages: Pages, equal_ranks: int
+) -> Executor:
     tensor, pipeline = get_tp_group(), get_pp_group()
     rank = pipeline.rank_in_group * tensor.world_size + tensor.rank_in_group
     host = "127.0.0.1" if len(set(_gather(get_ip()))) == 1 else get_ip()
@@ -28,6 +31,7 @@ def join_replica(config: VllmConfig, settings: Settings, pages: Pages) -> Execut
         pages.pool,
         store=settings.store,
         rank=rank,
+        shard=rank // equal_ranks,
         exchange=_gather,
         listen=join_host_port(host, 0),
         namespace=namespace_of_replica(_gather(namespace)),
@@ -41,6 +45,20 @@ def join_replica(config: VllmConfig, settings: Settings, pages: Pages) -> Execut
     except TimeoutError as error:  # a cache that is down must not keep a server from starting
         logger.warning("kvpact: serving without the store until it is ready: %s", error)
     return executor
+
+
+def count_equal_ranks(config: VllmConfig, cache: KVCacheConfig) -> int:
+    """How many consecutive tensor-parallel ranks compute the same slice of every block.
+
+    A count that is too high costs offloads and never an answer, since the ranks compare checksums.
+    """
+    model, ranks = config.model_config, config.parallel_config.tensor_parallel_size
+    heads = model.get_total_num_kv_heads()
+    # Quantizing at load gives each rank a scale of its own, which takes in its query heads.
+    scaled_by_rank = model.quantization and not model.model_arch_config.quantization_config
+    if model.use_mla or scaled_by_rank or ranks % heads:
+        return int(cache.kv_tp_replicas)  # vLLM counts them only for latent attention
+    return int(ranks // heads)
 
 
 def _metrics_address(config: VllmConfig, settings: Settings, rank: int) -> str | None:

@@ -36,8 +36,8 @@ class Worker:
         # Open reloads that are still wanted: by id, the request and where the slices go.
         self._reloads: dict[int, tuple[str, Placement]] = {}
         self._completions: deque[Completion] = deque()
-        # Copies on their way to the pool, with their generation, and on their way to the cache.
-        self._leaving: deque[tuple[Event, Operation, Placement, str]] = deque()
+        # Copies on their way to the pool, and to the cache.
+        self._leaving: deque[tuple[Event, Operation, Placement]] = deque()
         self._arriving: deque[tuple[Event, Outcome]] = deque()
         self._report = Report()
 
@@ -55,8 +55,8 @@ class Worker:
                 if reload[0] not in plan.abandoned
             }
         for operation in plan.operations:
-            if operation.kind is Kind.LOOKUP and entered:
-                self._accepted(operation, self._executor.lookup(operation.op_id, operation.keys))
+            if operation.kind is Kind.MATCH and entered:
+                self._match(operation)
             elif not self._usable:
                 self._report.outcomes.append(Outcome(operation.op_id))
             elif operation.kind is Kind.RELOAD:
@@ -73,7 +73,7 @@ class Worker:
             if operation.kind is Kind.OFFLOAD and self._usable:
                 placement = Placement(operation.pages, operation.slots.start)
                 copied = self._pages.to_pool(placement)
-                self._leaving.append((copied, operation, placement, plan.generation))
+                self._leaving.append((copied, operation, placement))
                 self._submit_copied()  # so that this piece is sent while the next is copied
 
     def end_step(self) -> Report | None:
@@ -117,6 +117,10 @@ class Worker:
             self._generation, self._switch_is_late = generation, False
         return True
 
+    def _match(self, operation: Operation) -> None:
+        submission = self._executor.match(operation.op_id, operation.keys, after=operation.after)
+        self._accepted(operation, submission)
+
     def _reload(self, operation: Operation) -> None:
         placement = Placement(operation.pages, operation.slots.start)
         submission = self._executor.reload(operation.op_id, operation.keys, placement.slots)
@@ -125,14 +129,8 @@ class Worker:
 
     def _submit_copied(self) -> None:
         while self._leaving and self._leaving[0][0].query():
-            _, operation, placement, generation = self._leaving.popleft()
-            submission = self._executor.offload(
-                operation.op_id,
-                operation.keys,
-                placement.slots,
-                if_absent=True,
-                generation=generation,
-            )
+            _, operation, placement = self._leaving.popleft()
+            submission = self._executor.offload(operation.op_id, operation.keys, placement.slots)
             self._accepted(operation, submission)
 
     def _accepted(self, operation: Operation, submission: Submission) -> bool:
@@ -149,11 +147,11 @@ class Worker:
     def _complete(self, done: Completion) -> int:
         """Report a completion, and return the bytes that it had copied into the cache."""
         assert done.op_id is not None
-        outcome = Outcome(done.op_id)
-        if done.kind is Kind.LOOKUP and done.generation == self._generation:
-            speaks = self._executor.rank == 0
-            found = _Found(done.keys) if speaks else None
-            outcome = Outcome(done.op_id, done.leading_hits, speaks, match=found)  # type: ignore[arg-type]
+        outcome = Outcome(done.op_id, retry_after_s=done.retry_after_s)
+        if done.kind is Kind.MATCH and done.generation == self._generation and done.end.placed:
+            outcome = Outcome(done.op_id, done.leading_hits, decisive=False)
+            if self._executor.rank == 0:
+                outcome = Outcome(done.op_id, done.leading_hits, keys=done.keys, end=done.end)
         elif reload := self._reloads.pop(done.op_id, None):
             _, placement = reload
             if hits := self._pages.count_whole(placement, done.leading_hits):
@@ -162,10 +160,3 @@ class Worker:
                 return hits * self._pages.pool.slice_bytes
         self._report.outcomes.append(outcome)
         return 0
-
-
-class _Found:
-    """A lookup's keys, which can be sent to the scheduler."""
-
-    def __init__(self, keys: object) -> None:
-        self.keys = keys
