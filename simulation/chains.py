@@ -1,6 +1,6 @@
 """Conversations, as an engine serves them: match a chain, reload its hits, offload the rest."""
 
-from itertools import count
+from itertools import count, repeat
 
 from kvpact import Kind
 from simulation.workload import Traffic
@@ -42,27 +42,33 @@ class Conversations(Traffic):
         super().__init__(replica, [], until_s)
         self.rivals = []  # of other replicas, which may be asked for the same chain at once
         self._chains = chains
+        self._labels = count() if self._clock.draw("labels", (False, True)) else repeat(None)
 
     def call(self):
         chain = self._chains.draw()
         for source in (self, *(rival for rival in self.rivals if self._clock.chance(0.3))):
-            source.serve(chain + self._chains.fresh(0, 2) * (source is not self))
+            own = chain + self._chains.fresh(0, 2) * (source is not self)
+            answer = self._chains.fresh(1, 12) if self._clock.chance(0.3) else ()
+            self._chains.asked.append(own + answer)
+            split = self._rng.randint(1, len(own)) if self._clock.chance(0.2) else None
+            source.serve(own, answer, split)
 
-    def serve(self, chain):
-        rng = self._rng
-        answer = self._chains.fresh(1, 12) if self._clock.chance(0.3) else ()
-        split = rng.randint(1, len(chain)) if self._clock.chance(0.2) else len(chain)
-        self._chains.asked.append(chain + answer)
+    def serve(self, chain, answer=(), split=None):
+        """`answer` is offloaded after the chain. With `split` the chain is matched in two parts."""
+        label = next(self._labels)
         op_id = None if self._clock.chance(self._without_id) else next(self._replica.ids)
-        match = self.new(Kind.MATCH, op_id, chain[:split])
+        match = self.new(Kind.MATCH, op_id, chain[:split], label=label)
         match.chain = chain[:split]
-        self.spread(match, _Request(self, chain, answer).matched, slips=("skip", "cancel", "late"))
+        self.spread(
+            match, _Request(self, chain, answer, label).matched, slips=("skip", "cancel", "late")
+        )
 
 
 class _Request:
     """The calls that follow a match. The first rank to come to one makes it an operation."""
 
-    def __init__(self, source, chain, answer):
+    def __init__(self, source, chain, answer, label):
+        self._label = label
         self._source = source
         self._chain = chain
         self._answer = answer  # blocks that are computed later, and placed by `extend`
@@ -83,7 +89,7 @@ class _Request:
 
     def _follow(self, call, kind, keys, chain=(), basis=None, after=None):
         if (kind, keys) not in self._operations:
-            operation = self._source.new(kind, None, keys, if_absent=kind is Kind.OFFLOAD)
+            operation = self._source.new(kind, None, keys, kind is Kind.OFFLOAD, self._label)
             operation.chain, operation.basis = chain, basis
             self._operations[kind, keys] = operation
         operation = self._operations[kind, keys]

@@ -32,6 +32,7 @@ class Operation:
     op_id: int | None
     keys: tuple[bytes, ...]
     if_absent: bool = False
+    label: int | None = None
     # For a match, or an offload of its keys: the whole chain up to the last key, and the operation
     # that covers the blocks before the first.
     chain: tuple[bytes, ...] = ()

@@ -15,6 +15,7 @@ from simulation.link import Link
 RETRANSMIT_S = 0.2
 HANDSHAKE_TRIPS = 2  # round trips before a caller's greeting leaves
 TURN_S = 0.002  # of one link on a pipe
+ROUND_S = 0.02  # of all links; so this is about the longest that a short message queues
 MIN_TURN_BYTES = 4 << 10
 
 
@@ -46,7 +47,8 @@ class Pipe:
     def _serve(self):
         count = self._line[0].ready_bytes
         if not self.lifted:
-            count = min(count, max(int(self.bytes_per_s * TURN_S), MIN_TURN_BYTES))
+            turn_s = min(TURN_S, ROUND_S / len(self._line))
+            count = min(count, max(int(self.bytes_per_s * turn_s), MIN_TURN_BYTES))
         self._clock.after(0 if self.lifted else count / self.bytes_per_s, self._served, count)
 
     def _served(self, count):

@@ -193,6 +193,7 @@ class Rank:
             for position, slot in enumerate(slots):
                 self.slots.write(slot, Write(operation, position).slice(self.shard, size))
             options = {"if_absent": operation.if_absent, "generation": "other" if refuse else None}
+        options["label"] = operation.label
         return self._at_once("submit", getattr(self.api, operation.kind), *arguments, **options)
 
     def _at_once(self, name, method, *args, **options):

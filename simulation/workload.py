@@ -32,7 +32,7 @@ class Traffic:
         self._longest_gap_s = clock.draw("longest_gap_s", (0.1, inf, inf, inf))
         self._written = []  # keys that no other call rewrites
         self._fresh = count()
-        self._alike = defaultdict(list)  # calls without ids, by kind and keys
+        self._alike = defaultdict(list)  # calls without ids, by kind, keys and label
         clock.after(rng.uniform(0, 0.1), self._next)
 
     def _next(self):
@@ -80,10 +80,11 @@ class Traffic:
             stray.passed = self._replica.size - 1
             rank.soon(when_s, self._make, rank, stray, "")
 
-    def new(self, kind, op_id, keys, if_absent=False):
+    def new(self, kind, op_id, keys, if_absent=False, label=None):
         operation = self._world.history.new(self._replica, kind, op_id, keys, if_absent)
         if op_id is None:
-            self._alike[kind, keys].append(operation)
+            operation.label = label
+            self._alike[kind, keys, label].append(operation)
         return operation
 
     def _some_keys(self, kind):
@@ -113,7 +114,7 @@ class Traffic:
         """
         if operation.op_id is not None:
             return False
-        alike = self._alike[operation.kind, operation.keys]
+        alike = self._alike[operation.kind, operation.keys, operation.label]
         alike = alike[: alike.index(operation) + 1]
         *earlier, _ = alike
         now, world = self._clock.now, self._world
