@@ -23,11 +23,33 @@ Only the last was built; the others fell on reading the source.
 
 Switching at the update is too early. Old pages can stay in the device and host pools and be backed up later, under the new name, to the whole fleet. So the backend is off from the start of an update until both pools are empty or the cache is flushed. With that check removed 2 tests fail; with the update methods unwrapped, 9 of 12.
 
-The switch itself happens at the next storage call, so the scheduler never waits for it. That rules out `switch_generation(None)`, whose names count switches: a rank that made no call between two updates would be one behind for good. The backend's private names count updates, which every rank sees.
+The switch of generation happens at the next storage call, so the scheduler never waits for it.
+
+## Names do not prove weights
+
+The first release believed `--weight-version` and a list of twelve arguments. An independent check got pages of other bytes three ways: new weights under an old path and name, `/weights_checker` scrambling the weights, and a device layout chosen by an environment variable, which the host pool copies as it is. All three are one mistake: listing what matters, where the safe list is of what does not.
+
+- **Weights.** Every byte is hashed, and the hash goes into the keys. In the generation's name it would rule out A, B, then A, since a name once left is refused, and it would take `kvpact retire ckpt-41` from the operator. It also made the private generations for unnamed, failed and dummy loads needless, and `--weight-version` optional. The price is one pass over the weights at every update and flush, on the scheduler's thread.
+- **Whose weights.** A page depends on every rank, and with data-parallel attention on other groups' experts. Launches and updates reach all ranks in one step, so they gather over the whole server. A flush does not ("DP groups may diverge", says SGLang), and a gather there could deadlock. So a flush gathers within its group, and if that shows a change, the fingerprint is random.
+- **Settings.** All 605 arguments count, less those listed as harmless; so do the variables, the model's configuration and each pool's plain attributes. A new argument can then cost sharing, but not an answer.
+- **Image embeddings.** SGLang clears them at a flush, but an update with `flush_cache: false` on an empty cache would keep them. The adapter clears them when the fingerprint changes.
+
+## Chains
+
+SGLang asks about suffixes, and its writes follow no match. It can pass the pages before a call, so the adapter turns that on and matches the whole chain.
+
+- A wrong guess: that those are the whole prefix, as SGLang's comment says. For a prefetch they leave out the pages of the last node that it holds, so no suffix would ever have matched. The adapter adds them.
+- SGLang writes a page once, and never again while it holds it. If the store loses a system prompt that every server holds, no match gets past it, for good. Writing the prefix again needs SGLang's tree, which a storage thread may not touch. Starting a new chain at the suffix works only if reader and writer cut at the same page. So such pages get plain keys, and a reader whose prefix is missing looks those up: the first release's behaviour, until some server stores the prefix again.
+- A read uses the keys that its own request's query found. One table for all requests would let a second query change the keys on some ranks between their reads.
+- After a skipped call, calls with equal keys are in doubt and fail a few times. A cancelled prefetch is routine, and made the next requests miss their system prompt: four tests showed it. Calls are now paired by request too. Writes carry no request, so a skipped write still fails its next repeats.
+
+## Equal slices
+
+Latent attention is one shard, and with fewer key-value heads than ranks, neighbours share one. That rule is read from SGLang's usual layers and a model may differ, but the ranks' checksums must agree at every write, so a wrong rule costs failed backups. On 4 ranks the node takes 1, 1, 2 and 4 slices a page for latent attention and for 1, 2 and 8 heads.
 
 ## Cost
 
-`benchmarks/sglang_adapter.py` has 24 cases; the table gives their median and range. All runs shared the machine with other work (load average 30 to 370 on 32 cores), so only large differences mean anything.
+In the first release `benchmarks/sglang_adapter.py` had 24 cases; the table gives their median and range. All runs shared the machine with other work (load average 30 to 370 on 32 cores), so only large differences mean anything.
 
 | Run | Share of the bare API's blocks/s | Extra CPU a call |
 |---|---|---|
@@ -42,4 +64,4 @@ The switch itself happens at the next storage call, so the scheduler never waits
 
 ## Left out
 
-Pipeline and context parallelism are refused: their ranks make the same call at different times, and that could not be tested without a whole server. MLA pages are the same on every rank, yet each rank stores its copy, since a verdict needs every rank's vote.
+Pipeline and context parallelism are refused: their ranks make the same call at different times, and that could not be tested without a whole server.

@@ -16,14 +16,14 @@ Valkey evicts keys one at a time, so no fact that safety needs may lie in a key 
 Slices never pass through Lua, which would copy them. For the same reason as above, a retirement
 is a function library and not a key.
 
-`tests/valkey/test_script.py` runs the script against a model with random evictions. It fails if a
+`tests/valkey/test_library.py` runs the Lua against a model with random evictions. It fails if a
 complete write does not hide the earlier one, or if publishing an evicted write keeps it.
 
 ## Lost writes: eras
 
 Refusing persistence would turn away Valkey's default setup, and could not cover a file that is
-put in place later. Instead a block's state names the server's era, which the script derives from
-the replication id and, in a cluster, the configuration epoch. With a constant era, the tests of a
+put in place later. Instead a block's state names the server's era, which the first release derived
+from the replication id and, in a cluster, the configuration epoch. With a constant era, the tests of a
 restart from an RDB and from an AOF fail.
 
 A wrong guess: that the epoch covers every change of a slot's owner. `DELSLOTS` keeps the keys and
@@ -33,6 +33,76 @@ now includes the count of those commands, at 12 us a check.
 An era makes a promoted replica safe, but not the old primary, which serves on until it hears of
 the failover. Nothing on the new primary can stop that, so replication is refused. The sign is the
 backlog and not the count of replicas, which falls to zero just when the primary is cut off.
+
+## An address that returns
+
+An address leads to server A, then B, then A again. A has missed B's writes, and to A that looks like
+a quiet minute. The first release had an executor refuse A if it had seen all three steps. An
+independent check killed that executor, and its successor served the replaced write. So would any
+other replica that started later.
+
+The knowledge has to end up *in A*, where it protects every reader. An executor now says, on each
+connection, "another process answered for your slots N ms ago", and A ends its era if the era is
+older than that. Ages need no common clock, and make the report harmless to repeat: after a restart
+the new era is younger than the old process's last answer, however late the report comes. Naming
+the other process instead of its age was the first idea. It fails there: a slow executor's first
+report of the old process would wipe what a quicker replica had already stored on the new one.
+
+| Where to keep "the era has ended" | Outcome |
+|---|---|
+| A key | It can be evicted. If its absence ends the era, one unlucky eviction empties a server; if not, eviction uncovers old writes |
+| Delete the keys | `FLUSHALL` takes other users' data, and a scan leaves old writes readable while it runs |
+| `DEBUG CHANGE-REPL-ID` | Disabled by default |
+| The text of a function library, replaced to end the era | Two executors can both replace it, and the second wipes new blocks |
+| **A function library's local variable** | Atomic, never evicted, and losing it starts a new era, which is safe |
+
+Only the last was built. It rests on Lua closures living from one `FCALL` to the next, which held on
+9.1.0 through `SCRIPT FLUSH` and `FLUSHALL`, but which Valkey does not promise. If that changed, every
+block would miss and every test fail. The price is two ACL rules at the upgrade. The first call on a
+server that has run the old script carries its era on: 32 of 32 blocks that aed237f had stored were
+read back, on one server and on three.
+
+Three parties can know of a move, and each has a test in `tests/valkey/test_moves.py`: the executor;
+its rank, in shared memory that outlives the executor; and, in a cluster, the next two servers, which
+are told who answers under each name.
+
+**What no design could close.** Take one server and no rank that outlives the move. A fresh replica
+that reaches A sees exactly what it would see had the fleet been idle, and A does too. Whatever misses
+there also loses every block at an ordinary restart of the fleet. The same holds while two replicas
+each talk to a different server, and for the moment between the return and the first witness's
+reconnection. Those need an arbiter, which is what etcd is for. Smaller gaps remain by choice: a
+witness gets 0.1 s to answer, and ages are compared on the server's wall clock, so a step back by more
+than the era's age hides a report.
+
+## Backups
+
+`valkey-cli --rdb` is a replica for a moment. It left a backlog, so the server was refused for an hour,
+and it changed the replication id, so the era ended. The documented fix was a restart, but Valkey
+rebuilds the backlog from its snapshot, so with default persistence the refusal came back.
+
+Dropping the backlog check would admit a primary that is cut off from its replica. The command counts
+tell the cases apart: a backup sends `SYNC` and names no port, while a replica sends `PSYNC` and names
+one, and a restart resets the counts. They are read only while a backlog exists or the id has changed.
+
+## Long offloads
+
+A staged write lived 60 s from its last slice, whatever the rest of its offload was doing, and a
+verdict was sent once. Holds now renew the expiry and report a write that is gone, and a verdict is
+acknowledged by its reply. Both use the executor's logic for kvpact's own nodes.
+
+## Chains
+
+A run must lie in one hash slot, and its place must choose the slot. Valkey hashes a key's tag with
+CRC-16, which is linear, so the 65,536 tags of four letters from `@` to `O` reach all 16,384 slots.
+Three letters from an alphabet of 32 reach only half. Plain blocks keep their old keys.
+
+The walk's rules exist twice, in `store/forks.py` and in `walk.lua`. Running them in the executor would
+need the fork state to be read and written back atomically, at two more round trips. A test gives both
+the same random walks and compares their answers. Whether a block is a fork point lies in the block's
+hash, and is carried over when a racing writer publishes the block again.
+
+Valkey cannot evict a run from its tail. A walk renews every block that it passes, so a prefix is never
+older than what follows it, but the sampled LRU still takes blocks from the middle.
 
 ## The client
 
@@ -70,3 +140,15 @@ small slices pay for a hand-over between two Python threads.
 - `--if-absent --faults random:2` broke promise 3: after a partition, offloads of a shared prompt
   stayed open for 3 s. Claims could be overtaken once they were old, but each overtaker was a fresh
   rival for the rest. The bound is now on the waiter's own time.
+
+## The first release's speed
+
+Commit f749a69, 16 cores of an otherwise idle machine, 2 replicas of 8 ranks, plain keys, medians of
+three runs of `python -m benchmarks.compare`. In two of three earlier 2 MiB runs, on busy cores,
+timeouts kept Valkey from filling.
+
+| Slice | kvpact's nodes: blocks/s, CPU-s/GB | 8 Valkey servers |
+|---|---|---|
+| 2 MiB | 1,209, 0.77 | 517, 1.46 |
+| 64 KiB | 16,087, 1.8 | 5,174, 5.3 |
+| 4 KiB | 35,685, 13 | 12,038, 38 |

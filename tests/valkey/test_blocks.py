@@ -169,9 +169,16 @@ def test_retire_drops_and_refuses_one_generation(cluster, start, servers):
     old, new = (cluster.replica(store=store.url, generation=name) for name in ("old", "new"))
     offload(old, "old")
     offload(new, "new")
-    command = [sys.executable, "-m", "kvpact", "retire", "old", "--store", store.url]
-    printed = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-    assert f"{servers} of {servers}" in printed
+
+    def retire(*words):
+        command = [sys.executable, "-m", "kvpact", "retire", "--store", store.url, *words]
+        return subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+
+    assert retire("mistyped").returncode == retire("old").returncode == 2  # which is in use
+    assert reloads(old, "old")
+    forced = retire("old", "--force")
+    assert forced.returncode == 0
+    assert f"{servers} of {servers}" in forced.stdout
     assert not any(old.run("lookup", KEYS).ok)
     assert reloads(new, "new")
     for server in store:

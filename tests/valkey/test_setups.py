@@ -251,6 +251,8 @@ def test_a_cluster_needs_the_documented_permissions_and_skips_no_check(cluster, 
     allow("+cluster|getslotmigrations")
     replica = cluster.replica(store=url)
     write(replica, "allowed")
+    assert replica.run("match", [b"a"]).end.placed
+    assert set(replica.ranks[0].stats().nodes.values()) == {1}
     allow("+eval", "+scan", "+unlink")
     assert idle_times(parse_location(url), "mistyped") == [None, None]
     assert sum(idle_s is not None for idle_s in idle_times(parse_location(url), "g1")) == 1

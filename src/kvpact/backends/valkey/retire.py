@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from kvpact.backends.valkey.keys import KEY_PATTERN, retirement
-from kvpact.backends.valkey.location import Location, parse_location
+from kvpact.backends.valkey.location import Location
 from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.identity import generation_id
 
@@ -20,10 +20,8 @@ return found[1]"""
 Outcome = TypeVar("Outcome")
 
 
-def retire(location: Location | str, generation: str) -> list[ConnectionError | None]:
+def retire(location: Location, generation: str) -> list[ConnectionError | None]:
     """The outcome on each server."""
-    if isinstance(location, str):
-        location = parse_location(location)
     return _on_each_server(location, _retire_on, generation)
 
 
