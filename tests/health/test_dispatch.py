@@ -59,6 +59,14 @@ def test_a_short_reload_does_not_wait_for_a_long_one():
     assert rank.succeeded(short) and long not in rank.done_s
 
 
+def test_equal_reloads_end_one_after_another():
+    rank = Rank(1)
+    rank.nodes["n0"].bytes_per_s = 100 * MB
+    began_s, reloads = rank.loop.now, [rank.start(GET, (0, 100)) for _ in range(8)]
+    rank.run(2.5)
+    assert [round((rank.done_s[task] - began_s) / 0.25) for task in reloads] == list(range(1, 9))
+
+
 def test_cancelling_costs_the_same_however_much_is_queued():
     def cost(queued):
         rank = Rank(1)

@@ -1,6 +1,7 @@
 """The batches for one node in one direction: their queue, their window, and how fast they move."""
 
-from collections import OrderedDict
+from heapq import heappop, heappush
+from itertools import count
 from math import inf
 
 from kvpact.backends.base import Batch
@@ -9,13 +10,14 @@ WINDOW_BATCHES = 2
 BATCH_S = 0.1  # what is in flight cannot be overtaken or taken back, so a slow lane gets less
 SMALLEST_BATCH_BYTES = 1 << 20
 FIRST_BATCH_BYTES = 4 << 20
+UNMEASURED_RATE = 1e9
 RATE_MEMORY = 0.8  # the weight that earlier batches keep when another ends; less if it took long
 
 
 class Lane:
     def __init__(self, writes: bool, slice_bytes: int, most_blocks: int) -> None:
         self.writes = writes
-        self.queued: OrderedDict[Batch, None] = OrderedDict()  # of any size; see `take`
+        self.queued: dict[Batch, None] = {}  # of any size; see `take`
         self.flying: dict[Batch, int] = {}  # oldest first, with the slices that each moves
         self.flying_slices = 0  # their sum
         self.batch_blocks = min(FIRST_BATCH_BYTES // slice_bytes, most_blocks) or 1
@@ -27,22 +29,36 @@ class Lane:
         self.progress: int | None = None  # the backend's count then; read once the lane is quiet
         self.timed: tuple[float, int] | None = None  # the time and count when it began to lag
 
+        self._turns: list[
+            tuple[float, int, Batch]
+        ] = []  # a heap; it may outlast their stay in `queued`
+        self._arrivals = count()
         self._slice_bytes = slice_bytes
         self._most_blocks = most_blocks
         self._busy_from_s = 0.0  # the start of the time that `_busy_s` lacks
         self._moved_bytes = self._busy_s = 0.0  # decaying sums
 
+    def add(self, batch: Batch) -> None:
+        """Offloads go in order. Reloads go by when each would end if it had the lane to itself, so
+        a short one passes a long one, equal ones end one after another, and none waits for ever."""
+        if not self.queued:
+            self._turns.clear()
+        size = 0 if self.writes else len(batch.positions) * self._slice_bytes
+        due_s = batch.queued_s + size / max(self.rate or UNMEASURED_RATE, SMALLEST_BATCH_BYTES)
+        heappush(self._turns, (due_s, next(self._arrivals), batch))
+        self.queued[batch] = None
+
     def take(self) -> Batch:
-        """The next batch to send. Reloads take turns, and offloads go in order."""
-        batch, size = next(iter(self.queued)), self.batch_blocks
+        """The next batch to send, cut from the queue's first if that is too large."""
+        while (batch := self._turns[0][2]) not in self.queued:
+            heappop(self._turns)
+        size = self.batch_blocks
         if len(batch.positions) <= size:
-            del self.queued[batch]
+            del self.queued[heappop(self._turns)[2]]
             return batch
         head = Batch(batch.task, batch.node, batch.step, batch.positions[:size], 0, batch.queued_s)
         batch.positions = batch.positions[size:]
         batch.task.batches[head] = None
-        if not self.writes:
-            self.queued.move_to_end(batch)
         return head
 
     def sent(self, batch: Batch, slices: int, now: float) -> None:

@@ -5,7 +5,6 @@ is not in use has no record, no link and no timer here, and is taken to be well.
 retried but verdicts.
 """
 
-from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import NamedTuple, Protocol
@@ -102,9 +101,9 @@ class Nodes:
         state, step = self._use(batch.node), batch.step
         batch.queued_s = self._loop.now
         if step is GET:
-            state.reads.queued[batch] = None
+            state.reads.add(batch)
         elif step is PUT or step is OFFER:
-            state.writes.queued[batch] = None
+            state.writes.add(batch)
         else:
             state.questions[batch] = None
         self._feed(state)
@@ -369,7 +368,7 @@ class Nodes:
         self._lose(batches)
 
     @staticmethod
-    def _unqueue(queues: Iterable[OrderedDict[Batch, None]]) -> list[Batch]:
+    def _unqueue(queues: Iterable[dict[Batch, None]]) -> list[Batch]:
         batches: list[Batch] = []
         for queue in queues:
             batches += queue

@@ -57,7 +57,7 @@ class NodeState:
     late_s: float = -inf  # when it last showed a sign of life late
 
     @property
-    def queues(self) -> tuple[OrderedDict[Batch, None], ...]:
+    def queues(self) -> tuple[dict[Batch, None], ...]:
         return self.questions, self.reads.queued, self.writes.queued
 
     @property
