@@ -1,0 +1,58 @@
+"""The workloads of every measure, and one checked run of any of them."""
+
+import argparse
+from typing import Any
+
+from msgspec.structs import replace
+
+from kvpact.harness.checks import check_history
+from kvpact.harness.faults.schedule import read_schedule
+from kvpact.harness.options import LONG_PROMPT, default_slots, fresh_name
+from kvpact.harness.plan import Plan
+from kvpact.harness.report.figures import Report, summarize
+from kvpact.harness.run import run
+from kvpact.harness.workloads import Agents, Chat, Race, Workload
+from kvpact.harness.workloads.trace_file import read_trace
+
+WORKLOADS = ("trace", "agents", "prompt", "race")
+SPLIT = 10  # Mooncake's blocks have 512 tokens
+AGENT_SESSIONS = 241
+
+
+def workload_for(args: argparse.Namespace) -> Workload:
+    each = args.rate / args.replicas
+    if args.workload == "trace":
+        trace = replace(read_trace(args.trace), split=SPLIT, copies=args.copies)
+        return replace(trace, speed=args.rate * trace.seconds / trace.blocks)
+    if args.workload == "agents":
+        return Agents(1, each, AGENT_SESSIONS)
+    return Race(1, each) if args.workload == "race" else Chat(1, each, think_s=3, **LONG_PROMPT)
+
+
+def plan_for(args: argparse.Namespace, workload: Workload, faults: str = "", **more: Any) -> Plan:
+    plan = Plan(
+        name=fresh_name(),
+        workload=workload,
+        replicas=args.replicas,
+        ranks=args.ranks,
+        slice_bytes=args.slice_bytes,
+        slots=args.slots or default_slots(workload, args.slice_bytes),
+        seconds=args.warmup + args.seconds,
+        warmup_s=args.warmup,
+        store_nodes=args.nodes,
+        capacity_bytes=args.capacity,
+        placed_keys=not args.plain_keys,
+        ids="all" if args.plain_keys else "matches",
+        prompt_cache=args.prompt_cache,
+        node_sample_s=1.0,
+    )
+    plan = replace(plan, **more)
+    return replace(plan, faults=read_schedule(faults, plan)) if faults else plan
+
+
+def play(plan: Plan) -> Report:
+    history = run(plan, lambda _: None)
+    findings, outcomes = check_history(history)
+    if findings.violations:
+        print(*(line for line in findings.lines() if " kept " not in line), sep="\n")
+    return summarize(history, outcomes, findings)
