@@ -16,9 +16,6 @@ from kvpact.wire.pump import Pump
 from kvpact.wire.tcp import TcpNetwork
 
 WORKER_THREADS = 2
-# With this many operations open, a short sleep lets one turn carry several answers and votes.
-CROWD = 6
-GATHER_S = 0.0005
 # Waking an idle core can stall the scheduler for a millisecond on a virtual machine. So after work
 # that takes a while anyway, the executor looks for requests by itself, and submits need not ring.
 WATCH_BYTES = 1 << 20
@@ -58,12 +55,9 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
 
     operations, taken_bytes = service.operations, 0
     while (sleep_s := service.turn()) is not None:
-        crowded = len(operations.open) >= CROWD
-        if crowded or operations.taken_bytes - taken_bytes >= WATCH_BYTES:
+        if operations.taken_bytes - taken_bytes >= WATCH_BYTES:
             words[WATCHING_NS] = time.monotonic_ns() + WATCH_NS
         taken_bytes = operations.taken_bytes
-        if crowded and sleep_s:
-            time.sleep(GATHER_S)
         _wait(loop, service, words, loop.now + sleep_s)
 
 
