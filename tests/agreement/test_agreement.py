@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from kvpact import codes
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Decided, Learned, Offer, Phase, Sealed, Settled, Started, Vote
+from kvpact.agreement.pairing import Pairer
 from kvpact.agreement.tally import combine
 
 NAMES = {value: name.lower() for name, value in vars(codes).items() if isinstance(value, int)}
@@ -174,6 +175,14 @@ def test_a_late_rank_has_voted_no_and_hears_so_at_once():
     assert replica.wait() == ["1: peer_late"]
 
 
+def test_lateness_counts_from_a_peers_call_and_not_from_its_vote():
+    replica = Replica(2)
+    replica.open([1], 1)
+    assert replica.wait(1.1) == []
+    replica.vote([1], 1)
+    assert replica.wait() == ["1: peer_late"]
+
+
 def test_a_crash_before_the_last_vote_fails_the_operation():
     replica = Replica(3)
     replica.open([0, 1, 2], 1)
@@ -311,7 +320,37 @@ def test_keys_in_doubt_work_again_once_the_ranks_are_in_step_and_others_at_once(
     replica.call([0], 1)
     assert replica.wait(1.1) == ["0: peer_late"]
     assert replica.store(2, b"other keys") == STORED
-    assert [replica.store(handle) for handle in range(3, 7)] == [LATE, LATE, STORED, STORED]
+    began_s, handles = replica.now, iter(range(3, 100))
+    while (said := replica.store(next(handles))) == LATE:
+        pass
+    assert 2 < replica.now - began_s < 2.3
+    assert said == replica.store(next(handles)) == STORED
+
+
+def test_a_late_rank_that_has_caught_up_costs_one_quiet_timeout():
+    replica = Replica(2)
+    replica.call([0], 1)
+    replica.wait(1.1)
+    replica.call([1], 1)
+    assert replica.wait(1.1) == ["1: peer_late"]
+    assert replica.store(2) == STORED
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_bursts_of_one_call_are_never_paired_askew_after_a_restart(seed):
+    """Rank 0 has counted 7 calls more. Each rank lags by about the time between calls."""
+    rng, now, arrivals = Random(seed), 0.0, []
+    for call in range(3000):
+        now += rng.choice([rng.uniform(0.001, 0.005)] * 3 + [rng.expovariate(30)])
+        for rank in range(3):
+            last_s = arrivals[-3][0] if call else 0
+            arrivals.append((max(last_s, now + rng.uniform(0, 0.005)), call, rank))
+    pairer = Pairer(3, 1.0, lambda entry: None)
+    for at_s, call, rank in sorted(arrivals):
+        pairer.take(rank, Offer(0, b"keys", call + 7 * (rank == 0), call), at_s)
+    paired = [pairing.handles for pairing in pairer.pairings if pairing.operation]
+    assert len(paired) > 2000
+    assert all(len(set(handles)) == 1 for handles in paired)
 
 
 ONE_BLOCK = st.tuples(st.integers(codes.STAGED, codes.ABSENT), st.sampled_from([b"a", b"b"]))

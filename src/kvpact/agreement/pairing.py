@@ -9,21 +9,21 @@ makes every such call, and a wrong pair could store slices of two writes as one 
 - A positive verdict waits while some ranks have made the call more often than the others, since
   one of those may have skipped the earlier call and not be late for the later one.
 - Once a call has failed without some rank, or counts have differed, these keys are in doubt. Their
-  calls then fail at once, which lets a late rank catch up, until the ranks are seen in step again.
+  calls then fail at once, which lets a late rank catch up, until the ranks are seen to be level.
 
-Doubt about some keys never touches calls with other keys.
+Doubt never touches calls with other keys or another label.
 """
 
 from collections import OrderedDict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from math import inf
 from typing import TypeVar
 
 from kvpact import codes
 from kvpact.agreement.messages import PAIRED_SERIES, Entry, Offer, Operation, Pairing
 
-ROUNDS_IN_STEP = 2  # that end a doubt
+PAUSES = 8  # that must agree to end a doubt
+PAUSE_TO_SPREAD = 8
 MAX_REMEMBERED = 1 << 14  # calls whose ranks are, or have been, out of step
 
 _Call = tuple[int, bytes]  # the kind, and the digest of the keys
@@ -34,6 +34,7 @@ _T = TypeVar("_T")
 class _Line:
     """One call's unpaired offers."""
 
+    since_s: float  # since when some rank has been ahead of another
     queues: list[deque[tuple[Offer, float]]]  # by rank, with the time of arrival
     # Positive verdicts on earlier such calls, which wait until the queues are empty.
     held: dict[Operation, Entry] = field(default_factory=dict)
@@ -43,30 +44,40 @@ class _Line:
         return min(queue[0][1] for queue in self.queues if queue)
 
 
-@dataclass(slots=True)
 class _Doubt:
-    """Watches the calls that fail, for rounds: one call from every rank, closer to each other than
-    to the round before. Rounds in a row whose counts differ alike show which calls go together."""
+    """Watches the calls that fail, to learn how the ranks' counts differ when all are level.
 
-    last_s: float
-    round: dict[int, int] = field(default_factory=dict)  # each rank's count
-    round_s: float = -inf  # when it began
-    gap_s: float = 0.0  # between the call before and its first
-    offsets: list[int] = field(default_factory=list)  # as the last round showed them
-    rounds: int = 0
+    The ranks seem level during a pause in these calls that is long beside the time between their
+    last ones. One such pause can be chance, where calls come in bursts, so many must agree.
+    """
 
-    def observe(self, rank: int, repeats: int, size: int, now: float) -> None:
-        if rank in self.round:
-            self.rounds *= len(self.round) == size
-            self.round = {}
-        if not self.round:
-            self.round_s, self.gap_s = now, now - self.last_s
-        self.round[rank], self.last_s = repeats, now
-        if len(self.round) == size:
-            offsets = [self.round[r] - self.round[0] for r in range(size)]
-            together = now - self.round_s <= self.gap_s
-            self.rounds = together * (1 + self.rounds * (offsets == self.offsets))
-            self.offsets = offsets
+    def __init__(self, size: int, peer_timeout_s: float, offsets: list[int]) -> None:
+        self.offsets = offsets  # as the last pause showed them, or as they were before the doubt
+        self._size = size
+        self._peer_timeout_s = peer_timeout_s
+        self._before = offsets
+        self._last: dict[int, tuple[int, float]] = {}  # since the last pause: count, and when
+        self._evidence = 0
+        self._since_s = 0.0  # of the first pause that showed these offsets
+
+    def note(self, rank: int, repeats: int, now: float) -> None:
+        self._last[rank] = (repeats, now)
+
+    def ends(self, now: float) -> bool:
+        """Whether the pause before a call that has come now settles it."""
+        if len(self._last) < self._size:
+            return False
+        counts, times = zip(*(self._last[rank] for rank in range(self._size)), strict=True)
+        pause_s = now - max(times)
+        quiet = pause_s > self._peer_timeout_s  # no rank that still counts is further behind
+        if not quiet and pause_s <= PAUSE_TO_SPREAD * (max(times) - min(times)):
+            return False
+        offsets, self._last = [count - counts[0] for count in counts], {}
+        if offsets != self.offsets or not self._evidence:
+            self.offsets, self._evidence, self._since_s = offsets, 0, max(times)
+        self._evidence += PAUSES // 2 if quiet else 1
+        lasted = now - self._since_s > 2 * self._peer_timeout_s
+        return (quiet and offsets == self._before) or (self._evidence >= PAUSES and lasted)
 
 
 class Pairer:
@@ -90,7 +101,7 @@ class Pairer:
             return
         line = self.waiting.get(call)
         if line is None:
-            line = self.waiting[call] = _Line([deque() for _ in range(self._size)])
+            line = self.waiting[call] = _Line(now, [deque() for _ in range(self._size)])
         line.queues[rank].append((offer, now))
         if all(line.queues):
             self._pair(call, line, now)
@@ -113,9 +124,9 @@ class Pairer:
         self._append(entry)
 
     def expire(self, now: float) -> None:
-        """Fail the calls that some rank has not made in time."""
+        """Doubt the calls that the ranks have not all made equally often for too long."""
         for call, line in list(self.waiting.items()):
-            if now - line.oldest_s > self._peer_timeout_s:
+            if now - line.since_s > self._peer_timeout_s:
                 self._doubt(call, line, now)
             else:
                 self._conclude_held(line, now)
@@ -123,7 +134,7 @@ class Pairer:
     def _pair(self, call: _Call, line: _Line, now: float) -> None:
         offers = [queue[0][0] for queue in line.queues]
         offsets = [offer.repeats - offers[0].repeats for offer in offers]
-        if offsets != self._offsets.get(call, [0] * self._size):
+        if offsets != self._offsets_of(call):
             self._doubt(call, line, now)
             return
         handles = [queue.popleft()[0].handle for queue in line.queues]
@@ -139,8 +150,11 @@ class Pairer:
             self._conclude_held(line, now)
 
     def _doubt(self, call: _Call, line: _Line, now: float) -> None:
-        last_s = max(queue[-1][1] for queue in line.queues if queue)
-        _remember(self._doubts, call, _Doubt(last_s))
+        doubt = _Doubt(self._size, self._peer_timeout_s, self._offsets_of(call))
+        _remember(self._doubts, call, doubt)
+        for rank, queue in enumerate(line.queues):
+            if queue:
+                doubt.note(rank, queue[-1][0].repeats, queue[-1][1])
         while any(line.queues):
             handles = [queue.popleft()[0].handle if queue else None for queue in line.queues]
             self._fail(handles, codes.PEER_LATE)
@@ -153,13 +167,15 @@ class Pairer:
 
     def _still_in_doubt(self, call: _Call, rank: int, offer: Offer, now: float) -> bool:
         doubt = self._doubts[call]
-        in_step = doubt.rounds >= ROUNDS_IN_STEP and len(doubt.round) == self._size
-        if not in_step or any(call == other for other, _ in self._undecided.values()):
-            doubt.observe(rank, offer.repeats, self._size, now)
+        if not doubt.ends(now) or any(call == other for other, _ in self._undecided.values()):
+            doubt.note(rank, offer.repeats, now)
             return True
         del self._doubts[call]
         _remember(self._offsets, call, doubt.offsets)
         return False
+
+    def _offsets_of(self, call: _Call) -> list[int]:
+        return self._offsets.get(call) or [0] * self._size
 
     def _fail(self, handles: list[int | None], code: int) -> None:
         if any(handle is not None for handle in handles):

@@ -4,6 +4,7 @@ A rank votes once on an operation and a tally is thrown away when it closes, so 
 entry an operation can get is its first.
 """
 
+from collections import deque
 from dataclasses import dataclass, field
 
 from kvpact import codes
@@ -61,6 +62,9 @@ class Tally:
         # By rank and series, as last reported.
         self.seen = [[NO_ID] * SERIES for _ in range(size)]
         self.floors = [[NO_ID] * SERIES for _ in range(size)]
+        # For each series, the highest id that any rank had taken: lately, and a peer timeout ago.
+        self._furthest: deque[tuple[float, list[int]]] = deque()
+        self._overdue = [NO_ID] * SERIES
 
     def add(self, rank: int, vote: Vote, now: float) -> Entry | None:
         if not codes.any_yes(vote.codes):
@@ -71,7 +75,11 @@ class Tally:
             count = self.open[vote.operation] = _Count(now)
         count.votes[rank] = vote
         if len(count.votes) < self._size:
-            return None
+            overdue = vote.operation[1] <= self._overdue[vote.operation[0]]
+            if not (overdue and (code := self._obstacle(vote.operation, count, now))):
+                return None
+            del self.open[vote.operation]
+            return Entry(vote.operation, codes.whole(code))
         del self.open[vote.operation]
         votes = list(count.votes.values())
         verdict = combine(votes)
@@ -80,6 +88,11 @@ class Tally:
 
     def close_hopeless(self, now: float) -> list[Entry]:
         """Fail what a rank has skipped or is late for. One that is at work may take its time."""
+        furthest = [max(ids) for ids in zip(*self.seen, strict=True)]
+        if furthest != (self._furthest[-1][1] if self._furthest else self._overdue):
+            self._furthest.append((now, furthest))
+        while self._furthest and now - self._furthest[0][0] > self._peer_timeout_s:
+            self._overdue = self._furthest.popleft()[1]
         entries = [
             Entry(operation, codes.whole(code))
             for operation, count in self.open.items()
@@ -91,7 +104,7 @@ class Tally:
 
     def _obstacle(self, operation: Operation, count: _Count, now: float) -> int:
         series, op_id = operation
-        overdue = now - count.opened_s > self._peer_timeout_s
+        overdue = op_id <= self._overdue[series] or now - count.opened_s > self._peer_timeout_s
         for rank in range(self._size):
             if rank in count.votes:
                 continue
