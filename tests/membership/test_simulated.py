@@ -1,17 +1,19 @@
 """The shipped membership code under simulated faults, and the bugs that those must catch."""
 
+import zlib
 from dataclasses import replace
 from functools import partial
 from math import inf
 from unittest.mock import patch
 
 import pytest
+from msgspec import json, msgpack
 from planted import assert_caught
 
 from kvpact.membership import editor, fence, history, lease, silences, storemap
 from kvpact.membership.etcd import Etcd
-from kvpact.membership.registry import MAP, WAITING, Snapshot
-from simulation.membership import simulate
+from kvpact.membership.registry import MAP, NODES, WAITING, Change, Snapshot
+from simulation.membership import World, simulate
 from simulation.membership.stories import nuisance, restore, storm
 
 SEEDS_TO_CATCH_A_BUG = 150
@@ -24,6 +26,30 @@ def test_the_promises_hold_through_membership_faults(seeds):
     runs = [simulate(seed) for seed in seeds]
     assert all(run["hit"] and run["stored"] for run in runs)
     assert sum(run["maps"] for run in runs) > 2 * len(runs)
+
+
+def test_a_store_of_the_first_release_keeps_its_blocks_when_its_nodes_restart_slowly():
+    world = World(0)
+    for node in (nodes := world.living()):
+        node.alive = False
+    record = {"incarnation": "old", "lineage": "contents", "applied": 1}
+    records = {
+        NODES + n.address: json.encode(record | {"seat": n.applicant.socket_id}) for n in nodes
+    }
+    owners = [index % len(nodes) for index in range(4096)]
+    fields = {"version": 1, "nodes": [node.address for node in nodes], "owners": owners}
+    fields |= {"since": [1] * 4096, "handover": 0, "lost": []}
+    world.operator.commit(Change(put=records | {MAP: zlib.compress(msgpack.encode(fields))}))
+    for node in nodes:
+        node.applicant = node.applicant._replace(capacity_bytes=1)
+        node.fence.lease = fence.Lease(
+            inf, fence.salts_of(world.snapshot().map, node.address, "contents", True)
+        )
+        for block in world.blocks:
+            world.write(node, block, 0)
+        world.restart(node, 12 * nodes.index(node), with_blocks=True)
+    world.clock.run(70)
+    assert world.snapshot().map.era and world.everywhere(world.read)
 
 
 def around(owner, name, wrapper):

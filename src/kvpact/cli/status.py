@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
+    from kvpact.metrics.identities import Identity
     from kvpact.metrics.survey import NodeStatus, StoreStatus
 
 SECONDS = (0.05, 3600.0)
@@ -78,7 +79,7 @@ def _show_identities(arguments: argparse.Namespace) -> int:
         for i in identities
     ]
     lines = _aligned([("IDENTITY", "BLOCKS", "SIZE", "LINKS", "IDLE"), *rows], left=1)
-    parts = ["PARTS", *(i.description or "(not used since the nodes started)" for i in identities)]
+    parts = ["PARTS", *map(_parts, identities)]
     if arguments.json:
         print(json.encode({"identities": identities}).decode())
     elif identities:
@@ -88,6 +89,12 @@ def _show_identities(arguments: argparse.Namespace) -> int:
     for error in unreached:
         print(f"kvpact status: could not reach {error}", file=sys.stderr)
     return 1 if unreached else 0
+
+
+def _parts(identity: "Identity") -> str:
+    if not identity.id.strip("0"):
+        return "(written by release 0.1, which recorded none)"
+    return identity.description or "(not used since the nodes started)"
 
 
 def _aligned(rows: Sequence[Sequence[str]], left: int) -> list[str]:

@@ -4,8 +4,10 @@
     registry   the keys in etcd, as plain data
     lease      what one node may serve, and until when
     history    how a node notices that etcd was restored from a backup
+    silences   when a silent node has certainly stopped serving
     editor     when the map changes
     fence      checks each block against the lease
+    etcd       snapshots and transactions, over the calls of `client`
     rounds     a node's loop over all of these; `agent` runs it on a thread
     follower   an executor's copy of the map
     admin      what operators do

@@ -21,6 +21,7 @@ from kvpact.membership.registry import MAP, NODES, OPENED, RESTORED, WAITING, Ch
 from kvpact.membership.silences import LEASE_OVER_S
 
 MAX_ERAS = 16
+UPGRADE_S = 60.0  # for the members of a map with no era, which could not announce their restart
 
 
 class Memory(Struct, frozen=True):
@@ -59,9 +60,8 @@ def close_roll_call(snapshot: Snapshot, caller: str, waited_s: float, rng: Rando
     present = {node for node, answer in snapshot.waiting.items() if answer.caller == call}
     members = current.nodes if current else ()
     absent = [node for node in members if node not in present]
-    if not present >= snapshot.alive or (
-        (absent or snapshot.restored) and waited_s <= LEASE_OVER_S
-    ):
+    patience_s = UPGRADE_S if current and not current.era else LEASE_OVER_S
+    if not present >= snapshot.alive or ((absent or snapshot.restored) and waited_s <= patience_s):
         return None
     witnesses = [node for node in members if node in present and snapshot.waiting[node].remembers]
     expect = snapshot.unchanged(MAP, RESTORED, NODES + caller)

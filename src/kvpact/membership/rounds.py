@@ -31,7 +31,7 @@ class Rounds:
         self._etcd, self._keeper, self._address = etcd, keeper, address
         self._clock, self._enforce = clock, enforce
         self._kept_s = -inf
-        self._least_gap_s = 0.0
+        self._crowd_gap_s = 0.0
 
     def run_one(self) -> float:
         """Returns how long to wait until the next."""
@@ -39,7 +39,9 @@ class Rounds:
             busy = self._round()
         except EtcdError as error:
             self.trouble, busy = str(error), self._clock() < self._keeper.lease.until_s
-        return max(BUSY_GAP_S if busy else IDLE_GAP_S, self._least_gap_s)
+        at_risk = self.trouble and self._clock() < self._keeper.lease.until_s
+        hurry = 4 if at_risk or self._keeper.reads_all else 1
+        return max(BUSY_GAP_S if busy else IDLE_GAP_S, self._crowd_gap_s / hurry)
 
     def _round(self) -> bool:
         keeper, asked_s = self._keeper, self._clock()
@@ -47,8 +49,7 @@ class Rounds:
         change = keeper.observe(snapshot, asked_s, self._clock())
         self.trouble = keeper.obstacle
         self._enforce(snapshot)
-        crowd_gap_s = min(snapshot.alive_count / ROUNDS_A_SECOND, MAX_GAP_S)
-        self._least_gap_s = crowd_gap_s / 4 if keeper.reads_all else crowd_gap_s
+        self._crowd_gap_s = min(snapshot.alive_count / ROUNDS_A_SECOND, MAX_GAP_S)
         if keeper.registered and asked_s - self._kept_s >= IDLE_GAP_S:
             self._etcd.keep_alive()
             self._kept_s = asked_s
