@@ -1,10 +1,18 @@
-"""Replays chains of blocks against independent nodes, each with its own eviction policy."""
+"""Replays chains against independent nodes: the real index, or a rival policy in its place."""
 
 import hashlib
 import json
+from array import array
 from functools import cache
+from itertools import count
+
+from kvpact.store.index import Index
+from kvpact.wire.store_messages import Offload
 
 BLOCK_BYTES = 1 << 24
+RUN_BLOCKS = 256
+
+_tags = count()
 
 
 def read_trace(path):
@@ -19,45 +27,99 @@ def new_blocks_per_s(requests):
     return len(distinct) / (requests[-1][0] - requests[0][0])
 
 
+def overlay(requests, copies):
+    """More users: copies of the trace, shifted in time, that share only the system prompt."""
+    span_s = requests[-1][0] - requests[0][0]
+    names = 1 + max(max(chain) for _, chain in requests)
+    return sorted(
+        ((at_s + copy * span_s / copies) % span_s, [name and name + copy * names for name in chain])
+        for copy in range(copies)
+        for at_s, chain in requests
+    )
+
+
 @cache
 def block_id(name):
     return hashlib.blake2b(repr(name).encode(), digest_size=16).digest()
 
 
-class Node:
+class RealNode:
+    def __init__(self, capacity_blocks):
+        self.index = Index(capacity_blocks * BLOCK_BYTES)
+        self.blocks = self.index.published.segments
+
+    def walk(self, blocks):
+        reach = self.index.walk(blocks, self.index.order, False, 0)
+        return reach.held, reach.forks
+
+    def reload(self, blocks):
+        self.index.published.touch(blocks, 0)
+
+    def offload(self, blocks):
+        index, offload = self.index, Offload(next(_tags).to_bytes(16), b"g", len(blocks), 1, BLOCK_BYTES)
+        arrival = index.stage(index.begin(offload, 0), list(range(len(blocks))), blocks, 0, 0)
+        index.settle(offload.tag, index.staged(arrival, array("Q", [0] * len(blocks))))
+
+
+class RivalNode:
+    """A policy that is told of one block at a time."""
+
     def __init__(self, make_policy, capacity_blocks):
         self.policy = make_policy(capacity_blocks * BLOCK_BYTES)
         self.capacity_blocks = capacity_blocks
         self.blocks = set()
+        self.next_ids = {}
 
-    def write(self, block, position, count):
-        if block not in self.blocks and len(self.blocks) >= self.capacity_blocks:
-            self.blocks.remove(self.policy.evict())
-        self.blocks.add(block)
-        self.policy.add(block, BLOCK_BYTES, position, count)
+    def walk(self, blocks):
+        held = [*(block in self.blocks for block in blocks), False].index(False)
+        self.reload(blocks[:held])
+        if 0 < held < len(blocks):
+            self.next_ids.setdefault(blocks[held - 1], set()).add(blocks[held])
+        return held, [n + 1 for n in range(held) if len(self.next_ids.get(blocks[n], ())) > 1]
+
+    def reload(self, blocks):
+        for block in reversed(blocks):
+            self.policy.touch(block)
+
+    def offload(self, blocks):
+        for position, block in reversed(list(enumerate(blocks))):
+            if block not in self.blocks and len(self.blocks) >= self.capacity_blocks:
+                self.blocks.remove(victim := self.policy.evict())
+                self.next_ids.pop(victim, None)
+            self.blocks.add(block)
+            self.policy.add(block, BLOCK_BYTES, position, len(blocks))
 
 
-def prefix_hit_ratio(chains, make_policy, capacity_blocks, node_count=1, reload_all=False):
-    """Each request reloads its stored prefix and offloads the rest, instantly.
+def plain_hits(chain, nodes):
+    """Each block has a node of its own. Reloads the stored prefix and offloads the rest."""
+    blocks = [(block, nodes[int.from_bytes(block[:8]) % len(nodes)]) for block in map(block_id, chain)]
+    prefix = [*(block in node.blocks for block, node in blocks), False].index(False)
+    for action, part in (("reload", blocks[:prefix]), ("offload", blocks[prefix:])):
+        batches = {}
+        for block, node in part:
+            batches.setdefault(node, []).append(block)
+        for node, batch in batches.items():
+            getattr(node, action)(batch)
+    return prefix
 
-    With `reload_all` it reloads without a lookup, so blocks behind a gap are touched too.
-    """
-    nodes = [Node(make_policy, round(capacity_blocks / node_count)) for _ in range(node_count)]
-    homes = {}
-    hits = asked = 0
-    for chain in chains:
-        for name in chain:
-            if name not in homes:
-                block = block_id(name)
-                homes[name] = block, nodes[int.from_bytes(block[:8]) % node_count]
-        placed = [homes[name] for name in chain]
-        held = [block in node.blocks for block, node in placed]
-        prefix = [*held, False].index(False)
-        for index, (block, node) in enumerate(placed):
-            if index < prefix or (reload_all and held[index]):
-                node.policy.touch(block)
-        for position, (block, node) in enumerate(placed[prefix:]):
-            node.write(block, position, len(placed) - prefix)
-        hits += prefix
-        asked += len(placed)
-    return hits / asked
+
+def placed_hits(chain, nodes):
+    """The same with runs that start at a fork, each with one home."""
+    hits, at = 0, 0
+    while at < len(chain):
+        place = block_id(chain[at])[:4]
+        node = nodes[int.from_bytes(place) % len(nodes)]
+        blocks = [place + name.to_bytes(12, signed=True) for name in chain[at:][: RUN_BLOCKS + 1]]
+        held, forks = node.walk(blocks) if hits == at else (0, [])
+        held = min(held, RUN_BLOCKS)
+        hits += held
+        if held not in forks and (rest := blocks[held:RUN_BLOCKS]):
+            node.offload(rest)
+            held += len(rest)
+        at += held
+    return hits
+
+
+def prefix_hit_ratio(chains, make_node, capacity_blocks, node_count=1, hits=placed_hits):
+    nodes = [make_node(round(capacity_blocks / node_count)) for _ in range(node_count)]
+    return sum(hits(chain, nodes) for chain in chains) / sum(map(len, chains))

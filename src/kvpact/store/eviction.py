@@ -11,7 +11,7 @@ often and as lately; lifetimes never fall with the tier; and of blocks used toge
 ones are queued first.
 
 Whatever has been learned, a new block is spared until a tenth of the capacity has been written
-after it.
+after it: published after it, or staged after it and not aborted.
 
 The clock is the count of bytes published. A turnover is one capacity of it.
 """
@@ -61,6 +61,7 @@ class Policy:
         self._step_bytes = max(1, capacity_bytes // STEPS_PER_TURNOVER)
         self._plan_every_bytes = max(1, capacity_bytes // PLANS_PER_TURNOVER)
         self._clock = 0
+        self.taken_bytes = 0  # by staged writes, less those that were never published
         self.held_bytes = 0
         self.held_segments = 0
         # The parts of a segment that was split share its turn, in the order of their chain.
@@ -109,7 +110,7 @@ class Policy:
             self._entered[segment.tier] += size
         self.held_segments += len(segments)
         for segment in reversed(segments):
-            segment.kept_until = self._clock + self._floor_bytes
+            segment.published_at, segment.taken_at = self._clock, self.taken_bytes
             self._enqueue(segment)
         for segment in reversed(earlier):
             self._dequeue(segment)
@@ -147,29 +148,34 @@ class Policy:
         ):
             self._ghost_room_bytes += GHOST_COST_BYTES + len(ghosts.popitem(False)[1].last_bytes)
 
-    def victim(self) -> Segment | None:
-        """The segment whose tail should go next. None if all are too new."""
+    def victim(self, incoming_bytes: int = 0) -> Segment | None:
+        """The segment whose tail should make room for a write. None if all are too new."""
+        published_by = self._clock - self._floor_bytes
+        taken_by = self.taken_bytes + incoming_bytes - self._floor_bytes
+
+        def may_go(segment: Segment) -> bool:
+            return segment.published_at <= published_by or segment.taken_at <= taken_by
+
         spared = self._queues[_SPARED]
-        if spared and (oldest := next(iter(spared.values()))[-1]).kept_until <= self._clock:
+        if spared and may_go(oldest := next(iter(spared.values()))[-1]):
             return oldest
         while queue := self._soonest_queue():
             turn, parts = next(iter(queue.items()))
-            if parts[-1].kept_until <= self._clock:
+            if may_go(parts[-1]):
                 return parts[-1]
             spared[turn] = queue.pop(turn)
             for part in parts:
                 part.queue = _SPARED
         return None
 
-    def last_resort(self, incoming_bytes: int) -> Segment | None:
-        """When there is no victim: the oldest new segment, if the write that needs its space
-        completes the tenth, or if one offload alone has filled much of the node. Otherwise staged
-        writes fill the node, and their verdicts will move the clock on."""
+    def last_resort(self) -> Segment | None:
+        """When there is no victim. If new blocks hold half of the node, one offload alone brought
+        most of them, and its blocks count as written after one another. Otherwise staged writes
+        fill the node, and their verdicts will make room or move the clock on."""
+        if self.held_bytes <= self._capacity_bytes // 2:
+            return None
         lasts = (parts[-1] for parts in self._queues[_SPARED].values())
-        if self.held_bytes > self._capacity_bytes // 2:
-            return min(lasts, key=lambda segment: segment.kept_until)
-        oldest = next(lasts, None)
-        return oldest if oldest and oldest.kept_until <= self._clock + incoming_bytes else None
+        return min(lasts, key=lambda segment: segment.published_at)
 
     def _enqueue(self, segment: Segment) -> None:
         self._turns += 1

@@ -390,6 +390,7 @@ class Index:
         writes = Writes(tag, positions[:count], blocks[:count], starts, sums, origin.ranks)
         staging.writes.update(dict.fromkeys(writes.positions, writes))
         self._open_positions += count
+        self.published.policy.taken_bytes += count * footprint(origin.size)
         self.stats.staged_writes += count
         self.stats.staged_bytes += count * origin.size
         return writes
@@ -431,6 +432,7 @@ class Index:
     def _free(self, staging: Staging, writes: Writes) -> None:
         if not writes.arriving:
             self.arena.give(writes.starts, staging.origin.size)
+            self.published.policy.taken_bytes -= len(writes.starts) * footprint(staging.origin.size)
 
     def _complete(self, staging: Staging, writes: Writes) -> int:
         in_doubt = self._in_doubt

@@ -157,7 +157,7 @@ class Published:
 
     def evict(self, incoming_bytes: int, clock_s: float) -> bool:
         """One step towards room for so many bytes. False if nothing may go."""
-        victim = self.policy.victim() or self.policy.last_resort(incoming_bytes)
+        victim = self.policy.victim(incoming_bytes) or self.policy.last_resort()
         if victim:
             self._evict_tail(victim, incoming_bytes - self._arena.free_bytes, clock_s)
         return victim is not None

@@ -52,7 +52,8 @@ class Segment(Struct, eq=False, gc=False):
     queue: int = 0
     turn: int = 0  # its key in that queue
     used_at: int = 0
-    kept_until: int = 0
+    published_at: int = 0
+    taken_at: int = 0
     walked: bool = False  # a walk has counted as a use, so the reload that follows must not
 
     @property
