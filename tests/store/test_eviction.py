@@ -135,13 +135,13 @@ def test_a_new_block_stays_until_a_tenth_of_the_capacity_has_been_written_after_
         prefix = [*held(node.index, chain), False].index(False)
         node.reload(chain[:prefix])
         node.offload(chain[prefix:])
-        assert all(held(node.index, list(new)))
         written += len(chain) - prefix
         for block in chain[prefix:]:
             new[block] = written
             new.move_to_end(block)
         while new and written - next(iter(new.values())) > 1600 * FLOOR_SHARE:
             new.popitem(last=False)
+        assert all(held(node.index, list(new)))
     assert written > 10 * 1600
 
 
@@ -184,7 +184,8 @@ def test_a_run_is_evicted_from_its_tail(walks):
         store(index, run_of(rng, 10), SIZE)
     for _ in range(100):
         store(index, run_of(rng, 7), SIZE)
-        assert (found := held(index, chain)) == sorted(found, reverse=True)
+        found = held(index, chain)
+        assert found == sorted(found, reverse=True)
         lengths.add(sum(found))
     assert len(lengths) > 10 and 0 in lengths
 

@@ -250,15 +250,26 @@ def test_a_silent_incomplete_write_gives_way_when_its_space_is_needed():
 
 
 def test_a_complete_write_outlasts_a_long_offload_and_a_broken_link_on_a_crowded_node():
-    index = Index(GRAIN_BYTES)
+    index = Index(20 * GRAIN_BYTES)
     tag, verdict = complete(index, BLOCKS[:1])
+    crowd, _ = complete(index, run_of(random.Random(0), 19))
     for now in range(60 + 13):
+        index.hold(crowd, now)
         if now < 60:
             assert index.hold(tag, now) == codes.STAGED
         index.expire(now)
         assert complete(index, BLOCKS[1:2], now=now)[1] == bytes([codes.STORE_FULL])
     index.settle(tag, verdict)
     assert held(index, BLOCKS[:1]) == [True]
+
+
+@pytest.mark.parametrize("offloads", [1, 20])
+def test_a_node_full_of_writes_whose_replica_died_takes_offloads_within_10_s(offloads):
+    rng, index = random.Random(0), Index(20 * GRAIN_BYTES)
+    for _ in range(offloads):
+        complete(index, run_of(rng, 20 // offloads))
+    assert complete(index, BLOCKS[:1], now=3)[1] == bytes([codes.STORE_FULL])
+    assert complete(index, BLOCKS[:1], now=8)[1] == bytes([codes.STORED])
 
 
 def test_blocks_written_before_another_server_answered_are_dropped_and_later_ones_kept():

@@ -1,14 +1,12 @@
-"""Chooses which blocks a full node drops: an LRU that learns whom to give a head start.
+"""Chooses which blocks a full node drops: those that promise the fewest hits for their room.
 
 Blocks are sorted into tiers by how often the node has seen them, counting sightings from before an
-eviction. Each tier is an LRU queue with a lifetime, and the victim is the segment whose last use
-plus its tier's lifetime comes first. With equal lifetimes that is plain LRU, which is how a node
-starts. The node counts at what age each tier's blocks are wanted again, evicted ones included, and
-twice a turnover shares its capacity out where it would have earned the most hits.
+eviction. The node counts at what age each tier's blocks are wanted again, evicted ones included.
+From that it works out what a block of each tier and age is worth, and evicts the least worthy
+first, and of equals the one unused for longest. So it starts as plain LRU.
 
-A chain goes from its tail. A block is wanted whenever its successor is, so it was seen at least as
-often and as lately; lifetimes never fall with the tier; and of blocks used together, the later
-ones are queued first.
+A chain goes from its tail. A block is wanted whenever its successor is, so its tier is no lower;
+worth never falls with the tier; and of blocks used together, the later ones are queued first.
 
 Whatever has been learned, a new block is spared until a tenth of the capacity has been written
 after it: published after it, or staged after it and not aborted.
@@ -16,7 +14,10 @@ after it: published after it, or staged after it and not aborted.
 The clock is the count of bytes published. A turnover is one capacity of it.
 """
 
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
+from collections.abc import Iterator
+from heapq import merge
+from operator import attrgetter
 from typing import NamedTuple
 
 from kvpact.identity import ID_BYTES
@@ -25,18 +26,23 @@ from kvpact.store.segment import Segment, common_length
 TIERS = 5
 FLOOR_SHARE = 0.1
 HORIZON_TURNOVERS = 8
-"""The greatest age at which reuse is counted, and so the longest lifetime."""
+"""The greatest age at which reuse is counted. An older block is worth nothing."""
 STEPS_PER_TURNOVER = 4
 PLANS_PER_TURNOVER = 2
-HALF_LIFE_TURNOVERS = 6
+HALF_LIFE_TURNOVERS = 5
 HALF_LIFE_SEGMENTS = 600
 """Old traffic counts half after both have been written, so a small node still has a fair sample."""
+LEAST_WAITING_SHARE = 0.5  # so that a few late returns do not look like a certainty
 GHOST_TURNOVERS = 7
 GHOST_COST_BYTES = 500  # of the node's own memory, and one more for each of its blocks
 
 _STEPS = HORIZON_TURNOVERS * STEPS_PER_TURNOVER
 _NEXT_TIER = (*range(1, TIERS), TIERS - 1)
-_SPARED = TIERS  # the queue of victims that are still too new
+_turn = attrgetter("turn")
+
+_Cohort = OrderedDict[int, list[Segment]]
+"""One tier's segments that were last used in one step, by turn. The parts of a segment that was
+split share its turn, in the order of their chain."""
 
 
 class _Ghost(NamedTuple):
@@ -64,18 +70,18 @@ class Policy:
         self.taken_bytes = 0  # by staged writes, less those that were never published
         self.held_bytes = 0
         self.held_segments = 0
-        # The parts of a segment that was split share its turn, in the order of their chain.
-        self._queues = [OrderedDict[int, list[Segment]]() for _ in range(TIERS + 1)]
+        self._cohorts = defaultdict[tuple[int, int], _Cohort](OrderedDict)  # by step and tier
+        self._ranking: list[list[tuple[int, int]]] = []
+        self._ranked_step = -1
         self._turns = 0
         self._ghosts: OrderedDict[bytes, _Ghost] = OrderedDict()
         self._ghost_room_bytes = ghost_memory_bytes  # what is left of it
 
-        # Decaying sums of bytes: written, entering each tier, and wanted again at each age.
-        self._written = 0.0
+        # Decaying sums of bytes: entering each tier, and wanted again at each age.
         self._entered = [0.0] * TIERS
         self._reused = [[0.0] * _STEPS for _ in range(TIERS)]
         self._planned_at = 0
-        self._lifetimes = [0] * TIERS
+        self._worths = [[0.0] * (_STEPS + 1) for _ in range(TIERS)]
 
     def remembers(self, block: bytes) -> bool:
         return block in self._ghosts
@@ -128,7 +134,7 @@ class Policy:
             self._enqueue(segment)
 
     def split(self, head: Segment, tail: Segment) -> None:
-        parts = self._queues[head.queue][head.turn]
+        parts = self._cohorts[self._key(head)][head.turn]
         parts.insert(parts.index(head) + 1, tail)
         self.held_segments += 1
 
@@ -150,23 +156,18 @@ class Policy:
 
     def victim(self, incoming_bytes: int = 0) -> Segment | None:
         """The segment whose tail should make room for a write. None if all are too new."""
-        published_by = self._clock - self._floor_bytes
-        taken_by = self.taken_bytes + incoming_bytes - self._floor_bytes
+        long_ago = self._clock - self._floor_bytes
+        taken_long_ago = self.taken_bytes + incoming_bytes - self._floor_bytes
 
         def may_go(segment: Segment) -> bool:
-            return segment.published_at <= published_by or segment.taken_at <= taken_by
+            return segment.published_at <= long_ago or segment.taken_at <= taken_long_ago
 
-        spared = self._queues[_SPARED]
-        if spared and may_go(oldest := next(iter(spared.values()))[-1]):
-            return oldest
-        while queue := self._soonest_queue():
-            turn, parts = next(iter(queue.items()))
-            if may_go(parts[-1]):
-                return parts[-1]
-            spared[turn] = queue.pop(turn)
-            for part in parts:
-                part.queue = _SPARED
-        return None
+        # Blocks that were just matched are about to be reloaded, so they go only if they must.
+        for equals in self._ranked():
+            for oldest in sorted([next(iter(c.values()))[-1] for c in equals], key=_turn):
+                if oldest.used_at <= long_ago or (not oldest.tier and may_go(oldest)):
+                    return oldest
+        return next(filter(may_go, self._tails()), None)
 
     def last_resort(self) -> Segment | None:
         """When there is no victim. If new blocks hold half of the node, one offload alone brought
@@ -174,106 +175,75 @@ class Policy:
         fill the node, and their verdicts will make room or move the clock on."""
         if self.held_bytes <= self._capacity_bytes // 2:
             return None
-        lasts = (parts[-1] for parts in self._queues[_SPARED].values())
-        return min(lasts, key=lambda segment: segment.published_at)
+        return min(self._tails(), key=lambda segment: (segment.published_at, segment.turn))
+
+    def _tails(self) -> Iterator[Segment]:
+        for equals in self._ranked():
+            yield from merge(*[(parts[-1] for parts in c.values()) for c in equals], key=_turn)
+
+    def _ranked(self) -> Iterator[list[_Cohort]]:
+        """The cohorts, the least worthy first. Those of one worth and one step come together."""
+        now, cohorts = self._clock // self._step_bytes, self._cohorts
+        if self._ranked_step != now:
+            ranks = defaultdict(list)
+            for step, tier in sorted({*cohorts, *((now, tier) for tier in range(TIERS))}):
+                ranks[self._worths[tier][min(now - step, _STEPS)], step].append((step, tier))
+            self._ranking, self._ranked_step = [ranks[rank] for rank in sorted(ranks)], now
+        for keys in self._ranking:
+            if equals := [cohorts[key] for key in keys if key in cohorts]:
+                yield equals
+
+    def _key(self, segment: Segment) -> tuple[int, int]:
+        return segment.used_at // self._step_bytes, segment.tier
 
     def _enqueue(self, segment: Segment) -> None:
         self._turns += 1
-        segment.queue, segment.turn, segment.used_at = segment.tier, self._turns, self._clock
-        self._queues[segment.tier][self._turns] = [segment]
+        segment.turn, segment.used_at = self._turns, self._clock
+        self._cohorts[self._key(segment)][self._turns] = [segment]
 
     def _dequeue(self, segment: Segment) -> None:
-        queue = self._queues[segment.queue]
-        parts = queue[segment.turn]
-        if len(parts) == 1:
-            del queue[segment.turn]
-        else:
+        cohort = self._cohorts[key := self._key(segment)]
+        if len(parts := cohort[segment.turn]) > 1:
             parts.remove(segment)
+        elif len(cohort) > 1:
+            del cohort[segment.turn]
+        else:
+            del self._cohorts[key]
 
     def _count_reuse(self, tier: int, used_at: int, size: int) -> int:
         """Records that blocks were wanted again, and returns their new tier."""
-        step = (self._clock - used_at) // self._step_bytes
-        if step < _STEPS:
-            self._reused[tier][step] += size
+        age = self._clock // self._step_bytes - used_at // self._step_bytes
+        if age < _STEPS:
+            self._reused[tier][age] += size
         return _NEXT_TIER[tier]
 
-    def _soonest_queue(self) -> OrderedDict[int, list[Segment]] | None:
-        soonest, soonest_due = None, 0
-        for queue, lifetime in zip(self._queues, self._lifetimes, strict=False):
-            if queue:
-                due = queue[next(iter(queue))][0].used_at + lifetime
-                if soonest is None or due < soonest_due:
-                    soonest, soonest_due = queue, due
-        return soonest
-
     def _plan(self) -> None:
-        self._written += self._clock - self._planned_at
-        self._planned_at = self._clock
-        # What is held, not the capacity: staged writes take a share of that.
-        room = self._written * self.held_bytes / self._step_bytes
-        steps = _rising_lifetimes(room, self._entered, self._reused)
-        self._lifetimes = [int(step * self._step_bytes) for step in steps]
+        self._planned_at, self._ranked_step = self._clock, -1
+        least = [0.0] * (_STEPS + 1)
+        for tier in range(TIERS):
+            worths = _worths(self._entered[tier], self._reused[tier])
+            least = self._worths[tier] = list(map(max, worths, least))
 
         half_life = HALF_LIFE_TURNOVERS + HALF_LIFE_SEGMENTS / self.held_segments
         decay = 0.5 ** (1 / (half_life * PLANS_PER_TURNOVER))
-        self._written *= decay
         self._entered = [size * decay for size in self._entered]
         self._reused = [[size * decay for size in ages] for ages in self._reused]
 
 
-class _Extension(NamedTuple):
-    """Keeping a tier's blocks some steps longer: the bytes hit, and the byte-steps of room used."""
-
-    hits: float
-    room: float
-    steps: int
-
-
-def _extensions(entered: float, reused: list[float]) -> list[_Extension]:
-    """A tier's successive extensions, each paying less than the last.
+def _worths(entered: float, reused: list[float]) -> list[float]:
+    """For each age, the hits that keeping a tier's blocks one step longer earns for its room.
 
     A lean step is merged with a richer one after it, since a block must live through the first to
-    reach the second: a chat is seldom resumed within seconds, and often within minutes.
+    reach the second: a chat is seldom resumed within seconds, and often within minutes. So worth
+    never rises with age, and nodes that hold parts of one chain keep or evict them alike.
     """
-    extensions: list[_Extension] = []
+    stays: list[tuple[float, float, int]] = []  # hits, room and steps; each pays less than the last
     waiting = entered
     for hits in reused:
-        room, steps = max(waiting - hits / 2, 1.0), 1
+        room, steps = max(waiting - hits / 2, entered * LEAST_WAITING_SHARE, 1.0), 1
         waiting -= hits
-        while extensions and extensions[-1].hits * room <= hits * extensions[-1].room:
-            lean = extensions.pop()
-            hits, room, steps = hits + lean.hits, room + lean.room, steps + lean.steps
-        extensions.append(_Extension(hits, room, steps))
-    return extensions
-
-
-def _share_out(room: float, entered: list[float], reused: list[list[float]]) -> list[float]:
-    """Each tier's lifetime in steps, from buying the best-paying extensions until room runs out."""
-    offers = [
-        (tier, extension)
-        for tier in range(len(entered))
-        for extension in _extensions(entered[tier], reused[tier])
-        if extension.hits
-    ]
-    offers.sort(key=lambda offer: offer[1].room / offer[1].hits)
-    lifetimes = [0.0] * len(entered)
-    for tier, extension in offers:
-        lifetimes[tier] += extension.steps * min(1.0, room / extension.room)
-        room -= extension.room
-        if room <= 0:
-            break
-    return lifetimes
-
-
-def _rising_lifetimes(room: float, entered: list[float], reused: list[list[float]]) -> list[float]:
-    """Shares the room out, treating a tier as one with the next wherever it would outlive it."""
-    lifetimes = _share_out(room, entered, reused)
-    for low in range(len(entered) - 1):
-        if lifetimes[low] > lifetimes[low + 1]:
-            entered, reused = entered.copy(), reused.copy()
-            entered[low] += entered.pop(low + 1)
-            reused[low] = [a + b for a, b in zip(reused[low], reused.pop(low + 1), strict=True)]
-            lifetimes = _rising_lifetimes(room, entered, reused)
-            lifetimes.insert(low, lifetimes[low])
-            break
-    return lifetimes
+        while stays and stays[-1][0] * room <= hits * stays[-1][1]:
+            lean_hits, lean_room, lean_steps = stays.pop()
+            hits, room, steps = hits + lean_hits, room + lean_room, steps + lean_steps
+        stays.append((hits, room, steps))
+    return [hits / room for hits, room, steps in stays for _ in range(steps)] + [0.0]

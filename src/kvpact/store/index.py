@@ -5,7 +5,8 @@ by when they became complete. A complete write hides all earlier ones until its 
 publishing or expiring it drops them, and aborting it uncovers them. So a reader never gets a
 write that a later `stored` one replaced, even if that verdict never arrives.
 
-A complete write may have been agreed `stored`, so nothing but EXPIRY_S of silence ends it early.
+A complete write may have been agreed `stored`, so it is kept through EXPIRY_S of silence. Only on
+a node that is full of such writes are the oldest evicted sooner, as they would be if published.
 Persistence shows a write exactly while that write is published and nothing hides it.
 
 Every call takes a batch of blocks. When they are all in the same state, which is the usual case,
@@ -29,6 +30,7 @@ from kvpact.wire.store_messages import NodeStats, Offload, Reach, first_stamp
 
 EXPIRY_S = 15.0  # outlasts the gap between two holds, a link broken for 10 s, and dialling again
 CROWDED_EXPIRY_S = 2.0  # for an offload with no complete write, when its space is needed
+ORPHANED_S = 7.0  # for complete writes that fill the node, which must store again within 10 s
 CROWDED_SCAN_GAP_S = 0.1
 MAX_TOMBSTONES = 1 << 16
 MAX_RETIRED = 1 << 16
@@ -399,28 +401,34 @@ class Index:
         """How many of the blocks now fit."""
         arena, published = self.arena, self.published
         if arena.free_bytes + published.policy.held_bytes < count * block_bytes:
-            self._clear_abandoned(now)
+            self._clear_abandoned(count * block_bytes, now)
             count = min(count, (arena.free_bytes + published.policy.held_bytes) // block_bytes)
-        while arena.free_bytes < count * block_bytes:
-            if not (
-                published.evict(count * block_bytes, self.clock_s) or self._clear_abandoned(now)
-            ):
+        while arena.free_bytes < (wanted := count * block_bytes):
+            if not (published.evict(wanted, self.clock_s) or self._clear_abandoned(wanted, now)):
                 break
         return min(count, arena.free_bytes // block_bytes)
 
-    def _clear_abandoned(self, now: float) -> bool:
-        """End the silent offloads that cannot have been agreed `stored` here. True if any was."""
+    def _clear_abandoned(self, wanted_bytes: int, now: float) -> bool:
+        """Nothing published can make room, so end silent offloads. True if any was."""
         if now - self._scanned_s < CROWDED_SCAN_GAP_S:
             return False
-        self._scanned_s, silent = now, []
+        self._scanned_s, doomed, orphans = now, [], []
         for staging in self._stagings.values():
             if now - staging.heard_s < CROWDED_EXPIRY_S:
                 break
             if not staging.any_complete:
-                silent.append(staging)
-        for staging in silent:
+                doomed.append(staging)
+            elif now - staging.heard_s >= ORPHANED_S:
+                orphans.append(staging)
+        # With half of the node written after it, even a stored block may be evicted.
+        written_bytes = wanted_bytes
+        for orphan in sorted(orphans, key=lambda orphan: -orphan.progress_s):
+            written_bytes += len(orphan.writes) * footprint(orphan.origin.size)
+            if written_bytes > self.arena.capacity_bytes // 2:
+                doomed.append(orphan)
+        for staging in doomed:
             self._abandon(staging)
-        return bool(silent)
+        return bool(doomed)
 
     def _let_go(self, arrival: Arrival, at: int) -> Writes:
         writes = arrival.staging.writes[arrival.positions[at]]

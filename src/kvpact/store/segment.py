@@ -49,8 +49,7 @@ class Segment(Struct, eq=False, gc=False):
 
     # The eviction policy's own.
     tier: int = 0
-    queue: int = 0
-    turn: int = 0  # its key in that queue
+    turn: int = 0  # rises with each use of any segment
     used_at: int = 0
     published_at: int = 0
     taken_at: int = 0

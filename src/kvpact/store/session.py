@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING
 from msgspec import Struct, msgpack
 
 from kvpact import codes, crashpoints
-from kvpact.sizes import Extent
 from kvpact.store.arena import Numbers
 from kvpact.store.identities import Use
 from kvpact.store.index import NOT_SERVED, Arrival
@@ -37,7 +36,7 @@ from kvpact.wire.store_messages import (
     Walk,
     Working,
 )
-from kvpact.wire.transfer import DISCARD, ZERO_COPY_BYTES, Payload
+from kvpact.wire.transfer import DISCARD, ZERO_COPY_BYTES, Extents, Payload, pack_spans
 
 if TYPE_CHECKING:
     from kvpact.store.node import Node
@@ -262,7 +261,7 @@ class Session:
         staging, answer, arrival = self._begin(put), Answer(put.id), None
         if isinstance(staging, int):
             answer.codes, answer.stamps = bytes([staging]) * count, [0] * count * put.if_absent
-            extents = [(DISCARD, slice_bytes)] * count
+            extents: Extents = [(DISCARD, slice_bytes)] * count
         else:
             names, now, claimed = self._names_to_write(put.blocks), node.loop.now, None
             if put.if_absent:
@@ -271,12 +270,19 @@ class Session:
             extents = self._targets(arrival, part)
         node.receiving[self] = node.loop.now
         arrived = partial(self._arrived, answer, arrival, sums, slice_bytes)
-        return Payload(node.region, extents, slice_bytes, sums, 0, arrived)
+        return Payload(node.region, extents, slice_bytes, sums, False, arrived)
 
-    def _targets(self, arrival: Arrival, part: Part) -> list[Extent]:
+    def _extents(self, starts: Numbers, part: Part) -> Extents:
+        arena = self._index.arena
+        if arena.scattered:
+            return arena.slices(starts, part.offset, part.slice_bytes)
+        # The arena as a pool with a slot at every byte, which leaves the arithmetic to the pump.
+        return pack_spans([(part.offset, part.slice_bytes, 1)]), starts
+
+    def _targets(self, arrival: Arrival, part: Part) -> Extents:
         slices, size = self._index.arena.slices, part.slice_bytes
         if len(arrival.starts) == len(arrival.outcome):
-            return slices(arrival.starts, part.offset, size)
+            return self._extents(arrival.starts, part)
         starts, extents = iter(arrival.starts), []
         for code in arrival.outcome:
             if code == codes.STAGED:
@@ -333,14 +339,14 @@ class Session:
                 return None
             starts += segment.starts[start:stop]
             sums += segment.sums[start * ranks + rank : stop * ranks : ranks]
-        extents = index.arena.slices(starts, part.offset, size)
+        extents = self._extents(starts, part)
         if size >= ZERO_COPY_BYTES:
             if request_id in self._unreleased:
                 self.link.close("two requests with one id")
                 return None
-            loan = index.published.lend(stretches)
-            self._unreleased[request_id] = _Unreleased(loan, len(extents), self._node.loop.now)
-            self._unreleased_extents += len(extents)
+            loan, count = index.published.lend(stretches), max(len(starts), len(extents))
+            self._unreleased[request_id] = _Unreleased(loan, count, self._node.loop.now)
+            self._unreleased_extents += count
         index.stats.slices_out += len(starts)
         index.stats.bytes_out += len(starts) * size
         return Payload(self._node.region, extents, size, sums)

@@ -94,7 +94,6 @@ class Get(Tagged, tag=2):
     blocks: Blocks
     patient: bool  # wait a little for the verdict on a write that hides a block
     counts: bool = False  # one rank of a replica sets this, and its reload counts as a use
-    held: Annotated[Stamps, Meta(max_length=MAX_BATCH_BLOCKS)] = []  # a hit on these has no slice
 
 
 class Settle(Tagged, tag=3):
@@ -228,7 +227,6 @@ class Answer(Tagged, tag=10):
     id: int
     codes: bytes = b""
     stamps: Stamps = []
-    hot: frozenset[int] = frozenset()  # stamps of the frame's slices that are worth a copy
 
 
 class NodeStats(Struct, tag=11, array_like=True):
