@@ -101,8 +101,8 @@ need the fork state to be read and written back atomically, at two more round tr
 the same random walks and compares their answers. Whether a block is a fork point lies in the block's
 hash, and is carried over when a racing writer publishes the block again.
 
-Valkey cannot evict a run from its tail. A walk renews every block that it passes, so a prefix is never
-older than what follows it, but the sampled LRU still takes blocks from the middle.
+Valkey cannot evict a run from its tail. A walk renews every block that it passes, but the sampled LRU
+still takes blocks from the middle.
 
 ## The client
 

@@ -99,7 +99,7 @@ def namespace(storage: HiCacheStorageConfig, host: Any) -> Namespace:
 
 def describe_device(pool: Any) -> str:
     """The hardware and the device's pool, whose layout a page keeps when it goes to the host."""
-    module = torch.get_device_module(torch.device(pool.device))
+    module = torch.get_device_module(argument("device"))
     name = module.get_device_name() if hasattr(module, "get_device_name") else module.__name__
     return _digest(device=name, pool=_describe_pool(pool))
 
