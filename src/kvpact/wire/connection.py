@@ -14,18 +14,18 @@ import sys
 import termios
 from array import array
 from collections import deque
-from select import EPOLLERR, EPOLLHUP, EPOLLIN
+from select import EPOLLIN
 
 from msgspec import DecodeError
 
 from kvpact.wire._pump import Transfer, gather, scatter
-from kvpact.wire.links import Handler
-from kvpact.wire.links import ProtocolError as ProtocolError
+from kvpact.wire.links import Handler, ProtocolError
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload, sending_bytes
 
 PREFIX = struct.Struct("<III")  # bytes of message, slices, bytes a slice
+PREFIX_BYTES = PREFIX.size
 SUMS_FOLLOW = 1 << 31  # added to the number of slices
 MAX_SLICES = 1024
 MAX_QUEUED_BYTES = 32 << 20
@@ -35,12 +35,17 @@ WORKER_BYTES = 512 << 10
 READ_BYTES = 120 << 10  # malloc maps and unmaps anything from 128 KiB
 HEAD_READ_BYTES = 2 << 10  # after a large slice, so that the next is not read through the buffer
 
+_SEND_FLAGS = int(socket.MSG_NOSIGNAL)
 _NO_SUMS = array("Q")
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 
 def frame(message: bytes) -> bytes:
     return PREFIX.pack(len(message), 0, 0) + message
+
+
+def _cause(error: OSError) -> str:
+    return (error.strerror or str(error)).lower()
 
 
 class Connection:
@@ -105,12 +110,12 @@ class Connection:
         if not self._unsent:
             self._loop.before_sleep.append(self.flush)
         if payload is None:
-            self.written += PREFIX.size + len(message)
-            self._unsent.append(frame(message))
+            self._unsent.append(data := frame(message))
+            self.written += len(data)
             return
         sums, slice_bytes = payload.sums, payload.slice_bytes
         size = len(sums) * slice_bytes
-        self.written += PREFIX.size + len(message) + 8 * len(sums) + size
+        self.written += PREFIX_BYTES + len(message) + 8 * len(sums) + size
         copied = slice_bytes < ZERO_COPY_BYTES
         sums_follow = bool(payload.checksummed) and not copied
         if copied and payload.checksummed:
@@ -132,7 +137,16 @@ class Connection:
             return
         if self._unsent:
             data, self._unsent, self._copied_bytes = b"".join(self._unsent), [], 0
-            self._start_sending(sending_bytes(self._fd, data), len(data), 0)
+            try:
+                count = 0 if self._with_workers else self._sock.send(data, _SEND_FLAGS)
+            except BlockingIOError:
+                count = 0
+            except OSError as error:
+                return self.close(_cause(error))
+            self._sent += count
+            if count < len(data):
+                rest = data[count:]
+                self._start_sending(sending_bytes(self._fd, rest), len(rest), 0)
         if self._with_workers:
             self._check_sending()
 
@@ -187,66 +201,66 @@ class Connection:
     def _on_events(self, events: int) -> None:
         if self.closed:
             return
-        if events & (EPOLLERR | EPOLLHUP):
-            self._check_sending()
-            if not self.closed:
-                code = self._sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
-                self.close(os.strerror(code).lower() if code else "connection closed")
-        elif self._reading:
-            try:
-                self._read()
-            except BlockingIOError:
-                pass
-            except OSError as error:
-                self.close((error.strerror or str(error)).lower())
-            except (ProtocolError, DecodeError, UnicodeDecodeError, RecursionError) as error:
-                self.close(f"protocol error: {error}")
-
-    def _read(self) -> None:
-        if self._receiving:
-            self._after_receiving(self._receiving[0].step())
-            return
-        data = self._sock.recv(self._read_bytes)
-        if not data:
-            self.close("connection closed")
-            return
-        self._received += len(data)
-        if self._partial:
-            self._partial += data
-            if len(self._partial) < self._wanted_bytes:
+        if events != EPOLLIN:  # epoll adds only errors and hang-ups
+            return self._on_broken()
+        try:
+            if self._receiving:
+                if self._reading:
+                    self._after_receiving(self._receiving[0].step())
                 return
-            data, self._partial = bytes(self._partial), bytearray()
-        self._parse(memoryview(data))
+            data = self._sock.recv(self._read_bytes)
+            if not data:
+                return self.close("connection closed")
+            self._received += len(data)
+            if self._partial:
+                self._partial += data
+                if len(self._partial) < self._wanted_bytes:
+                    return
+                data, self._partial = bytes(self._partial), bytearray()
+            self._parse(memoryview(data))
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            self.close(_cause(error))
+        except (ProtocolError, DecodeError, UnicodeDecodeError, RecursionError) as error:
+            self.close(f"protocol error: {error}")
+
+    def _on_broken(self) -> None:
+        self._check_sending()
+        if not self.closed:
+            code = self._sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+            self.close(os.strerror(code).lower() if code else "connection closed")
 
     def _parse(self, data: memoryview) -> None:
-        start, end = 0, len(data)
-        self._wanted_bytes = PREFIX.size
-        while end - start >= PREFIX.size and not self.closed:
-            message_bytes, flagged, slice_bytes = PREFIX.unpack_from(data, start)
-            sums_follow, slices = divmod(flagged, SUMS_FOLLOW)
+        start, end, wanted_bytes = 0, len(data), PREFIX_BYTES
+        if end == HEAD_READ_BYTES:
+            self._read_bytes = READ_BYTES
+        while start + PREFIX_BYTES <= end and not self.closed:
+            message_bytes, slices, slice_bytes = PREFIX.unpack_from(data, start)
+            if sums_follow := slices >= SUMS_FOLLOW:
+                slices -= SUMS_FOLLOW
             if message_bytes > self.max_message or slices > MAX_SLICES:
                 raise ProtocolError("oversized frame")
-            sums_at = start + PREFIX.size + message_bytes
+            sums_at = start + PREFIX_BYTES + message_bytes
             slices_at = sums_at if sums_follow else sums_at + 8 * slices
             if slices_at > end:
-                self._wanted_bytes = slices_at - start
+                wanted_bytes = slices_at - start
                 break
             sums = _NO_SUMS
             if slices:
                 sums = array("Q", bytes(8 * slices if sums_follow else data[sums_at:slices_at]))
                 self._read_bytes = READ_BYTES if slice_bytes < ZERO_COPY_BYTES else HEAD_READ_BYTES
-            elif end == HEAD_READ_BYTES:
-                self._read_bytes = READ_BYTES
-            payload = self.handler.on_frame(data[start + PREFIX.size : sums_at], sums, slice_bytes)
+            payload = self.handler.on_frame(data[start + PREFIX_BYTES : sums_at], sums, slice_bytes)
             start = sums_at + slices * (8 + slice_bytes)
             if payload is not None:
-                self._receive(payload, data[slices_at:start], start <= end, bool(sums_follow))
+                self._receive(payload, data[slices_at:start], start <= end, sums_follow)
             elif slices:
                 raise ProtocolError("slices where none belong")
             if self._copied_bytes > FLUSH_BYTES:
                 self.flush()
         if start < end:
             self._partial += data[start:]
+            self._wanted_bytes = wanted_bytes
 
     def _receive(self, payload: Payload, data: memoryview, whole: bool, sums_follow: bool) -> None:
         """`data` is as much of what follows the frame's head as has been read."""

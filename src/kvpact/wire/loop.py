@@ -12,6 +12,7 @@ from collections.abc import Callable
 from itertools import count
 
 MAX_STEP_S = 0.25
+MAX_EVENTS = 256  # in one turn; epoll gives the others first in the next
 
 
 def spare_the_collector() -> None:
@@ -28,6 +29,7 @@ class Loop:
         self._clock_s = time.monotonic()
         self._epoll = select.epoll()
         self._handlers: dict[int, Callable[[int], None]] = {}
+        self._forgotten: set[int] = set()  # since the last wait
         self._calls: deque[Callable[[], None]] = deque()
         self._timers: list[tuple[float, int, Callable[[], None]]] = []  # a heap, by `now`
         self._timer_ids = count()
@@ -44,6 +46,7 @@ class Loop:
 
     def forget(self, fd: int) -> None:
         del self._handlers[fd]
+        self._forgotten.add(fd)
         self._epoll.unregister(fd)
 
     def call_from_thread(self, call: Callable[[], None]) -> None:
@@ -64,14 +67,17 @@ class Loop:
     def run_once(self, timeout_s: float) -> bool:
         """Wait for events, handle them, and say if there were any. The caller flushes first."""
         handlers, timers = self._handlers, self._timers
-        if timers:
-            timeout_s = min(timeout_s, timers[0][0] - self.now)
-        ready = [(handlers[fd], events) for fd, events in self._epoll.poll(max(timeout_s, 0))]
+        if timers and timeout_s > timers[0][0] - self.now:
+            timeout_s = timers[0][0] - self.now
+        ready = self._epoll.poll(timeout_s if timeout_s > 0 else 0, MAX_EVENTS)
         clock_s = time.monotonic()
-        self.now += min(clock_s - self._clock_s, MAX_STEP_S)
-        self._clock_s = clock_s
-        for handler, events in ready:
-            handler(events)
+        step_s, self._clock_s = clock_s - self._clock_s, clock_s
+        self.now += step_s if step_s < MAX_STEP_S else MAX_STEP_S
+        forgotten = self._forgotten
+        forgotten.clear()
+        for fd, events in ready:
+            if fd not in forgotten:  # or else its number may now be another's
+                handlers[fd](events)
         while timers and timers[0][0] <= self.now:
             heapq.heappop(timers)[2]()
         return bool(ready)

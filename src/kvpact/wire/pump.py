@@ -9,6 +9,7 @@ import resource
 import select
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 
 from kvpact.wire._pump import Transfer, Workers
 from kvpact.wire.loop import Loop
@@ -42,6 +43,9 @@ class _Threads:
 
     def _work(self) -> None:
         os.nice(self._niceness)  # on Linux, of this thread alone
+        # A worker that is woken then lets the loop finish its turn, while its caches are warm.
+        with suppress(OSError):  # a sandbox may forbid it
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         self.workers.work()
 
 

@@ -40,11 +40,6 @@ class Payload(Struct, gc=False):
     checksummed: int = False
     arrived: Callable[[bool], None] | None = None  # told whether all of it came
 
-    @property
-    def extents_a_slice(self) -> int:
-        """The old name of `checksummed`."""
-        return self.checksummed
-
     def mix_checksums(self) -> None:
         mix_checksums(self.region.view, self.extents, self.slice_bytes, self.sums)
 

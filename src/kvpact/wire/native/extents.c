@@ -4,6 +4,8 @@
 
 #include <string.h>
 
+#define CACHE_LINE_BYTES 64
+#define PREFETCH_BYTES 4096
 #define UNLOCKED_BYTES (256 << 10) /* from here on, hashing lets other Python threads run */
 
 static int fail(const char *message) {
@@ -107,6 +109,14 @@ void mixer_close(Mixer *mixer) {
     free(mixer->partial);
 }
 
+/* The processor prefetches only within a page, so a short extent would wait for memory. */
+static void prefetch(const Extents *extents, Py_ssize_t index) {
+    if (index >= extents->count) return;
+    Extent extent = extents->items[index];
+    for (int64_t at = 0; at < Py_MIN(extent.length, PREFETCH_BYTES); at += CACHE_LINE_BYTES)
+        __builtin_prefetch((char *)extents->memory.buf + extent.offset + at, 0, 2);
+}
+
 /* No extent may be one that discards. */
 void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end) {
     Cursor *cursor = &mixer->cursor;
@@ -118,6 +128,7 @@ void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end) {
         int64_t rest_of_slice = slice_bytes - cursor->passed % slice_bytes;
         int64_t count = Py_MIN(extent.length - cursor->within, end - cursor->passed);
         count = Py_MIN(count, rest_of_slice);
+        if (!cursor->within) prefetch(extents, cursor->index + 1);
         cursor_advance(cursor, extents, count);
         if (count < slice_bytes) checksum_add(mixer->partial, data, count);
         if (count == rest_of_slice) {
