@@ -88,6 +88,7 @@ class Session:
         self._uncounted_bytes = 0
         self._progress = -1
         self._progress_s = 0.0
+        self._arriving_tag = b""  # of the last put's offload
         self._reported_bytes = 0  # as received, in the last `Working`
 
     def on_frame(self, message: memoryview, sums: Numbers, slice_bytes: int) -> Payload | None:
@@ -145,10 +146,13 @@ class Session:
         )
 
     def report_progress(self) -> None:
-        """Slices are on their way in. The sender cannot tell a slow path from a paused node."""
-        if self.use and (received := self.link.received) != self._reported_bytes:
+        """Slices are on their way in. While they move their offload is alive, and the sender must
+        hear so, since it cannot tell a slow path from a paused node."""
+        if (received := self.link.received) != self._reported_bytes:
             self._reported_bytes = received
-            self.send(Working(received))
+            self._index.hold(self._arriving_tag, self._node.loop.now)
+            if self.use:
+                self.send(Working(received))
 
     def check_progress(self, now: float) -> None:
         """A client that stops half-way must not keep space for ever."""
@@ -268,7 +272,7 @@ class Session:
                 claimed, answer.stamps = index.claim(staging, put.positions, names, now)
             arrival = index.stage(staging, put.positions, names, part.rank, now, claimed)
             extents = self._targets(arrival, part)
-        node.receiving[self] = node.loop.now
+        node.receiving[self], self._arriving_tag = node.loop.now, put.offload.tag
         arrived = partial(self._arrived, answer, arrival, sums, slice_bytes)
         return Payload(node.region, extents, slice_bytes, sums, False, arrived)
 
