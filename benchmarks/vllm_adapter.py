@@ -154,7 +154,7 @@ def throughput(cluster, slice_bytes, blocks, rounds):
         for times_s in results.values()
     )
     for kind, theirs, mine in zip(("offload", "reload"), bare, ours, strict=True):
-        print(f"  {kind:8} bare {theirs:6.0f}  connector {mine:6.0f} blocks/s  {mine / theirs:.2f}")
+        print(f"  {kind:7} bare {theirs:6.0f}  connector {mine:6.0f} a second {mine / theirs:.2f}")
 
 
 def main():

@@ -12,7 +12,7 @@ from kvpact.adapters.vllm.messages import DROPPED, Page
 from kvpact.adapters.vllm.settings import refusal
 
 # torch indexes element by element, so a copy uses the widest word that a layer's rows allow.
-_WORDS = {8: torch.int64, 4: torch.int32, 2: torch.int16, 1: torch.uint8}
+_WORDS = {16: torch.complex128, 8: torch.int64, 4: torch.int32, 2: torch.int16, 1: torch.uint8}
 _WIDEST = max(_WORDS)
 
 # A match stops at a chain's first gap, so a block that has left its window and is in no cache is
