@@ -134,7 +134,7 @@ def bare_round(executor, op_ids, blocks):
 
 
 def throughput(cluster, slice_bytes, blocks, rounds):
-    """One prefix at a time on one rank. Both match first; the connector also schedules and copies."""
+    """A prefix at a time on one rank. Both match; the connector also schedules and copies."""
     engine = InstantEngine(cluster, slice_bytes, blocks + 8, tokens=(blocks + 1) * BLOCK)
     pool, results = HostPool(blocks, slice_bytes), defaultdict(list)
     identity = {"namespace": Namespace("bare", "uint8"), "generation": "first"}
@@ -154,7 +154,7 @@ def throughput(cluster, slice_bytes, blocks, rounds):
         for times_s in results.values()
     )
     for kind, theirs, mine in zip(("offload", "reload"), bare, ours, strict=True):
-        print(f"  {kind:7} bare {theirs:6.0f}  connector {mine:6.0f} a second {mine / theirs:.2f}")
+        print(f"  {kind:7} bare {theirs:6.0f}  connector {mine:6.0f} /s  {mine / theirs:.2f}")
 
 
 def main():

@@ -8,6 +8,8 @@ import pytest
 from engines.vllm_rig import BLOCK, SAMPLED, Engine, image
 from vllm.v1.request import RequestStatus
 
+from kvpact.adapters.vllm import model
+
 PROMPT = list(range(100, 100 + 20 * BLOCK + 5))
 OTHER = PROMPT[::-1]
 # vLLM admits a prompt that it has whole before the workers can report an update. It waits for this.
@@ -122,6 +124,34 @@ def test_a_request_that_spans_an_update_stores_nothing_more(start, then, overlap
         engine.run()
     assert engine.generate(PROMPT) == (PREFIX if then == "first" else 0)
     assert start(weights=then).generate([*PROMPT, *[SAMPLED] * 100]) == PREFIX
+
+
+@pytest.mark.parametrize("sign", SIGNS)
+def test_experts_that_other_engines_hold_count_and_are_unknown_after_an_update(start, sign):
+    config = mock.Mock()
+    config.configure_mock(
+        **{
+            "model_config.is_moe": True,
+            "parallel_config.data_parallel_size": 2,
+            "parallel_config.enable_elastic_ep": False,
+            "offload_config.prefetch.offload_group_size": 0,
+        }
+    )
+
+    def start_beside(other_experts):
+        engine = start(ranks=1)
+        (rank,) = engine.ranks
+        with mock.patch.multiple(
+            model, get_dp_group=mock.Mock(), gather=lambda own, _: [own, other_experts]
+        ):
+            rank.connector._model = model.LoadedModel(config, rank)
+        return engine
+
+    start_beside(b"a").generate(PROMPT)
+    assert (start_beside(b"a").generate(PROMPT), start_beside(b"b").generate(PROMPT)) == (PREFIX, 0)
+    updated = start_beside(b"a")
+    SIGNS[sign](updated)
+    assert updated.generate(PROMPT) == 0
 
 
 def test_a_weight_version_becomes_the_generation_if_asked_for(start):

@@ -21,7 +21,7 @@ from vllm.v1.request import Request
 from kvpact.adapters.vllm import hooks
 from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import Plan, PoolShape, Report
-from kvpact.adapters.vllm.model import fingerprint_model
+from kvpact.adapters.vllm.model import LoadedModel
 from kvpact.adapters.vllm.operations import OpenOperations
 from kvpact.adapters.vllm.pages import Pages
 from kvpact.adapters.vllm.planner import Planner
@@ -40,6 +40,7 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         self._scheduler: Scheduler | None = None
         self._weights: Weights | None = None  # in the scheduler, from the first handshake
         self._worker: Worker | None = None
+        self._model: LoadedModel | None = None
         self.update_flag = hooks.UpdateFlag()
 
     @property
@@ -131,23 +132,23 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         self._pool_shape = PoolShape(pages.pool.slots, pages.pool.slice_bytes)
         equal_ranks = count_equal_ranks(self._vllm_config, cache)
         executor = join_replica(self._vllm_config, self._settings, pages, equal_ranks)
-        self._worker = Worker(executor, pages, self._take_fingerprint)
+        self._worker = Worker(executor, pages)
         self.update_flag.watch(self._vllm_config)
         hooks.find_worker(self._vllm_config, self.bind_vllm_worker)
 
     def bind_vllm_worker(self, vllm_worker: Any) -> None:
-        self._vllm_worker = vllm_worker
+        self._model = self._model or LoadedModel(self._vllm_config, vllm_worker)
 
     def get_handshake_metadata(self) -> PoolShape:
         return self._pool_shape
 
     def bind_connector_metadata(self, connector_metadata: Plan) -> None:
         super().bind_connector_metadata(connector_metadata)
-        assert self._worker is not None
+        assert self._worker is not None and self._model is not None
         self._plan = connector_metadata
         if self._plan.clear_encoder_cache:
-            self._vllm_worker.reset_encoder_cache()
-        self._worker.begin_step(self._plan, saw_update=self.update_flag.take())
+            self._model.clear_encoder_cache()
+        self._worker.begin_step(self._plan, self._model, saw_update=self.update_flag.take())
 
     def start_load_kv(self, forward_context: object, **kwargs: object) -> None:
         """Nothing to do: reloads started when the plan was bound."""
@@ -180,6 +181,3 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         if self._worker is not None:
             self._worker.close()
             self._worker = None
-
-    def _take_fingerprint(self) -> bytes:
-        return fingerprint_model(self._vllm_config, self._vllm_worker.get_model())

@@ -28,6 +28,9 @@ _READ_ONLY_CALLS = (
     "compute_weight_checksums",
     "flush_aux_output",
     "has_incomplete_weight_update",
+    "init_weight_transfer_engine",
+    "notify_kv_cache_ready",
+    "set_kv_cache_reclaimable",
     "synchronize_device",
 )
 

@@ -9,11 +9,48 @@ from typing import Any
 
 import torch
 from vllm.config import VllmConfig
+from vllm.distributed.parallel_state import get_dp_group
 from vllm.model_executor.parameter import SharedWeightParameter
 
-from kvpact.adapters.fingerprint import FINGERPRINT_BYTES, fingerprint_rank, weights_of
+from kvpact.adapters.fingerprint import (
+    FINGERPRINT_BYTES,
+    fingerprint_rank,
+    fingerprint_replica,
+    weights_of,
+)
+from kvpact.adapters.vllm.replica import gather
 
 logger = logging.getLogger("vllm.kvpact")
+
+
+class LoadedModel:
+    """Made while every worker of every data-parallel engine shakes hands for the first time.
+
+    Such engines divide a model's experts among themselves, so each one's blocks depend on the
+    others' weights. They can compare fingerprints only now, since later they step apart.
+    """
+
+    def __init__(self, config: VllmConfig, vllm_worker: Any) -> None:
+        self._config = config
+        self._vllm_worker = vllm_worker
+        parallel = config.parallel_config
+        self._is_divided = parallel.data_parallel_size > 1 and config.model_config.is_moe
+        self._at_launch: bytes | None = None
+        if self._is_divided and not parallel.enable_elastic_ep:
+            own = fingerprint_model(config, vllm_worker.get_model())
+            self._at_launch = fingerprint_replica(gather(own, get_dp_group()))
+
+    def fingerprint(self, untouched: bool) -> bytes:
+        """`untouched` says that there has been no sign of an update since the launch."""
+        if not self._is_divided:
+            return fingerprint_model(self._config, self._vllm_worker.get_model())
+        if untouched and self._at_launch:
+            return self._at_launch
+        logger.warning("kvpact cannot read other engines' experts now, so it shares no blocks")
+        return os.urandom(FINGERPRINT_BYTES)
+
+    def clear_encoder_cache(self) -> None:
+        self._vllm_worker.reset_encoder_cache()
 
 
 def fingerprint_model(config: VllmConfig, model: torch.nn.Module) -> bytes:

@@ -5,7 +5,7 @@ from typing import Any
 
 import torch.distributed
 from vllm.config import VllmConfig
-from vllm.distributed.parallel_state import get_pp_group, get_tp_group
+from vllm.distributed.parallel_state import GroupCoordinator, get_pp_group, get_tp_group
 from vllm.utils.network_utils import get_ip, join_host_port
 from vllm.v1.kv_cache_interface import KVCacheConfig
 
@@ -25,16 +25,16 @@ def join_replica(
 ) -> Executor:
     tensor, pipeline = get_tp_group(), get_pp_group()
     rank = pipeline.rank_in_group * tensor.world_size + tensor.rank_in_group
-    host = "127.0.0.1" if len(set(_gather(get_ip()))) == 1 else get_ip()
+    host = "127.0.0.1" if len(set(_from_all_ranks(get_ip()))) == 1 else get_ip()
     namespace = namespace_of(config, settings, [describe_rank(config), pages.describe()])
     executor = Executor(
         pages.pool,
         store=settings.store,
         rank=rank,
         shard=rank // equal_ranks,
-        exchange=_gather,
+        exchange=_from_all_ranks,
         listen=join_host_port(host, 0),
-        namespace=namespace_of_replica(_gather(namespace)),
+        namespace=namespace_of_replica(_from_all_ranks(namespace)),
         generation=settings.generation,
         peer_timeout_s=settings.peer_timeout_s,
         max_queued_blocks=max(pages.pool.slots, MAX_MATCH_BLOCKS),
@@ -69,11 +69,13 @@ def _metrics_address(config: VllmConfig, settings: Settings, rank: int) -> str |
     return str(join_host_port(settings.metrics_host, port))
 
 
-def _gather(value: Any) -> list[Any]:
-    """Every rank's value, in rank order. Data-parallel engines are separate replicas."""
-    values = [value]
-    for group in (get_tp_group(), get_pp_group()):
-        parts: list[Any] = [None] * group.world_size
-        torch.distributed.all_gather_object(parts, values, group=group.cpu_group)
-        values = [item for part in parts for item in part]
+def gather(value: Any, group: GroupCoordinator) -> list[Any]:
+    values: list[Any] = [None] * group.world_size
+    torch.distributed.all_gather_object(values, value, group=group.cpu_group)
     return values
+
+
+def _from_all_ranks(value: Any) -> list[Any]:
+    """Every rank's value, in rank order. Data-parallel engines are separate replicas."""
+    stages = gather(gather(value, get_tp_group()), get_pp_group())
+    return [item for stage in stages for item in stage]

@@ -32,10 +32,10 @@ class Weights:
         self._names = {generation}
         self._caches = caches
         self._next_step = 1
-        self._doubted_step = 1  # the first step after the latest sign of an update
+        self._doubted_step = 0  # the first step after the latest sign of an update, if any
         self._digests = [b""] * ranks
         self._changed_steps = [0] * ranks  # when each rank first reported its present digest
-        self._checked_steps = [0] * ranks  # and when it last did
+        self._checked_steps = [-1] * ranks  # and when it last did
         self._first_used_step: int | None = None  # since the caches were last cleared
 
     @property

@@ -7,10 +7,10 @@ are those it was planned for. So a late reply can never land in a block that was
 
 import logging
 from collections import deque
-from collections.abc import Callable
 
 from kvpact import Completion, Executor, Kind, Pressure, Submission
 from kvpact.adapters.vllm.messages import Fingerprint, Operation, Outcome, Plan, Report
+from kvpact.adapters.vllm.model import LoadedModel
 from kvpact.adapters.vllm.pages import Event, Pages, Placement
 
 logger = logging.getLogger("vllm.kvpact")
@@ -20,16 +20,14 @@ STEP_RELOAD_BYTES = 256 << 20  # copied into the cache in one step; the rest wai
 
 
 class Worker:
-    def __init__(
-        self, executor: Executor, pages: Pages, take_fingerprint: Callable[[], bytes]
-    ) -> None:
+    def __init__(self, executor: Executor, pages: Pages) -> None:
         self._executor = executor
         self._pages = pages
-        self._take_fingerprint = take_fingerprint
         self._generation = executor.generation
         self._switch_is_late = False
         self._digest = b""
-        self._checked_step = 0  # when the digest was last taken; 0 if it is out of date
+        self._checked_step = -1  # when the digest was last taken
+        self._update_step = 0  # the first step after the latest update that this rank saw
         self._changed_step = 0  # when it first had this value
         self._usable = False  # the plan's keys name the weights and the generation that we have
         self._pressure: Pressure | None = None
@@ -41,9 +39,9 @@ class Worker:
         self._arriving: deque[tuple[Event, Outcome]] = deque()
         self._report = Report()
 
-    def begin_step(self, plan: Plan, *, saw_update: bool) -> None:
+    def begin_step(self, plan: Plan, model: LoadedModel, *, saw_update: bool) -> None:
         """Before the forward pass: start matches and reloads, so that they run during it."""
-        weights_fit = self._check_weights(plan, saw_update=saw_update)
+        weights_fit = self._check_weights(plan, model, saw_update=saw_update)
         entered = self._enter(plan.generation)
         self._usable = weights_fit and entered
         if not self._usable:
@@ -90,16 +88,17 @@ class Worker:
         self._executor.close()
         self._pages.close()
 
-    def _check_weights(self, plan: Plan, *, saw_update: bool) -> bool:
+    def _check_weights(self, plan: Plan, model: LoadedModel, *, saw_update: bool) -> bool:
         """Whether the weights are the ones that the plan was made for, and have been all along."""
         rank = self._executor.rank
         if saw_update:
-            self._checked_step = 0
-        if self._checked_step < plan.doubted_step:
+            self._update_step = plan.step
+        doubted_step = max(plan.doubted_step, self._update_step)
+        if self._checked_step < doubted_step:
             if not plan.may_fingerprint:
                 self._report.doubts_weights |= saw_update
                 return False
-            digest, self._checked_step = self._take_fingerprint(), plan.step
+            digest, self._checked_step = model.fingerprint(untouched=not doubted_step), plan.step
             self._report.fingerprints.append(Fingerprint(rank, plan.step, digest))
             if digest != self._digest:
                 self._digest, self._changed_step = digest, plan.step
