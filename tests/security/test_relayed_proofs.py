@@ -4,7 +4,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster import NAMESPACE
+from cluster import NAMESPACE, agreed
 from proxy import Proxy
 from raw import RawLink
 
@@ -88,3 +88,19 @@ def test_the_refusal_says_how_to_let_a_proxy_through(cluster):
         node.env["KVPACT_ALIASES"] = proxy.address
         node.start()
         assert node_stats(proxy.address, SECRET).capacity_bytes
+
+
+def test_advertised_addresses_work_behind_proxies(cluster):
+    inner = [cluster.address() for _ in range(3)]
+    node, *ranks = (cluster.enter_context(Proxy(address)).address for address in inner)
+    store = node.replace("127.0.0.1", "localhost")
+    flags = ["--listen", inner[0], "--advertise", store]
+    cluster.node("1MiB", *flags, env={"KVPACT_SECRET": SECRET})
+    options = {"namespace": NAMESPACE, "generation": "g", "secret": SECRET, "store": store}
+    executors = [
+        cluster.enter_context(Executor(HostPool(1, 1), ranks=ranks, rank=n, listen=at, **options))
+        for n, at in enumerate(inner[1:])
+    ]
+    for executor in executors:
+        executor.wait_ready(30)
+    assert agreed([executor.offload(1, [b"a"], [0]) for executor in executors]).ok == (True,)

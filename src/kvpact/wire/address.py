@@ -100,11 +100,9 @@ def tune(sock: socket.socket) -> None:
 
 
 def listen(address: str, secret: bytes) -> socket.socket:
-    """Listen at the first of the host's addresses that this machine has."""
     aliases()  # a mistake there is best reported now, by the process that the user started
     try:
-        *others, last = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
-        family, _, _, _, target = next((x for x in others if is_local(str(x[4][0]))), last)
+        family, target = _own_address(address)
         if not secret and not ipaddress.ip_address(target[0]).is_loopback:
             raise ValueError(
                 f"listening on {address} needs a secret, because cached blocks reveal prompts; "
@@ -115,6 +113,25 @@ def listen(address: str, secret: bytes) -> socket.socket:
         raise OSError(error.errno, f"cannot listen on {address}: {error.strerror}") from None
     tune(listener)
     return listener
+
+
+def listen_for_scrapes(address: str | int) -> tuple[socket.socket, str]:
+    """A listener for metrics, and the address that it got. A port alone is on loopback."""
+    text = str(address).strip().removeprefix(":")
+    where = join_address(*split_address(f"127.0.0.1:{text}" if text.isdigit() else text))
+    try:
+        family, target = _own_address(where)
+        listener = socket.create_server(target, family=family)
+    except OSError as error:
+        raise OSError(error.errno, f"cannot serve metrics on {where}: {error.strerror}") from None
+    return listener, bound_address(where, listener)
+
+
+def _own_address(address: str) -> tuple[socket.AddressFamily, tuple[Any, ...]]:
+    """The first of the host's addresses that this machine has."""
+    *others, last = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
+    family, _, _, _, target = next((x for x in others if is_local(str(x[4][0]))), last)
+    return family, target
 
 
 def bound_address(address: str, listener: socket.socket) -> str:
