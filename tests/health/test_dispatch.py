@@ -90,6 +90,16 @@ def test_cancelling_frees_the_slots_of_a_slow_transfer_and_blames_nobody():
     assert rank.succeeded(reload) and not rank.reports
 
 
+def test_cancelling_costs_no_other_operation_on_the_same_link():
+    rank = Rank(1, slice_bytes=2 * MB)
+    rank.nodes["n0"].bytes_per_s = 1 * MB
+    tasks = [rank.start(PUT, (0, 1)) for _ in range(6)]
+    for task in tasks[::2]:
+        rank.dispatcher.cancel(task)
+    rank.run(12)
+    assert all(map(rank.succeeded, tasks[1::2])) and len(rank.done_s) == len(tasks)
+
+
 def test_a_stalled_link_fails_its_own_work_while_the_other_goes_on():
     rank = Rank(1)
     rank.nodes["n0"].links[1].stalled = True

@@ -41,7 +41,7 @@ from kvpact.wire.store_messages import (
 
 TIMEOUT_S = SHORTEST_TIMEOUT_S
 MAX_CLAIM_ATTEMPTS = 50
-CANCEL_GRACE_S = 0.75  # for a batch that is half-way through a link; then the link is closed
+CANCEL_GRACE_S = 0.5  # for a batch that is half-way through a link
 STALLED_S = 0.05
 REVIEW_S = 0.25  # between looks at all open offloads
 OFFER_BYTES = 1 << 20  # more than this takes longer to send than a claim does to answer
@@ -180,6 +180,7 @@ class Dispatcher:
         task.runs, task.map_version = [(place, 0, len(blocks))], self.backend.version
         task.identity = self._identity
         batch = Batch(task, node, WALK, range(len(blocks)))
+        task.batches[batch] = None
         self._walks[batch] = done
         self._nodes.submit(batch)
 
@@ -202,6 +203,7 @@ class Dispatcher:
 
     def reached(self, batch: Batch, reach: Reach | None) -> None:
         if done := self._walks.pop(batch, None):
+            batch.task.batches.clear()
             done(reach)
 
     def lost(self, batch: Batch) -> None:

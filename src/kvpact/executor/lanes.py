@@ -20,6 +20,7 @@ class Lane:
         self.queued: dict[Batch, None] = {}  # of any size; see `take`
         self.flying: dict[Batch, int] = {}  # oldest first, with the slices that each moves
         self.flying_slices = 0  # their sum
+        self.unwanted: dict[Batch, float] = {}  # cancelled but still in their slots; until when
         self.batch_blocks = min(FIRST_BATCH_BYTES // slice_bytes, most_blocks) or 1
         self.rate = 0.0  # bytes a second while it is busy
         self.measured_s = -inf
@@ -27,6 +28,7 @@ class Lane:
         # These mean something only while a batch flies.
         self.moved_s = 0.0  # when it last made progress
         self.progress: int | None = None  # the backend's count then; read once the lane is quiet
+        self.busy_from_s = 0.0  # when the oldest batch with slices came to the front
         self.timed: tuple[float, int] | None = None  # the time and count when it began to lag
 
         self._turns: list[
@@ -35,7 +37,6 @@ class Lane:
         self._arrivals = count()
         self._slice_bytes = slice_bytes
         self._most_blocks = most_blocks
-        self._busy_from_s = 0.0  # the start of the time that `_busy_s` lacks
         self._moved_bytes = self._busy_s = 0.0  # decaying sums
 
     def add(self, batch: Batch) -> None:
@@ -65,19 +66,27 @@ class Lane:
         if not self.flying:
             self.moved_s, self.progress, self.timed = now, None, None
         if not self.flying_slices:
-            self._busy_from_s = now
+            self.busy_from_s = now
         self.flying[batch] = slices
         self.flying_slices += slices
 
+    def overdue(self, now: float) -> bool:
+        """Whether closing the link would free overdue slots, and cost nothing else."""
+        if not self.unwanted or now < min(self.unwanted.values()):
+            return False
+        return all(b in self.unwanted or b not in b.task.batches for b in self.flying)
+
     def lost(self, batch: Batch) -> None:
         self.flying_slices -= self.flying.pop(batch)
+        self.unwanted.pop(batch, None)
         self.progress = self.timed = None
 
     def finished(self, batch: Batch, moved_slices: int, now: float) -> None:
         self.flying_slices -= self.flying.pop(batch)
+        self.unwanted.pop(batch, None)
         self.moved_s, self.progress = now, None
         if moved_slices:
-            took_s, self._busy_from_s = now - self._busy_from_s, now
+            took_s, self.busy_from_s = now - self.busy_from_s, now
             weight = RATE_MEMORY * BATCH_S / (BATCH_S + took_s)
             self._moved_bytes = self._moved_bytes * weight + moved_slices * self._slice_bytes
             self._busy_s = self._busy_s * weight + took_s

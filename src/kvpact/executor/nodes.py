@@ -5,6 +5,7 @@ is not in use has no record, no link and no timer here, and is taken to be well.
 retried but verdicts.
 """
 
+import logging
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import NamedTuple, Protocol
@@ -27,6 +28,8 @@ VERDICT_RETRY_S = 20.0  # by then the node has dropped the write
 SMALL_STORE_NODES = 16  # links to so few are never closed, and a sample of a large store is this
 GREETED_NODES = 64  # a store of up to this many is greeted whole
 IDLE_LINK_S = 20.0
+
+log = logging.getLogger(__name__)
 
 
 class NodeTrouble(NamedTuple):
@@ -109,15 +112,15 @@ class Nodes:
         self._feed(state)
 
     def withdraw(self, batch: Batch, grace_s: float) -> bool:
-        """Whether the batch is out of its slots now. If not, it ends within the grace."""
+        """Whether the batch is out of its slots now. If not, its lane takes nothing new until
+        it has ended. After the grace its link is closed, unless that would cost other work."""
         state = self.in_use.get(batch.node)
         if state is None:
             return True
-        if batch in state.reads.flying or batch in state.writes.flying:
-            if self.backend.abandon(batch):
-                return True
-            state.unwanted.setdefault(batch, self._loop.now + grace_s)
-            return False
+        for lane in (state.reads, state.writes):
+            if batch in lane.flying and not self.backend.abandon(batch):
+                lane.unwanted.setdefault(batch, self._loop.now + grace_s)
+                return False
         for queue in state.queues:
             queue.pop(batch, None)
         return True
@@ -221,8 +224,6 @@ class Nodes:
             state.crowded = codes.STORE_FULL in block_codes
         else:
             state.reads.finished(batch, block_codes.count(codes.HIT) if step is GET else 0, now)
-        if state.unwanted:
-            state.unwanted.pop(batch, None)
         self._owner.finished(batch, block_codes, stamps)
         self._feed(state)
 
@@ -230,7 +231,6 @@ class Nodes:
         state, now = self.in_use[batch.node], self._loop.now
         self._watch.heard(state, now)
         state.reads.finished(batch, 0, now)
-        state.unwanted.pop(batch, None)
         self._owner.reached(batch, reach)
         self._feed(state)
 
@@ -255,11 +255,11 @@ class Nodes:
             if wanted and state.contact.connected and not state.probing:
                 self._probe(state)
             return
-        while questions and len(reads.flying) < MAX_BATCHES_IN_FLIGHT:
+        while questions and len(reads.flying) < MAX_BATCHES_IN_FLIGHT and not reads.unwanted:
             self._send(state, reads, questions.popitem(last=False)[0], moves=False)
-        if reads.queued:
+        if reads.queued and not reads.unwanted:
             self._fill(state, reads, WINDOW_BATCHES * reads.batch_blocks)
-        if writes.queued:
+        if writes.queued and not writes.unwanted:
             # Reloads go first, but offloads are never stopped altogether.
             yields = reads.flying_slices or state.crowded
             window = writes.batch_blocks // 4 if yields else WINDOW_BATCHES * writes.batch_blocks
@@ -310,11 +310,13 @@ class Nodes:
         if finding.ping:
             self._probe(state)
         if stalled := finding.stalled:
+            log.info("a link to store node %s has stopped moving, and is closed", state.node)
             self._lose(
                 self._unqueue([stalled.queued]) + self._cut(state, next(iter(stalled.flying)))
             )
-        while late := next((b for b, due_s in state.unwanted.items() if now > due_s), None):
-            self._lose(self._cut(state, late))
+        for lane in (state.reads, state.writes):
+            if lane.overdue(now):
+                self._lose(self._cut(state, next(iter(lane.flying))))
         if finding.slowness:
             self._report(Trouble(state.node, finding.slowness, slow=True))
         self._feed(state)
@@ -335,7 +337,6 @@ class Nodes:
             self._probe(state)
         for lost in batches:
             (state.writes if lost in state.writes.flying else state.reads).lost(lost)
-            state.unwanted.pop(lost, None)
         return batches
 
     def _give_up_work(self, state: NodeState) -> None:
@@ -344,6 +345,8 @@ class Nodes:
         self._lose(self._unqueue(state.queues) + [b for b in flying if self.withdraw(b, 0.05)])
 
     def _fail(self, state: NodeState, cause: str, final: bool) -> None:
+        if state.linked:
+            log.info("the links to store node %s are closed: %s", state.node, cause)
         state.cause, state.turned_away, state.greeting = cause, final, False
         state.contact.failed(self._loop.now)
         self._watched[state.node] = state
@@ -359,7 +362,6 @@ class Nodes:
     def _drop_links(self, state: NodeState) -> None:
         self.backend.reset(state.node)
         state.linked = state.probing = False
-        state.unwanted.clear()
         batches = self._unqueue(state.queues)
         for lane in (state.reads, state.writes):
             for batch in list(lane.flying):

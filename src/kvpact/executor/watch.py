@@ -42,7 +42,6 @@ class NodeState:
     writes: Lane
     questions: OrderedDict[Batch, None] = field(default_factory=OrderedDict)  # queued; no slices
     owed: OrderedDict[Task, tuple[bytes, float]] = field(default_factory=OrderedDict)  # until when
-    unwanted: dict[Batch, float] = field(default_factory=dict)  # flying; when to cut their links
     linked: bool = False  # a probe has succeeded since a link last closed, so batches may go
     probing: bool = False
     crowded: bool = False  # the node had no room, so it gets a small window
@@ -126,6 +125,8 @@ class Watch:
         elif progress - lane.progress >= PROGRESS_BYTES:
             lane.moved_s, lane.progress = now, progress
             self.heard(state, now)
+            if lane.flying_slices:  # on a full link, a lost packet may hold it up for as long again
+                self._patience.note((now - lane.busy_from_s) / 3, now)
 
     def _slowness(self, state: NodeState, lane: Lane, now: float) -> str:
         oldest = next((batch for batch, slices in lane.flying.items() if slices), None)
