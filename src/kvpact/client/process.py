@@ -21,7 +21,7 @@ from kvpact.ipc.bells import Bell, EventBell, wait_readable
 from kvpact.ipc.channel import MAX_RECORD_BYTES, RINGS_AT, Channel, channel_bytes
 from kvpact.ipc.records import Config
 from kvpact.linux import memfd_create
-from kvpact.metrics.address import listen_for_scrapes
+from kvpact.wire.address import listen_for_scrapes
 
 REVIVE_GAP_S = 1.0
 

@@ -80,6 +80,10 @@ class Gate:
         else:
             self._work.move(handle)
 
+    def matching(self, handle: int) -> None:
+        if self._admission:
+            self._admission.matching(handle)
+
     def leave(self, handle: int, moved_blocks: int, now: float) -> None:
         self._waiting.discard(handle)
         if self._admission:

@@ -114,6 +114,8 @@ class Operations:
         crashpoints.reach("taken")
         if isinstance(call, Submit) and call.op_id is None:
             self._deliver(Named(handle, (operation.epoch, *started.operation)))
+        if call.kind == MATCH:
+            self.gate.matching(handle)
         if isinstance(call, CopyStep) or call.kind == RELOAD:
             self._enter_gate(handle)
         elif call.kind == OFFLOAD:

@@ -111,9 +111,6 @@ class Readiness(Struct):
     turned_away: bool = False
 
 
-Outlook = Readiness
-
-
 class Token(Struct, array_like=True):
     """A rank's weights: their name, or the rank's part in a private one."""
 
