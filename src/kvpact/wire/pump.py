@@ -20,14 +20,14 @@ OFFLOAD_NICENESS = 5  # when cores are short, reloads and verdicts get them firs
 
 
 class _Threads:
-    def __init__(self, notices: int, sending: bool, threads: int, niceness: int) -> None:
+    def __init__(self, notices: int, sending: bool, threads: int, for_offloads: bool) -> None:
         self._epoll = select.epoll()
         sockets = min(resource.getrlimit(resource.RLIMIT_NOFILE)[1], MAX_SOCKETS)
         self.workers = Workers(self._epoll.fileno(), notices, sending, sockets)
         self._notices = notices
         self._most_threads = threads
         self._threads: list[threading.Thread] = []
-        self._niceness = niceness
+        self._for_offloads = for_offloads
 
     def add(self, transfer: Transfer) -> None:
         if len(self._threads) < self._most_threads:
@@ -42,10 +42,12 @@ class _Threads:
         self._epoll.close()
 
     def _work(self) -> None:
-        os.nice(self._niceness)  # on Linux, of this thread alone
-        # A worker that is woken then lets the loop finish its turn, while its caches are warm.
-        with suppress(OSError):  # a sandbox may forbid it
-            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        if self._for_offloads:
+            # Both calls act on this thread alone. A batch thread that is woken lets the loop that
+            # woke it finish its turn, while the loop's caches are still warm.
+            with suppress(OSError):  # a sandbox may forbid them
+                os.nice(OFFLOAD_NICENESS)
+                os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         self.workers.work()
 
 
@@ -53,10 +55,8 @@ class Pump:
     def __init__(self, loop: Loop, threads: int, sends_offloads: bool = False) -> None:
         """An executor sends offloads and receives reloads. A node does the opposite."""
         self._notices_out, self._notices_in = os.pipe()
-        self.sending = _Threads(self._notices_in, True, threads, OFFLOAD_NICENESS * sends_offloads)
-        self.receiving = _Threads(
-            self._notices_in, False, threads, OFFLOAD_NICENESS * (not sends_offloads)
-        )
+        self.sending = _Threads(self._notices_in, True, threads, sends_offloads)
+        self.receiving = _Threads(self._notices_in, False, threads, not sends_offloads)
         self.listeners: dict[int, Callable[[], None]] = {}
         """By socket: called when one of its transfers may have failed or been received."""
         loop.watch(self._notices_out, select.EPOLLIN, self._on_notices)
