@@ -82,7 +82,11 @@ class Audit:
                 reason is Reason.ABSENT or self._undisturbed(operation, key)
             ):
                 self._check_may_be_gone(operation, key, reason)
-            elif verdict is Verdict.STORED and operation.if_absent and self._calm(operation):
+            elif (
+                verdict is Verdict.STORED
+                and operation.if_absent
+                and self._undisturbed(operation, key)
+            ):
                 self._check_may_be_gone(operation, key, "absent for an offload")
 
     def _check_present(self, operation, key):
@@ -184,7 +188,8 @@ class Audit:
             and reader.op_id is not None
             and not any(call.cancelled for call in calls)
             and not any(
-                rival.operation.unanimous
+                rival.operation.may_be_whole
+                and rival.operation is not reader
                 and rival.operation.began_s < reader.first.ended_s
                 and rival.operation.ended_s > reader.began_s
                 and not (rival.stored and rival.operation.first.ended_s < reader.began_s)
@@ -202,9 +207,10 @@ class Audit:
 
 def orphaned(offload):
     """Whether the write may be whole on its node, while no executor that had its verdict lived."""
-    return offload.unanimous and not any(
+    return offload.may_be_whole and not any(
         call.executor.survived and call.completion and not call.completion.undecided
         for call in offload.calls.values()
+        if call.accepted
     )
 
 

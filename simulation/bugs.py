@@ -18,13 +18,13 @@ from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Phase, Tail
 from kvpact.agreement.pairing import Pairer
 from kvpact.agreement.seal import Seal
+from kvpact.client.generations import Generations
 from kvpact.client.repeats import Repeats
 from kvpact.executor.holds import Holds
 from kvpact.executor.nodes import Nodes
 from kvpact.executor.offload_order import OffloadOrder
 from kvpact.executor.operations import Operations
 from kvpact.executor.peers import Peers
-from kvpact.executor.private_names import PrivateNames
 from kvpact.executor.scheduler import SchedulerLink
 from kvpact.executor.walk import Walk
 from kvpact.executor.watch import Watch
@@ -102,7 +102,8 @@ def successor_invents_failed():
 
 
 def silence_goes_unnoticed():
-    return patch.object(member, "SUSPECT_S", 60)
+    """Neither a silent rank nor an operation that it holds up ends the epoch."""
+    return patch.multiple(member, SUSPECT_S=60, OVERDUE_S=60)
 
 
 def silent_links_are_kept():
@@ -138,9 +139,14 @@ def ids_repeat_across_epochs():
     return _wrap(SchedulerLink, "deliver", forget_epoch)
 
 
-def private_name_needs_one_switch():
-    """A new private name forms although some rank has not switched since the last was used."""
-    return _edit(PrivateNames, "_update", " and spent.isdisjoint(tokens)", "")
+def private_names_are_counted():
+    """Each rank names its private generation by the count of its own switches."""
+
+    def count(switch, generations, name):
+        generations.switches = getattr(generations, "switches", 0) + 1
+        switch(generations, name or f"private-{generations.switches}")
+
+    return _wrap(Generations, "switch", count)
 
 
 def submit_sleeps():

@@ -35,7 +35,13 @@ class Faults:
         ranks = (replicas[0] if self._clock.chance(0.7) else self._rng.choice(replicas)).ranks
         rank = ranks[0] if self._clock.chance(0.3) else self._rng.choice(ranks)
         seconds = self._rng.choice(DURATIONS_S) * self._rng.uniform(0.8, 1.2)
-        self._apply(self._rng.choice(self._kinds), rank, seconds)
+        self.strike(self._rng.choice(self._kinds), rank, seconds)
+
+    def strike(self, kind, rank, seconds):
+        self._clock.note("FAULT", kind, rank.name, f"{seconds:.3f} s")
+        self._world.history.counts["faults"] += 1
+        self._mark([], 0)
+        getattr(self, kind)(rank, seconds)
 
     def disarm(self):
         self._armed, self._network.spy = False, None
@@ -80,6 +86,11 @@ class Faults:
             self._rng.choice(links).reset()
             self._mark([], 0.3)
 
+    def reset_peer_link(self, rank, seconds):
+        if links := [link for link in rank.executor.links if link.purpose != PURPOSE]:
+            self._rng.choice(links).reset()
+            self._mark([], 0.3)
+
     def crash_rank(self, rank, seconds):
         self._doom_executor(rank, self._kill_rank)
 
@@ -113,7 +124,7 @@ class Faults:
         self._mark(behind, seconds)
         for other in ranks:
             if other not in behind and self._clock.chance(min(0.8, 2.5 / len(ranks))):
-                self._clock.after(self._rng.uniform(0, 0.05), self._strike, other, seconds)
+                self._clock.after(self._rng.uniform(0, 0.05), self._ambush, other, seconds)
 
     def pause_node(self, rank, seconds):
         self._rng.choice(self._world.nodes).process.pause(seconds)
@@ -178,7 +189,7 @@ class Faults:
         def strike(link, sender):
             link.reset()
             for victim in sender.replica.ranks if self._clock.chance(0.3) else [sender]:
-                self._clock.after(0, self._strike_with, ["crash_now"], victim, seconds)
+                self._clock.after(0, self._ambush_with, ["crash_now"], victim, seconds)
             self._mark([], 0.3)
 
         self._verdict_ambushes.append(strike)
@@ -190,7 +201,7 @@ class Faults:
             if self._seal_ambushes and tag in SEAL_TAGS and self._clock.chance(0.2):
                 self._seal_ambushes -= 1
                 victim = self._rng.choice(link.process.rank.replica.ranks)
-                self._clock.after(0, self._strike, victim, self._rng.choice(DURATIONS_S))
+                self._clock.after(0, self._ambush, victim, self._rng.choice(DURATIONS_S))
         elif self._corruptions and frame.sums:
             self._corruptions -= 1
             self._corrupt(frame)
@@ -211,18 +222,12 @@ class Faults:
     def _long(self, seconds):
         return seconds + LONG_S * self._may_last_long
 
-    def _strike(self, rank, seconds):
-        self._strike_with(["pause", "partition", "cut_one_path", "crash_now"], rank, seconds)
+    def _ambush(self, rank, seconds):
+        self._ambush_with(["pause", "partition", "cut_one_path", "crash_now"], rank, seconds)
 
-    def _strike_with(self, kinds, rank, seconds):
+    def _ambush_with(self, kinds, rank, seconds):
         if self._armed and rank.serving:
-            self._apply(self._rng.choice(kinds), rank, seconds)
-
-    def _apply(self, kind, rank, seconds):
-        self._clock.note("FAULT", kind, rank.name, f"{seconds:.3f} s")
-        self._world.history.counts["faults"] += 1
-        self._mark([], 0)
-        getattr(self, kind)(rank, seconds)
+            self.strike(self._rng.choice(kinds), rank, seconds)
 
     def _doom_executor(self, rank, kill):
         self._doom(rank.executor, crashpoints.EXECUTOR_POINTS, lambda: kill(rank))

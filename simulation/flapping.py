@@ -15,9 +15,8 @@ from random import Random
 from msgspec import msgpack
 
 from kvpact import Kind
-from kvpact.wire.store_messages import PURPOSE, Ping
+from kvpact.wire.store_messages import PURPOSE, Displaced, Identify, Ping, Settle
 from simulation.clock import Clock
-from simulation.faults import SETTLE_TAG
 from simulation.network import Endpoint
 from simulation.process import Process
 from simulation.world import Setup, running
@@ -35,6 +34,9 @@ NAIVE_RETRIES = 3
 NAIVE_TIMEOUT_S = 0.5
 MAX_LOAD = 1.1
 MAX_RESUME_S = 5.0
+
+# A verdict is part of its offload, and the other two are part of opening a link.
+_UNCOUNTED = {kind.__struct_config__.tag for kind in (Settle, Identify, Displaced)}
 
 
 class Client:
@@ -126,7 +128,7 @@ class Result:
 
 
 def flap(replicas, seed, naive=False):
-    """A connection, a probe and a slice are each one unit of load. A verdict is none."""
+    """A connection, a probe and a slice are each one unit of load."""
     clock, schedule, sent = Clock(seed), Random(seed), Counter()
     setup = Setup(RANKS, 0 if naive else replicas, capacity_blocks=400 * replicas, slots=32)
     setup.max_queued_blocks = setup.slots
@@ -135,7 +137,7 @@ def flap(replicas, seed, naive=False):
 
         def tally(link, frame):
             if link.other.process.host == node.name:
-                sent[int(clock.now * BINS_A_SECOND)] += frame.message[1] != SETTLE_TAG
+                sent[int(clock.now * BINS_A_SECOND)] += frame.message[1] not in _UNCOUNTED
 
         def load(first_bin):
             return sum(sent[first_bin + i] for i in range(BINS_A_SECOND))

@@ -48,6 +48,12 @@ class Operation:
         return len(calls) == self.replica.size and all(call.accepted for call in calls)
 
     @property
+    def may_be_whole(self):
+        """Whether some rank of every shard took the call, so that a node may get every slice."""
+        shards = {call.rank.shard for call in self.calls.values() if call.accepted}
+        return len(shards) == len(self.replica.world.setup.slice_sizes)
+
+    @property
     def began_s(self):
         return min((call.submitted_s for call in self.calls.values()), default=inf)
 

@@ -12,7 +12,9 @@ from math import inf
 from msgspec import msgpack
 
 from kvpact.wire._pump import gather, scatter
+from kvpact.wire.links import ProtocolError
 from kvpact.wire.transfer import ZERO_COPY_BYTES
+from simulation.checks import Violation
 
 PREFIX_BYTES = 12
 WINDOW_BYTES = 1 << 20  # that the kernels hold for a process that does not read
@@ -178,7 +180,7 @@ class Link:
         self.process.post(self.close, "connection reset" if reset else "connection closed")
 
     def _take(self):
-        """Read what has arrived. A handler's `ProtocolError` fails the run: no peer here lies."""
+        """Read what has arrived."""
         sender = self.other
         frames, end = sender._frames, sender._arrived
         held_back = sender._left < sender._flushed
@@ -212,7 +214,11 @@ class Link:
             self._clock.note(self.process.host, "<-", source, _describe(frame.message), slices)
         frame.take_sums()
         self.process.frames_read += 1
-        payload = self.handler.on_frame(memoryview(frame.message), frame.sums, frame.slice_bytes)
+        message = memoryview(frame.message)
+        try:
+            payload = self.handler.on_frame(message, frame.sums, frame.slice_bytes)
+        except ProtocolError as error:  # no process here lies, so one of the two is wrong
+            raise Violation("protocol", f"{self.process.host} is sent {error}") from error
         assert payload or not frame.sums or self.closed, "slices where none belong"
         return payload
 

@@ -32,6 +32,7 @@ class Replica:
         self.weights = 0  # the latest, which its ranks switch to one by one
         self.unsettled = False  # a rank has restarted or switched since all opened
         self.ids = count(1)
+        self.used_names = set()  # under which a call was made while all held the same weights
         self.addresses = [address_of(f"{name}-{index}") for index in range(self.size)]
         self.ranks = [Rank(self, index) for index in range(self.size)]
 
@@ -97,6 +98,8 @@ class Rank:
         operation.calls[self.index] = call
         submission = self._make(operation, slots, refuse, after)
         call.generation = submission.generation
+        if all(rank._latest_weights == self._weights for rank in self.replica.ranks):
+            self.replica.used_names.add(call.generation)
         self._clock.note(self.name, "submits", operation, submission)
         if submission.accepted:
             self.calls[submission] = call
@@ -118,14 +121,14 @@ class Rank:
                 self._at_once("cancel", submission.cancel)
 
     def switch(self, weights, after_calls=0):
-        """A rank puts a switch off only under a name that has been used. Otherwise the contract
-        counts its last switch or opening as this one."""
+        """A rank puts a switch off only under a name that was used in step. Otherwise the contract
+        may count its last switch or opening as this one."""
         if self._calls_before_switch:
             self._script.appendleft((self._clock.now, self.switch, (weights,)))
             self._catch_up()
             return
         self._latest_weights = weights
-        if after_calls and self._name_used and self.up:
+        if after_calls and self.up and self.api.generation in self.replica.used_names:
             self._calls_before_switch = after_calls
         else:
             self._catch_up()
@@ -163,7 +166,7 @@ class Rank:
         self.rosters, self.in_epoch = [], False  # the epochs that its executors have been in
         self.slots = Slots(self._checks, setup.slots, setup.slice_sizes[self.shard], setup.split)
         self._weights = self._latest_weights
-        self._blocked = self._poll_due = self._name_used = False
+        self._blocked = self._poll_due = False
         self._calls_before_switch = 0
         self._system = System(self, self._world.network, self._checks)
         self.api = _Executor(
@@ -221,7 +224,6 @@ class Rank:
     def _end(self, call, completion):
         call.completion, call.ok, call.ended_s = completion, tuple(completion.ok), self._clock.now
         self._checks.report(call)
-        self._name_used |= any(call.ok)
         self.slots.give(call.slots)
         if call.then:
             self._clock.after(0, call.then, call)
@@ -263,7 +265,7 @@ class Rank:
             if system.alive:
                 self._take(completions)
                 self._checks.require(not self.calls, "no old weights", "a switch left calls open")
-                self._weights, self._name_used = self._latest_weights, False
+                self._weights = self._latest_weights
             return
 
     def _close(self, system, api, down_s):

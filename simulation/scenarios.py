@@ -54,18 +54,22 @@ def conversations(clock, ranks):
 def full(clock, ranks):
     """A node that is full of blocks in use, and must still keep each new block for a while."""
     rng = clock.rng
-    setup = Setup(ranks=min(ranks, 3), capacity_blocks=rng.choice((60, 100, 200)))
+    setup = Setup(ranks=min(ranks, 2), capacity_blocks=rng.choice((50, 100)))
     with running(clock, setup) as world:
         [replica] = world.replicas
         world.wait_healthy()
-        chains = []
-        for _ in range(rng.randint(30, 60)):
-            length = rng.randint(1, setup.capacity_blocks // rng.choice((5, 12, 25)))
-            recent = chains[-1:]
-            chains.append(world.fresh_keys(length))
-            world.finish(world.run(replica, Kind.OFFLOAD, chains[-1]))
-            for chain in (*recent, *rng.choices(chains, k=rng.choice((0, 1, 3)))):
-                world.finish(world.run(replica, Kind.RELOAD, chain))
+        length, capacity = setup.capacity_blocks // 10, setup.capacity_blocks
+        in_use = [world.fresh_keys(length) for _ in range(rng.randint(9, 14))]
+        for chain in rng.choices(in_use, k=rng.randint(60, 90)):
+            reload = world.run(replica, Kind.RELOAD, chain)
+            world.finish(reload)
+            if not reload.ok:
+                world.finish(world.run(replica, Kind.OFFLOAD, chain, if_absent=True))
+            # Blocks that nobody reloads, which the node learns to think little of.
+            new = [world.fresh_keys(rng.randint(1, capacity // 25)) for _ in range(2)]
+            for keys in new:
+                world.finish(world.run(replica, Kind.OFFLOAD, keys))
+            world.finish(world.run(replica, Kind.LOOKUP, new[0] + new[1]))
         return _conclude(world)
 
 
@@ -91,7 +95,34 @@ def long(clock, ranks):
         return _conclude(world)
 
 
-SCENARIOS = {race: 70, conversations: 24, full: 4, long: 2}  # and how often each is drawn
+def stragglers(clock, ranks):
+    """Reloads without ids are still half-way through a slow link when their epoch has ended, and
+    executors die in the next one."""
+    rng = clock.rng
+    setup = Setup(ranks=3, nodes=2, slice_sizes=(128 << 10,))
+    with running(clock, setup) as world:
+        [replica], faults = world.replicas, Faults(world)
+        world.wait_healthy()
+        keys = [world.keys_on(node, 1) for node in world.nodes]
+        world.finish(world.run(replica, Kind.OFFLOAD, keys[0] + keys[1]))
+        faults.strike("reset_peer_link", replica.ranks[0], 0)
+        for _ in range(rng.randint(1, 3)):
+            clock.run(clock.now + AFTERSHOCK_S)
+            world.wait_healthy()
+            world.network.throttle([world.nodes[0].name], setup.block_bytes / 0.7)
+            world.start(replica, Kind.RELOAD, keys[0], with_id=False)
+            clock.run(clock.now + rng.uniform(0.02, 0.1))
+            faults.strike("reset_peer_link", replica.ranks[0], 0)
+            clock.run(clock.now + rng.uniform(0.2, 0.5))
+            faults.strike("crash_executor", rng.choice(replica.ranks), 0)
+            world.start(replica, Kind.RELOAD, keys[1], with_id=False)
+            clock.run(clock.now + 1)
+            world.network.unthrottle(world.nodes[0].name)
+        faults.disarm()
+        return _conclude(world)
+
+
+SCENARIOS = {race: 72, conversations: 22, full: 2, long: 2, stragglers: 2}  # in percent
 
 
 def simulate(seed, trace=None, **given):

@@ -26,6 +26,7 @@ class Traffic:
         self._mischief = clock.draw("mischief", (0, 0.05, 0.3)) / replica.size
         self._without_id = clock.draw("without_id", (0, 0, 0.3, 1))
         self._switching = clock.draw("switching", (0, 0, 0, 0.03)) + 0.03 * replica.private
+        self._putting_off = 0.3 / replica.size
         self._skew_s = clock.draw("skew_s", (0, 0.001, 0.01))
         self._own_keys = clock.draw("own_keys", (0, 0.3, 0.8))
         self._slips = clock.draw("slips", [SLIPS])
@@ -50,7 +51,7 @@ class Traffic:
     def switch(self, weights, may_put_off=False):
         self._replica.weights = weights
         for rank in self._replica.ranks:
-            put_off = may_put_off and self._clock.chance(0.3 / self._replica.size)
+            put_off = may_put_off and self._clock.chance(self._putting_off)
             calls = self._rng.randint(1, 8) if put_off else 0
             rank.soon(self._clock.now + self._rng.random() * 0.05, rank.switch, weights, calls)
 

@@ -100,9 +100,10 @@ class World:
             keys += key * (node.stats().misses > before)
         return keys
 
-    def start(self, replica, kind, keys, refuser=None, if_absent=False):
+    def start(self, replica, kind, keys, refuser=None, if_absent=False, with_id=True):
         """Have every rank make a call at once."""
-        operation = self.history.new(replica, kind, next(replica.ids), keys, if_absent)
+        op_id = next(replica.ids) if with_id else None
+        operation = self.history.new(replica, kind, op_id, keys, if_absent)
         for rank in replica.ranks:
             rank.submit(operation, refuse=rank is refuser)
         return operation

@@ -11,6 +11,8 @@ def assert_caught(bug, promise, simulate, seeds):
             simulate(seed)
         except Violation as violation:
             return violation.promise
+        except AssertionError as error:  # the shipped code noticed first, so no promise broke
+            return error
         return None
 
     with bug():

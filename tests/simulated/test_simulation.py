@@ -1,7 +1,38 @@
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
 import pytest
 
 from simulation.blocking import skip_calls
-from simulation.scenarios import simulate
+from simulation.scenarios import SCENARIOS, race, simulate
+
+ROOT = Path(__file__).parents[2]
+
+
+def counts_of(seeds, **given):
+    return sum((simulate(seed, **given).counts for seed in seeds), Counter())
+
+
+@pytest.mark.parametrize(("ranks", "seeds"), [(1, 10), (2, 12), (3, 16), (8, 5), (16, 3)])
+def test_the_promises_hold_under_faults(ranks, seeds):
+    counts = counts_of(range(seeds), scenario=race, ranks=ranks, fault_clusters=2)
+    assert all(counts[happened] for happened in ("faults", "stored", "hit"))
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_the_promises_hold_in_every_scenario(scenario):
+    counts = counts_of(range(100, 103), scenario=scenario)
+    assert counts["stored"] and counts["hit"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first", range(1000, 1250, 50))
+def test_the_promises_hold_for_more_seeds(first):
+    counts = counts_of(range(first, first + 50))
+    assert counts["hit"] and counts["matches judged"]
 
 
 def test_a_run_replays_from_its_seed():
@@ -9,6 +40,23 @@ def test_a_run_replays_from_its_seed():
     for seed, trace in ((5, first), (5, again), (6, other)):
         simulate(seed, trace.append, ranks=3)
     assert first == again != other
+
+
+@pytest.mark.parametrize("scenario", ["race", "conversations"])
+def test_a_run_is_the_same_in_every_process(scenario):
+    def trace(hash_seed):
+        command = [sys.executable, "-m", "simulation", "--scenario", scenario, "--trace"]
+        environment = os.environ | {"PYTHONHASHSEED": hash_seed}
+        return subprocess.check_output([*command, "--seed", "7"], cwd=ROOT, env=environment)
+
+    first = trace("1")
+    assert b"reports" in first
+    assert first == trace("2")
+
+
+def test_a_setting_that_no_run_draws_is_an_error():
+    with pytest.raises(TypeError, match="misspelt"):
+        simulate(0, scenario=race, ranks=1, misspelt=1)
 
 
 @pytest.mark.parametrize("ranks", [2, 8])

@@ -1,0 +1,40 @@
+"""A store that flaps, or that has more work than it can take. All times are simulated."""
+
+from statistics import median
+
+import pytest
+
+from simulation import bugs
+from simulation.flapping import MAX_LOAD, MAX_RESUME_S, flap
+from simulation.overload import reloads_behind_offloads, slow_node
+
+
+def missed(targets):
+    return [line for line, met in targets.items() if not met]
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(300)
+def test_a_flapping_node_gets_no_storm_and_is_soon_used_again():
+    result = flap(replicas=24, seed=0)
+    assert result.peak_load <= MAX_LOAD
+    assert max(result.resume_s) <= MAX_RESUME_S
+
+
+@pytest.mark.slow
+def test_naive_retries_storm_a_flapping_node():
+    result = flap(replicas=12, seed=0, naive=True)
+    assert result.peak_load > 3
+    assert median(result.resume_s) > MAX_RESUME_S
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("ranks", "factor"), [(1, 3), (8, 10)])
+def test_a_slow_node_costs_no_more_than_a_stopped_one(ranks, factor):
+    assert not missed(slow_node(ranks, factor))
+
+
+def test_reloads_get_most_of_a_link_that_offloads_would_fill():
+    assert reloads_behind_offloads() > 1.2
+    with bugs.reloads_have_no_priority():
+        assert reloads_behind_offloads() < 1

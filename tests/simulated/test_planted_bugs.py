@@ -1,0 +1,95 @@
+"""Each safeguard that is taken out breaks a promise, in runs that are aimed at it."""
+
+from functools import partial
+
+import pytest
+from planted import assert_caught
+
+from simulation import bugs
+from simulation.scenarios import conversations, full, long, race, simulate, stragglers
+
+SEEDS_TO_CATCH_A_BUG = 1500
+LARGE = (128 << 10,)
+SMALL_RACE = {
+    "scenario": race,
+    "ranks": 3,
+    "replicas": 1,
+    "private_replicas": 0,
+    "slice_sizes": (24,),
+    "ranks_a_shard": 1,
+    "capacity": 1000,
+    "queue": None,
+    "without_id": 0,
+    "switching": 0,
+    "mischief": 0,
+    "fault_clusters": 5,
+    "seal_ambushes": 0,
+    "long_faults": False,
+}
+CALM = SMALL_RACE | {"fault_clusters": 0, "keys": 1, "own_keys": 0}
+SEALS = SMALL_RACE | {"faults": ["leave_behind"], "seal_ambushes": 6, "poll_lags_s": (0,)}
+
+
+def under(*faults, **given):
+    return SMALL_RACE | {"faults": faults} | given
+
+
+CASES = {
+    bugs.report_before_majority: ("one outcome", SEALS),
+    bugs.takeover_drops_accepted: ("one outcome", SEALS),
+    bugs.restarted_rank_votes: ("one outcome", SEALS),
+    bugs.hit_ignores_write_ids: ("one write", CALM | {"replicas": 3, "skew_s": 0.01}),
+    bugs.successor_invents_failed: ("one outcome", under("crash_executor")),
+    bugs.silence_goes_unnoticed: ("completion", under("pause", "partition")),
+    bugs.silent_links_are_kept: (
+        "recovery",
+        under("long_partition", long_faults=True, backs_off=True, fault_clusters=1),
+    ),
+    bugs.refusal_without_id_is_no_vote: (
+        "one outcome",
+        CALM | {"without_id": 1, "mischief": 0.3, "slips": ["refuse"]},
+    ),
+    bugs.skipped_call_raises_no_doubt: (
+        "one outcome",
+        CALM | {"without_id": 1, "mischief": 0.3, "slips": ["skip"]},
+    ),
+    bugs.ids_repeat_across_epochs: ("one write", {"scenario": stragglers}),
+    bugs.private_names_are_counted: ("recovery", under("crash_rank", private_replicas=1)),
+    bugs.submit_sleeps: ("no waiting", CALM),
+    bugs.offloads_overtake: ("one write", CALM),
+    bugs.long_offload_expires: ("saved means readable", {"scenario": long, "ranks": 1}),
+    bugs.verdict_is_sent_once: ("saved means readable", under("reset_at_verdict")),
+    bugs.nobody_republishes: ("saved means readable", under("crash_at_verdict")),
+    bugs.stalled_link_goes_unnoticed: (
+        "completion",
+        under("stall_link", slice_sizes=LARGE, ranks=1, longest_gap_s=0.1, fault_clusters=1),
+    ),
+    bugs.eviction_has_no_floor: ("saved means readable", {"scenario": full, "ranks": 1}),
+    bugs.walk_ignores_forks: (
+        "saved means readable",
+        {"scenario": conversations, "ranks": 1, "replicas": 3, "capacity": 4000, "nodes": 2}
+        | {
+            "mischief": 0,
+            "fault_clusters": 0,
+            "switching": 0,
+            "slice_sizes": (24,),
+            "delay_s": 0.02,
+        },
+    ),
+    bugs.served_before_publish: ("one write", CALM | {"mischief": 0.3, "replicas": 2}),
+    bugs.expiry_uncovers_old_write: ("one write", under("crash_at_verdict", keys=8, replicas=2)),
+}
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("bug", CASES)
+def test_a_planted_bug_is_caught(bug):
+    promise, given = CASES[bug]
+    assert_caught(bug, promise, partial(simulate, **given), SEEDS_TO_CATCH_A_BUG)
+
+
+@pytest.mark.parametrize("bug", CASES)
+def test_a_bug_can_still_be_planted(bug):
+    with bug():
+        pass
