@@ -45,7 +45,7 @@ CANCEL_GRACE_S = 0.5  # for a batch that is half-way through a link
 STALLED_S = 0.05
 REVIEW_S = 0.25  # between looks at all open offloads
 OFFER_BYTES = 1 << 20  # more than this takes longer to send than a claim does to answer
-OFFER_REST_S = 1.0  # claims go first for this long, after an offer's slices were not wanted
+OFFER_REST_S = 10.0  # claims go first for this long, after an offer's slices were not wanted
 
 _NO_PART = Part(0, 0, 1)
 
@@ -317,7 +317,9 @@ class Dispatcher:
                 _put_at(task.codes, wanted, codes.whole(codes.CANCELLED) * len(wanted))
             else:
                 self._add(task, node, PUT, wanted)
-        elif batch.step is OFFER and min(block_codes) > codes.STORED:
+        elif batch.step is OFFER and (
+            contested or 2 * block_codes.count(codes.HIT) > len(block_codes)
+        ):
             self._offer_from_s = self._loop.now + OFFER_REST_S
         if not contested:
             self._claim_rest(task)

@@ -5,7 +5,7 @@
 - Stalled: it answers, but one of its lanes has stopped moving. Only that lane's link is at fault.
 - Slow: a lane lags, and moves at a small fraction of the speed of the other nodes' lanes. Where a
   shared link or the cores are the limit, all lanes lag alike, so none is slow.
-  Short of CPU, speeds differ at random, so a peer that answers late counts as standing still,
+  Short of CPU, speeds differ at random, so a peer that lags or is late counts as standing still,
   and a rank that itself runs late judges nobody.
 """
 
@@ -25,7 +25,7 @@ PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone do not add up to th
 PING_AFTER_S = 0.15  # without a request or an answer; a node that is alive answers a ping at once
 PING_AGAIN_S = 0.4
 LATE_S = 0.06  # between ticks, or past the ping
-LATE_MEMORY_S = 1.5
+LATE_MEMORY_S = 2.0
 STALL_EXTRA_S = 0.5  # a lane is given this much longer than its node
 LAG_S = 0.4  # longer than a node waits for a rival's verdict
 LAG_AGAIN_S = 0.1  # for a node that is on trial after it was slow
@@ -53,7 +53,7 @@ class NodeState:
     heard_s: float = 0.0  # the last sign of life, or the start of the wait if that is later
     sent_s: float = -inf  # the last batch; its answer would prove as much as a ping's
     pinged_s: float = -inf
-    late_s: float = -inf  # when it last showed a sign of life late
+    late_s: float = -inf  # when it last lagged, or showed a sign of life late
 
     @property
     def queues(self) -> tuple[dict[Batch, None], ...]:
@@ -142,7 +142,7 @@ class Watch:
         if began_s == -inf or now - state.heard_s > PING_AFTER_S + LATE_S:  # silent, rather
             return ""
         rate, usual = (progress - count) / (now - began_s), self._usual_rate(state, lane, now)
-        lane.rate, lane.measured_s = rate, now
+        lane.rate, lane.measured_s, state.late_s = rate, now, now
         if rate * SLOW_RATIO >= usual or now - self._late_s < LATE_MEMORY_S:
             return ""
         return f"it moves {rate / 1e6:.1f} MB/s, and other nodes {usual / 1e6:.0f}"
