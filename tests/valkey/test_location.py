@@ -5,11 +5,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from valkey.crc import key_slot
 
-from kvpact.backends.locator import normalize_store
 from kvpact.backends.valkey.keys import HASH_SLOTS, block_keys, hash_slot, write_key
 from kvpact.backends.valkey.layout import Layout
 from kvpact.backends.valkey.location import Location, parse_location
 from kvpact.backends.valkey.slices import cut
+from kvpact.stores.locator import normalize_store
 
 PASSWORD = "hunter2"
 
