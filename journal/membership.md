@@ -8,8 +8,9 @@ with a client, and must have stopped before the new owner stores. Four targets p
 other: a 3 s pause changes nothing, a dead node is replaced within 10 s, an etcd election goes
 unnoticed, and a minute without etcd changes nothing either.
 
-Only the chosen design was built and measured; docs/membership.md has its figures. The others
-were rejected by the arithmetic and sources below, or tried as planted bugs in the simulation.
+Only the chosen design was built and measured. The others were rejected by the arithmetic and
+sources below, or tried as planted bugs in the simulation. [etcd-history.md](etcd-history.md) is about
+when etcd can be believed, and [large-maps.md](large-maps.md) about 1,000 nodes and maintenance.
 
 ## The lease
 
@@ -18,10 +19,10 @@ were rejected by the arithmetic and sources below, or tried as planted bugs in t
 | Serve while an etcd lease is kept alive; move the share when its key vanishes | An etcd leader that was stuck can revoke every lease after it has lost office, and can answer keep-alives meanwhile (etcd-io/etcd#15247). The first breaks safety and changes the map because etcd was away. In the simulation, evicting as soon as the key vanishes gives two owners within the first seeds |
 | The same, and the new owner then waits a further lease | Safe, but the waits add up: 5 s of etcd lease to ride out a pause, then 3.5 s or more to ride out an election, plus polling, leaves no margin under 10 s |
 | Heartbeats as writes | Safe, but 48 nodes write about 100 revisions a second, which fills an etcd that does not compact |
-| **The lease is a linearizable read; a 2 s etcd lease only starts an observer's count** | Chosen. The node's lease and the pause allowance are the same 5 s. Nothing is written at rest. A wrongly revoked etcd lease costs one transaction |
+| **The lease is a confirmed snapshot; a 2 s etcd lease only starts an observer's count** | Chosen. The node's lease and the pause allowance are the same 5 s. No key changes at rest. A wrongly revoked etcd lease costs one transaction |
 
-There is no controller to elect or deploy. Every node runs the same pure `Steward`, and a
-compare-and-swap on the map picks one proposal. An observer starts its count again after any gap in
+There is no controller to elect or deploy. The first three living nodes run the same pure
+`MapEditor`, and a compare-and-swap on the map picks one proposal. An observer starts its count again after any gap in
 its own contact with etcd, which is what keeps the map still through an outage.
 
 Serving through an outage was not built. Nodes would have to lease from each other, which is a
@@ -52,9 +53,11 @@ Polling would cost 1,920 requests each second and still leave ranks of one repli
 during which moved blocks fail. Executors watch the map's key instead. A watch on a paused member
 is as silent as a healthy one, so each moves to another member after 4 to 8 quiet seconds.
 
-The client is etcd3gw, which OpenStack maintains, over etcd's JSON gateway. It needs no gRPC
-runtime in a process that the keeper forks. Its watch helper has no timeout, so the watch is read
-directly from its session. It adds 15 MB to a process's resident memory, and only with `etcd://`.
+The client speaks to etcd's JSON gateway, which needs no gRPC runtime in a process that is forked.
+It was first etcd3gw over requests, at 15 MB a process. We used only its `post`, read the watch from
+its session by hand, and there a proxy's HTML error page raised an exception that nobody caught and
+ended the executor. It is now `http.client` with replies decoded into typed structs, inside one
+`except` that turns every failure into `EtcdError`. That also removed an optional dependency.
 
 ## What went wrong
 

@@ -6,11 +6,14 @@ import time
 
 import pytest
 from cluster import eventually
-from membership.blocks import KEYS, settled_hits, store_all
+from membership.blocks import KEYS, hits, settled_hits, store_all
 
 from kvpact.cli import main
+from kvpact.membership.agent import Agent
 from kvpact.membership.etcd import ALIVE_TTL_S
+from kvpact.membership.location import parse_location
 from kvpact.membership.silences import LEASE_OVER_S
+from kvpact.wire.address import listen, resolve_secret
 
 pytestmark = [pytest.mark.etcd, pytest.mark.slow]
 
@@ -47,19 +50,30 @@ def test_status_shows_shares_by_capacity_and_misses_a_dead_node_until_it_is_drai
     assert "is its name right?" in capsys.readouterr().err
 
 
-def test_a_planned_restart_of_any_nodes_keeps_their_ranges_and_blocks(store, status, tmp_path):
-    nodes = [store.node("--data-dir", tmp_path / name) for name in "abc"]
+def test_a_planned_restart_or_a_slow_load_keeps_a_nodes_ranges_and_blocks(store, status, tmp_path):
+    _, stopped, loading = nodes = [store.node("--data-dir", tmp_path / name) for name in "abc"]
     store.admin.wait_even(3, 30)
     replica, before = store.replica(), store.map
     store_all(replica, "a")
-    for node in nodes:
+    assert hits(replica, "a") == len(KEYS)  # so every node has the verdict before one is killed
+    stopped.process.terminate()
+    loading.kill()
+    with listen(loading.address, resolve_secret(None)) as listener:
+        agent = Agent(parse_location(store.url), listener, loading.address, 1, tmp_path / "c")
+        time.sleep(ALIVE_TTL_S + LEASE_OVER_S)
+        healths = status()[1]  # which waits 2 s for the node that is loading
+        assert [healths[node.address] for node in nodes] == ["ok", "restarting", "down"]
+        agent.leave()
+    stopped.process.wait(10)
+    for node in (stopped, loading):
+        node.start()
+    assert settled_hits(replica, "a") == len(KEYS)
+
+    for node in nodes:  # and with nobody left to vouch for them
         node.process.terminate()
         assert node.process.wait(10) == 0
-    for node in nodes[:2]:
+    for node in nodes:
         node.start()
-    time.sleep(ALIVE_TTL_S + LEASE_OVER_S + 2)
-    eventually(lambda: [status()[1][node.address] for node in nodes] == ["ok", "ok", "restarting"])
-    nodes[2].start()
     assert settled_hits(replica, "a") == len(KEYS)
     assert store.map == before and status()[0] == 0
 

@@ -16,11 +16,11 @@ from kvpact.membership.registry import MAP, NODES, WAITING, Change, Snapshot
 from simulation.membership import World, simulate
 from simulation.membership.stories import nuisance, restore, storm
 
-SEEDS_TO_CATCH_A_BUG = 150
+SEEDS_TO_CATCH_A_BUG = 400
 
 
 @pytest.mark.parametrize(
-    "seeds", [range(4), pytest.param(range(4, 60), marks=pytest.mark.slow)], ids=["few", "many"]
+    "seeds", [range(4), pytest.param(range(4, 120), marks=pytest.mark.slow)], ids=["few", "many"]
 )
 def test_the_promises_hold_through_membership_faults(seeds):
     runs = [simulate(seed) for seed in seeds]

@@ -87,6 +87,7 @@ class Agent:
         """Stops serving for good, on the loop's thread. A node with a data directory is taken to
         be restarting, and asks to keep its ranges."""
         self._left = True
+        self._loaded.set()
         if self._fence:
             self._fence.lease = Lease()
         if self._memory_path and self._fence and not self._keeper.drained:

@@ -1,0 +1,79 @@
+# When a node may believe etcd
+
+## The problem
+
+Three ways were found to be served a replaced write while every lease rule held.
+
+1. **Stale reads.** The lease was a linearizable read. etcd's
+   [issue 20418](https://github.com/etcd-io/etcd/issues/20418) shows such reads returning old data after a
+   member was paused, and [its fix](https://github.com/etcd-io/etcd/pull/21399) stops reusing one
+   ReadIndex request in retries. Debian's 3.4.23 is older than that. We did not reproduce the race in
+   etcd; the simulation's etcd answers plain reads from the past, and the old lease then gives two owners.
+2. **A restored backup.** A node is drained or evicted, its blocks are written anew elsewhere, etcd is put
+   back, and the node restarts with its data directory. It finds itself the owner.
+3. **Another store's node** takes over a dead member's address, and a rank with an old map uses it.
+
+## Stale reads
+
+| Option | Verdict |
+|---|---|
+| Refuse old versions | Refuses the etcd that Debian and conda-forge ship |
+| Write a heartbeat key | Right, but each is a revision, and fills an etcd that does not compact |
+| Read all keys inside a writing transaction | Right, but the reads then run in etcd's single apply loop |
+| **Delete a key that never exists, then read only if the revision moved** | Chosen |
+
+On 3.4.23, a transaction that only reads left `raftIndex` at 4. One with that delete took it to 5, and
+left the revision at 1. A test keeps checking this. The reply gives the true revision, and a read
+that is behind it is an error. The price is one Raft entry a round: a slow disk under etcd now delays
+leases, where before it only delayed changes.
+
+## Restores
+
+We first looked for a sign in etcd. There is none to rely on: a copy of its files has the same cluster
+id, and terms and revisions catch up again. To a node that was away from the backup until the restore,
+that is exactly an outage, after which it must keep its blocks. Only another node knows better.
+
+| Option | Verdict |
+|---|---|
+| A node that sees the version fall empties itself (the first release) | The node that does the harm sees nothing fall |
+| Each node saves its latest version | Catches a drained node, but not one that was dead or paused. Needed, not enough |
+| Start empty after any break | Loses the store to each etcd outage, and a node to each restart |
+| Every member confirms after any break | One dead member blocks all. A rolling restart of 1,000 nodes is a million writes |
+| **One serving node vouches; with none, a roll call** | Chosen. A restart costs one more transaction |
+
+A serving node has seen etcd at least every 5 s since it was itself vouched for, so its word carries
+the whole history. In a roll call a majority is not enough at once: two of three nodes may have been
+evicted, and return before the third. So absent members get a lease's time, which also ends any lease
+from the lost etcd. The cost is that after an etcd outage during which a member died, the whole store
+is back about 5 s later than otherwise. If half or fewer remember, the store starts empty, even when
+nothing was restored: a store of two whose one node dies while the other is paused for 6 s loses both.
+
+Versions alone miss a fork, where the restored etcd has moved on to the same number. So each version has
+a random stamp, and the map keeps the last 256. Retirements are counted too, and a machine that takes
+over an address makes a new version, so that a backup from before either is noticed.
+
+Starting empty is an **era**: a random name in the map that nodes mix into block ids. A node ignores its
+memory of an era that has ended. Otherwise one that returns a day late would empty the store again.
+
+What no design here closes:
+
+- More than half of the members missed everything that was lost, and no node that knows returns within
+  the wait. All that is left is then consistent with an outage.
+- etcd is replaced in under a lease, and the backup lacks only what a serving node had not yet seen.
+
+## Another store
+
+The caller's greeting is a digest of the store's name and era. The name alone would not tell `prod` in
+one etcd from `prod` in another. The operator's commands greet the same way, so `retire` cannot reach
+a stranger's node. Blocks of the first release have no era in their names; its map gains one with a
+flag that leaves them as they are. 200 blocks stored by that release on three nodes all hit afterwards.
+
+## What went wrong
+
+- Every waiting node first answered whichever node was first in line. In a mass start each vouching
+  changes that node, which would have been a quadratic number of writes. Now nobody answers until the roll
+  is called.
+- Three planted bugs escaped 400 seeds after the rewrite. Counting the lease from the reply needed an aimed
+  fault: one slow reply, the key expiring at once, and then a cut. Forgetting silences after an outage was
+  hidden because the simulated etcd let leases run out while it was down, where a real one renews them. Not
+  waiting for the absent needed the one knowing node to be as late as is allowed.
