@@ -200,8 +200,8 @@ class TestWithPrometheus:
         assert query(queries["Nodes serving", "A"]) == [1]
         assert query(queries["Replicas not ready", "A"]) == [0]
         avoided = queries.pop(("Nodes that replicas avoid", "A"))
-        for name, expression in queries.items():
-            assert any(map(math.isfinite, query(expression) or ())), name
+        for expression in queries.values():  # each target is scraped at a moment of its own
+            eventually(lambda asked=expression: any(map(math.isfinite, query(asked) or ())))
         os.kill(replica.ranks[0].stats().executor_pid, signal.SIGKILL)
         node.kill()
         for alert in ("ExecutorRestarted", "NodeDown", "NodeAvoided", "ReplicaRefusesWork"):
