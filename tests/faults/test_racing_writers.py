@@ -4,6 +4,8 @@ from random import Random
 
 from cluster import agreed
 
+from kvpact.executor.dispatch import WINS_BEFORE_OFFERS
+
 
 def test_replicas_that_race_to_offload_one_prefix_move_it_about_once(cluster):
     """With many nodes, rivals could each win some of them, and wait until both sent everything."""
@@ -15,3 +17,22 @@ def test_replicas_that_race_to_offload_one_prefix_move_it_about_once(cluster):
         races = [r.submit("offload", keys, range(blocks), if_absent=True) for r in replicas]
         assert all(all(agreed(race).ok) for race in races)
     assert 1 <= sum(node.stats().slices_in for node in nodes) / (rounds * blocks) <= 1.1
+
+
+def test_racing_offloads_that_carry_their_claims_store_one_write(cluster):
+    """After enough claims have been won, small offloads of placed keys no longer ask first."""
+    node = cluster.node()
+    replicas = [cluster.replica(ranks=2, slots=8) for _ in range(3)]
+    for number, replica in enumerate(replicas):
+        for turn in range(WINS_BEFORE_OFFERS):
+            keys = replica.run("match", [b"%d %d" % (number, turn)]).keys
+            assert replica.run("offload", keys, [0]).ok == (True,)
+        for slot in range(4):
+            replica.fill(slot, number)
+    keys, received = replicas[0].run("match", [b"a", b"b", b"c", b"d"]).keys, node.stats().slices_in
+    races = [replica.submit("offload", keys, range(4)) for replica in replicas]
+    verdicts = [agreed(race).verdicts for race in races]
+    assert sorted(verdicts) == [("hit",) * 4] * 2 + [("stored",) * 4]
+    assert node.stats().slices_in - received == 3 * 2 * 4
+    assert all(replicas[0].run("reload", keys, range(4, 8)).ok)
+    assert all(replicas[0].holds(slot, verdicts.index(("stored",) * 4)) for slot in range(4, 8))

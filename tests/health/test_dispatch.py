@@ -1,5 +1,6 @@
 """What a rank sends to its nodes, in which order, and when it gives up on one."""
 
+import gc
 import sys
 from random import Random
 
@@ -22,11 +23,13 @@ def calls_made(action):
         return trace
 
     earlier = sys.gettrace()
+    gc.disable()  # finalizers would be counted
     sys.settrace(trace)
     try:
         action()
     finally:
         sys.settrace(earlier)
+        gc.enable()
     return count
 
 
@@ -250,12 +253,19 @@ def test_an_offload_does_not_wait_for_ever_for_an_earlier_ones_verdict():
     assert rank.succeeded(first) and list(second.codes) == [codes.RIVAL_WRITE]
 
 
-def test_only_a_small_offload_of_placed_keys_is_sent_without_asking_first():
+def test_slices_go_with_their_claim_only_if_they_are_few_and_claims_are_being_won():
     rank = Rank(1, slice_bytes=4096)
-    rank.start(CLAIM, (0, 16))
-    rank.start(CLAIM, (0, 16), placed=True)
-    rank.start(CLAIM, (0, 1000), placed=True)
-    assert [batch.step for batch in rank.backend.sent[:3]] == [CLAIM, OFFER, CLAIM]
+
+    def first_step(blocks=16, placed=True):
+        sent = len(rank.backend.sent)
+        rank.start(CLAIM, (0, blocks), placed=placed)
+        rank.run(0.02)
+        return rank.backend.sent[sent].step
+
+    assert [first_step() for _ in range(34)] == [CLAIM] * 32 + [OFFER] * 2
+    assert first_step(placed=False) is first_step(blocks=1000) is CLAIM
+    rank.nodes["n0"].has_blocks = True
+    assert [first_step() for _ in range(3)] == [OFFER, CLAIM, CLAIM]
 
 
 def test_nodes_that_are_not_in_use_cost_no_link_and_no_work():

@@ -45,7 +45,7 @@ CANCEL_GRACE_S = 0.5  # for a batch that is half-way through a link
 STALLED_S = 0.05
 REVIEW_S = 0.25  # between looks at all open offloads
 OFFER_BYTES = 1 << 20  # more than this takes longer to send than a claim does to answer
-OFFER_REST_S = 10.0  # claims go first for this long, after an offer's slices were not wanted
+WINS_BEFORE_OFFERS = 32  # so at most one offload in 33 sends slices that are not wanted
 
 _NO_PART = Part(0, 0, 1)
 
@@ -68,7 +68,8 @@ class Dispatcher:
         self._holds = Holds()
         self._walks: dict[Batch, Callable[[Reach | None], None]] = {}
         self._identity: Identify | None = None
-        self._review_s = self._offer_from_s = 0.0
+        self._review_s = 0.0
+        self._claims_won = 0  # in a row, for placed blocks
         notes = memoryview(bytearray(NOTES_BYTES)) if notes is None else notes
         self._nodes = Nodes(
             partial(open_backend, store), rank, network, slots, notes, self, on_health
@@ -305,9 +306,10 @@ class Dispatcher:
     # Claims.
 
     def _worth_offering(self, task: Task) -> bool:
-        """A match has just found placed blocks absent, so their claim is nearly always won."""
+        """A match has just found placed blocks absent, so unless replicas are racing for them,
+        their claim is won. It can then go with the slices, which saves a round trip."""
         small = task.placed and len(task.blocks) <= self._offer_blocks
-        return small and self.backend.offers and self._loop.now >= self._offer_from_s
+        return small and self.backend.offers and self._claims_won >= WINS_BEFORE_OFFERS
 
     def _after_claim(self, batch: Batch, block_codes: bytes) -> None:
         task, node, contested = batch.task, batch.node, codes.RIVAL_WRITE in block_codes
@@ -317,10 +319,9 @@ class Dispatcher:
                 _put_at(task.codes, wanted, codes.whole(codes.CANCELLED) * len(wanted))
             else:
                 self._add(task, node, PUT, wanted)
-        elif batch.step is OFFER and (
-            contested or 2 * block_codes.count(codes.HIT) > len(block_codes)
-        ):
-            self._offer_from_s = self._loop.now + OFFER_REST_S
+        if task.placed:
+            won = not contested and codes.HIT not in block_codes
+            self._claims_won = self._claims_won + 1 if won else 0
         if not contested:
             self._claim_rest(task)
         elif batch.attempts < MAX_CLAIM_ATTEMPTS and not task.cancelled:
