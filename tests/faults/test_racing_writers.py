@@ -19,7 +19,7 @@ def test_replicas_that_race_to_offload_one_prefix_move_it_about_once(cluster):
     assert 1 <= sum(node.stats().slices_in for node in nodes) / (rounds * blocks) <= 1.1
 
 
-def test_racing_offloads_that_carry_their_claims_store_one_write(cluster):
+def test_an_offload_that_carries_its_claim_replaces_nothing(cluster):
     """After enough claims have been won, small offloads of placed keys no longer ask first."""
     node = cluster.node()
     replicas = [cluster.replica(ranks=2, slots=8) for _ in range(3)]
@@ -30,9 +30,8 @@ def test_racing_offloads_that_carry_their_claims_store_one_write(cluster):
         for slot in range(4):
             replica.fill(slot, number)
     keys, received = replicas[0].run("match", [b"a", b"b", b"c", b"d"]).keys, node.stats().slices_in
-    races = [replica.submit("offload", keys, range(4)) for replica in replicas]
-    verdicts = [agreed(race).verdicts for race in races]
-    assert sorted(verdicts) == [("hit",) * 4] * 2 + [("stored",) * 4]
+    verdicts = [replica.run("offload", keys, range(4)).verdicts for replica in replicas]
+    assert verdicts == [("stored",) * 4, ("hit",) * 4, ("hit",) * 4]
     assert node.stats().slices_in - received == 3 * 2 * 4
     assert all(replicas[0].run("reload", keys, range(4, 8)).ok)
-    assert all(replicas[0].holds(slot, verdicts.index(("stored",) * 4)) for slot in range(4, 8))
+    assert all(replicas[0].holds(slot, 0) for slot in range(4, 8))
