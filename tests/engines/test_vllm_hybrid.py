@@ -72,7 +72,9 @@ def test_a_failed_reload_is_recomputed(start, store, local):
     assert second.scheduler.kv_cache_manager.usage == 0
 
 
-def test_a_local_hit_that_the_store_lacks_is_no_gap_for_what_follows(start):
+@pytest.mark.parametrize("model", ["five to one", "only windows"])
+def test_a_local_hit_that_the_store_lacks_is_no_gap_for_what_follows(start, model):
+    start = partial(start, cache=MODELS[model])
     first = start(follow_weight_version=True)
     first.generate(PROMPT[: 10 * BLOCK + 1])
     first.name_weights("empty")  # the local cache stays

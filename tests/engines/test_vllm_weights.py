@@ -8,6 +8,7 @@ import pytest
 from engines.vllm_rig import BLOCK, SAMPLED, Engine, image
 from vllm.v1.request import RequestStatus
 
+from kvpact import Kind
 from kvpact.adapters.vllm import model
 
 PROMPT = list(range(100, 100 + 20 * BLOCK + 5))
@@ -124,6 +125,23 @@ def test_a_request_that_spans_an_update_stores_nothing_more(start, then, overlap
         engine.run()
     assert engine.generate(PROMPT) == (PREFIX if then == "first" else 0)
     assert start(weights=then).generate([*PROMPT, *[SAMPLED] * 100]) == PREFIX
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+@pytest.mark.parametrize("back", [False, True])
+def test_an_offload_planned_before_an_update_is_not_carried_out(start, back, overlap):
+    engine = start(overlap=overlap, engine={"step_tokens": 4 * BLOCK})
+    request = engine.add(PROMPT)
+    engine.run(until=lambda: request.num_computed_tokens)
+    engine.load_weights("second")
+    engine.step()
+    if back:  # the next plan is of the right weights, but builds on blocks of the others
+        engine.load_weights("first")
+    with mock.patch.object(engine, "_born_under", mock.Mock()):
+        engine.run()
+    assert engine.operations[Kind.OFFLOAD] == 2 + overlap
+    assert start(role="kv_consumer").generate(PROMPT) == 4 * BLOCK
+    assert start(weights="second").generate(PROMPT) == 0
 
 
 @pytest.mark.parametrize("sign", SIGNS)
