@@ -27,6 +27,7 @@ TRACE = """\
         "\n".join(reversed(TRACE.split("\n"))),
         TRACE + '{"timestamp": 0, "hash_ids": []}',
         TRACE.replace("[70", '["c0ffee"'),
+        TRACE.replace("[70, 71]", "[70.0, 71.0]").replace("1000", '"1000"'),
         "[" + TRACE.strip().replace("\n", ",\n") + "]",
     ],
 )
@@ -86,12 +87,13 @@ def test_a_prefix_that_many_conversations_leave_is_a_shared_prompt(tmp_path):
         (b'{"timestamp": 1}', "line 3: no `hash_ids`"),
         (b'{"delay": 1, "hash_ids": [1]}', "line 3: no `timestamp`"),
         (b'{"requests": [{"t": 2}]}', "line 3: the request at t=2 has no `hash_ids`"),
+        (b'{"timestamp": "inf", "hash_ids": [1]}', "line 3: .*timestamp"),
         (b'{"timestamp": -1, "hash_ids": [1]}', "line 3: .*timestamp"),
         (b'{"timestamp": 1, "hash_ids": [0.5]}', "line 3: Expected `int . str`, got `float`"),
         (b'{"x": ' + b"[" * 100_000, "line 3"),
         (b"\xff\xfe", "not UTF-8"),
     ],
-    ids=range(8),
+    ids=range(9),
 )
 def test_a_malformed_trace_gets_its_line_and_cause(tmp_path, line, message):
     (tmp_path / "t").write_bytes(TRACE.encode() + line)

@@ -34,11 +34,11 @@ def _check_hits(
     source = order[np.searchsorted(numbers[order[:-1]], hits.rows["write"])]
 
     def of_source(column: Array) -> Array:
-        values: Array = np.append(column, -1)[source]
+        values: Array = np.append(column.astype(np.int64), -1)[source]
         return values
 
     known = of_source(numbers) == hits.rows["write"]
-    verdict = of_source(offloads.rows["verdict"].astype(np.int64))
+    verdict = of_source(offloads.rows["verdict"])
     # A write whose ranks all died before they reported may have been agreed all the same.
     refuted = ~known | np.isin(verdict, (t.FAILED, t.HIT))
     early = of_source(offloads["last_submit_us"]) > hits["first_report_us"] + skew_us

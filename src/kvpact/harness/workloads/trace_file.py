@@ -28,7 +28,7 @@ PROMPT_FORKS = 8
 PROMPT_SHARE = 0.01
 EXAMPLE = '{"timestamp": 0, "hash_ids": [1, 2]}'
 
-Time = Annotated[float, msgspec.Meta(ge=0)]
+Time = Annotated[float, msgspec.Meta(ge=0, le=1e20)]
 Id = int | str
 
 
@@ -115,7 +115,7 @@ def _entries(path: Path) -> Iterator[tuple[str, _Entry]]:
         if nth == 0 and (text == "{" or text.startswith("[")):
             place, text = str(path), "\n".join([text, *(rest for _, rest in lines)])
         try:
-            decoded = msgspec.json.decode(text, type=_Entry | list[_Entry])
+            decoded = msgspec.json.decode(text, type=_Entry | list[_Entry], strict=False)
         except (msgspec.DecodeError, RecursionError) as error:
             raise HarnessError(f"{place}: {error}; a line is one object, like {EXAMPLE}") from None
         for entry in decoded if isinstance(decoded, list) else [decoded]:
