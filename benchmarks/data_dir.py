@@ -1,61 +1,134 @@
-"""What `--data-dir` costs a node's deciding thread for each block, and how long a resume takes.
+"""What a node's deciding thread spends on a request, in memory and with `--data-dir`, and how long
+a resume takes.
 
-    python benchmarks/data_dir.py [BLOCKS]
+    python benchmarks/data_dir.py [--resume CAPACITY]
 
-It drives the index directly, with blocks of 8 ranks in a full store, and counts CPU time.
+It gives frames to a full node with no sockets and no slices, and counts CPU time. A request is one
+walk, an `if_absent` offload by 8 ranks with its verdict, and a reload by 8 ranks.
 """
 
+import argparse
 import os
+import random
 import socket
 import statistics
-import sys
 import tempfile
 import time
+from array import array
+from contextlib import contextmanager
 from pathlib import Path
+from types import SimpleNamespace
+
+from msgspec import msgpack
 
 from kvpact import codes
+from kvpact.sizes import parse_size
 from kvpact.store.directory import DataDirectory
-from kvpact.store.index import Index, Write
+from kvpact.store.index import Index
+from kvpact.store.node import Node
 from kvpact.store.witness import witness_path
-from kvpact.wire.store_messages import Offload
+from kvpact.wire.store_messages import Get, Offload, Part, Put, Settle, Walk
 
 RANKS = 8
-BLOCK_BYTES = 16 << 10
-BATCH_BLOCKS = 16
+HELD_BLOCKS = 40_000
 ROUNDS = 5
 
 
-def turn_over(index: Index, blocks: int) -> float:
-    """Microseconds a block, from its first slice to its publish."""
+class Link:
+    closed, queued_bytes = False, 0
+
+    def send(self, message, payload=None):
+        pass
+
+    def flush(self):
+        pass
+
+
+def session_of(index):
+    link = Link()
+    network = SimpleNamespace(
+        loop=SimpleNamespace(now=0.0),
+        rng=random.Random(),
+        accept=lambda listener, purpose, admit, opened, addresses: opened_by.append(opened),
+    )
+    opened_by = []
+    Node(network, None, None, index, time.monotonic)
+    opened_by[0](link, b"")
+    return link.handler
+
+
+def frames_of_a_request(blocks, slice_bytes, reload=True):
+    place, positions = os.urandom(4), list(range(blocks))
+    ids = [place + os.urandom(12) for _ in positions]
+    offload = Offload(os.urandom(16), b"g" * 16, blocks, RANKS, RANKS * slice_bytes)
+    parts = [Part(rank, rank * slice_bytes, slice_bytes) for rank in range(RANKS)]
+    requests = [
+        Walk(1, 0, ids),
+        *[Put(1, 0, offload, part, positions, ids, if_absent=True) for part in parts],
+        Settle(offload.tag, bytes([codes.STORED]) * blocks, 1),
+        *[Get(1, 0, part, ids, True, not part.rank) for part in parts if reload],
+    ]
+    return [
+        (msgpack.encode(request), array("Q", positions if isinstance(request, Put) else []))
+        for request in requests
+    ]
+
+
+def spend(session, blocks, requests, slice_bytes=512, reload=True):
+    """Microseconds a request."""
+    frames = [f for _ in range(requests) for f in frames_of_a_request(blocks, slice_bytes, reload)]
     started_s = time.process_time()
-    for _ in range(blocks // BATCH_BLOCKS):
-        offload = Offload(os.urandom(16), b"g" * 16, BATCH_BLOCKS, RANKS, BLOCK_BYTES)
-        staging = index.begin(offload, 0)
-        for position in range(BATCH_BLOCKS):
-            block = offload.tag[1:] + bytes([position])
-            for rank in range(RANKS):
-                write = index.stage(staging, position, block, rank, 0)
-                assert isinstance(write, Write)
-                index.staged(write, rank, 0)
-        index.settle(offload.tag, bytes([codes.STORED]) * BATCH_BLOCKS, 0)
-    return (time.process_time() - started_s) / blocks * 1e6
+    for message, sums in frames:
+        if payload := session.on_frame(message, sums, slice_bytes):
+            payload.arrived(True)
+    return (time.process_time() - started_s) / requests * 1e6
 
 
-def main(blocks: int) -> None:
-    capacity_bytes = blocks * BLOCK_BYTES
-    with tempfile.TemporaryDirectory() as folder, socket.create_server(("127.0.0.1", 0)) as sock:
-        with DataDirectory(Path(folder), capacity_bytes, sock) as directory:
-            indexes = {"in memory": Index(capacity_bytes), "--data-dir": directory.index}
-            rounds = [[turn_over(i, blocks) for i in indexes.values()] for _ in range(1 + ROUNDS)]
-        for name, costs in zip(indexes, zip(*rounds[1:], strict=True), strict=True):
-            spread = f"{min(costs):.1f}-{max(costs):.1f}"
-            print(f"{name}: {statistics.median(costs):.1f} us a block ({spread})")
-        started_s = time.process_time()
-        with DataDirectory(Path(folder), capacity_bytes, sock) as directory:
-            resumed = directory.index.snapshot().blocks
-            print(f"resumed {resumed} blocks in {time.process_time() - started_s:.2f} CPU-s")
-        witness_path(sock).unlink()
+@contextmanager
+def directories(capacity_bytes):
+    """Gives a function that opens the one directory, each time as a restarted node would."""
+    with (
+        tempfile.TemporaryDirectory(dir="/dev/shm") as folder,
+        socket.create_server(("127.0.0.1", 0)) as sock,
+    ):
+        try:
+            yield lambda: DataDirectory(Path(folder), capacity_bytes, sock)
+        finally:
+            witness_path(sock).unlink(missing_ok=True)
+
+
+def request_costs():
+    capacity_bytes = HELD_BLOCKS * RANKS * 512
+    for blocks in (1, 16, 128):
+        with directories(capacity_bytes) as opened, opened() as directory:
+            for name, index in (
+                ("in memory", Index(capacity_bytes)),
+                ("--data-dir", directory.index),
+            ):
+                session = session_of(index)
+                spend(session, 256, HELD_BLOCKS // 256)
+                costs = [spend(session, blocks, 500) for _ in range(ROUNDS)]
+                cost = statistics.median(costs)
+                print(
+                    f"{blocks} blocks a request, {name}: {cost:.0f} us "
+                    f"({min(costs):.0f}-{max(costs):.0f}), {cost / blocks:.1f} us a block"
+                )
+
+
+def resume_time(capacity_bytes):
+    with directories(capacity_bytes) as opened:
+        with opened() as directory:
+            slice_bytes = capacity_bytes // HELD_BLOCKS // RANKS
+            spend(session_of(directory.index), 16, HELD_BLOCKS // 16, slice_bytes, reload=False)
+        started_s = time.monotonic()
+        with opened() as directory:
+            blocks, seconds = directory.index.snapshot().blocks, time.monotonic() - started_s
+            print(f"resumed {blocks} blocks in {capacity_bytes >> 20} MiB in {seconds:.3f} s")
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]) if sys.argv[1:] else 40_000)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--resume", default="1GiB", help="the capacity to resume, in /dev/shm")
+    capacity = parse_size(parser.parse_args().resume)
+    request_costs()
+    resume_time(capacity)

@@ -56,7 +56,10 @@ class RealNode:
         self.index.published.touch(blocks, 0)
 
     def offload(self, blocks):
-        index, offload = self.index, Offload(next(_tags).to_bytes(16), b"g", len(blocks), 1, BLOCK_BYTES)
+        index, offload = (
+            self.index,
+            Offload(next(_tags).to_bytes(16), b"g", len(blocks), 1, BLOCK_BYTES),
+        )
         arrival = index.stage(index.begin(offload, 0), list(range(len(blocks))), blocks, 0, 0)
         index.settle(offload.tag, index.staged(arrival, array("Q", [0] * len(blocks))))
 
@@ -92,7 +95,9 @@ class RivalNode:
 
 def plain_hits(chain, nodes):
     """Each block has a node of its own. Reloads the stored prefix and offloads the rest."""
-    blocks = [(block, nodes[int.from_bytes(block[:8]) % len(nodes)]) for block in map(block_id, chain)]
+    blocks = [
+        (block, nodes[int.from_bytes(block[:8]) % len(nodes)]) for block in map(block_id, chain)
+    ]
     prefix = [*(block in node.blocks for block, node in blocks), False].index(False)
     for action, part in (("reload", blocks[:prefix]), ("offload", blocks[prefix:])):
         batches = {}

@@ -19,6 +19,7 @@ from kvpact.wire.links import Refusal
 from kvpact.wire.proofs import PROTOCOL_VERSION, Challenge, Hello, Proof
 from kvpact.wire.store_messages import (
     PURPOSE,
+    Answer,
     Get,
     Offload,
     Part,
@@ -142,6 +143,26 @@ def test_idle_connections_cannot_use_up_the_descriptors(cluster, kind):
             busy.ask(Ping(1))
         assert serves(node)
         assert psutil.Process(node.process.pid).num_fds() < 120
+
+
+def test_a_shortage_of_descriptors_costs_only_the_clients_that_do_not_fit(cluster):
+    node, admitted = cluster.node("1MiB"), []
+    node.kill()
+    node.command[:0] = ["sh", "-c", 'ulimit -n 128; exec "$@"', "sh"]
+    node.start()
+    with contextlib.ExitStack() as stack:
+        for _ in range(200):
+            link = stack.enter_context(RawLink(node.address))
+            if isinstance(reply := link.shake_hands(), Refusal):
+                assert "descriptor" in reply.reason and not reply.final
+            else:
+                admitted.append(link)
+            for link in admitted:
+                link.send(Ping(1))
+                assert link.receive(Answer).id == 1
+        assert 50 < len(admitted) < 128
+    eventually(lambda: psutil.Process(node.process.pid).num_fds() < 20)
+    assert serves(node)
 
 
 def half_a_put(client, size):

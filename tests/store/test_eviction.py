@@ -6,7 +6,6 @@ import pytest
 from indexes import complete, held, run_of, store
 
 from kvpact import codes
-from kvpact.store import published
 from kvpact.store.eviction import FLOOR_SHARE
 from kvpact.store.index import Index
 
@@ -204,22 +203,21 @@ def test_a_walk_and_the_reload_after_it_are_one_sighting():
     index.walk(chain, index.order, False, 0)
     for batch in (chain[:4], chain[4:]):
         index.published.touch(batch, 0)
-    assert {index.published.segments[block].tier for block in chain} == {1}
+    assert {segment.tier for _, segment, _, _ in index.published.stretches(chain)} == {1}
     index.published.touch(chain, 0)
-    assert {index.published.segments[block].tier for block in chain} == {2}
+    assert {segment.tier for _, segment, _, _ in index.published.stretches(chain)} == {2}
 
 
 @pytest.mark.parametrize("length", [1, 40])
-def test_its_own_memory_stays_within_its_share_however_small_the_blocks(length, monkeypatch):
-    for name in ("LISTING_EXTRA_BYTES", "GHOSTS_EXTRA_BYTES"):
-        monkeypatch.setattr(published, name, 200_000)
+def test_its_own_memory_stays_within_its_limit_however_small_the_blocks(length):
     rng, index = random.Random(0), Index(2 << 20)
+    index.published.limit_memory(400_000)
     tracemalloc.start()
     try:
-        for _ in range(12_000 // length):
+        for _ in range(4000 // length):
             store(index, chain := run_of(rng, length), 2048)
             index.walk(chain + run_of(rng, 1), index.order, False, 0)
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
-    assert peak < 400_000 + 0.05 * (2 << 20)
+    assert peak < 400_000 + 50_000  # and an offload on its way

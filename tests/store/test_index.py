@@ -9,8 +9,9 @@ from indexes import complete, held, run_of, served, store
 
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
-from kvpact.store.index import CROWDED_EXPIRY_S, EXPIRY_S, NOT_SERVED, Index
+from kvpact.store.index import CROWDED_EXPIRY_S, EXPIRY_S, Index
 from kvpact.store.ledger import CELL_BYTES, Ledger, Unproven
+from kvpact.store.staging import NOT_SERVED
 from kvpact.wire.store_messages import Offload, first_stamp
 
 BLOCKS = [bytes([n // 5] * 4 + [n] * 12) for n in range(1, 10)]  # two runs

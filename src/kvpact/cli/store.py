@@ -11,6 +11,7 @@ from typing import Any
 from kvpact.sizes import parse_size
 
 MAX_DEFAULT_THREADS = 8
+WORKING_BYTES = 16 << 20  # the least that a node needs beside its arena and its program
 
 
 def add_parser(subparsers: Any) -> None:
@@ -49,8 +50,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact import crashpoints
     from kvpact.lifetime import exit_with_parent
     from kvpact.logs import log_to_stderr
-    from kvpact.memory import Region
-    from kvpact.metrics.address import listen_for_scrapes
+    from kvpact.memory import Region, available_bytes
     from kvpact.store.arena import GRAIN_BYTES
     from kvpact.store.directory import DataDirectory
     from kvpact.store.index import Index
@@ -77,7 +77,7 @@ def run(arguments: argparse.Namespace) -> None:
     secret = address.resolve_secret(None)
     listener = address.listen(arguments.listen, secret)
     name = address.bound_address(arguments.listen, listener)
-    scrapes = None if arguments.metrics is None else listen_for_scrapes(arguments.metrics)
+    scrapes = None if arguments.metrics is None else address.listen_for_scrapes(arguments.metrics)
     log_to_stderr(f"store {name}", "INFO")
     data_dir = Path(arguments.data_dir).expanduser() if arguments.data_dir else None
     agent = None
@@ -96,10 +96,16 @@ def run(arguments: argparse.Namespace) -> None:
     else:
         region, index = Region.create("the store's arena", capacity_bytes), Index(capacity_bytes)
         revoke_witnesses(listener)
+    if (spare_bytes := available_bytes()) < WORKING_BYTES:
+        raise ValueError(
+            f"only {spare_bytes} bytes of memory are left beside the blocks, and the node needs "
+            f"{WORKING_BYTES} more; lower --capacity"
+        )
+    index.published.limit_memory(spare_bytes // 2)
     loop = Loop()
     network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
     addresses = [arguments.advertise] if arguments.advertise else []
-    node = Node(network, listener, region, index, _boot_clock, addresses, server)
+    node = Node(network, listener, region, index, network.clock, addresses, server)
     index.stats.started_s = time.time()
     if agent:
         agent.start(node, resumed)
@@ -121,7 +127,3 @@ def run(arguments: argparse.Namespace) -> None:
     if agent:
         agent.leave()
     os._exit(0)  # workers may be in mid-copy
-
-
-def _boot_clock() -> float:
-    return time.clock_gettime(time.CLOCK_BOOTTIME)

@@ -11,6 +11,8 @@ if TYPE_CHECKING:
     from kvpact.store.session import Session
 
 MAX_SESSIONS = 1 << 16
+OWN_DESCRIPTORS = 32  # and a quarter of all are for callers that have yet to prove the secret
+IDLE_S = 30.0  # executors close a link that they do not use sooner than this
 MAX_BACKLOG_BYTES = 256 << 20
 
 log = logging.getLogger(__name__)
@@ -18,9 +20,10 @@ log = logging.getLogger(__name__)
 
 class Clients:
     def __init__(self) -> None:
-        self._limit = min(MAX_SESSIONS, descriptor_limit() // 2)
+        self._limit = min(MAX_SESSIONS, descriptor_limit() * 3 // 4 - OWN_DESCRIPTORS)
         self._backlogs: OrderedDict[Session, int] = OrderedDict()  # the longest idle first
         self._backlog_bytes = 0  # their sum, which may count answers that have left since
+        self._silent: OrderedDict[Session, None] = OrderedDict()  # those that may not have asked
         self._crowded = False
 
     def __len__(self) -> int:
@@ -29,16 +32,31 @@ class Clients:
     def __iter__(self) -> Iterator["Session"]:
         return iter(self._backlogs)
 
-    def add(self, session: "Session") -> None:
-        if len(self._backlogs) >= self._limit:
-            if not self._crowded:
-                log.warning("%d connections are open, so each new one ends the idlest", self._limit)
+    def make_room(self, now: float) -> bool:
+        """For a newcomer. Only a client that does not use its link gives way to one."""
+        if len(self._backlogs) < self._limit:
+            return True
+        if not self._crowded:
             self._crowded = True
-            next(iter(self._backlogs)).link.close("idle the longest")
+            log.warning("%d links are open, and no more fit; raise `ulimit -n`", self._limit)
+        while self._silent:
+            session, _ = self._silent.popitem(last=False)
+            if session.asked_s is None:
+                session.link.close("has asked for nothing")
+                return True
+        idlest = next(iter(self._backlogs), None)
+        if idlest is None or now - (idlest.asked_s or 0) < IDLE_S:
+            return False
+        idlest.link.close("idle the longest")
+        return True
+
+    def add(self, session: "Session") -> None:
         self._backlogs[session] = 0
+        self._silent[session] = None
 
     def remove(self, session: "Session") -> None:
         self._backlog_bytes -= self._backlogs.pop(session)
+        self._silent.pop(session, None)
 
     def charge(self, session: "Session") -> None:
         """The session has asked for something, or been answered."""

@@ -22,10 +22,10 @@ from kvpact.store.index import MAX_RETIRED, Index
 from kvpact.store.ledger import Ledger, Unproven, digest_retired, ledger_bytes
 from kvpact.store.segment import Saved
 from kvpact.store.witness import (
-    replace_token,
     TOKEN_BYTES,
     create_witness,
     open_witness,
+    replace_token,
     revoke_witnesses,
 )
 from kvpact.wire.address import join_address
@@ -87,7 +87,7 @@ class DataDirectory(ExitStack):
         self._retired = self._read_retired()
         try:
             ledger, saved = self._resume()
-            self.resumed, blocks = True, sum(len(segment.ids) for segment in saved.segments)
+            self.resumed, blocks = True, sum(segment.count for segment in saved.segments)
             log.info("resuming with %d blocks from %s", blocks, self._path)
         except Unproven as why:
             self.resumed, ledger, saved = False, self._start_afresh(), Saved([], {}, self._retired)

@@ -54,14 +54,14 @@ class _Ghost(NamedTuple):
     evicted_at: int
 
 
-def _last_bytes(ids: list[bytes]) -> bytes:
-    return b"".join(ids)[ID_BYTES - 1 :: ID_BYTES]
+def _last_bytes(segment: Segment) -> bytes:
+    return segment.packed_ids[ID_BYTES - 1 :: ID_BYTES]
 
 
 class Policy:
     """Tracks one node's published segments."""
 
-    def __init__(self, capacity_bytes: int, ghost_memory_bytes: int) -> None:
+    def __init__(self, capacity_bytes: int, ghost_limit_bytes: int) -> None:
         self._capacity_bytes = capacity_bytes
         self._floor_bytes = int(capacity_bytes * FLOOR_SHARE) + 1
         self._step_bytes = max(1, capacity_bytes // STEPS_PER_TURNOVER)
@@ -75,7 +75,7 @@ class Policy:
         self._ranked_step = -1
         self._turns = 0
         self._ghosts: OrderedDict[bytes, _Ghost] = OrderedDict()
-        self._ghost_room_bytes = ghost_memory_bytes  # what is left of it
+        self._ghost_bytes, self.ghost_limit_bytes = 0, ghost_limit_bytes
 
         # Decaying sums of bytes: entering each tier, and wanted again at each age.
         self._entered = [0.0] * TIERS
@@ -88,15 +88,14 @@ class Policy:
 
     def sort(self, segment: Segment) -> list[Segment]:
         """Give a new segment its tier, splitting it where its blocks differ in their past."""
-        ghosts = self._ghosts
-        if ghosts.keys().isdisjoint(segment.ids):
+        ghosts, ids = self._ghosts, segment.ids
+        if ghosts.keys().isdisjoint(ids):
             return [segment]
         parts = []
         while True:
-            ids = segment.ids
             if ghost := ghosts.pop(ids[0], None):
-                self._ghost_room_bytes += GHOST_COST_BYTES + len(ghost.last_bytes)
-                count = common_length(ghost.last_bytes, _last_bytes(ids))
+                self._ghost_bytes -= GHOST_COST_BYTES + len(ghost.last_bytes)
+                count = common_length(ghost.last_bytes, _last_bytes(segment))
             else:
                 count = next((at for at, block in enumerate(ids) if block in ghosts), len(ids))
             rest = segment.split(count) if count < len(ids) else None
@@ -105,7 +104,7 @@ class Policy:
             parts.append(segment)
             if rest is None:
                 return parts
-            segment = rest
+            segment, ids = rest, ids[count:]
 
     def add(self, segments: list[Segment], earlier: list[Segment]) -> None:
         """An offload was published. `earlier` are held segments that come before it in its run."""
@@ -144,15 +143,16 @@ class Policy:
         self.held_bytes -= segment.total_bytes
         self.held_segments -= 1
         ghosts = self._ghosts
-        if remember and segment.ids[0] not in ghosts:
-            ghost = _Ghost(_last_bytes(segment.ids), segment.tier, segment.used_at, self._clock)
-            ghosts[segment.ids[0]] = ghost
-            self._ghost_room_bytes -= GHOST_COST_BYTES + len(ghost.last_bytes)
+        if remember and segment.first_id not in ghosts:
+            ghost = _Ghost(_last_bytes(segment), segment.tier, segment.used_at, self._clock)
+            ghosts[segment.first_id] = ghost
+            self._ghost_bytes += GHOST_COST_BYTES + len(ghost.last_bytes)
         horizon = self._clock - GHOST_TURNOVERS * self._capacity_bytes
         while ghosts and (
-            self._ghost_room_bytes < 0 or next(iter(ghosts.values())).evicted_at < horizon
+            self._ghost_bytes > self.ghost_limit_bytes
+            or next(iter(ghosts.values())).evicted_at < horizon
         ):
-            self._ghost_room_bytes += GHOST_COST_BYTES + len(ghosts.popitem(False)[1].last_bytes)
+            self._ghost_bytes -= GHOST_COST_BYTES + len(ghosts.popitem(False)[1].last_bytes)
 
     def victim(self, incoming_bytes: int = 0) -> Segment | None:
         """The segment whose tail should make room for a write. None if all are too new."""

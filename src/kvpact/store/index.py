@@ -23,9 +23,10 @@ from msgspec import Struct
 
 from kvpact import codes
 from kvpact.store.arena import Arena, Numbers, footprint
+from kvpact.store.claims import Claims
 from kvpact.store.published import Published, Stretch
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
-from kvpact.store.staging import Staging, Writes
+from kvpact.store.staging import NOT_SERVED, Staging, Writes
 from kvpact.wire.store_messages import NodeStats, Offload, Reach, first_stamp
 
 EXPIRY_S = 15.0  # outlasts the gap between two holds, a link broken for 10 s, and dialling again
@@ -37,13 +38,7 @@ MAX_RETIRED = 1 << 16
 MAX_OPEN_POSITIONS = 1 << 19
 STAGING_POSITIONS = 4  # what an open offload counts for by itself
 MAX_RIVALS = 4096  # complete writes of one block that await their verdicts
-# Two offloads that each won a block of the other's would wait for ever, so the lower tag
-# overtakes a rival that has gone quiet. Anyone overtakes one that stays so.
-OVERTAKE_S = 0.15
-ABANDONED_CLAIM_S = 0.5
 
-NOT_SERVED = b""
-"""Stands for the id of a block that is not this node's to serve."""
 _HIDDEN = b"hidden"  # stands for the id of a block that a write in doubt hides
 _MISS_CODES = {NOT_SERVED: codes.NODE_UNHEALTHY, _HIDDEN: codes.RIVAL_WRITE}
 _STAGED, _STORED, _HIT, _ABSENT = (
@@ -72,9 +67,9 @@ class Index:
         `now`, in contrast, stands still while the node does, so that a pause expires nothing."""
         self._persistence = persistence
         self._in_doubt: dict[bytes, tuple[Writes, ...]] = {}  # complete writes, oldest first
-        self._claims: dict[bytes, Staging] = {}
         self._stagings: OrderedDict[bytes, Staging] = OrderedDict()  # the longest silent first
-        self._open_positions = 0
+        self._claims = Claims(self.published, self._in_doubt, self._stagings)
+        self._open_positions = 0  # the answers and writes of all stagings
         self._scanned_s = -inf
         self._tombstones: OrderedDict[bytes, None] = OrderedDict()
         self._retired: set[bytes] = set()
@@ -130,16 +125,12 @@ class Index:
     def claim(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
     ) -> tuple[bytes, list[int]]:
-        """Which `if_absent` writes are needed, and the stamps of the blocks that are here already.
-        Each position is decided once, so that all ranks hear the same."""
-        answers = staging.answers
-        outcome = bytes(map(answers.get, positions, repeat(0)))
-        if 0 in outcome or NOT_SERVED in blocks:
-            if not any(outcome) and self._all_unknown(blocks):
-                self._grant(staging, positions, blocks, now)
-                outcome = _STAGED * len(blocks)
-            else:
-                outcome = self._claim_each(staging, positions, blocks, now)
+        """Which `if_absent` writes are needed, and the stamps of the blocks that are here."""
+        self._open_positions -= len(staging.answers)
+        outcome, present = self._claims.decide(staging, positions, blocks, now)
+        self._open_positions += len(staging.answers)
+        if present:
+            self.published.touch(present, self.clock_s)
         if staging.stamps:
             return outcome, list(map(staging.stamps.get, positions, repeat(0)))
         return outcome, [0] * len(positions)
@@ -156,7 +147,7 @@ class Index:
         """Find room for one rank's slices. It is held until `staged` or `broken_off`.
         `claimed` is the outcome of `claim`, if the slices came along with one."""
         staging.progress_s = now
-        outcome = bytearray(claimed or self._wanted(staging, positions, blocks))
+        outcome = bytearray(claimed or staging.wanted(positions, blocks))
         arrival, bit = Arrival(staging, rank, positions, outcome, array("Q")), 1 << rank
         at = outcome.find(codes.STAGED)
         while at >= 0:
@@ -179,7 +170,8 @@ class Index:
                 outcome[at] = codes.INCOMPLETE_WRITE
             else:
                 outcome[at:stop] = bytes([codes.STORE_FULL]) * (stop - at)
-                self._answer(staging, batch[0], codes.STORE_FULL)
+                self._open_positions += len({*batch[0]} - staging.answers.keys())
+                staging.answer(batch[0], codes.STORE_FULL)
             at = outcome.find(codes.STAGED, at)
         return arrival
 
@@ -303,78 +295,7 @@ class Index:
             self._abandon(staging)
         self.published.drop_where(lambda segment: condition(segment.origin))
 
-    # Claims
-
-    def _all_unknown(self, blocks: list[bytes]) -> bool:
-        return (
-            NOT_SERVED not in blocks
-            and self.published.segments.keys().isdisjoint(blocks)
-            and self._claims.keys().isdisjoint(blocks)
-            and self._in_doubt.keys().isdisjoint(blocks)
-        )
-
-    def _claim_each(
-        self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
-    ) -> bytes:
-        stamps: dict[bytes, int] = {}
-        for _, segment, start, stop in self.published.stretches(blocks):
-            stamps.update(zip(segment.ids[start:stop], segment.stamps[start:stop], strict=True))
-        outcome, present = bytearray(), []
-        for position, block in zip(positions, blocks, strict=True):
-            code = staging.answers.get(position) if block else codes.NODE_UNHEALTHY
-            if code is None:
-                code = self._judge_claim(staging, block, block in stamps, now)
-                if code == codes.STAGED:
-                    self._grant(staging, [position], [block], now)
-                elif code == codes.HIT:
-                    self._answer(staging, [position], code)
-                    staging.stamps[position] = stamps[block]
-                    present.append(block)
-            outcome.append(code)
-        self.published.touch(present, self.clock_s)
-        return bytes(outcome)
-
-    def _judge_claim(self, staging: Staging, block: bytes, present: bool, now: float) -> int:
-        in_doubt = self._in_doubt.get(block)
-        # A rival that is rewriting the block leaves it here whether it is stored or fails. But if
-        # the rival has gone quiet its verdict may never come, and then the block goes.
-        if present and (
-            not in_doubt or now - self._stagings[in_doubt[0].tag].progress_s < ABANDONED_CLAIM_S
-        ):
-            return codes.HIT
-        rival = self._claims.get(block) or (self._stagings[in_doubt[-1].tag] if in_doubt else None)
-        if rival and rival is not staging:
-            first = staging.offload.tag < rival.offload.tag
-            if now - rival.progress_s < (OVERTAKE_S if first else ABANDONED_CLAIM_S):
-                return codes.RIVAL_WRITE
-        return codes.STAGED
-
-    def _grant(
-        self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
-    ) -> None:
-        self._claims.update(dict.fromkeys(blocks, staging))
-        staging.claimed += blocks
-        staging.progress_s = now
-        self._answer(staging, positions, codes.STAGED)
-
-    def _answer(self, staging: Staging, positions: list[int], code: int) -> None:
-        self._open_positions -= len(staging.answers)
-        staging.answers.update(dict.fromkeys(positions, code))
-        self._open_positions += len(staging.answers)
-        staging.declines |= code != codes.STAGED
-
     # Staged writes
-
-    @staticmethod
-    def _wanted(staging: Staging, positions: list[int], blocks: list[bytes]) -> bytes:
-        """STAGED for each block that may be written."""
-        if not staging.declines and NOT_SERVED not in blocks:
-            return _STAGED * len(blocks)
-        outcome = bytearray()
-        for position, block in zip(positions, blocks, strict=True):
-            code = staging.answers.get(position, codes.STAGED) if block else codes.NODE_UNHEALTHY
-            outcome.append(codes.INCOMPLETE_WRITE if code == codes.HIT else code)
-        return bytes(outcome)
 
     def _allocate(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
@@ -493,10 +414,7 @@ class Index:
         self._open_positions -= len(staging.answers) + len(staging.writes)
         self.stats.staged_writes -= len(staging.writes)
         self.stats.staged_bytes -= len(staging.writes) * staging.origin.size
-        claims = self._claims
-        for block in staging.claimed:
-            if claims.get(block) is staging:
-                del claims[block]
+        self._claims.release(staging)
         return sorted(staging.distinct_writes(), key=lambda writes: -writes.order)
 
     def _bury(self, tag: bytes) -> None:

@@ -112,7 +112,7 @@ class Ledger:
         return saved
 
     def add(self, segment: Segment, scattered: dict[int, list[Extent]]) -> "Numbers | None":
-        total, encoded = len(segment.ids), []
+        total, encoded = segment.count, []
         for start in range(0, total, RECORD_BLOCKS):
             stop = min(start + RECORD_BLOCKS, total)
             head = bytes([stop - start]) + bytes(4 * _mask_bytes(stop - start))
@@ -241,7 +241,7 @@ def _encode(segment: Segment, start: int, stop: int, scattered: dict[int, list[E
     return b"".join(
         [
             _BODY.pack(*segment.origin, len(extents)),
-            *segment.ids[start:stop],
+            segment.packed_ids[start * ID_BYTES : stop * ID_BYTES],
             starts,
             segment.stamps[start:stop],
             segment.sums[start * ranks : stop * ranks],
@@ -254,7 +254,7 @@ def _decode(record: _Record, body: bytes, saved: Saved) -> None:
     *fields, extents = _BODY.unpack_from(body)
     origin, count = Origin(*fields), record.blocks
     at = _BODY.size + count * ID_BYTES
-    ids = [body[start : start + ID_BYTES] for start in range(_BODY.size, at, ID_BYTES)]
+    ids = body[_BODY.size : at]
     end = at + count * 8 * (2 + origin.ranks)
     numbers, first = array("Q", body[at:end]), record.cells[0] * RECORD_BLOCKS
     starts, stamps, sums = numbers[:count], numbers[count : 2 * count], numbers[2 * count :]
@@ -265,7 +265,7 @@ def _decode(record: _Record, body: bytes, saved: Saved) -> None:
     # Cut, from the end, after each fork point and wherever a shown block meets one that is not.
     cuts = (record.shown ^ record.shown >> 1 | record.forks) & (1 << count - 1) - 1
     while True:
-        last, at = len(segment.ids) - 1, cuts.bit_length()
+        last, at = segment.count - 1, cuts.bit_length()
         part = segment.split(at) if at else segment
         if record.shown >> last & 1:
             part.branches = Branches(is_fork=True) if record.forks >> last & 1 else None
@@ -285,7 +285,7 @@ def _decode_version_1(record: _Record, body: bytes, saved: Saved) -> None:
     saved.segments.append(
         Segment(
             Origin(generation, NO_IDENTITY, size, ranks, written_s=0.0),
-            [block],
+            block,
             array("Q", [start]),
             array("Q", [stamp]),
             array("Q", body[_VERSION_1_HEAD.size : at]),

@@ -152,6 +152,8 @@ class Node:
             return Refusal(obstacle, final=False)
         if store_id and not (self._fence and store_id == self._fence.store_id):
             return Refusal("it belongs to another store", final=False)
+        if not self.clients.make_room(self.loop.now):
+            return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
         return self._greeting
 
     def _opened(self, link: Link, _: bytes) -> None:

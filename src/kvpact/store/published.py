@@ -8,10 +8,11 @@ from array import array
 from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass
 
+from kvpact.store._ids import IdTable, locate
 from kvpact.store.arena import Arena, footprint
 from kvpact.store.eviction import Policy
 from kvpact.store.forks import Branches, Walks
-from kvpact.store.segment import Persistence, Saved, Segment, common_length
+from kvpact.store.segment import Persistence, Saved, Segment
 from kvpact.wire.store_messages import NodeStats, Reach
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
@@ -19,11 +20,11 @@ AGE_SMOOTHING = 0.02
 LEAST_EVICTION_SHARE = 1 / 1024  # of the capacity; a block at a time would cost a split each
 
 # The node's own memory: what it takes to list blocks, and how much of it they may have.
-BLOCK_COST_BYTES = 240
+BLOCK_COST_BYTES = 88  # its id, start, stamp and ledger entry, and its slot in the table
 SUM_COST_BYTES = 8
 SEGMENT_COST_BYTES = 1600
-LISTING_SHARE, LISTING_EXTRA_BYTES = 0.04, 16 << 20
-GHOSTS_SHARE, GHOSTS_EXTRA_BYTES = 0.01, 4 << 20
+MEMORY_SHARE, EXTRA_MEMORY_BYTES = 0.08, 20 << 20  # of the capacity, and on top of that
+GHOSTS_SHARE = 1 / 6  # of that memory, for remembering evicted blocks
 
 Stretch = tuple[int, Segment, int, int]
 """Where in a request some blocks begin, their segment, and their start and stop in it."""
@@ -39,19 +40,24 @@ class Holding:
 class Published:
     def __init__(self, arena: Arena, stats: NodeStats, persistence: Persistence | None) -> None:
         capacity_bytes = arena.capacity_bytes
-        self.segments: dict[bytes, Segment] = {}  # by the id of each of their blocks
+        self.segments: IdTable[Segment] = IdTable()  # by the id of each of their blocks
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
-        self.policy = Policy(
-            capacity_bytes, int(capacity_bytes * GHOSTS_SHARE) + GHOSTS_EXTRA_BYTES
-        )
+        memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
+        self.policy = Policy(capacity_bytes, int(memory_bytes * GHOSTS_SHARE))
         self._arena = arena
         self._stats = stats
         self._persistence = persistence
         self._runs: dict[bytes, list[Segment]] = {}  # by place; a segment follows those it extends
         self._walks = Walks()
         self._sums = 0
-        self._listing_limit_bytes = int(capacity_bytes * LISTING_SHARE) + LISTING_EXTRA_BYTES
+        self._listing_limit_bytes = int(memory_bytes * (1 - GHOSTS_SHARE))
         self._least_eviction_bytes = int(capacity_bytes * LEAST_EVICTION_SHARE)
+
+    def limit_memory(self, most_bytes: int) -> None:
+        """Where memory is short, hold fewer small blocks rather than be killed."""
+        listing_bytes, ghost_bytes = most_bytes * (1 - GHOSTS_SHARE), most_bytes * GHOSTS_SHARE
+        self._listing_limit_bytes = min(self._listing_limit_bytes, int(listing_bytes))
+        self.policy.ghost_limit_bytes = min(self.policy.ghost_limit_bytes, int(ghost_bytes))
 
     def restore(self, saved: Saved) -> None:
         self._arena.occupy([(s.starts, s.origin.size) for s in saved.segments], saved.scattered)
@@ -62,18 +68,12 @@ class Published:
 
     def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
         """The held ones among these blocks. The caller may split or remove each as it comes."""
-        find, at, end = self.segments.get, 0, len(blocks)
-        while at < end:
-            if (segment := find(blocks[at])) is None:
-                at += 1
-                continue
-            ids = segment.ids
-            start = ids.index(blocks[at])
-            count = min(len(ids) - start, end - at)
-            if count > 1:
-                count = common_length(ids[start : start + count], blocks[at : at + count])
-            yield at, segment, start, start + count
-            at += count
+        at = 0
+        while found := self.segments.first(blocks, at):
+            at, segment = found
+            start, stop = locate(segment.packed_ids, blocks, at)
+            yield at, segment, start, stop
+            at += stop - start
 
     def add(self, segments: list[Segment], hidden: Container[bytes], clock_s: float) -> None:
         """Publish one offload's blocks in place of their earlier writes. Those that a later write
@@ -81,17 +81,16 @@ class Published:
         forks: dict[bytes, Branches] = {}
         parts = []
         for segment in segments:
-            if not self.segments.keys().isdisjoint(segment.ids):
-                for replaced in self._isolate(segment.ids):
-                    if replaced.branches and replaced.branches.is_fork:
-                        forks[replaced.ids[-1]] = replaced.branches
-                    self._remove(replaced, remember=True)
+            for replaced in self._isolate(segment.ids):
+                if replaced.branches and replaced.branches.is_fork:
+                    forks[replaced.last_id] = replaced.branches
+                self._remove(replaced, remember=True)
         for segment in segments:
             if self._record(segment, hidden, clock_s):
                 parts += self.policy.sort(segment)
         if not parts:
             return
-        run = self._runs.get(parts[0].ids[0][:PLACE_BYTES], [])
+        run = self._runs.get(parts[0].first_id[:PLACE_BYTES], [])
         # Branches that the run's last walk left aside were used before it, and stay as they are.
         last_used_at = max([segment.used_at for segment in run]) if run else 0
         self.policy.add(parts, [segment for segment in run if segment.used_at == last_used_at])
@@ -108,7 +107,7 @@ class Published:
         used = []
         for _, segment, start, stop in self.stretches(blocks):
             if segment.walked:
-                segment.walked = stop < len(segment.ids)
+                segment.walked = stop < segment.count
             else:
                 used.append(self._narrow(segment, start, stop))
         if used:
@@ -120,7 +119,7 @@ class Published:
         used, forks, count = [], [], 0
         next_id = blocks[held] if held < len(blocks) else None
         for segment in self._isolate(blocks[:held]):
-            count += len(segment.ids)
+            count += segment.count
             segment.walked = True
             used.append(segment)
             if count == held:
@@ -138,7 +137,7 @@ class Published:
 
     def hide(self, blocks: list[bytes]) -> None:
         """Later writes are complete, so these must not be served after a restart."""
-        if self._persistence and not self.segments.keys().isdisjoint(blocks):
+        if self._persistence:
             for _, segment, start, stop in self.stretches(blocks):
                 self._persistence.hide(segment.entries[start:stop])
 
@@ -188,22 +187,22 @@ class Published:
             yield self._narrow(segment, start, stop)
 
     def _narrow(self, segment: Segment, start: int, stop: int) -> Segment:
-        if stop < len(segment.ids):
+        if stop < segment.count:
             self._split(segment, stop)
         return self._split(segment, start) if start else segment
 
     def _split(self, head: Segment, at: int) -> Segment:
         tail = head.split(at)
-        self.segments.update(dict.fromkeys(tail.ids, tail))
+        self.segments.put(tail.packed_ids, tail)
         self.policy.split(head, tail)
         run = self._runs[head.place]
         run.insert(run.index(head) + 1, tail)
         return tail
 
     def _list(self, segment: Segment) -> None:
-        origin, count = segment.origin, len(segment.ids)
-        self.segments.update(dict.fromkeys(segment.ids, segment))
-        segment.place = segment.ids[-1][:PLACE_BYTES]
+        origin, count = segment.origin, segment.count
+        self.segments.put(segment.packed_ids, segment)
+        segment.place = segment.last_id[:PLACE_BYTES]
         self._runs.setdefault(segment.place, []).append(segment)
         self._sums += len(segment.sums)
         holding = self.holdings.get(origin[:2]) or self.holdings.setdefault(origin[:2], Holding())
@@ -211,12 +210,11 @@ class Published:
         holding.stored_bytes += count * origin.size
 
     def _remove(self, segment: Segment, remember: bool) -> None:
-        origin, count, segments = segment.origin, len(segment.ids), self.segments
+        origin, count = segment.origin, segment.count
         if self._persistence:
             self._persistence.remove(segment.entries)
         self.policy.remove(segment, remember)
-        for block in segment.ids:
-            del segments[block]
+        self.segments.remove(segment.packed_ids)
         run = self._runs[segment.place]
         run.remove(segment)
         if not run:
@@ -234,14 +232,14 @@ class Published:
     def _evict_tail(self, victim: Segment, wanted_bytes: int, clock_s: float) -> None:
         wanted_bytes = max(wanted_bytes, self._least_eviction_bytes, 1)
         count = -(-wanted_bytes // footprint(victim.origin.size))
-        if count < len(victim.ids):
-            victim = self._split(victim, len(victim.ids) - count)
+        if count < victim.count:
+            victim = self._split(victim, victim.count - count)
         self._remove(victim, remember=True)
         stats, age_s = self._stats, clock_s - victim.origin.written_s
         mean_s = age_s if stats.eviction_age_s is None else stats.eviction_age_s
-        weight = 1 - (1 - AGE_SMOOTHING) ** len(victim.ids)
+        weight = 1 - (1 - AGE_SMOOTHING) ** victim.count
         stats.eviction_age_s = mean_s + (age_s - mean_s) * weight
-        stats.evicted += len(victim.ids)
+        stats.evicted += victim.count
 
     def _trim_listing(self, clock_s: float) -> None:
         """Very small blocks use up the node's own memory before they fill the arena."""
@@ -260,7 +258,7 @@ class Published:
         while (entries := persistence.add(segment, self._arena.scattered)) is None:
             if not self.evict(self._arena.capacity_bytes, clock_s):
                 self._arena.give(segment.starts, segment.origin.size)
-                self._stats.evicted += len(segment.ids)
+                self._stats.evicted += segment.count
                 return False
         segment.entries = entries
         shown = [e for e, block in zip(entries, segment.ids, strict=True) if block not in hidden]

@@ -4,9 +4,10 @@ Blocks that arrive together are mostly read, and evicted, together. So the node 
 all of them, and splits them only where something sets them apart.
 """
 
+import struct
 from array import array
 from collections.abc import Sequence
-from itertools import compress, count
+from itertools import compress
 from operator import ne
 from typing import NamedTuple, Protocol
 
@@ -20,6 +21,8 @@ from kvpact.store.forks import Branches
 
 MAX_SEGMENT_BLOCKS = 256
 NO_IDENTITY = bytes(ID_BYTES)
+
+_ID = struct.Struct(f"{ID_BYTES}s")
 
 
 class Origin(NamedTuple):
@@ -36,7 +39,7 @@ class Segment(Struct, eq=False, gc=False):
     """Published blocks of one offload, in the order of their chain. Never empty."""
 
     origin: Origin
-    ids: list[bytes]
+    packed_ids: bytes  # end to end
     starts: Numbers  # in the arena
     stamps: Numbers  # name the writes
     sums: Numbers  # `ranks` checksums for each block
@@ -56,22 +59,39 @@ class Segment(Struct, eq=False, gc=False):
     walked: bool = False  # a walk has counted as a use, so the reload that follows must not
 
     @property
+    def count(self) -> int:
+        return len(self.starts)
+
+    @property
+    def ids(self) -> list[bytes]:
+        return [block for (block,) in _ID.iter_unpack(self.packed_ids)]
+
+    @property
+    def first_id(self) -> bytes:
+        return self.packed_ids[:ID_BYTES]
+
+    @property
+    def last_id(self) -> bytes:
+        return self.packed_ids[-ID_BYTES:]
+
+    @property
     def total_bytes(self) -> int:
-        return len(self.ids) * footprint(self.origin.size)
+        return len(self.starts) * footprint(self.origin.size)
 
     def split(self, at: int) -> "Segment":
         """Keep the first `at` blocks, and return the others."""
-        assert 0 < at < len(self.ids)
+        assert 0 < at < len(self.starts)
         sums_at = at * self.origin.ranks
         tail = replace(
             self,
-            ids=self.ids[at:],
+            packed_ids=self.packed_ids[at * ID_BYTES :],
             starts=self.starts[at:],
             stamps=self.stamps[at:],
             sums=self.sums[sums_at:],
             entries=self.entries[at:],
         )
-        self.ids, self.starts, self.stamps = self.ids[:at], self.starts[:at], self.stamps[:at]
+        self.packed_ids = self.packed_ids[: at * ID_BYTES]
+        self.starts, self.stamps = self.starts[:at], self.stamps[:at]
         self.sums, self.entries, self.branches = self.sums[:sums_at], self.entries[:at], None
         if self.loans:
             tail.loans = self.loans.copy()
@@ -110,4 +130,4 @@ def common_length(one: Sequence[object], other: Sequence[object]) -> int:
     """How many leading items are equal."""
     if one == other:
         return len(one)
-    return next(compress(count(), map(ne, one, other)), min(len(one), len(other)))
+    return next(compress(range(len(one)), map(ne, one, other)), min(len(one), len(other)))

@@ -2,7 +2,7 @@
 
 from array import array
 from dataclasses import dataclass
-from functools import partial
+from functools import lru_cache, partial
 from typing import TYPE_CHECKING
 
 from msgspec import Struct, msgpack
@@ -10,10 +10,10 @@ from msgspec import Struct, msgpack
 from kvpact import codes, crashpoints
 from kvpact.store.arena import Numbers
 from kvpact.store.identities import Use
-from kvpact.store.index import NOT_SERVED, Arrival
+from kvpact.store.index import Arrival
 from kvpact.store.published import Loan, Stretch
 from kvpact.store.segment import NO_IDENTITY
-from kvpact.store.staging import Staging
+from kvpact.store.staging import NOT_SERVED, Staging
 from kvpact.wire.links import Link, ProtocolError
 from kvpact.wire.store_messages import (
     Answer,
@@ -55,6 +55,12 @@ _decode = msgpack.Decoder(Request).decode
 _encode = msgpack.Encoder().encode
 
 
+@lru_cache(1024)
+def _spans(offset: int, slice_bytes: int) -> bytes:
+    """The arena as a pool with a slot at every byte, which leaves the arithmetic to the pump."""
+    return pack_spans([(offset, slice_bytes, 1)])
+
+
 @dataclass(slots=True, eq=False)
 class Waiter:
     """A request that waits for the verdict on a rival's write."""
@@ -79,6 +85,7 @@ class Session:
     def __init__(self, node: "Node", link: Link) -> None:
         self.link = link
         self.waiting = 0  # its requests among the node's waiters
+        self.asked_s: float | None = None  # when it last sent a request
         self.use: Use | None = None
         self.watched: set[str] = set()  # addresses whose new servers it wants to hear of
         self._node = node
@@ -94,7 +101,7 @@ class Session:
     def on_frame(self, message: memoryview, sums: Numbers, slice_bytes: int) -> Payload | None:
         request, node, index = _decode(message), self._node, self._index
         index.stats.requests += 1
-        index.clock_s = node.clock()
+        index.clock_s, self.asked_s = node.clock(), node.loop.now
         match request:
             case Put():
                 return self._put(request, sums, slice_bytes)
@@ -280,8 +287,7 @@ class Session:
         arena = self._index.arena
         if arena.scattered:
             return arena.slices(starts, part.offset, part.slice_bytes)
-        # The arena as a pool with a slot at every byte, which leaves the arithmetic to the pump.
-        return pack_spans([(part.offset, part.slice_bytes, 1)]), starts
+        return _spans(part.offset, part.slice_bytes), starts
 
     def _targets(self, arrival: Arrival, part: Part) -> Extents:
         slices, size = self._index.arena.slices, part.slice_bytes

@@ -6,9 +6,13 @@ from itertools import compress
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from kvpact import codes
 from kvpact.store.arena import Numbers
 from kvpact.store.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.wire.store_messages import Offload
+
+NOT_SERVED = b""
+"""Stands for the id of a block that is not this node's to serve."""
 
 
 class Writes(Struct, eq=False, gc=False):
@@ -44,6 +48,20 @@ class Staging(Struct, eq=False, gc=False):
     claimed: list[bytes] = field(default_factory=list)
     any_complete: bool = False  # so the verdict may be `stored`
     closed: bool = False
+
+    def answer(self, positions: list[int], code: int) -> None:
+        self.answers.update(dict.fromkeys(positions, code))
+        self.declines |= code != codes.STAGED
+
+    def wanted(self, positions: list[int], blocks: list[bytes]) -> bytes:
+        """STAGED for each block that may be written, and for the others why not."""
+        if not self.declines and NOT_SERVED not in blocks:
+            return bytes([codes.STAGED]) * len(blocks)
+        outcome = bytearray()
+        for position, block in zip(positions, blocks, strict=True):
+            code = self.answers.get(position, codes.STAGED) if block else codes.NODE_UNHEALTHY
+            outcome.append(codes.INCOMPLETE_WRITE if code == codes.HIT else code)
+        return bytes(outcome)
 
     def distinct_writes(self) -> list[Writes]:
         return list(dict.fromkeys(self.writes.values()))
@@ -92,14 +110,14 @@ class Staging(Struct, eq=False, gc=False):
         """The writes in the order of their chain, joined into few segments."""
         segments: list[Segment] = []
         for writes in sorted(stored, key=lambda writes: writes.positions[0]):
+            ids = b"".join(writes.ids)
             stamps = array("Q", [self.stamp + position for position in writes.positions])
-            if segments and len(segments[-1].ids) + len(writes.ids) <= MAX_SEGMENT_BLOCKS:
+            if segments and segments[-1].count + len(writes.ids) <= MAX_SEGMENT_BLOCKS:
                 last = segments[-1]
-                last.ids += writes.ids
+                last.packed_ids += ids
                 last.starts += writes.starts
                 last.stamps += stamps
                 last.sums += writes.sums
             else:
-                ids = writes.ids.copy()
                 segments.append(Segment(self.origin, ids, writes.starts, stamps, writes.sums))
         return segments

@@ -1,0 +1,81 @@
+"""What a real node tells its clients about itself and its neighbours."""
+
+import os
+import time
+
+from raw import GENERATION, RawClient, block_id, encode_frame
+
+from kvpact import codes
+from kvpact.wire.store_messages import (
+    Answer,
+    AskIdentities,
+    Displaced,
+    Identify,
+    Identities,
+    Offload,
+    Part,
+    Put,
+    Seen,
+    Sightings,
+    Working,
+)
+
+A, B, C = map(block_id, "abc")
+
+
+def test_a_node_lists_the_identities_that_it_holds_and_those_in_use(cluster):
+    node, other = cluster.node("1MiB"), b"o" * 16
+    with RawClient(node.address) as gone, RawClient(node.address) as client:
+        gone.store(C, bytes(5), generation=other)
+        client.send(Identify(b"i" * 16, GENERATION, "llama"))
+        client.store(A, bytes(10))
+        client.store(B, bytes(10))
+        client.send(AskIdentities(1))
+        used, unused = client.receive(Identities).identities
+        assert (used.description, used.blocks, used.stored_bytes, used.links) == ("llama", 2, 20, 1)
+        assert (unused.generation, unused.blocks, unused.links) == (other, 1, 0)
+        assert used.idle_s is not None and unused.idle_s is None
+        client.send(AskIdentities(1, other))
+        assert client.receive(Identities).identities == [unused]
+
+
+def test_a_neighbour_tells_all_who_asked_when_another_server_appears(cluster):
+    node = cluster.node("1MiB")
+    with RawClient(node.address) as early, RawClient(node.address) as late:
+        for client, server, age_s, expected in [
+            (early, A, 50, [A]),
+            (late, C, 100, [A, C]),
+            (late, A, 50, [A, C]),
+        ]:
+            client.send(Seen(1, "x:1", server, age_s))
+            assert [server for server, _ in client.receive(Sightings).servers] == expected
+        late.send(Seen(1, "x:1", B))
+        told = early.receive(Sightings)
+        assert (told.id, [server for server, _ in told.servers]) == (0, [B, A])
+
+
+def test_a_displaced_node_drops_only_what_it_had_before(cluster):
+    with RawClient(cluster.node("1MiB").address) as client:
+        client.store(A, b"old")
+        client.ask(Displaced(1, 1000))
+        assert client.get(A, 3) == b"old"
+        client.ask(Displaced(1, 0))
+        client.store(B, b"new")
+        client.ask(Displaced(1, 1000))
+        assert (client.get(A, 3), client.get(B, 3)) == (None, b"new")
+
+
+def test_a_node_says_that_it_works_while_a_frame_arrives_slowly(cluster):
+    offload = Offload(os.urandom(16), GENERATION, 1, 1, 3000)
+    frame = encode_frame(Put(7, 0, offload, Part(0, 0, 3000), [0], [A]), [bytes(3000)])
+    with RawClient(cluster.node("1MiB").address) as client:
+        client.send(Identify(b"i" * 16, GENERATION, ""))
+        client.sock.sendall(frame[:1000])
+        first = client.receive(Working).received
+        time.sleep(0.3)  # with nothing new, it has nothing to say
+        client.sock.sendall(frame[1000:2000])
+        assert client.receive(Working).received == first + 1000
+        client.sock.sendall(frame[2000:])
+        while isinstance(client.receive(Answer | Working), Working):
+            pass
+        assert client.last.codes == bytes([codes.STORED])
