@@ -21,8 +21,10 @@ class Audit:
         """From `calm_from_s` all had healed."""
         self._history = history
         self._setup = setup
+        self._long_fault = history.longest_fault_s >= VERDICT_PATIENCE_S
         self._calm_from_s = calm_from_s
         self._offloads = [o for o in history.operations if o.kind is Kind.OFFLOAD and o.calls]
+        self._has_chains = any(operation.chain for operation in self._offloads)
         self._writes = defaultdict(list)  # by plain key or by hash, in the order meant
         for operation in self._offloads:
             for position, key in enumerate(operation.keys):
@@ -127,7 +129,8 @@ class Audit:
                 and _generation(offload) == done.generation
             ):
                 writes = [w for block in match.chain[: missed + 1] for w in self._writes[block]]
-                if not any(self._excused(w, w.key, match.first.ended_s) for w in writes):
+                until_s = match.first.ended_s
+                if not any(_placed_blind(w) or self._excused(w, w.key, until_s) for w in writes):
                     detail = f"{match} finds {missed} blocks, though {offload} made them {length}"
                     raise Violation("saved means readable", detail)
 
@@ -136,7 +139,7 @@ class Audit:
         history, from_s = self._history, write.operation.began_s
         return (
             hash_of(key) in history.corrupted
-            or history.longest_fault_s >= VERDICT_PATIENCE_S
+            or self._long_fault
             or any(
                 down_s < until_s and from_s < up_s and self._dies_with_node(key, down_s, up_s)
                 for down_s, up_s in history.node_deaths
@@ -166,7 +169,7 @@ class Audit:
     def _may_be_evicted(self, write, until_s):
         """Counts all that was offered, on any node and whatever became of it."""
         from_s = write.operation.began_s
-        if not self._history.evicted or write.operation.chain:  # the executors' copies are unseen
+        if not self._history.evicted or self._has_chains:  # the executors' copies are unseen
             return self._history.evicted
         offered = [o for o in self._offloads if o.began_s < until_s]
         blocks_since = sum(len(o.keys) for o in offered if o.ended_s > from_s) - 1
@@ -211,6 +214,18 @@ def orphaned(offload):
         call.executor.survived and call.completion and not call.completion.undecided
         for call in offload.calls.values()
         if call.accepted
+    )
+
+
+def _placed_blind(write):
+    """Whether the write's match may have lacked a node's answer. It then chooses another node,
+    where later matches need not look."""
+    match = write.operation
+    while match.kind is not Kind.MATCH:
+        match = match.basis
+    faults = match.replica.world.history.store_faults
+    return any(
+        from_s < match.ended_s and match.began_s < to_s + AFTERMATH_S for from_s, to_s in faults
     )
 
 

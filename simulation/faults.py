@@ -9,7 +9,7 @@ from kvpact.wire.store_messages import PURPOSE, Settle
 
 DURATIONS_S = (0.01, 0.1, 0.4, 0.8, 1.05, 1.3, 2.0, 3.5)
 RESTART_DELAYS_S = (0.001, 0.02, 0.2, 1.2, 3.0)
-LONG_S = 13.0  # longer than a node keeps a write without a verdict
+LONG_S = (9.5, 14.0, 17.0)  # just under the promised 10 s, and around a write's expiry
 SEAL_TAGS = {kind.__struct_config__.tag for kind in get_args(SealMessage)}
 SETTLE_TAG = Settle.__struct_config__.tag
 
@@ -74,17 +74,19 @@ class Faults:
 
     def lose_packets(self, rank, seconds):
         self._network.lose(rank.name, seconds)
+        self._mark_store(seconds + 1.4)
         self._mark([rank], seconds + 1.4)
 
     def slow_down(self, rank, seconds):
         delay_s = self._rng.choice((0.05, 0.2, 0.45, 0.8))
         self._network.slow(rank.name, seconds, delay_s)
+        self._mark_store(seconds + delay_s)
         self._mark([rank], seconds + delay_s)
 
     def reset_link(self, rank, seconds):
         if links := list(rank.executor.links):
             self._rng.choice(links).reset()
-            self._mark([], 0.3)
+            self._mark_store(0.3)
 
     def reset_peer_link(self, rank, seconds):
         if links := [link for link in rank.executor.links if link.purpose != PURPOSE]:
@@ -128,7 +130,7 @@ class Faults:
 
     def pause_node(self, rank, seconds):
         self._rng.choice(self._world.nodes).process.pause(seconds)
-        self._mark([], seconds)
+        self._mark_store(seconds)
 
     def restart_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)
@@ -140,21 +142,24 @@ class Faults:
             node.crash()
             self._clock.after(seconds, node.start)
             history.node_deaths.append((now, now + seconds))
-            self._mark([], seconds)
+            self._mark_store(seconds)
 
         self._doom(node.process, crashpoints.NODE_POINTS, kill)
 
     def cut_from_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)
         self._network.cut(*self._rng.sample((rank.name, node.name), 2), seconds)
-        self._mark([], seconds)
+        self._mark_store(seconds)
+
+    def long_node_pause(self, rank, seconds):
+        self.pause_node(rank, self._long(seconds))
 
     def stall_link(self, rank, seconds):
         """One link to a node stops in one direction, while the others go on."""
         if links := [link for link in rank.executor.links if link.purpose == PURPOSE]:
             link = self._rng.choice(links)
             self._rng.choice((link, link, link.other)).stall(seconds)
-            self._mark([], seconds)
+            self._mark_store(seconds)
 
     def throttle_node(self, rank, seconds):
         node, blocks_per_s = self._rng.choice(self._world.nodes), self._rng.choice((2, 10, 100))
@@ -162,7 +167,7 @@ class Faults:
         self._clock.after(seconds, self._network.unthrottle, node.name)
         checks = self._world.checks
         checks.throttled_until_s = max(checks.throttled_until_s, self._clock.now + seconds)
-        self._mark([], seconds)
+        self._mark_store(seconds)
 
     def corrupt_slice(self, rank, seconds):
         self._corruptions += 1
@@ -170,7 +175,7 @@ class Faults:
     def reset_at_verdict(self, rank, seconds):
         def strike(link, sender):
             link.reset()
-            self._mark([], 0.3)
+            self._mark_store(0.3)
 
         self._verdict_ambushes += [strike] * self._rng.choice((1, 3))
 
@@ -179,7 +184,7 @@ class Faults:
             cut_s = self._long(seconds) if self._clock.chance(0.3) else seconds
             for rank in sender.replica.ranks:
                 self._network.cut(rank.name, link.other.process.host, cut_s)
-            self._mark([], cut_s)
+            self._mark_store(cut_s)
 
         self._verdict_ambushes.append(strike)
 
@@ -190,7 +195,7 @@ class Faults:
             link.reset()
             for victim in sender.replica.ranks if self._clock.chance(0.3) else [sender]:
                 self._clock.after(0, self._ambush_with, ["crash_now"], victim, seconds)
-            self._mark([], 0.3)
+            self._mark_store(0.3)
 
         self._verdict_ambushes.append(strike)
 
@@ -220,7 +225,7 @@ class Faults:
             self._mark([], 0)
 
     def _long(self, seconds):
-        return seconds + LONG_S * self._may_last_long
+        return self._rng.choice(LONG_S) if self._may_last_long else seconds
 
     def _ambush(self, rank, seconds):
         self._ambush_with(["pause", "partition", "cut_one_path", "crash_now"], rank, seconds)
@@ -260,11 +265,14 @@ class Faults:
         rank.keeper.kill()
         self._mark([], 1.5)
 
+    def _mark_store(self, seconds):
+        self._world.history.store_faults.append((self._clock.now, self._clock.now + seconds))
+        self._mark([], seconds)
+
     def _mark(self, impaired, seconds):
         checks, history, now = self._world.checks, self._world.history, self._clock.now
         checks.last_fault_s = now
         history.disturbances.append((now, now + seconds))
-        history.longest_fault_s = max(history.longest_fault_s, seconds)
         self.end_s = max(self.end_s, now + seconds)
         for rank in impaired:
             checks.impaired_until_s[rank] = max(checks.impaired_until_s[rank], now + seconds)
@@ -289,6 +297,7 @@ KINDS = [
     "leave_behind",
     "leave_behind",
     "pause_node",
+    "long_node_pause",
     "restart_node",
     "cut_from_node",
     "stall_link",

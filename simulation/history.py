@@ -135,8 +135,17 @@ class History:
         self.node_deaths = []  # when a node was down, from and to
         self.corrupted = set()  # keys with a slice that was damaged on its way
         self.disturbances = []  # when a fault was in effect, from and to
-        self.longest_fault_s = 0.0
+        self.store_faults = []  # those of them that kept a rank from a node
         self.evicted = False  # some node has evicted a block
+
+    @property
+    def longest_fault_s(self):
+        """Faults that overlap count as one."""
+        longest_s = start_s = end_s = 0.0
+        for from_s, to_s in self.disturbances:
+            start_s, end_s = from_s if from_s > end_s else start_s, max(end_s, to_s)
+            longest_s = max(longest_s, end_s - start_s)
+        return longest_s
 
     def new(self, replica, kind, op_id, keys, if_absent=False):
         number = len(self.operations)

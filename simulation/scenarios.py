@@ -16,6 +16,7 @@ RANK_WEIGHTS = (1, 4, 10, 4, 1)
 # Slices under 32 KiB are copied, and from 128 KiB offloads have a link of their own.
 SLICE_SIZES = ((24,), (24,), (700,), (16, 700, 100), (32 << 10,), (128 << 10,))
 AFTERSHOCK_S = 1.5  # what a fault held up can still arrive, and be noticed, after it ends
+PEER_TIMEOUT_S = 1.0
 SWEEP_S = 1.5  # for a node to notice what has expired
 
 
@@ -149,6 +150,7 @@ def _draw_setup(clock, ranks, capacity_blocks, slice_sizes):
         slice_sizes=clock.draw("slice_sizes", slice_sizes),
         ranks_a_shard=clock.draw("ranks_a_shard", (1, 2, ranks), (4, 1, 1)),
         split=clock.chance(0.2),
+        hasty=clock.draw("hasty", (False, True)),
         durable=clock.draw("durable", (False, False, True)),
         poll_lags_s=clock.draw("poll_lags_s", ((0.0,), (0.0005,), (0.0005, 0.03))),
         delay_s=clock.draw("delay_s", (0.0002, 0.003, 0.02)),
@@ -257,7 +259,9 @@ def _fail_a_rival(world):
 def _check_at_rest(world):
     """Once every call is over, nothing of any operation is left."""
     clock, checks = world.clock, world.checks
-    clock.run(clock.now + 0.7)
+    without_id = [o.joined_s for o in world.history.operations if o.op_id is None and o.calls]
+    # The leader waits for the peers of a call that one rank made, even if it was refused.
+    clock.run(max(clock.now, max(without_id, default=0) + PEER_TIMEOUT_S) + 0.7)
     for rank in world.ranks:
         queued = sum(rank.api.stats().queued_blocks.values())
         at_rest = not (rank.calls or queued) and rank.executor.at_rest

@@ -1,9 +1,10 @@
 """The hosts of one run, and what every scenario does with them."""
 
 import logging
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from itertools import count
+from unittest.mock import patch
 
 from kvpact import Kind
 from kvpact.store.arena import footprint
@@ -15,6 +16,12 @@ from simulation.rank import Replica
 
 WATCH_S = 0.1
 RECOVERY_BOUND_S = 10.0
+# Thresholds that a short run on a few nodes would never reach.
+HASTY = {
+    "kvpact.executor.dispatch.WINS_BEFORE_OFFERS": 0,
+    "kvpact.executor.nodes.SMALL_STORE_NODES": 0,
+    "kvpact.executor.nodes.IDLE_LINK_S": 0.5,
+}
 
 
 @dataclass
@@ -33,6 +40,7 @@ class Setup:
     poll_lags_s: tuple[float, ...] = (0.0005,)  # each rank draws one
     delay_s: float = 0.001  # the most that a message takes
     backs_off: bool = True
+    hasty: bool = False  # see HASTY
 
     def __post_init__(self):
         shards = self.shard_of(self.ranks - 1) + 1
@@ -151,13 +159,12 @@ class _ToTrace(logging.Handler):
 @contextmanager
 def running(clock, setup):
     """A world whose logs go to the trace, and whose ranks' memory is freed at the end."""
-    log = logging.getLogger("kvpact")
-    kept = log.handlers, log.propagate
-    log.handlers, log.propagate = [_ToTrace(clock)], False
-    world = World(clock, setup)
-    try:
-        yield world
-    finally:
-        log.handlers, log.propagate = kept
+    with ExitStack() as stack:
+        log = logging.getLogger("kvpact")
+        stack.enter_context(patch.multiple(log, handlers=[_ToTrace(clock)], propagate=False))
+        for name, value in HASTY.items() if setup.hasty else ():
+            stack.enter_context(patch(name, value))
+        world = World(clock, setup)
         for rank in world.ranks:
-            rank.abandon()
+            stack.callback(rank.abandon)
+        yield world

@@ -90,6 +90,8 @@ def test_a_planted_bug_is_caught(bug):
 
 
 @pytest.mark.parametrize("bug", CASES)
-def test_a_bug_can_still_be_planted(bug):
-    with bug():
+def test_the_shipped_code_passes_the_runs_aimed_at_a_bug(bug):
+    with bug():  # raises if the code that it changes has moved
         pass
+    for seed in range(4):
+        assert simulate(seed, **CASES[bug][1]).counts["stored"]
