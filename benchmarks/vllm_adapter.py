@@ -22,6 +22,12 @@ from kvpact import Executor, HostPool, Namespace
 
 LAYERS = 32
 POOL_BYTES = 1 << 30  # the connector's default
+SHAPES = (  # a slice's bytes, the prefixes in flight, and the blocks of each
+    (2 << 20, 1, 256),
+    (512 << 10, 1, 1024),
+    (64 << 10, 1, 1024),
+    (64 << 10, 8, 1024),
+)
 SCHEDULER_CALLS = (
     "get_num_new_matched_tokens",
     "update_state_after_alloc",
@@ -112,49 +118,54 @@ def timed(action, *arguments):
     return time.perf_counter() - started_at
 
 
-def connector_round(engine, blocks):
-    prompt = new_prompt(blocks * BLOCK + 1)
-    engine.add(prompt)
-    offload_s = timed(engine.run)
-    engine.evict_local_blocks()
-    request = engine.add(prompt)
-    reload_s = timed(engine.run)
-    assert engine.reused[request.request_id] == blocks * BLOCK
-    return offload_s, reload_s
+def connector_round(engine, prefixes, blocks):
+    prompts, times_s = [new_prompt(blocks * BLOCK + 1) for _ in range(prefixes)], []
+    for _ in ("offload", "reload"):
+        engine.evict_local_blocks()
+        requests = [engine.add(prompt) for prompt in prompts]
+        times_s.append(timed(engine.run))
+    assert all(engine.reused[request.request_id] == blocks * BLOCK for request in requests)
+    return times_s
 
 
-def bare_round(executor, op_ids, blocks):
-    hashes, slots = [os.urandom(32) for _ in range(blocks)], range(blocks)
+def bare_round(executor, op_ids, prefixes, blocks):
+    chains = [[os.urandom(32) for _ in range(blocks)] for _ in range(prefixes)]
 
     def after_a_match(move):
-        keys = executor.match(next(op_ids), hashes).result(60).keys
-        assert all(move(next(op_ids), keys, slots).result(60).ok)
+        matches = [executor.match(next(op_ids), hashes) for hashes in chains]
+        moves = [
+            move(next(op_ids), match.result(60).keys, range(n * blocks, (n + 1) * blocks))
+            for n, match in enumerate(matches)
+        ]
+        assert all(all(submission.result(60).ok) for submission in moves)
 
     return [timed(after_a_match, move) for move in (executor.offload, executor.reload)]
 
 
-def throughput(cluster, slice_bytes, blocks, rounds):
-    """A prefix at a time on one rank. Both match; the connector also schedules and copies."""
-    engine = InstantEngine(cluster, slice_bytes, blocks + 8, tokens=(blocks + 1) * BLOCK)
-    pool, results = HostPool(blocks, slice_bytes), defaultdict(list)
+def throughput(cluster, slice_bytes, prefixes, blocks, rounds):
+    """Some prefixes at once on one rank. Both match; the connector also schedules and copies."""
+    engine = InstantEngine(cluster, slice_bytes, prefixes * (blocks + 8), (blocks + 1) * BLOCK)
+    pool, bare, ours = HostPool(prefixes * blocks, slice_bytes), [], []
     identity = {"namespace": Namespace("bare", "uint8"), "generation": "first"}
     with Executor(
         pool, store=cluster.store, rank=0, exchange=lambda mine: [mine], **identity
     ) as executor:
         executor.wait_ready(30)
         op_ids = itertools.count(1)
-        for _ in range(rounds + 1):
-            results["bare API"].append(bare_round(executor, op_ids, blocks))
-            results["connector"].append(connector_round(engine, blocks))
+        for _ in range(rounds + 1):  # the first round warms up
+            bare.append(bare_round(executor, op_ids, prefixes, blocks))
+            ours.append(connector_round(engine, prefixes, blocks))
     engine.close()
     pool.close()
-    print(f"{slice_bytes >> 10} KiB slices, a prefix of {blocks} blocks")
-    bare, ours = (
-        [blocks / statistics.median(kind) for kind in zip(*times_s[1:], strict=True)]
-        for times_s in results.values()
-    )
-    for kind, theirs, mine in zip(("offload", "reload"), bare, ours, strict=True):
-        print(f"  {kind:7} bare {theirs:6.0f}  connector {mine:6.0f} /s  {mine / theirs:.2f}")
+    for index, kind in enumerate(("offload", "reload")):
+        theirs, mine = (
+            prefixes * blocks / statistics.median(times_s[index] for times_s in side[1:])
+            for side in (bare, ours)
+        )
+        print(
+            f"{prefixes} x {blocks:4} x {slice_bytes >> 10:4} KiB {kind:7} blocks/s: "
+            f"bare {theirs:6.0f}, connector {mine:6.0f}, ratio {mine / theirs:.2f}"
+        )
 
 
 def main():
@@ -169,9 +180,8 @@ def main():
         cluster.node("4GiB")
         if args.steps:
             step_cost(cluster, 64 << 10, 256, args.steps)
-        throughput(cluster, 2 << 20, 256, args.rounds)
-        throughput(cluster, 512 << 10, 512, args.rounds)
-        throughput(cluster, 64 << 10, 1024, args.rounds)
+        for shape in SHAPES:
+            throughput(cluster, *shape, args.rounds)
 
 
 if __name__ == "__main__":
