@@ -111,6 +111,7 @@ class Leader:
         return append
 
     def _append(self, entry: Entry) -> None:
+        self._tally.open.pop(entry.operation, None)
         if codes.any_yes(entry.codes):
             assert entry.operation not in self._failed, "a positive entry comes first"
         else:

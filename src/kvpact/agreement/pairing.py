@@ -119,7 +119,7 @@ class Pairer:
             if line:
                 line.held.pop(entry.operation, None)
             del self._undecided[entry.operation]
-            if (suspect or call in self._doubts) and codes.any_yes(entry.codes):
+            if suspect and codes.any_yes(entry.codes):
                 entry = Entry(entry.operation, codes.whole(codes.PEER_SKIPPED))
         self._append(entry)
 
@@ -159,7 +159,9 @@ class Pairer:
             handles = [queue.popleft()[0].handle if queue else None for queue in line.queues]
             self._fail(handles, codes.PEER_LATE)
         del self.waiting[call]
-        self._conclude_held(line, now)
+        # Those that are paired already would fail in the end, and may be holding others up.
+        for operation in [op for op, (other, _) in self._undecided.items() if other == call]:
+            self.conclude(Entry(operation, codes.whole(codes.PEER_SKIPPED)), now)
 
     def _conclude_held(self, line: _Line, now: float) -> None:
         for entry in list(line.held.values()):
@@ -167,7 +169,7 @@ class Pairer:
 
     def _still_in_doubt(self, call: _Call, rank: int, offer: Offer, now: float) -> bool:
         doubt = self._doubts[call]
-        if not doubt.ends(now) or any(call == other for other, _ in self._undecided.values()):
+        if not doubt.ends(now):
             doubt.note(rank, offer.repeats, now)
             return True
         del self._doubts[call]

@@ -14,7 +14,7 @@ from msgspec import msgpack
 from kvpact import codes
 from kvpact.chains import Plan
 from kvpact.client.generations import Generations
-from kvpact.client.results import KINDS, Completion, GenerationError, Kind, Submission
+from kvpact.client.results import KINDS, Completion, GenerationError, Kind, Pressure, Submission
 from kvpact.client.slots import SlotClaims
 from kvpact.client.system import Process, System
 from kvpact.ipc import records
@@ -23,6 +23,7 @@ from kvpact.ipc.channel import (
     CODES,
     GENERATION_RETIRED,
     HEARTBEAT_NS,
+    LOAD,
     OUTCOMES,
     QUEUED,
     REQUESTS_READ,
@@ -77,15 +78,21 @@ class OpenCalls:
         self._process.revive()
         return records.DOWN
 
-    def send(self, request: Request) -> int | None:
-        """The record's handle, or None if the ring is full."""
+    def send(self, request: Request, urgent: bool = True) -> int | None:
+        """The record's handle, or None if the ring is full. One that is not `urgent` waits until
+        the executor is next awake."""
         record = _encode(request)
         end = self.channel.requests.write(self._written, record, self.words[REQUESTS_READ])
         if end is not None:
             self._written = end
-            if self._now_ns() >= self.words[WATCHING_NS]:
+            if urgent and self._now_ns() >= self.words[WATCHING_NS]:
                 self.channel.request_bell.ring()
         return end
+
+    def retry_after_s(self, pressure: Pressure) -> float:
+        if pressure in (Pressure.OVERLOADED, Pressure.QUEUE_FULL):
+            return max(self.words[RETRY_AFTER_US] / 1e6, 0.01)
+        return 0.25
 
     def poll(self, timeout_s: float | None) -> list[Completion]:
         with self.lock:
@@ -286,8 +293,10 @@ class OpenCalls:
         count = len(submission.keys)
         if plan:
             submission._plan, verdict = plan, _HIT * plan.hits + _ABSENT * (count - plan.hits)
-        elif verdict[0] == codes.OVERLOADED:
-            submission._retry_after_s = max(self.words[RETRY_AFTER_US], 1000) / 1e6
+        elif verdict[0] == codes.OVERLOADED or (
+            verdict[0] == codes.PEER_REFUSED and self.words[LOAD] == 1000
+        ):
+            submission._retry_after_s = self.retry_after_s(Pressure.OVERLOADED)
         submission._codes = verdict if len(verdict) == count else verdict[:1] * count
         if codes.RETIRED in verdict:
             self.words[GENERATION_RETIRED] = 1

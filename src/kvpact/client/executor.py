@@ -39,7 +39,7 @@ from kvpact.client.stats import Stats, read_stats
 from kvpact.client.system import Options, System
 from kvpact.identity import Namespace
 from kvpact.ipc import records
-from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, REFUSALS
+from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, REFUSALS, SHARES, TURNED_AWAY
 from kvpact.ipc.records import (
     LOOKUP,
     MATCH,
@@ -62,6 +62,7 @@ STARTING_NODES_NS = 5 * 10**9  # after opening, `wait_ready` also waits for node
 MATCH_BLOCKS_A_BLOCK = 16
 BLOCKS_A_MATCH = 4
 
+_GOLDEN = int(SHARES * 0.618034) | 1  # its multiples fall evenly over the shares
 _PRESSURES = tuple(Pressure)
 _STATE_PRESSURE = {
     records.DOWN: Pressure.EXECUTOR_DOWN,
@@ -317,6 +318,11 @@ class Executor:
                 pressure = pressure or Pressure.NOT_PLACED
             elif computed_under not in (None, name) or placed_under not in (None, generations.id):
                 pressure = pressure or Pressure.WRONG_GENERATION
+            elif words[TURNED_AWAY] and kind in (MATCH, OFFLOAD) and not (runs or after):
+                # New requests only, so that those already begun are served whole.
+                number = int.from_bytes(pairing[:7]) + repeats if op_id is None else op_id
+                if number * _GOLDEN % SHARES < words[TURNED_AWAY]:
+                    pressure = pressure or Pressure.OVERLOADED
             if pressure is None and self._has_room(kind, len(keys)):
                 call = (generations.id, lengths, joined, runs, packed, if_absent, after)
                 handle = calls.send(Submit(kind, op_id, repeats, pairing, *call))
@@ -328,11 +334,13 @@ class Executor:
                     return submission
             calls.slots.release(slots, kind == RELOAD)
             submission.pressure = pressure or Pressure.QUEUE_FULL
-            submission._retry_after_s = 0.25 if pressure else 0.01
+            submission._retry_after_s = calls.retry_after_s(submission.pressure)
             submission._codes = codes.whole(codes.REFUSED) * len(keys)
             words[REFUSALS + _PRESSURES.index(submission.pressure)] += 1
             if pressure is not Pressure.EXECUTOR_DOWN:
-                calls.send(Refused(kind, op_id, repeats, pairing))
+                calls.send(
+                    Refused(kind, op_id, repeats, pairing), pressure is not Pressure.OVERLOADED
+                )
             return submission
 
     def _has_room(self, kind: int, blocks: int) -> bool:

@@ -165,7 +165,7 @@ class Completion:
     @property
     def pressure(self) -> Pressure | None:
         """Why the operation was refused or shed, if it was."""
-        shed = self._codes[0] == codes.OVERLOADED
+        shed = self.submission.accepted and self.retry_after_s
         return Pressure.OVERLOADED if shed else self.submission.pressure
 
     @property

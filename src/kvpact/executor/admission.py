@@ -6,6 +6,9 @@ then has only as much in flight as the store moves in a short time, and sheds th
 arrives. Reloads have first call on that window, and one offload is always let in. Overload ends
 when less is offered than the store has been moving.
 
+Where cores are the limit, shedding an operation takes much of what doing it would. The schedulers
+are then told to refuse a share of new requests themselves, all ranks the same ones.
+
 Operations that wait for a late rank or a silent node say nothing about load, and do not count.
 """
 
@@ -34,6 +37,11 @@ KEPT_BACKLOG_S = 0.1  # of each kind, of what was admitted before it began
 WINDOW_S = (0.025, 0.25)
 CONTENDED = 2.5  # operations take this many times their own time, so others keep the store busy
 BEST_MEMORY_S = 30.0
+
+# What the schedulers let through while cores are the limit, as a multiple of what is done.
+SURPLUS = 1.25
+MIN_WELCOME = 0.02
+WELCOME_GAP_S = 0.2
 
 # When it ends. The load on offer is measured over this many operations, within bounds.
 OFFER_OPERATIONS = 24
@@ -66,6 +74,8 @@ class Admission:
         """`is_moving` says whether an operation waits for nothing but a working store."""
         self.overloaded = False
         self.pressure = 0.0  # from 0 to 1, by how long operations wait
+        self.welcome = 1.0  # the share of new requests that the schedulers let through
+        self._welcome_from = _Totals()  # when that was last changed
         self._pool_slots = pool_slots
         self._is_moving = is_moving
         self._flights: OrderedDict[int, _Flight] = OrderedDict()  # by handle, oldest first
@@ -123,9 +133,9 @@ class Admission:
             self._best[0] = min(self._best[0], (now - flight.since_s) / moved_blocks)
             self._latency_s += (now - flight.since_s - self._latency_s) / 4
 
-    def review(self, now: float) -> list[int]:
-        """Returns the operations to shed although they were admitted, because overload has begun and
-        they are far back in the queue."""
+    def review(self, now: float, starved: bool) -> list[int]:
+        """Returns the operations to shed although they were admitted, because overload has begun
+        and they are far back in the queue."""
         totals, shed = self._totals, []
         if now - totals.at_s < REVIEW_S:
             return []
@@ -140,14 +150,15 @@ class Admission:
         if self.overloaded:
             self._overloaded_s = now
             self.overloaded = waiting >= QUEUE_OPERATIONS and wait_s > 2 * WAIT_S
-            self.overloaded |= self._offered_rate() > self._rate
+            self._adjust_welcome(starved)
+            self.overloaded |= self.welcome < 1 or self._offered_rate() > self._rate
         elif waiting < QUEUE_OPERATIONS or wait_s < WAIT_S:
             self._queue_from = None
         elif self._queue_from is None:
             self._queue_from = replace(totals)
         elif self._is_overload(self._queue_from, waiting, wait_s):
             shed = self._far_back(self._queue_from)
-            self.overloaded, self._queue_from = True, None
+            self.overloaded, self._queue_from, self._welcome_from = True, None, replace(totals)
         if self._queue_from and totals.backlog < self._queue_from.backlog / 2:
             self._queue_from = replace(totals)  # a burst is draining
         self._history.appendleft(replace(totals))
@@ -169,10 +180,26 @@ class Admission:
                 break
         return (totals.offered - then.offered) / (totals.at_s - then.at_s)
 
+    def _adjust_welcome(self, starved: bool) -> None:
+        now, then = self._totals, self._welcome_from
+        passed_s, operations = (
+            now.at_s - then.at_s,
+            now.offered_operations - then.offered_operations,
+        )
+        if passed_s < WELCOME_GAP_S * (1 if operations >= 2 * QUEUE_OPERATIONS else 2):
+            return
+        change = SURPLUS * self._rate * passed_s / max(now.offered - then.offered, 1)
+        change = min(max(change, 0.3), 4)
+        if starved or self.welcome < 1:
+            self.welcome = min(max(self.welcome * change, MIN_WELCOME), 1.0)
+        self._welcome_from = replace(now)
+
     def _has_room(self, reload: bool) -> bool:
         own_s = min(self._best) * self._mean_blocks
         window = self._rate * min(max(2 * own_s, WINDOW_S[0]), WINDOW_S[1])
         least = 1 if self._latency_s > CONTENDED * own_s else 2
+        if self.welcome < 1:  # so little arrives now that the store would idle without a queue
+            least = QUEUE_OPERATIONS - 1
         offloads, reloads = self._operations
         if reload:
             return reloads < least or self._blocks[True] + self._mean_blocks / 2 < window

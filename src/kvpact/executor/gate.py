@@ -26,6 +26,7 @@ class GateNews(Struct, array_like=True, gc=False, tag=32):
     shed: list[Operation]  # since the last message
     pressure: float
     retry_after_s: float
+    turned_away: float = 0.0  # the share of new requests that the schedulers are to refuse
 
 
 class Work(Protocol):
@@ -54,6 +55,10 @@ class Gate:
         # Offloads, and then reloads. Each kind starts in the order in which it was submitted.
         self._held: list[deque[tuple[int, Operation, float]]] = [deque(), deque()]
         self._waiting: set[int] = set()  # the handles of those that have no verdict yet
+
+    @property
+    def is_open(self) -> bool:
+        return not self._news.closed
 
     def join(self, epoch: int) -> None:
         self._news = GateNews(epoch, False, [NO_ID] * SERIES, [], 0, 0)
@@ -99,16 +104,17 @@ class Gate:
             self._shed.popitem(last=False)
         self._release(now)
 
-    def tick(self, now: float) -> None:
+    def tick(self, now: float, starved: bool) -> None:
         admission, news = self._admission, self._news
         if admission is None:
             self._release(now)
             return
-        for handle in admission.review(now):
+        for handle in admission.review(now, starved):
             self._work.drop(handle, codes.OVERLOADED)
         pressure = round(admission.pressure, 1)
-        self._news_due |= (admission.overloaded, pressure) != (news.closed, news.pressure)
-        news.closed, news.pressure = admission.overloaded, pressure
+        latest = (admission.overloaded, pressure, 1 - admission.welcome)
+        self._news_due |= latest != (news.closed, news.pressure, news.turned_away)
+        news.closed, news.pressure, news.turned_away = latest
 
     def flush(self) -> None:
         if self._admission and (self._news_due or self._news.shed):

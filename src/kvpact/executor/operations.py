@@ -15,15 +15,16 @@ from xxhash import xxh3_128_digest
 from kvpact import codes, crashpoints
 from kvpact.agreement import messages
 from kvpact.agreement.member import Member
-from kvpact.agreement.messages import COPY_SERIES, Decided, Offer, Operation, Started, Vote
+from kvpact.agreement.messages import COPY_SERIES, Decided, Offer, Operation, Phase, Started, Vote
 from kvpact.backends.base import Slots, Task
 from kvpact.executor.copier import Copier, CopyStep
 from kvpact.executor.dispatch import Dispatcher
 from kvpact.executor.gate import Gate, GateNews
 from kvpact.executor.layout import Layout
 from kvpact.executor.offload_line import OffloadLine
+from kvpact.executor.placing import Finding, decode_finding
 from kvpact.executor.tasks import StoreView, Tasks, checksums
-from kvpact.executor.walk import Finding, Walk, decode_finding
+from kvpact.executor.walk import Prompts, Walk
 from kvpact.ipc.records import (
     MATCH,
     OFFLOAD,
@@ -42,13 +43,16 @@ REPUBLISH_S = 2.5  # long enough to notice that a publisher has gone silent
 
 _encode = msgpack.Encoder().encode
 _YES = codes.whole(codes.HIT)
+_UNPAIRED = (-1, 0)
 
 
 class _Operation(Struct, gc=False):
     call: Submit | CopyStep
     digest: bytes  # of all that the ranks' calls must have in common
     epoch: int
-    id: Operation = (0, 0)  # once it has started
+    id: Operation = _UNPAIRED
+    begun: bool = False  # its I/O, which for a read may begin before it has its id
+    vote: Vote | None = None  # that waits for the id
     task: Task | None = None
     moving: bool = False  # the dispatcher has the task
     sums: "array[int] | None" = None  # of its slices, where other ranks hold the same ones
@@ -87,6 +91,7 @@ class Operations:
         self._line = OffloadLine(self._enter_gate)
         self._copier = Copier(new_buffer, self._take_copy)
         self._copy_handles = count(-1, -1)
+        self._prompts: Prompts = OrderedDict()
         self._walks: dict[int, Walk] = {}
         self._summing: OrderedDict[int, Iterator[None]] = OrderedDict()
         self._stored: deque[tuple[float, Task, bytes]] = deque()  # lately, and published by another
@@ -104,11 +109,15 @@ class Operations:
             self._line.join(handle, has_id=submit.op_id is not None, placed=bool(submit.runs))
         if submit.op_id is None:
             self._member.open(handle, Offer(submit.kind, keys, submit.repeats), self._loop.now)
+            # A read harms nothing, so it overlaps with its pairing, unless it may be shed.
+            may_begin = submit.kind != RELOAD or self.gate.is_open
+            if submit.kind != OFFLOAD and may_begin and self._member.phase is Phase.RUNNING:
+                self._read(handle)
         else:
             self._member.open(handle, (submit.kind, submit.op_id), self._loop.now)
 
     def start(self, started: Started) -> None:
-        handle, member = started.handle, self._member
+        handle = started.handle
         operation = self.open[handle]
         call, operation.id = operation.call, started.operation
         crashpoints.reach("taken")
@@ -120,14 +129,32 @@ class Operations:
             self._enter_gate(handle)
         elif call.kind == OFFLOAD:
             self._line.paired(handle)
-        elif operation.digest[0] % member.size != member.rank:
-            # One rank asks for all.
+        elif not operation.begun:
+            self._read(handle)
+        if operation.vote:
+            self._cast(handle, operation.vote)
+
+    def _read(self, handle: int) -> None:
+        """Begin a reload, a lookup or a match. For the last two, one rank asks for all."""
+        operation, member = self.open[handle], self._member
+        call = operation.call
+        assert isinstance(call, Submit)
+        if call.kind != RELOAD and operation.digest[0] % member.size != member.rank:
             yes = _YES if call.kind == MATCH else _YES * len(call.lengths)
-            member.vote(handle, Vote(operation.id, operation.digest, yes))
+            self._cast(handle, Vote(operation.id, operation.digest, yes))
         elif call.kind == MATCH:
             self._walk(handle, call)
         else:
             self.move(handle)
+        operation.begun = True
+
+    def _cast(self, handle: int, vote: Vote) -> None:
+        operation = self.open[handle]
+        vote.operation, operation.vote = operation.id, None
+        if operation.id == _UNPAIRED:
+            operation.vote = vote
+        else:
+            self._member.vote(handle, vote)
 
     def _enter_gate(self, handle: int) -> None:
         operation = self.open[handle]
@@ -192,13 +219,13 @@ class Operations:
                     self._vote(operation, operation.task)
         return bool(self._summing)
 
-    def tick(self) -> None:
+    def tick(self, starved: bool) -> None:
         now = self._loop.now
         while self._stored and now - self._stored[0][0] > REPUBLISH_S:
             self._stored.popleft()
         for walk in list(self._walks.values()):
             walk.tick(now)
-        self.gate.tick(now)
+        self.gate.tick(now, starved)
 
     def _take_copy(self, step: CopyStep) -> None:
         handle = next(self._copy_handles)
@@ -213,7 +240,7 @@ class Operations:
         hashes, names = self._tasks.chain(submit)
         block_bytes, done = self._tasks.layout.block_bytes, partial(self._walked, handle)
         walk = self._walks[handle] = Walk(
-            self._store, hashes, names, submit.after, block_bytes, done
+            self._store, self._prompts, hashes, names, submit.after, block_bytes, done
         )
         walk.start()
 
@@ -221,11 +248,14 @@ class Operations:
         del self._walks[handle]
         operation = self.open[handle]
         crashpoints.reach("transferred")
-        self._member.vote(handle, Vote(operation.id, operation.digest, _YES, plan=_encode(finding)))
+        self._cast(handle, Vote(operation.id, operation.digest, _YES, plan=_encode(finding)))
 
     def move(self, handle: int) -> None:
         """Start the operation's I/O."""
         operation = self.open[handle]
+        if operation.begun:
+            return
+        operation.begun = True
         name = _encode((operation.epoch, operation.id, operation.digest))
         task, step = self._tasks.build(handle, operation.call, name)
         operation.task, layout = task, self._tasks.layout
@@ -250,7 +280,7 @@ class Operations:
         vote = Vote(operation.id, operation.digest, bytes(task.codes), task.stamps.tobytes())
         if operation.sums:
             vote.shard, vote.checksums = task.part.rank, operation.sums.tobytes()
-        self._member.vote(task.handle, vote)
+        self._cast(task.handle, vote)
 
     def _finish(self, operation: _Operation, verdict: Decided) -> None:
         del self.open[verdict.handle]

@@ -4,6 +4,7 @@ import os
 import socket
 import time
 from functools import partial
+from pathlib import Path
 from select import EPOLLIN
 from typing import NamedTuple
 
@@ -21,6 +22,9 @@ WORKER_THREADS = 2
 WATCH_BYTES = 1 << 20
 WATCH_NS = 20_000_000
 WATCH_STEP_S = 0.001
+# The loop is starved if it has wanted a core, running or waiting for one, this much of the time.
+STARVED_SHARE = 0.5
+STARVED_GAP_S = 0.25
 
 
 class Inheritance(NamedTuple):
@@ -53,12 +57,32 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
     loop.watch(channel.request_bell.fileno(), EPOLLIN, lambda _: channel.request_bell.clear())
     words[EXECUTOR_PID] = os.getpid()
 
+    _watch_for_starvation(loop, service, *_core_times())
     operations, taken_bytes = service.operations, 0
     while (sleep_s := service.turn()) is not None:
         if operations.taken_bytes - taken_bytes >= WATCH_BYTES:
             words[WATCHING_NS] = time.monotonic_ns() + WATCH_NS
         taken_bytes = operations.taken_bytes
         _wait(loop, service, words, loop.now + sleep_s)
+
+
+def _core_times() -> tuple[int, int]:
+    """Nanoseconds for which this thread has run, and has waited for a core."""
+    try:
+        ran, waited, _ = map(int, Path("/proc/thread-self/schedstat").read_bytes().split())
+    except OSError:  # a sandbox's kernel may not keep count, and descriptors may be short
+        return time.thread_time_ns(), 0
+    return ran, waited
+
+
+def _watch_for_starvation(loop: Loop, service: Service, ran: int, waited: int) -> None:
+    def look() -> None:
+        now = _core_times()
+        wanted_s = (now[0] - ran + now[1] - waited) / 1e9
+        service.starved = wanted_s > STARVED_SHARE * STARVED_GAP_S
+        _watch_for_starvation(loop, service, *now)
+
+    loop.call_later(STARVED_GAP_S, look)
 
 
 def _wait(loop: Loop, service: Service, words: memoryview, until_s: float) -> None:

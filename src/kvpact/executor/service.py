@@ -40,7 +40,15 @@ from kvpact.executor.readiness import assess
 from kvpact.executor.scheduler import SchedulerLink
 from kvpact.health.tracker import HealthMessage
 from kvpact.identity import digest
-from kvpact.ipc.channel import APPLIED, HEARTBEAT_NS, LOAD, RETRY_AFTER_US, Channel
+from kvpact.ipc.channel import (
+    APPLIED,
+    HEARTBEAT_NS,
+    LOAD,
+    RETRY_AFTER_US,
+    SHARES,
+    TURNED_AWAY,
+    Channel,
+)
 from kvpact.ipc.records import Cancel, Config, Done, Refused, Request, Result, Stop, Submit
 from kvpact.memory import Region
 from kvpact.wire.links import Network, ProtocolError
@@ -72,6 +80,7 @@ class Service:
         """`now_ns` is the scheduler's clock. `new_region` gives that many bytes of memory."""
         self.scheduler = SchedulerLink(channel)
         self.observer: Observer | None = None
+        self.starved = False  # set by the caller, while this process has to wait for a core
         self._channel, self._words = channel, channel.words
         self._loop = network.loop
         self._now_ns = now_ns
@@ -186,7 +195,7 @@ class Service:
         self._peers.tick()
         self._dispatcher.tick()
         self._health.tick()
-        self.operations.tick()
+        self.operations.tick(self.starved)
         if member.phase is not Phase.RUNNING:
             self._readiness_due = True
             self._break_log.tick()
@@ -279,6 +288,7 @@ class Service:
     def _announce(self, news: GateNews) -> None:
         self._words[LOAD] = int(1000 * news.pressure)
         self._words[RETRY_AFTER_US] = int(1e6 * news.retry_after_s)
+        self._words[TURNED_AWAY] = int(SHARES * news.turned_away)
         if self.member.rank == LEADER:
             self._peers.send(range(1, self.member.size), news)
 

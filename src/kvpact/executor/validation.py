@@ -17,7 +17,7 @@ from kvpact.agreement.messages import (
     Vote,
 )
 from kvpact.executor.gate import GateNews
-from kvpact.executor.walk import decode_finding
+from kvpact.executor.placing import decode_finding
 
 MAX_ROUND = 1 << 48
 
@@ -39,8 +39,8 @@ def is_valid(message: object, size: int) -> bool:
                 for pairing in message.pairings
             )
         case GateNews():
-            shares = 0 <= message.pressure <= 1 and 0 <= message.retry_after_s <= 1
-            return shares and len(message.judged) == SERIES
+            numbers = (message.pressure, message.retry_after_s, message.turned_away)
+            return all(0 <= number <= 1 for number in numbers) and len(message.judged) == SERIES
         case Status():
             return message.promised[0] < MAX_ROUND
         case Prepare() | Accept() if message.ballot[0] >= MAX_ROUND:

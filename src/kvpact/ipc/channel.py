@@ -12,6 +12,8 @@ REQUESTS_READ, STATE, HEARTBEAT_NS, APPLIED, EXECUTOR_PID, RESTARTS = range(6)
 WATCHING_NS = 6  # until this time the executor reads the request ring without being rung
 LOAD = 7  # in thousandths: how near the replica is to shedding work
 RETRY_AFTER_US = 8  # for an operation that was shed
+TURNED_AWAY = 9  # of SHARES: how many new requests every rank is to refuse
+SHARES = 1 << 16
 # The scheduler's side writes these:
 RESULTS_READ, REQUEST_BYTES = 12, 13
 GENERATION_PRIVATE, GENERATION_RETIRED = 14, 15  # 0 or 1

@@ -1,0 +1,216 @@
+"""From what a walk has found to a plan: where each block is read or stored, and what is copied."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from itertools import groupby
+from typing import Protocol
+
+from msgspec import Struct, msgpack
+
+from kvpact.chains import MAX_RUN_BLOCKS, PLACES, Cursor, Plan, Tail, candidates, lay_out
+from kvpact.wire.store_messages import Reach
+
+MAX_RUN_BYTES = 2 << 30  # of all ranks: a run is read from one node
+MIN_RUNS_A_NODE = 16
+MIN_RUN_BLOCKS = 8
+BUSIER = 1.2  # a new run goes to its second home if the first moves this many times the bytes
+QUIET_LOAD = 1 << 20  # bytes a second; no node is busy below this
+STRIPES = (8, 128)  # a viral prefix is spread over half of the nodes, within these bounds
+MAX_COPIES = 1024  # that one match asks for
+MAX_ENDS = 4
+MAX_AVOIDED = 8
+
+
+class Copy(Struct, array_like=True, gc=False):
+    """The block at `position` in a match's chain is to be stored at another place too."""
+
+    position: int
+    source: int
+    target: int
+
+
+class Finding(Struct, array_like=True, gc=False):
+    """What the walker tells all ranks, through the log."""
+
+    plan: Plan
+    copies: list[Copy]
+
+
+decode_finding = msgpack.Decoder(Finding).decode
+
+
+class Store(Protocol):
+    @property
+    def owners(self) -> Sequence[str]: ...
+
+    @property
+    def entries(self) -> Sequence[int]:
+        """One index into `owners` for each node."""
+
+    def usable(self, place: int) -> bool: ...
+
+    def unusable_entries(self, most: int) -> tuple[int, ...]:
+        """The indexes into `owners` of nodes that take no work, or none if there are more."""
+
+    def walk(
+        self, place: int, blocks: list[bytes], done: Callable[[Reach | None], None]
+    ) -> None: ...
+
+
+@dataclass(slots=True, eq=False)
+class Stretch:
+    """What one place holds of the chain, from one position on."""
+
+    head: int  # -1 for the last block of the chain that this one continues
+    place: int
+    before: int = 0  # blocks of the run that come before `head`
+    reach: Reach | None = None  # None until the node answers, which it may never
+
+    @property
+    def end(self) -> int:
+        return self.head + (self.reach.held if self.reach else 0)
+
+
+def stripes(first_hash: bytes, viral: int, store: Store) -> list[tuple[Stretch, int]]:
+    """Where the pieces of a viral prefix are kept, each on its own node, and where each ends."""
+    entries, size = store.entries, len(store.owners)
+    if len(entries) <= 2:  # the two homes are all there is
+        return []
+    count = min(max(len(entries) // 2, STRIPES[0]), STRIPES[1], len(entries))
+    length, salt = min(-(-viral // count), MAX_RUN_BLOCKS), next(candidates(first_hash))
+    base = salt % (PLACES // size) * size
+    return [
+        (Stretch(head, base + entries[(salt + index) % len(entries)]), min(head + length, viral))
+        for index, head in enumerate(range(0, viral, length))
+    ]
+
+
+class Survey:
+    """The answers of one walk."""
+
+    def __init__(
+        self, store: Store, hashes: list[bytes], after: Cursor | None, block_bytes: int
+    ) -> None:
+        self.heads: dict[int, list[Stretch]] = {}  # by position; the first home comes first
+        self.stripes: list[tuple[Stretch, int]] = []
+        self._store = store
+        self._hashes = hashes
+        self._after = after
+        self._block_bytes = block_bytes
+
+    def found(self) -> list[Stretch]:
+        """The stretches that hold something, and that no miss comes before."""
+        found, end = [], 0
+        for head in sorted(self.heads):
+            if head > end:
+                break
+            for stretch in self.heads[head]:
+                if stretch.end > head:
+                    found.append(stretch)
+                    end = max(end, stretch.end)
+        return found
+
+    def longest(self, length: Callable[[Reach], int]) -> int:
+        """How far into the chain any node says that something holds."""
+        ends = [s.head + length(s.reach) for s in self.found() if s.reach and length(s.reach)]
+        return max(ends, default=0)
+
+    def conclude(self) -> Finding:
+        found, shared = self.found(), self.longest(lambda reach: reach.shared)
+        hits = max((stretch.end for stretch in found), default=0)
+        path = _path(found, hits, shared)
+        runs = [(stretch.place, end - max(stretch.head, 0)) for stretch, end in path]
+        copies: list[Copy] = []
+        if shared:
+            places = [place for place, count in runs for _ in range(count)]
+            copies = self._missing_twins(path, shared)
+            copies += self._use_stripes(places)
+            runs = [(place, len(list(blocks))) for place, blocks in groupby(places)]
+            if not any(stretch.reach and stretch.reach.copy for stretch in found):
+                copies = []
+        tail = self._tail(found, path, hits)
+        tail.modulus, tail.avoid = (
+            len(self._store.owners),
+            self._store.unusable_entries(MAX_AVOIDED),
+        )
+        if new_runs := lay_out(self._hashes[hits:], tail, self._store.usable):
+            cursor = Cursor.at(self._hashes[-1], tail.after(new_runs))
+        else:
+            ends = [(s.place, s.before + hits - s.head) for s in found if s.end == hits]
+            cursor = Cursor(self._hashes[-1], ends[:MAX_ENDS], tail)
+        plan = Plan(hits, [run for run in runs + new_runs if run[1]], cursor)
+        return Finding(plan, sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES])
+
+    def _tail(self, found: list[Stretch], path: list[tuple[Stretch, int]], hits: int) -> Tail:
+        """Where the first block that is missing goes."""
+        place, room, run_blocks = 0, 0, self.run_blocks()
+        if path:
+            last = path[-1][0]
+            at_fork = any(s.reach and hits - s.head in s.reach.forks for s in found)
+            place, room = (
+                last.place,
+                0 if at_fork else run_blocks - last.before - (hits - last.head),
+            )
+        elif self._after:
+            place, room = self._after.tail.place, self._after.tail.room
+        if room > 0 and self._store.usable(place):
+            return Tail(place, room, run_blocks)
+        if hits < len(self._hashes) and (home := self._new_home(self.heads[hits])):
+            return Tail(home.place, run_blocks, run_blocks)
+        return Tail(place, 0, run_blocks)
+
+    def _new_home(self, stretches: list[Stretch]) -> Stretch | None:
+        """The first home, unless there is a reason for the second. A chain that comes back to the
+        node that evicted it teaches that node what is worth keeping."""
+        open_homes = [(s, s.reach) for s in stretches if s.reach and self._store.usable(s.place)]
+        if len(open_homes) < 2:
+            return open_homes[0][0] if open_homes else None
+        (first, one), (second, two) = open_homes
+        if one.remembered != two.remembered:
+            return first if one.remembered else second
+        return second if one.load > BUSIER * two.load + QUIET_LOAD else first
+
+    def run_blocks(self) -> int:
+        """The same for all writers of one chain, so that their runs end at the same blocks."""
+        if self._after:
+            return self._after.tail.run_blocks
+        capacities = [s.reach.capacity_bytes for s in self.heads[0] if s.reach]
+        share = min(filter(None, capacities), default=MAX_RUN_BYTES * MIN_RUNS_A_NODE)
+        fit = min(MAX_RUN_BYTES, share // MIN_RUNS_A_NODE) // self._block_bytes
+        return max(MIN_RUN_BLOCKS, min(fit, MAX_RUN_BLOCKS))
+
+    def _missing_twins(self, path: list[tuple[Stretch, int]], shared: int) -> list[Copy]:
+        """A prefix that many chains share is kept at both homes of each of its runs."""
+        return [
+            Copy(position, stretch.place, twin.place)
+            for stretch, end in path
+            if stretch.head >= 0
+            for twin in self.heads[stretch.head]
+            if twin.reach and self._store.usable(twin.place)
+            for position in range(twin.end, min(end, shared))
+        ]
+
+    def _use_stripes(self, places: list[int]) -> list[Copy]:
+        """Change `places` to read from the stripes, and return the copies that those lack."""
+        copies = []
+        for stripe, end in self.stripes:
+            places[stripe.head : stripe.end] = [stripe.place] * (stripe.end - stripe.head)
+            if stripe.reach and self._store.usable(stripe.place):
+                copies += [Copy(p, places[p], stripe.place) for p in range(stripe.end, end)]
+        return copies
+
+
+def _path(found: list[Stretch], hits: int, shared: int) -> list[tuple[Stretch, int]]:
+    """The fewest stretches that cover the hits, each with the position at which it is left. Of two
+    homes that hold a shared prefix, the less loaded is read."""
+    path: list[tuple[Stretch, int]] = []
+    end = hits
+    while covering := [s for s in found if s.head < end <= s.end]:
+        stretch = min(
+            covering, key=lambda s: (s.head, s.reach.load if s.reach and s.head < shared else 0)
+        )
+        path.append((stretch, end))
+        end = stretch.head
+        if end <= 0:
+            break
+    return path[::-1]
