@@ -108,8 +108,8 @@ class Backend:
 
 
 class Rank:
-    def __init__(self, node_count, slice_bytes=256 << 10, seed=0):
-        self.nodes = {f"n{n}": Node() for n in range(node_count)}
+    def __init__(self, node_count, slice_bytes=256 << 10, seed=0, paused=0):
+        self.nodes = {f"n{n}": Node(paused=n < paused) for n in range(node_count)}
         self.loop = SimpleNamespace(now=0.0)
         self.reports, self.done_s = [], {}
         self.tracker = Tracker()

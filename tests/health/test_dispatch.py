@@ -281,3 +281,11 @@ def test_nodes_that_are_not_in_use_cost_no_link_and_no_work():
         return calls_made(rank.dispatcher.tick)
 
     assert cost(400) == cost(48)
+
+
+@pytest.mark.parametrize(("down", "least", "most"), [(0, 0, 0), (50, 0, 10), (1000, 1000, 1000)])
+def test_a_large_store_is_sampled_unless_most_of_it_is_down(down, least, most):
+    rank = Rank(1000, paused=down)
+    rank.run(4)
+    assert least <= len(rank.dispatcher.troubles()) <= most
+    assert sum(node.dials > 0 for node in rank.nodes.values()) <= max(down, 40)

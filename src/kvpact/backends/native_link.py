@@ -84,6 +84,7 @@ class NodeLink:
         self._batches: dict[int, Batch] = {}  # by request, until `finished`
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
         self._put_ends: dict[int, int] = {}  # where each unanswered put ends in the stream
+        self._last_put_end = 0
         self._abandoned: set[Batch] = set()  # reloads whose slices are to be thrown away
         self._receiving: Batch | None = None  # its slices are on their way into its slots
         self._taken_bytes = 0  # that the node says it has read
@@ -114,7 +115,8 @@ class NodeLink:
         attempts, lost = self._attempts, list(self._batches.values())
         self._attempts, self._link, self._identity, self._receiving = [], None, None, None
         self._batches, self._callbacks, self._put_ends = {}, {}, {}
-        self._abandoned, self._taken_bytes, self.greeting, self._unsent = set(), 0, None, []
+        self._abandoned, self.greeting, self._unsent = set(), None, []
+        self._taken_bytes = self._last_put_end = 0
         for attempt in attempts:
             attempt.abandon()
         return lost
@@ -123,7 +125,8 @@ class NodeLink:
         """A paused node's kernel goes on taking requests, so only the oldest put's bytes count.
         Once those lie in buffers on the way, only the node can tell that they still move."""
         assert self._link
-        return self._link.progress(next(iter(self._put_ends.values()), 0)) + self._taken_bytes
+        oldest_end = next(iter(self._put_ends.values()), self._last_put_end)
+        return max(self._link.progress(oldest_end), self._link.received + self._taken_bytes)
 
     def abandon(self, batch: Batch) -> bool:
         if batch.step is PUT or batch.step is OFFER:
@@ -157,7 +160,7 @@ class NodeLink:
             payload = task.pool.payload(pick(task.slots, positions), salts(task, positions, stamps))
             where = task.offload, task.part, list(positions), blocks
             self._link.send(_encode(Put(request_id, version, *where, step is OFFER)), payload)
-            self._put_ends[request_id] = self._link.written
+            self._put_ends[request_id] = self._last_put_end = self._link.written
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         assert task.offload

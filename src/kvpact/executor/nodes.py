@@ -71,6 +71,7 @@ class Nodes:
         self._report = report
         self._view = View({})
         self._sweep_s = 0.0
+        self._ungreeted: list[str] = []  # of a large store, in random order
         self._slice_bytes = size = slots.slice_bytes
         batch_bytes = COPIED_BATCH_BYTES if size < ZERO_COPY_BYTES else BATCH_BYTES
         fit = min(batch_bytes // size, MAX_BATCH_EXTENTS // len(slots.spans), MAX_BATCH_BLOCKS)
@@ -186,15 +187,11 @@ class Nodes:
         self.members, self.changed = frozenset(nodes), True
         for state in [state for node, state in self.in_use.items() if node not in self.members]:
             self._forget(state)
-        # Greeting them tells `wait_ready` whether the store answers.
-        newcomers = [node for node in nodes if node not in known]
-        if len(nodes) > GREETED_NODES:
-            newcomers = [] if known else self._rng.sample(newcomers, SMALL_STORE_NODES)
-        for node in newcomers:
-            state = self._use(node)
-            state.greeting = True
-            state.contact.greet()
-            self._note_standing(state)
+        if len(nodes) <= GREETED_NODES:
+            self._greet(node for node in nodes if node not in known)
+        elif not known:
+            self._ungreeted = self._rng.sample(nodes, len(nodes))
+            self._greet_sample(SMALL_STORE_NODES)
         for node in self._view.nodes:
             if node in self.members:
                 self._use(node)
@@ -247,6 +244,20 @@ class Nodes:
         state.used_s = self._loop.now
         self._watched[node] = state
         return state
+
+    def _greet(self, nodes: Iterable[str]) -> None:
+        """Their answers tell `wait_ready` whether the store is up."""
+        for node in nodes:
+            if node in self.members and node not in self.in_use:
+                state = self._use(node)
+                state.greeting = True
+                state.contact.greet()
+                self._note_standing(state)
+
+    def _greet_sample(self, count: int) -> None:
+        """Two more follow each that fails, so the sample grows only if half the store is down."""
+        sample, self._ungreeted[-count:] = self._ungreeted[-count:], []
+        self._greet(sample)
 
     def _feed(self, state: NodeState) -> None:
         reads, writes, questions = state.reads, state.writes, state.questions
@@ -347,6 +358,8 @@ class Nodes:
     def _fail(self, state: NodeState, cause: str, final: bool) -> None:
         if state.linked:
             log.info("the links to store node %s are closed: %s", state.node, cause)
+        if state.greeting:
+            self._greet_sample(2)
         state.cause, state.turned_away, state.greeting = cause, final, False
         state.contact.failed(self._loop.now)
         self._watched[state.node] = state
