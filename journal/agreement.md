@@ -72,3 +72,26 @@ Random faults seldom land inside a seal. A planted "restarted rank votes" showed
 1 of 1,000 seeds, and in 4 once faults were aimed at seals and bare majorities. A seal that forgets
 an earlier ballot's choice was not caught in 1,000 seeds. Spin finds it in about 1,400 states, and a
 transcript test now pins it in the real code.
+
+## Fewer messages a round
+
+Once every request began with a match, a round was paid twice. The leader spends 28% of its time in
+sends, about 19 µs each, so we sent each entry first to a bare majority, and to the rest with its
+commit: 22 messages for 28. We also looked again at the 0.5 ms sleep that gathered votes.
+
+Blocks a second at 4 KiB, one replica of 8 ranks on an otherwise idle 8-core VM, single runs of 3 s:
+
+| | 16 blocks, 2 open | 16 blocks, 8 open | 128 blocks, 2 open |
+|---|---|---|---|
+| 761cc8d | 11,845 | 16,036 | 56,064 |
+| A bare majority first (`experiments/agreement/thrifty-quorum.patch`) | 11,585 | 15,171 | 55,794 |
+| That, and no sleep | 11,744 | 23,503 | 56,749 |
+| That, and submits always ring | 12,165 | 25,879 | 52,565 |
+
+The bare majority gained nothing there. On a second, slower VM it gained 6-16%, but that machine
+drifted by as much between runs. It would make one slow follower cost a whole tick, so it was dropped.
+The sleep went: a third of the cores were idle, and it lay on every hop. Submits ring unless the work
+is large.
+
+The invariants are now asserted. A fuzzing peer then ended the executor, so `Member.contradicts` checks
+a message against them first, and such a peer loses its link.

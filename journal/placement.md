@@ -1,6 +1,7 @@
 # Placement
 
-**Chosen:** hash every block on its own.
+**Chosen at first:** hash every block on its own. Plain keys still are; [chains.md](chains.md) has what
+replaced it for the main job.
 
 ## The problem
 

@@ -1,0 +1,57 @@
+# Admission under overload
+
+## The problem
+
+Queues were bounded by slots and each rank refused on its own. At ten times the capacity of three
+30 MB/s links, 8 ranks got a fifth of what 1 rank got, since each moved slices that a peer had doomed.
+Admitted reloads waited for seconds.
+
+## The design
+
+The leader admits or sheds each operation, and says so to the others. We considered a window that
+always applies, and dropped it on paper: it adds a hop to every operation, and puts a short reload
+behind a long one on a store that is keeping up. So there are two modes. The gate is open until
+overload is seen, and then nothing queues: an operation is let in or shed as it arrives.
+
+Figures are single runs on a machine with other work, unless simulated. "Link" is `kvpact drill
+full-link` with 8 replicas of 8 ranks; "simulated" is `python -m simulation.overload`, 4 replicas.
+
+## Seeing overload
+
+| Rule | Result |
+|---|---|
+| Waiting for 0.25 s, and then a pool's worth of arrivals or 1.5 s of backlog (6b0bcd1) | Goodput held, but overload began after 2 s and left a backlog: reload p99 1,750 ms against 141 (simulated, 3x) |
+| A queue that grows by 4 operations in 0.25 s and needs over 0.5 s to clear; trim it at once | 130 ms with 1 rank, but 1,077 with 8 and 2,993 with 16 |
+| An operation counts once it has shown any progress | 652 and 2,839. Our guess, that a full link makes nodes look paused, was only part of it |
+| **Matches in flight count as backlog** (b8fb599) | 160-216 ms against 139-213, goodput 99% |
+
+The last was the real cause. On a full link a walk's answer queues behind slices, so requests piled up
+in their matches. The leader saw a lull, opened the gate, and got all of them at once.
+
+## How much to have in flight
+
+With 8 replicas on one link, one reload and one offload each is 16 operations of 33 ms, so a reload
+takes about four times what it does at 0.8 of capacity. Getting under that means leaving gaps.
+
+| In flight, for each replica | Link: goodput at 3x, 10x | Reload p99, ms (limit: twice calm) | Three capped nodes, 2 replicas, of 480 blocks/s |
+|---|---|---|---|
+| Two of each kind | 96%, 93% | 646, 860 (353) | 524, 535 |
+| **One of each kind under contention** | 100%, 94% | 688, 617 (330) | Not run |
+| Both kinds rest after a slow operation (`experiments/overload/both-kinds-rest.patch`, on b8fb599) | 81%, 71% | 346, 378 (350) | 448, 456 |
+| Only offloads rest (`offloads-rest.patch`, on b8fb599) | 98%, 101% | 460, 456 (267) | 379, 408 |
+
+A replica cannot tell other replicas' traffic from a link that has become slower, so a rest that is
+right for one wastes the other. We kept goodput, which users cannot get back, and miss the p99 target
+where many replicas share one link. Meeting both would take a signal from the link or the nodes.
+
+## Starved cores
+
+With the cores full, goodput fell to 55% of capacity at 3x and 23% at 10x. Every request still paid for
+a match, which is a whole agreement round, before it was shed. So the leader also publishes a share, and
+each scheduler refuses new requests whose id hashes below it. All ranks refuse the same ones, for the
+cost of one record. The share follows the load until 1.25 times what is done gets through. It applies
+only while the leader waits for a core: on a full link matches are cheap, and shedding them at random
+would give up the reloads' priority.
+
+With so little let through, a limit of two operations idled the store a tenth of the time in
+`tests/client/test_admission.py`. It is four while the share applies.

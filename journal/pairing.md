@@ -1,0 +1,58 @@
+# Calls without ids, and private generations
+
+Both let ranks agree on a name that no caller gave them. Both were built by counting, and both
+mixed two writes.
+
+## Calls without ids
+
+**The problem.** The leader paired equal calls in order of arrival. A refusal was no vote, so the
+peers' call paired with the refused rank's next one. An outside check got a hit with rank 0's slice of
+one write and rank 1's of another, with no fault at all. The rule for latecomers did the same after
+any timeout, and one of our own tests demanded it. Ids that the leader assigned restarted in each
+epoch, and a successor executor gave an old call a new call's verdict.
+
+| Option | What happened |
+|---|---|
+| Tell the leader of each refusal | Needed, but not enough: the note is lost when the ring is full, the executor is down or no epoch runs |
+| Fail all equal calls after any such loss, until they stop | Safe. But a caller that retries one key never stops, and never recovers. Dropped on paper |
+| **Count equal calls in the scheduler, and pair only equal counts** | The count outlives executors and epochs. Refusals cost only their own call |
+| **Hold a verdict while some rank has made the call once more** | Catches a skip whose next call is already on its way |
+| **`label=`** | Takes the doubt away: equal calls of different requests never meet. The adapters and `AsyncExecutor` use it |
+
+Counts go wrong for good after a skip or a restart, so the leader must learn new offsets.
+
+| Rule for ending a doubt | Result |
+|---|---|
+| Two rounds in a row whose calls lay closer to each other than to the round before (3b04b2b) | Wrong. The chat trace under random faults found it within an hour: reloads of one prompt came 1-5 ms apart, ranks lagged by as much, and calls were paired one apart for 20 s |
+| Only a pause longer than the peer timeout | Sound, but a hot key never pauses |
+| **Eight pauses that agree, each 8 times longer than the spread between ranks, over two peer timeouts** | 20 seeds of such bursts, 3,000 calls each: none askew, and over two thirds paired. A skip costs equal calls about 2 s |
+
+We first held only offloads, reasoning that a wrongly paired read still has right bytes. The
+simulation showed that ranks then report different verdicts, which a lock-step scheduler cannot
+survive. It also showed that an offload with an id overtook an earlier one without, and that a wrong
+pair made two ranks order their offloads differently and wait 5 s for each other.
+
+**What no design can close.** Rank 1 skips a call and makes an equal one, while rank 0 still waits in
+the first. Every message is then the same as in a correct run. Likewise, ranks that repeat one call
+with a fixed period, a whole number of periods apart and more than a timeout apart, look level. Labels
+or ids remove both.
+
+Pairing costs a round trip. Reads now overlap with it. Offloads cannot: their tag must be new for every
+write, and a scheduler's counts are forgotten after 4,096 other calls.
+
+## Private generations
+
+The name was a digest of a count of switches. A rank that switched and then restarted was one off for
+good, and at the next update shared a name with ranks that held other weights.
+
+Each rank now draws a random token when it opens or switches, and the name is a digest of all of them.
+The question was when a token is spent.
+
+| Spent when | Fails how |
+|---|---|
+| A name forms | Ranks switch one after another. If a name forms half-way, the first rank's new token is spent and nothing forms again |
+| An operation succeeds | With the store down nothing is spent, so one rank's switch alone makes a name for mixed weights |
+| **Any rank makes a call under the name, even a refused one** | Neither. A call between a restart and the peers' switch uses a name, and all must switch again |
+
+A switch returns once every peer has its token. Without that, the first call after the last switch
+could fix a name from an outdated list.
