@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -136,11 +137,15 @@ def test_up_serves_a_bench_until_interrupted():
 
 
 @pytest.mark.slow
-def test_replicas_that_span_machines_merge_into_one_history(tmp_path):
+@pytest.mark.parametrize("store", ["", pytest.param("--etcd", marks=pytest.mark.etcd)])
+def test_replicas_that_span_machines_merge_into_one_history(tmp_path, store):
+    if store and not shutil.which("etcd"):
+        pytest.skip("etcd is not on PATH")
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = min(probe.getsockname()[1], 65000)
     common = f"bench {SMALL} --replicas 3 --seconds 3 --rank-machines 127.0.0.[2-3]"
-    common += f" --store-machines 127.0.0.4 --first-port {port} --start-at {time.time() + 8}"
+    start_at = time.time() + (20 if store else 8)
+    common += f" --store-machines 127.0.0.4 --first-port {port} --start-at {start_at} {store}"
     with contextlib.ExitStack() as stack:
         machines = [
             stack.enter_context(started(f"{common} --machine {host} --history", tmp_path / host))

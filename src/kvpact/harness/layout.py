@@ -1,6 +1,7 @@
 """Lays a plan's ranks and nodes out over addresses, and holds those that this machine runs."""
 
 import os
+import socket
 
 from kvpact.harness.cluster import LocalStore, Node, Process
 from kvpact.harness.cluster.etcd import LocalEtcd
@@ -105,11 +106,12 @@ class Layout:
         spread = self.plan.spread
         if spread is None:
             return self._store.add_etcd(self._free_addresses(self.plan.etcd_members))
+        # etcd listens on addresses, not on names.
+        hosts = {name: socket.gethostbyname(name) for name in spread.etcd_machines}
         clients, peers = (
-            [f"{machine}:{spread.first_port - below}" for machine in spread.etcd_machines]
-            for below in (2, 1)
+            [f"{host}:{spread.first_port - below}" for host in hosts.values()] for below in (2, 1)
         )
-        return self._store.add_etcd(clients, peers=peers, host=self._machine)
+        return self._store.add_etcd(clients, peers=peers, host=hosts.get(self._machine, ""))
 
     def _add_nodes(self, addresses: list[str]) -> None:
         for index, address in enumerate(addresses):
@@ -140,5 +142,5 @@ class Layout:
         late = self.plan.late_nodes()
         first = [node for index, node in self.nodes.items() if index not in late]
         start_all([*(self.etcd.processes if self.etcd else ()), *first, *self.relays.values()])
-        if self.etcd and (self.etcd.members or not self.plan.spread):
+        if self.etcd and not self.plan.spread:  # across machines the start is fixed
             self.etcd.wait_formed(self.plan.store_nodes - len(late))

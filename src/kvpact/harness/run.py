@@ -149,7 +149,7 @@ class _Run:
         self._history.crashes += [f"{rank.name} never closed" for rank in ranks if rank.alive]
         for rank in ranks:
             rank.poll()
-        if self._plan.spread and self._layout.nodes:
+        if self._plan.spread and (self._layout.nodes or self._layout.etcd):
             await asyncio.sleep(end_s + STORE_LINGER_S - clock.now_s())
 
     async def _poll_processes(self) -> None:
