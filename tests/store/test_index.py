@@ -347,10 +347,35 @@ def test_if_absent_does_not_wait_for_a_rewrite_but_replaces_an_orphan():
     index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:1]
 
     def claim(tag, now):
-        staging = index.begin(Offload(bytes([tag]) * 16, b"g" * 16, 1, 1, GRAIN_BYTES), 0)
+        staging = index.begin(Offload(bytes([tag]) * 16, b"g" * 16, 1, 1, GRAIN_BYTES), now)
         return index.claim(staging, [0], blocks, now)[0][0]
 
     store(index, blocks)
     complete(index, blocks)
     assert claim(3, 0.1) == codes.HIT
-    assert claim(4, 1) == codes.STAGED
+    assert claim(4, 8) == codes.STAGED
+
+
+def test_if_absent_never_replaces_a_write_that_may_have_been_reported_stored():
+    index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:1]
+    tag, verdict = complete(index, blocks)
+    for now in [step / 10 for step in range(300)]:
+        index.hold(tag, now)
+        for first_byte in (b"\0", b"\xff"):
+            rival = Offload(first_byte * 15 + bytes([int(now)]), b"g" * 16, 1, 1, 1)
+            assert index.claim(index.begin(rival, now), [0], blocks, now)[0][0] == codes.RIVAL_WRITE
+    index.settle(tag, verdict)
+    assert served(index, blocks)[blocks[0]][0] == first_stamp(tag)
+
+
+def test_of_two_offloads_that_wait_for_each_others_verdict_one_gives_up():
+    index = Index(16 * GRAIN_BYTES)
+    low, high = (index.begin(Offload(bytes([n]) * 16, b"g" * 16, 2, 1, 1), 0) for n in (1, 2))
+    for at, staging in enumerate([low, high]):
+        index.claim(staging, [at], [BLOCKS[at]], 0)
+        index.staged(index.stage(staging, [at], [BLOCKS[at]], 0, 0), array("Q", [0]))
+    for at, staging in enumerate([high, low]):
+        index.claim(staging, [at], [BLOCKS[at]], 0.7)
+    assert high.answers[0] == codes.RIVAL_WRITE and 1 not in low.answers
+    index.settle(high.offload.tag, bytes([codes.RIVAL_WRITE, codes.STORED]))
+    assert index.claim(low, [1], [BLOCKS[1]], 0.8)[0][0] == codes.HIT

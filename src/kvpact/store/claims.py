@@ -1,7 +1,9 @@
 """Who writes a block that several `if_absent` offloads want to. Pure: no I/O and no clock.
 
-Each position of an offload is decided once, so that all its ranks hear the same. A claim only
-saves work: if two offloads do write one block, they are ordinary rivals.
+Each position of an offload is decided once, so that all its ranks hear the same. The first to ask
+writes the block, and the others wait for its verdict. A rival that goes quiet may be overtaken
+until its write is complete. From then on it may have been reported `stored`, so those who cannot
+wait any longer fail.
 """
 
 from collections.abc import Mapping
@@ -9,12 +11,13 @@ from itertools import repeat
 
 from kvpact import codes
 from kvpact.store.published import Published
-from kvpact.store.staging import NOT_SERVED, Staging, Writes
+from kvpact.store.staging import NOT_SERVED, ORPHANED_S, Staging, Writes
 
-# Two offloads that each won a block of the other's would wait for ever, so the lower tag
-# overtakes a rival that has gone quiet. Anyone overtakes one that stays so.
-OVERTAKE_S = 0.15
-ABANDONED_CLAIM_S = 0.5
+# Two offloads that each won a block of the other's would wait for ever, so the wait for a quiet
+# rival is bounded, and the tags decide which of the two runs out first. The lower one wins.
+OVERTAKE_LOWER_S, OVERTAKE_HIGHER_S = 0.15, 0.5
+GIVE_UP_LOWER_S, GIVE_UP_HIGHER_S = 1.25, 0.5
+_WAIT = 0  # no answer yet
 
 
 class Claims:
@@ -68,27 +71,33 @@ class Claims:
                 code = self._judge(staging, block, stamp > 0, now)
                 if code == codes.STAGED:
                     self._grant(staging, [position], [block], now)
-                elif code == codes.HIT:
+                elif code != _WAIT:
                     staging.answer([position], code)
+                if code == codes.HIT:
                     staging.stamps[position] = stamp
                     present.append(block)
-            outcome.append(code)
+            outcome.append(code or codes.RIVAL_WRITE)
         return bytes(outcome), present
 
     def _judge(self, staging: Staging, block: bytes, present: bool, now: float) -> int:
-        in_doubt = self._in_doubt.get(block)
-        # A rival that is rewriting the block leaves it here whether it is stored or fails. But if
-        # the rival has gone quiet its verdict may never come, and then the block goes.
-        if present and (
-            not in_doubt or now - self._stagings[in_doubt[0].tag].progress_s < ABANDONED_CLAIM_S
-        ):
+        if in_doubt := self._in_doubt.get(block):
+            rival = self._stagings[in_doubt[0].tag]
+            quiet_s, lower = now - rival.progress_s, staging.offload.tag < rival.offload.tag
+            # A rival that is rewriting the block leaves it here whether it is stored or fails.
+            # But if the rival has gone quiet its verdict may never come, and then the block goes.
+            if present and quiet_s < OVERTAKE_HIGHER_S:
+                return codes.HIT
+            if rival is staging or now - rival.heard_s >= ORPHANED_S:
+                return codes.STAGED
+            patience_s = GIVE_UP_LOWER_S if lower else GIVE_UP_HIGHER_S
+            return _WAIT if quiet_s < patience_s else codes.RIVAL_WRITE
+        if present:
             return codes.HIT
-        rival = self._owners.get(block) or (self._stagings[in_doubt[-1].tag] if in_doubt else None)
-        if rival and rival is not staging:
-            first = staging.offload.tag < rival.offload.tag
-            if now - rival.progress_s < (OVERTAKE_S if first else ABANDONED_CLAIM_S):
-                return codes.RIVAL_WRITE
-        return codes.STAGED
+        if (rival := self._owners.get(block, staging)) is staging:
+            return codes.STAGED
+        lower = staging.offload.tag < rival.offload.tag
+        patience_s = OVERTAKE_LOWER_S if lower else OVERTAKE_HIGHER_S
+        return _WAIT if now - rival.progress_s < patience_s else codes.STAGED
 
     def _grant(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float

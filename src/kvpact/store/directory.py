@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from kvpact.identity import ID_BYTES, digest
-from kvpact.memory import Region, available_bytes
+from kvpact.memory import HUGE_PAGE_BYTES, Region, available_bytes
 from kvpact.store.index import MAX_RETIRED, Index
 from kvpact.store.ledger import Ledger, Unproven, digest_retired, ledger_bytes
 from kvpact.store.segment import Saved
@@ -149,6 +149,7 @@ class DataDirectory(ExitStack):
         try:
             self._replace(RETIRED, b"".join(self._retired).ljust(RETIRED_BYTES, b"\0"))
             self._remove_data()  # new files, since a hard-linked copy may share the old ones
+            self._use_huge_pages()
             self._allocate()
             boot_id, self.server = BOOT_ID.read_text().strip(), os.urandom(ID_BYTES)
             header = Header(
@@ -246,6 +247,17 @@ class DataDirectory(ExitStack):
                 status = os.fstat(file.fileno())
                 if min(status.st_size, status.st_blocks * 512) < size:
                     os.posix_fallocate(file.fileno(), 0, size)
+
+    def _use_huge_pages(self) -> None:
+        """For new blocks on a tmpfs. With small pages, a node takes 0.1 s a GiB just to exit."""
+        with open(self._open(BLOCKS, os.O_CREAT), "r+b", buffering=0) as file:
+            file.truncate(self._capacity_bytes)
+            # Written through the file, a page that does not fit is an error and not a signal.
+            for offset in range(0, self._capacity_bytes, HUGE_PAGE_BYTES):
+                os.pwrite(file.fileno(), b"\0", offset)
+        region = Region(self._open(BLOCKS))
+        region._use_huge_pages()
+        region.close()
 
     def _remove_data(self) -> None:
         for name in (*self._sizes, "kvpact.new"):

@@ -26,12 +26,11 @@ from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.claims import Claims
 from kvpact.store.published import Published, Stretch
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
-from kvpact.store.staging import NOT_SERVED, Staging, Writes
+from kvpact.store.staging import NOT_SERVED, ORPHANED_S, Staging, Writes
 from kvpact.wire.store_messages import NodeStats, Offload, Reach, first_stamp
 
 EXPIRY_S = 15.0  # outlasts the gap between two holds, a link broken for 10 s, and dialling again
 CROWDED_EXPIRY_S = 2.0  # for an offload with no complete write, when its space is needed
-ORPHANED_S = 7.0  # for complete writes that fill the node, which must store again within 10 s
 CROWDED_SCAN_GAP_S = 0.1
 MAX_TOMBSTONES = 1 << 16
 MAX_RETIRED = 1 << 16
@@ -121,6 +120,11 @@ class Index:
         staging.heard_s = now
         self._stagings.move_to_end(tag)
         return codes.STAGED
+
+    def progressed(self, tag: bytes, now: float) -> None:
+        """More of the offload's bytes have come, so no rival should overtake it."""
+        if self.hold(tag, now) == codes.STAGED:
+            self._stagings[tag].progress_s = now
 
     def claim(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float

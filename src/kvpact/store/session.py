@@ -157,7 +157,7 @@ class Session:
         hear so, since it cannot tell a slow path from a paused node."""
         if (received := self.link.received) != self._reported_bytes:
             self._reported_bytes = received
-            self._index.hold(self._arriving_tag, self._node.loop.now)
+            self._index.progressed(self._arriving_tag, self._node.loop.now)
             if self.use:
                 self.send(Working(received))
 
@@ -250,13 +250,14 @@ class Session:
     def _claim(self, claim: Claim, may_wait: bool) -> bool:
         staging, count = self._begin(claim), len(claim.blocks)
         if isinstance(staging, int):
-            outcome, stamps = bytes([staging]) * count, [0] * count
+            outcome, stamps, final = bytes([staging]) * count, [0] * count, False
         else:
             names, now = self._names_to_write(claim.blocks), self._node.loop.now
             outcome, stamps = self._index.claim(staging, claim.positions, names, now)
-        if may_wait and codes.RIVAL_WRITE in outcome and codes.STAGED not in outcome:
+            final = codes.RIVAL_WRITE in outcome and staging.answers.keys() >= {*claim.positions}
+        if may_wait and codes.RIVAL_WRITE in outcome and codes.STAGED not in outcome and not final:
             return False
-        self.send(Answer(claim.id, outcome, stamps))
+        self.send(Answer(claim.id, outcome, stamps, final))
         return True
 
     def _put(self, put: Put, sums: Numbers, slice_bytes: int) -> Payload:

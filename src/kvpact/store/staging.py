@@ -11,6 +11,9 @@ from kvpact.store.arena import Numbers
 from kvpact.store.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.wire.store_messages import Offload
 
+ORPHANED_S = 7.0
+"""A complete write that has been silent for so long gives way to others that cannot be stored
+without it, since offloads must work again within 10 s of a replica's death."""
 NOT_SERVED = b""
 """Stands for the id of a block that is not this node's to serve."""
 
@@ -41,7 +44,7 @@ class Staging(Struct, eq=False, gc=False):
     heard_s: float  # when a rank last sent, or held, anything of it
     progress_s: float  # when a rank last claimed or sent a block
     writes: dict[int, Writes] = field(default_factory=dict)  # by each of their positions
-    # What every rank is told about a position, once one has been: STAGED, HIT or STORE_FULL.
+    # What every rank is told about a position, once one has been: STAGED, HIT, or why it failed.
     answers: dict[int, int] = field(default_factory=dict)
     stamps: dict[int, int] = field(default_factory=dict)  # of the blocks that were a HIT
     declines: bool = False  # some answer is not STAGED

@@ -227,6 +227,7 @@ class Answer(Tagged, tag=10):
     id: int
     codes: bytes = b""
     stamps: Stamps = []
+    final: bool = False  # of a claim: asking again would not change a RIVAL_WRITE
 
 
 class NodeStats(Struct, tag=11, array_like=True):
