@@ -6,7 +6,7 @@ import pytest
 
 from simulation import bugs
 from simulation.flapping import MAX_LOAD, MAX_RESUME_S, flap
-from simulation.overload import reloads_behind_offloads, slow_node
+from simulation.overload import full_link, reloads_behind_offloads, slow_node
 
 
 def missed(targets):
@@ -26,6 +26,12 @@ def test_naive_retries_storm_a_flapping_node():
     result = flap(replicas=12, seed=0, naive=True)
     assert result.peak_load > 3
     assert median(result.resume_s) > MAX_RESUME_S
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("ranks", "factor"), [(1, 10), (8, 3)])
+def test_a_full_link_sheds_load_and_keeps_its_goodput(ranks, factor):
+    assert not missed(full_link(ranks, factor))
 
 
 @pytest.mark.slow
