@@ -7,10 +7,13 @@ The first eight cores are the ranks' own. Executors and nodes get the rest.
 """
 
 import argparse
+import gc
 import json
 import multiprocessing
 import os
+import signal
 import time
+from collections import Counter
 from statistics import median, quantiles
 
 import psutil
@@ -46,11 +49,36 @@ def open_rank(rank, store, cores, team, slots, slice_bytes):
     return executor
 
 
+# Calls that took over a millisecond of CPU, by whether Python collected garbage during them.
+slow_calls = Counter(over_1ms_cpu=0, over_1ms_cpu_with_collection=0)
+collections = []
+gc.callbacks.append(lambda *_: collections.append(None))
+
+
 def timed(waits_s, call, *arguments):
-    started_s = time.perf_counter()
+    collected, cpu_s, started_s = len(collections), time.thread_time(), time.perf_counter()
     result = call(*arguments)
     waits_s.append(time.perf_counter() - started_s)
+    if time.thread_time() - cpu_s > 0.001:
+        slow_calls["over_1ms_cpu" + "_with_collection" * (len(collections) > collected)] += 1
     return result
+
+
+def killed(executor, barrier, seconds):
+    """Rank 0's executor and its keeper are killed every two seconds."""
+    submits_s, polls_s, start_s, kills = [], [], time.monotonic(), 0
+    while (now_s := time.monotonic() - start_s) < seconds:
+        if not executor.rank and now_s > 2 * kills + 0.5 and executor.stats().ready:
+            os.killpg(os.getpgid(executor.stats().executor_pid), signal.SIGKILL)
+            kills += 1
+        timed(submits_s, executor.lookup, len(submits_s), [b"key"])
+        timed(polls_s, executor.poll)
+        time.sleep(0.002)
+    return {
+        "kills": kills,
+        "submit_max_us": max(submits_s) * 1e6,
+        "poll_max_us": max(polls_s) * 1e6,
+    }
 
 
 def spinning(executor, barrier, seconds):
@@ -78,8 +106,10 @@ def spinning(executor, barrier, seconds):
             counts["refused"] += 1
             free.append(slot)
     return counts | {
+        "submit_median_us": median(submits_s) * 1e6,
         "submit_p999_us": quantiles(submits_s, n=1000)[-1] * 1e6,
         "submit_max_us": max(submits_s) * 1e6,
+        "poll_p999_us": quantiles(polls_s, n=1000)[-1] * 1e6,
         "poll_max_us": max(polls_s) * 1e6,
         "executor_rss_mb_under_load": private_mb(psutil.Process(executor.stats().executor_pid)),
     }
@@ -96,6 +126,8 @@ def longest(executor, barrier, seconds):
     waits_s, polls_s, failures = [], [], 0
     for op_id in range(20):
         keys = [b"%32d%32d" % (op_id, i) for i in range(4096)]
+        barrier.wait()
+        keys = timed(waits_s, executor.match, op_id, keys).result().keys
         for call in (executor.offload, executor.reload):
             barrier.wait()
             timed(waits_s, call, op_id, keys, list(range(4096)))
@@ -131,12 +163,12 @@ def idle(executor, barrier, seconds):
     }
 
 
-CASES = {spinning: (SLOTS, 2 << 20), longest: (4096, 1024), idle: (1, 4096)}
+CASES = {spinning: (SLOTS, 2 << 20), longest: (4096, 1024), idle: (1, 4096), killed: (1, 4096)}
 
 
 def run_rank(case, rank, store, cores, team, seconds, results):
     with open_rank(rank, store, cores, team, *CASES[case]) as executor:
-        results.put(case(executor, team[1], seconds))
+        results.put(case(executor, team[1], seconds) | slow_calls)
         team[1].wait()
 
 

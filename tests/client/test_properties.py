@@ -47,9 +47,13 @@ def test_slots_are_in_use_exactly_while_an_operation_has_them(seed):
     for _ in range(300):
         if operations and rng.random() < 0.4:
             claims.release(*operations.pop(rng.randrange(len(operations))))
-        slots, reload = tuple(rng.choices(range(8), k=rng.randint(1, 3))), rng.random() < 0.3
-        clash = any(set(s) & set(slots) and (r or reload) for s, r in operations)
-        if clash or (reload and len(set(slots)) < len(slots)):
+        slots, reload = (
+            bytes(array("I", rng.choices(range(8), k=rng.randint(1, 3)))),
+            rng.random() < 0.3,
+        )
+        wanted = set(array("I", slots))
+        clash = any(set(array("I", s)) & wanted and (r or reload) for s, r in operations)
+        if clash or (reload and 4 * len(wanted) < len(slots)):
             with pytest.raises(ValueError):
                 claims.take(slots, reload)
         else:

@@ -1,4 +1,4 @@
-/* Packs a call's keys and slots in one pass each. In Python these passes took two thirds of the
+/* Packs a call's keys and slots, and claims the slots. In Python these passes took most of the
  * millisecond that a submit of 4,096 keys may take. _pack.pyi describes the interface. */
 
 #define Py_LIMITED_API 0x030B0000
@@ -77,8 +77,26 @@ static PyObject *pack_slots(PyObject *module, PyObject *args) {
     return packed;
 }
 
+static PyObject *count_users(PyObject *module, PyObject *args) {
+    Py_buffer users;
+    const char *slots;
+    Py_ssize_t bytes, done = 0;
+    int change, taking;
+    if (!PyArg_ParseTuple(args, "w*y#ip", &users, &slots, &bytes, &change, &taking)) return NULL;
+    int *counts = users.buf;
+    for (uint32_t slot; done < bytes / (Py_ssize_t)sizeof slot; done++) {
+        memcpy(&slot, slots + done * sizeof slot, sizeof slot);
+        if (slot >= users.len / sizeof(int)) break;
+        if (taking && (change < 0 ? counts[slot] != 0 : counts[slot] < 0)) break;
+        counts[slot] += change;
+    }
+    PyBuffer_Release(&users);
+    return PyLong_FromSsize_t(done);
+}
+
 static PyMethodDef functions[] = {
-    {"pack_keys", pack_keys, METH_VARARGS}, {"pack_slots", pack_slots, METH_VARARGS}, {0}};
+    {"pack_keys", pack_keys, METH_VARARGS}, {"pack_slots", pack_slots, METH_VARARGS},
+    {"count_users", count_users, METH_VARARGS}, {0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvpact.client._pack", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__pack(void) { return PyModule_Create(&definition); }

@@ -1,3 +1,5 @@
+from array import array
+
 def pack_keys(
     keys: tuple[object, ...], longest: int, prefix: bytes, /
 ) -> tuple[bytes, bytes, bytes] | None:
@@ -7,3 +9,7 @@ def pack_keys(
 
 def pack_slots(slots: tuple[object, ...], limit: int, /) -> bytes | None:
     """Four bytes a slot. None unless every slot is an `int` below `limit`."""
+
+def count_users(users: array[int], slots: bytes, change: int, taking: bool, /) -> int:
+    """Add `change` to each packed slot's entry, and return for how many that was done. When
+    `taking`, it stops at an entry that is negative, or that is not 0 if `change` is negative."""

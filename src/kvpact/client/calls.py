@@ -26,13 +26,25 @@ from kvpact.ipc.channel import (
     LOAD,
     OUTCOMES,
     QUEUED,
+    REFUSALS,
     REQUESTS_READ,
     RESULTS_READ,
     RETRY_AFTER_US,
     STATE,
     WATCHING_NS,
 )
-from kvpact.ipc.records import Cancel, Done, Learned, Named, Recovered, Request, Result, Stop
+from kvpact.ipc.records import (
+    Cancel,
+    Done,
+    Learned,
+    Named,
+    Recovered,
+    Refused,
+    Request,
+    Result,
+    Stop,
+    Submit,
+)
 from kvpact.sizes import MAX_KEYS
 
 MAX_POLL_CALLS = 32
@@ -43,6 +55,7 @@ WAIT_STEP_S = 0.1
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Result).decode
 _KIND_INDEX = {kind: index for index, kind in enumerate(KINDS)}
+_PRESSURES = tuple(Pressure)
 _HIT, _ABSENT = codes.whole(codes.HIT), codes.whole(codes.ABSENT)
 
 
@@ -89,7 +102,25 @@ class OpenCalls:
                 self.channel.request_bell.ring()
         return end
 
-    def retry_after_s(self, pressure: Pressure) -> float:
+    def accept(self, submission: Submission, submit: Submit) -> bool:
+        """False if the ring is full."""
+        handle = self.send(submit)
+        if handle is None:
+            return False
+        submission._handle, submission._packed_slots = handle, submit.slots
+        self.undecided[handle] = submission
+        self.open_matches += submit.kind == records.MATCH
+        self.words[QUEUED + submit.kind] += len(submit.lengths)
+        return True
+
+    def refuse(self, submission: Submission, refusal: Refused, pressure: Pressure) -> None:
+        submission.pressure, submission._retry_after_s = pressure, self._retry_after_s(pressure)
+        submission._codes = codes.whole(codes.REFUSED) * len(submission.keys)
+        self.words[REFUSALS + _PRESSURES.index(pressure)] += 1
+        if pressure is not Pressure.EXECUTOR_DOWN:
+            self.send(refusal, urgent=pressure is not Pressure.OVERLOADED)
+
+    def _retry_after_s(self, pressure: Pressure) -> float:
         if pressure in (Pressure.OVERLOADED, Pressure.QUEUE_FULL):
             return max(self.words[RETRY_AFTER_US] / 1e6, 0.01)
         return 0.25
@@ -296,7 +327,7 @@ class OpenCalls:
         elif verdict[0] == codes.OVERLOADED or (
             verdict[0] == codes.PEER_REFUSED and self.words[LOAD] == 1000
         ):
-            submission._retry_after_s = self.retry_after_s(Pressure.OVERLOADED)
+            submission._retry_after_s = self._retry_after_s(Pressure.OVERLOADED)
         submission._codes = verdict if len(verdict) == count else verdict[:1] * count
         if codes.RETIRED in verdict:
             self.words[GENERATION_RETIRED] = 1
@@ -321,7 +352,7 @@ class OpenCalls:
         self._awaited.pop(submission._handle, None)
         kind, verdict, words = _KIND_INDEX[submission.kind], submission._codes, self.words
         if submission.slots:
-            self.slots.release(submission.slots, kind == records.RELOAD)
+            self.slots.release(submission._packed_slots, kind == records.RELOAD)
         self.open_matches -= kind == records.MATCH
         words[QUEUED + kind] -= len(verdict)
         while verdict:  # one pass in C for each different code

@@ -10,7 +10,6 @@ from typing import Self
 
 from msgspec import msgpack
 
-from kvpact import codes
 from kvpact.chains import NO_GENERATION, Cursor
 from kvpact.client.arguments import (
     PLACED_HASH,
@@ -39,7 +38,7 @@ from kvpact.client.stats import Stats, read_stats
 from kvpact.client.system import Options, System
 from kvpact.identity import Namespace
 from kvpact.ipc import records
-from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, REFUSALS, SHARES, TURNED_AWAY
+from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, SHARES, TURNED_AWAY
 from kvpact.ipc.records import (
     LOOKUP,
     MATCH,
@@ -63,7 +62,6 @@ MATCH_BLOCKS_A_BLOCK = 16
 BLOCKS_A_MATCH = 4
 
 _GOLDEN = int(SHARES * 0.618034) | 1  # its multiples fall evenly over the shares
-_PRESSURES = tuple(Pressure)
 _STATE_PRESSURE = {
     records.DOWN: Pressure.EXECUTOR_DOWN,
     records.INCOMPLETE: Pressure.REPLICA_INCOMPLETE,
@@ -302,7 +300,7 @@ class Executor:
             self._require_open()
             if op_id is not None:
                 op_id = checked_id(op_id, self._last_ids[kind])
-            calls.slots.take(slots, kind == RELOAD)
+            calls.slots.take(packed, kind == RELOAD)
             # From here on the call counts, whether it is accepted or refused.
             repeats = 0
             if op_id is None:
@@ -314,34 +312,30 @@ class Executor:
             name = generations.in_use
             submission = Submission(calls, KINDS[kind], op_id, keys, slots, name or "")
             pressure = self._pressure() if name else self._pressure() or Pressure.REPLICA_INCOMPLETE
-            if placed_under == NO_GENERATION:
-                pressure = pressure or Pressure.NOT_PLACED
-            elif computed_under not in (None, name) or placed_under not in (None, generations.id):
-                pressure = pressure or Pressure.WRONG_GENERATION
-            elif words[TURNED_AWAY] and kind in (MATCH, OFFLOAD) and not (runs or after):
-                # New requests only, so that those already begun are served whole.
+            if pressure is None:
+                pressure = self._objection(placed_under, computed_under)
+            # Under overload new requests are turned away, so that those begun are served whole.
+            if words[TURNED_AWAY] and kind in (MATCH, OFFLOAD) and placed_under is None:
                 number = int.from_bytes(pairing[:7]) + repeats if op_id is None else op_id
                 if number * _GOLDEN % SHARES < words[TURNED_AWAY]:
                     pressure = pressure or Pressure.OVERLOADED
             if pressure is None and self._has_room(kind, len(keys)):
                 call = (generations.id, lengths, joined, runs, packed, if_absent, after)
-                handle = calls.send(Submit(kind, op_id, repeats, pairing, *call))
-                if handle is not None:
-                    submission._handle = handle
-                    calls.undecided[handle] = submission
-                    calls.open_matches += kind == MATCH
-                    words[QUEUED + kind] += len(keys)
+                if calls.accept(submission, Submit(kind, op_id, repeats, pairing, *call)):
                     return submission
-            calls.slots.release(slots, kind == RELOAD)
-            submission.pressure = pressure or Pressure.QUEUE_FULL
-            submission._retry_after_s = calls.retry_after_s(submission.pressure)
-            submission._codes = codes.whole(codes.REFUSED) * len(keys)
-            words[REFUSALS + _PRESSURES.index(submission.pressure)] += 1
-            if pressure is not Pressure.EXECUTOR_DOWN:
-                calls.send(
-                    Refused(kind, op_id, repeats, pairing), pressure is not Pressure.OVERLOADED
-                )
+            calls.slots.release(packed, kind == RELOAD)
+            refusal = Refused(kind, op_id, repeats, pairing)
+            calls.refuse(submission, refusal, pressure or Pressure.QUEUE_FULL)
             return submission
+
+    def _objection(self, placed_under: bytes | None, computed_under: str | None) -> Pressure | None:
+        generations = self._generations
+        if placed_under == NO_GENERATION:
+            return Pressure.NOT_PLACED
+        current = placed_under in (None, generations.id)
+        if current and computed_under in (None, generations.in_use):
+            return None
+        return Pressure.WRONG_GENERATION
 
     def _has_room(self, kind: int, blocks: int) -> bool:
         queued, limit = self._calls.words[QUEUED + kind], self._limit

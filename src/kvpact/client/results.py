@@ -216,6 +216,7 @@ class Submission:
         "_codes",
         "_handle",
         "_operation",
+        "_packed_slots",
         "_plan",
         "_retry_after_s",
         "generation",
@@ -243,6 +244,7 @@ class Submission:
         self.pressure: Pressure | None = None
         self._calls = calls
         self._handle = 0
+        self._packed_slots = b""
         self._operation: tuple[int, int, int] | None = None  # as `Named` gave it
         self._codes = b""  # one a block, once there is a verdict
         self._plan: Plan | None = None

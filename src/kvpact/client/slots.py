@@ -1,43 +1,26 @@
 """Which slots belong to the executor."""
 
-from collections.abc import Iterable
+from array import array
 
-_FILLING = -1
+from kvpact.client._pack import count_users
 
 
 class SlotClaims:
-    """A reload has its slots to itself. Offloads may share.
-
-    Plain loops over one list: sets of 4,096 slots cost more in page faults than they save.
-    """
+    """A reload has its slots to itself. Offloads may share. Slots come packed, four bytes each."""
 
     def __init__(self, slots: int) -> None:
-        self._users = [0] * slots  # offloads, or _FILLING
+        self._users = array("i", bytes(4 * slots))  # the offloads of each, or -1 for a reload
 
-    def take(self, slots: tuple[int, ...], reload: bool) -> None:
+    def take(self, slots: bytes, reload: bool) -> None:
         """Raises ValueError, with nothing taken, if a slot is in use."""
-        users, remaining = self._users, iter(slots)
-        if reload:
-            for slot in remaining:
-                if users[slot]:
-                    break
-                users[slot] = _FILLING
-            else:
-                return
-        else:
-            for slot in remaining:
-                if users[slot] < 0:
-                    break
-                users[slot] += 1
-            else:
-                return
-        taken = slots[: len(slots) - len(list(remaining)) - 1]
-        self.release(taken, reload)
-        if slot in taken:
+        taken = count_users(self._users, slots, -1 if reload else 1, True)
+        if 4 * taken == len(slots):
+            return
+        self.release(slots[: 4 * taken], reload)
+        *earlier, slot = array("I", slots[: 4 * taken + 4])
+        if slot in earlier:
             raise ValueError(f"a reload needs a different slot for each key, and has {slot} twice")
         raise ValueError(f"slot {slot} is in use until its completion is taken")
 
-    def release(self, slots: Iterable[int], reload: bool) -> None:
-        users, change = self._users, 1 if reload else -1
-        for slot in slots:
-            users[slot] += change
+    def release(self, slots: bytes, reload: bool) -> None:
+        count_users(self._users, slots, 1 if reload else -1, False)
