@@ -19,6 +19,7 @@ NOTICED_S = 1.5
 FLAT_MIB = 2.0
 NO_WAIT_MS = 250.0  # half of what waiting for a silent node takes
 USUAL_SHARE = 0.95
+NODE_BLOCKS = 1024  # a much smaller node cuts conversations into runs of a few blocks
 LOST_SHARES = 3.36  # of prefix hits, in one node's shares of the store: 7% on 48 nodes
 # The same blocks are on offer in any stretch of time, and plain keys never go to another node. So
 # the other nodes' load can be compared with their own before the pause.
@@ -31,7 +32,8 @@ def node_pause(setting: Setting) -> list[Measure]:
     plain, pause = _play(setting, EVEN_LOAD, "node:0", 3)
     measures = [*_load_of_others(plain, pause), *_measures(plain, pause)]
     measures = [measure._replace(name=f"plain keys: {measure.name}") for measure in measures]
-    result, pause = _play(setting, CHAT, "node:0", 3, **MAIN_JOB)
+    capacity_bytes = NODE_BLOCKS * setting.block_bytes
+    result, pause = _play(setting, CHAT, "node:0", 3, capacity_bytes=capacity_bytes, **MAIN_JOB)
     kept = result.prefix_hits_kept(pause.at_s, pause.until_s)
     least = 1 - LOST_SHARES / setting.store_nodes
     name = "prefix hits kept during the pause"

@@ -21,7 +21,8 @@ class Window:
         self._reloads, self._offloads = (operations["kind"] == k for k in (t.RELOAD, t.OFFLOAD))
         # Blocks after a gap are of no use to a prefix.
         self._useful = outcomes.leading(outcomes.blocks["verdict"] >= t.STORED)
-        excused = [result.history.causes.index(cause) for cause in ("", "absent")]
+        # A request whose match was turned away counts once, as that match.
+        excused = [result.history.causes.index(cause) for cause in ("", "absent", t.NO_MATCH)]
         self._failed = outcomes.count(~np.isin(outcomes.blocks["cause"], excused)) > 0
 
     def _per_s(self, which: Array) -> float:

@@ -26,6 +26,7 @@ SUBMIT, POLL = range(2)
 ID_BITS = 40  # the `op` column holds the kind above the id
 DAMAGED = -1  # in place of a read's generation
 TOO_LATE = "driver_too_late"  # among the causes: the driver skipped the operation
+NO_MATCH = "match_failed"  # and this: it had no keys for it
 
 
 class Table(enum.IntEnum):

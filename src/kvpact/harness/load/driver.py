@@ -129,9 +129,9 @@ class Driver:
             stale = bisect.bisect(self._switch_times, operation.request.due_s) != generation
             overdue = self._due.overdue(operation, self._clock.now_s())
             if stale or self._lacks_match(operation):
-                self._give_up(operation, generation)
+                self._give_up(operation, generation, t.TOO_LATE if stale else t.NO_MATCH)
             elif overdue and (self._plan.ids != "none" or kind != t.RELOAD):
-                self._give_up(operation, generation, aloud=kind == t.OFFLOAD)
+                self._give_up(operation, generation, t.TOO_LATE, aloud=kind == t.OFFLOAD)
             elif self._can_submit(kind):
                 self._submit(operation, generation)
             else:
@@ -143,12 +143,14 @@ class Driver:
             return operation.after is not None and operation.after.completion is None
         return self._plan.placed_keys and bool(operation.request.chain) and not operation.keys
 
-    def _give_up(self, operation: Operation, generation: int, aloud: bool = False) -> None:
+    def _give_up(
+        self, operation: Operation, generation: int, cause: str, aloud: bool = False
+    ) -> None:
         self._recording.submitting(operation, generation)
         if aloud and not self._has_id(operation.kind):  # a refusal is a vote, and reads no slot
             operation.slots = range(len(operation.blocks))
             self._call(operation, computed_under=NO_GENERATION)
-        self._recording.refused(operation, t.TOO_LATE, generation)
+        self._recording.refused(operation, cause, generation)
         self._due.ended(operation, [False] * len(operation.blocks))
 
     def _submit(self, operation: Operation, generation: int) -> None:
@@ -204,7 +206,7 @@ class Driver:
         self._recorder.flush()
 
     def _ended(self, operation: Operation, done: Completion) -> None:
-        if operation.kind == t.MATCH:
+        if operation.kind == t.MATCH and done.end.placed:
             operation.completion, operation.keys = done, done.keys
         self._due.ended(operation, done.ok)
 

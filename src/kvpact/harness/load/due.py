@@ -33,10 +33,10 @@ class Operation:
     position: int = 0  # of its first block in the request's chain
     wanted: tuple[int, int] = (0, 0)  # those of its blocks that count towards the hit ratio
     after: "Operation | None" = None  # whose verdicts it needs; kept only by a later part
-    keys: Sequence[bytes] = ()  # placed ones; none if the match was given up
+    keys: Sequence[bytes] = ()  # placed ones; none if the match failed
     ok: Sequence[bool] | None = None  # once it has ended
     stored: int = 0  # then, for a match or a lookup: its blocks within the chain's stored prefix
-    completion: Completion | None = None  # then, for a match that was submitted
+    completion: Completion | None = None  # then, for a match that gave keys
     slots: Sequence[int] = ()
     submitted_us: int = 0
 

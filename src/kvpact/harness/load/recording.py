@@ -13,7 +13,7 @@ from kvpact.harness.history.tables import Recorder, Table, op_number
 from kvpact.harness.load.due import Operation
 from kvpact.harness.load.meter import Clock
 
-CAUSES = ["", t.TOO_LATE, *(reason.name.lower() for reason in Reason)]
+CAUSES = ["", t.TOO_LATE, t.NO_MATCH, *(reason.name.lower() for reason in Reason)]
 CAUSES += [f"refused_{pressure.name.lower()}" for pressure in Pressure]
 
 block_hash = struct.Struct("<q").pack  # a block's plain key, and its hash in a match

@@ -4,8 +4,9 @@ import numpy as np
 
 from kvpact.harness.history import History
 from kvpact.harness.history.outcomes import NEVER_US, Array, Outcomes
+from kvpact.harness.history.tables import NO_MATCH
 
-TURNED_AWAY = ("refused_", "overloaded")
+TURNED_AWAY = ("refused_", "overloaded", NO_MATCH)
 
 
 def percentile(values: Array, percent: float) -> float | None:
@@ -14,7 +15,7 @@ def percentile(values: Array, percent: float) -> float | None:
 
 
 def refused_blocks(history: History, outcomes: Outcomes) -> Array:
-    """Those of operations that were refused, or shed under overload."""
+    """Those of operations that were refused, shed under overload, or left without keys."""
     codes = [code for code, name in enumerate(history.causes) if name.startswith(TURNED_AWAY)]
     return np.isin(outcomes.blocks["cause"], codes)
 
