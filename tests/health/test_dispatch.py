@@ -159,6 +159,21 @@ def test_silences_that_ended_well_make_a_rank_more_patient_but_not_for_long():
     assert not survives(0.6)
 
 
+def test_a_rank_is_less_patient_while_its_other_nodes_answer_on_time():
+    rank = Rank(2)
+    rank.nodes["n0"].paused = True
+    late = rank.start(GET, (0, 1))
+    rank.run(0.45)
+    rank.nodes["n0"].paused = False
+    rank.run(0.05)
+    rank.nodes["n0"].paused = True
+    lost = rank.start(GET, (0, 1))
+    for _ in range(8):
+        rank.start(GET, (1, 1))
+        rank.run(0.1)
+    assert rank.succeeded(late) and lost in rank.done_s
+
+
 def load(rank, seconds, rng):
     """Reloads spread evenly over eight nodes. Returns each with its node and its start."""
     started = []

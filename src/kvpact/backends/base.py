@@ -24,6 +24,7 @@ from kvpact.wire.store_messages import Identify, Offload, Part, Reach
 from kvpact.wire.transfer import Payload, pack_spans
 
 NOTES_BYTES = 64 << 10
+MAX_CLAIM_ATTEMPTS = 50
 
 T = TypeVar("T")
 
@@ -90,7 +91,7 @@ class Batch(Struct, eq=False, gc=False):
     node: str
     step: Step
     positions: Sequence[int]  # rising, and a range where they have no gap
-    attempts: int = 0  # claims that met a rival
+    attempts: int = 0  # claims that met a rival; a backend sets the most if asking again is useless
     queued_s: float = 0.0
 
 

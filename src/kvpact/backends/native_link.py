@@ -13,6 +13,7 @@ from kvpact.backends.base import (
     CLAIM,
     GET,
     LOOKUP,
+    MAX_CLAIM_ATTEMPTS,
     OFFER,
     PUT,
     WALK,
@@ -84,7 +85,6 @@ class NodeLink:
         self._batches: dict[int, Batch] = {}  # by request, until `finished`
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
         self._put_ends: dict[int, int] = {}  # where each unanswered put ends in the stream
-        self._last_put_end = 0
         self._abandoned: set[Batch] = set()  # reloads whose slices are to be thrown away
         self._receiving: Batch | None = None  # its slices are on their way into its slots
         self._taken_bytes = 0  # that the node says it has read
@@ -116,17 +116,15 @@ class NodeLink:
         self._attempts, self._link, self._identity, self._receiving = [], None, None, None
         self._batches, self._callbacks, self._put_ends = {}, {}, {}
         self._abandoned, self.greeting, self._unsent = set(), None, []
-        self._taken_bytes = self._last_put_end = 0
+        self._taken_bytes = 0
         for attempt in attempts:
             attempt.abandon()
         return lost
 
     def progress(self) -> int:
-        """A paused node's kernel goes on taking requests, so only the oldest put's bytes count.
-        Once those lie in buffers on the way, only the node can tell that they still move."""
+        """Only the node's own word counts, since a paused node's kernel goes on taking bytes."""
         assert self._link
-        oldest_end = next(iter(self._put_ends.values()), self._last_put_end)
-        return max(self._link.progress(oldest_end), self._link.received + self._taken_bytes)
+        return self._link.received + self._taken_bytes
 
     def abandon(self, batch: Batch) -> bool:
         if batch.step is PUT or batch.step is OFFER:
@@ -160,7 +158,7 @@ class NodeLink:
             payload = task.pool.payload(pick(task.slots, positions), salts(task, positions, stamps))
             where = task.offload, task.part, list(positions), blocks
             self._link.send(_encode(Put(request_id, version, *where, step is OFFER)), payload)
-            self._put_ends[request_id] = self._last_put_end = self._link.written
+            self._put_ends[request_id] = self._link.written
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         assert task.offload
@@ -200,7 +198,7 @@ class NodeLink:
     def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> Payload | None:
         answer = _decode(message)
         if isinstance(answer, Working):
-            self._taken_bytes = answer.received
+            self._taken_bytes = max(self._taken_bytes, answer.received)
             return None
         if isinstance(answer, Sightings):
             self._owner.link_sighted(self, answer)
@@ -209,7 +207,9 @@ class NodeLink:
         if batch and isinstance(answer, Answer) and _fits(batch, answer):
             if batch.step is GET:
                 return self._on_slices(batch, answer, sums, slice_bytes)
-            self._put_ends.pop(answer.id, None)
+            self._taken_bytes = max(self._taken_bytes, self._put_ends.pop(answer.id, 0))
+            if answer.final:
+                batch.attempts = MAX_CLAIM_ATTEMPTS
             self._finish(answer)
         elif batch and isinstance(answer, Reach) and _reach_fits(batch, answer):
             self._listener.reached(self._batches.pop(answer.id), answer)

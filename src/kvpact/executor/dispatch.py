@@ -15,6 +15,7 @@ from kvpact.backends.base import (
     CLAIM,
     GET,
     LOOKUP,
+    MAX_CLAIM_ATTEMPTS,
     NOTES_BYTES,
     OFFER,
     PUT,
@@ -40,9 +41,9 @@ from kvpact.wire.store_messages import (
 )
 
 TIMEOUT_S = SHORTEST_TIMEOUT_S
-MAX_CLAIM_ATTEMPTS = 50
 CANCEL_GRACE_S = 0.5  # for a batch that is half-way through a link
 STALLED_S = 0.05
+STALLED_OFFLOAD_S = 0.2  # a node tells of slices that are still arriving only ten times a second
 REVIEW_S = 0.25  # between looks at all open offloads
 OFFER_BYTES = 1 << 20  # more than this takes longer to send than a claim does to answer
 WINS_BEFORE_OFFERS = 32  # so at most one offload in 33 sends slices that are not wanted
@@ -157,7 +158,8 @@ class Dispatcher:
 
     def stalled(self, task: Task) -> bool:
         """Whether all that is left of the task waits on nodes that have lately sent nothing."""
-        in_use, since_s = self._nodes.in_use, self._loop.now - STALLED_S
+        in_use = self._nodes.in_use
+        since_s = self._loop.now - (STALLED_OFFLOAD_S if task.offload else STALLED_S)
         states = [in_use.get(batch.node) for batch in task.batches if batch not in task.unclaimed]
         return bool(states) and all(s and s.waiting and s.heard_s < since_s for s in states)
 

@@ -17,7 +17,7 @@ from statistics import median_low
 
 from kvpact.backends.base import Backend, Batch, Task
 from kvpact.executor.lanes import Lane
-from kvpact.health.patience import LONGEST_TIMEOUT_S, SHORTEST_TIMEOUT_S, Patience
+from kvpact.health.patience import CALM_S, LONGEST_TIMEOUT_S, SHORTEST_TIMEOUT_S, Patience
 from kvpact.health.tracker import Contact
 
 QUIET_S = 0.02  # a lane that ends batches more often than this is not looked into
@@ -26,7 +26,6 @@ PING_AFTER_S = 0.15  # without a request or an answer; a node that is alive answ
 PING_AGAIN_S = 0.4
 LATE_S = 0.06  # between ticks, or past the ping
 LATE_MEMORY_S = 2.0
-STALL_EXTRA_S = 0.5  # a lane is given this much longer than its node
 LAG_S = 0.4  # longer than a node waits for a rival's verdict
 LAG_AGAIN_S = 0.1  # for a node that is on trial after it was slow
 SLOW_RATIO = 10
@@ -82,6 +81,7 @@ class Watch:
         self._patience = Patience()
         self._timeout_s = SHORTEST_TIMEOUT_S
         self._busy_tick_s = inf  # the last tick, if another was due soon after it
+        self._heard_s = -inf  # from any node; for one that is about to time out, from another
         self._late_s = -inf  # when this process last ran late
 
     def tick(self, now: float, busy: bool) -> None:
@@ -89,14 +89,14 @@ class Watch:
             self._patience.note(now - self._busy_tick_s - LATE_S, now)
             self._late_s = now
         self._busy_tick_s = now if busy else inf
-        self._timeout_s = self._patience.timeout_s(now)
+        self._timeout_s = self._patience.timeout_s(now, now - self._heard_s < CALM_S / 2)
 
     def heard(self, state: NodeState, now: float) -> None:
         delay_s = now - state.heard_s - PING_AFTER_S  # until then it may have had nothing to say
         if delay_s > LATE_S and state.contact.connected and state.waiting:
             self._patience.note(delay_s, now)
             state.late_s = now
-        state.heard_s = now
+        state.heard_s = self._heard_s = now
 
     def examine(self, state: NodeState, now: float) -> Finding:
         """Call it at each tick while the node owes an answer."""
@@ -106,7 +106,7 @@ class Watch:
                 continue
             if now - lane.moved_s > QUIET_S:
                 self._look_for_progress(state, lane, now)
-            if now - lane.moved_s > min(timeout_s + STALL_EXTRA_S, LONGEST_TIMEOUT_S):
+            if now - lane.moved_s > min(2 * timeout_s, LONGEST_TIMEOUT_S):
                 finding.stalled = lane
             finding.slowness = finding.slowness or self._slowness(state, lane, now)
         silence_s = now - state.heard_s
