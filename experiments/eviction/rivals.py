@@ -2,8 +2,8 @@
 
 import math
 from collections import OrderedDict
-
-from simulator import BLOCK_BYTES
+from itertools import accumulate
+from operator import truediv
 
 
 def pop_oldest(queue):
@@ -11,10 +11,10 @@ def pop_oldest(queue):
 
 
 class Lru:
-    def __init__(self, capacity_bytes):
+    def __init__(self, capacity):
         self.queue = OrderedDict()
 
-    def add(self, block, size, position, count):
+    def add(self, block):
         self.queue[block] = size
         self.queue.move_to_end(block)
 
@@ -28,10 +28,10 @@ class Lru:
 class Sieve:
     """The hand stands between `passed` (older blocks) and `ahead` (newer ones)."""
 
-    def __init__(self, capacity_bytes):
+    def __init__(self, capacity):
         self.passed, self.ahead, self.visited = OrderedDict(), OrderedDict(), set()
 
-    def add(self, block, size, position, count):
+    def add(self, block):
         if block in self.passed or block in self.ahead:
             self.touch(block)
         else:
@@ -54,11 +54,11 @@ class Sieve:
 
 
 class S3Fifo:
-    def __init__(self, capacity_bytes):
-        self.capacity = capacity_bytes // BLOCK_BYTES
+    def __init__(self, capacity):
+        self.capacity = capacity
         self.small, self.main, self.ghosts = OrderedDict(), OrderedDict(), OrderedDict()
 
-    def add(self, block, size, position, count):
+    def add(self, block):
         if block in self.small or block in self.main:
             self.touch(block)
         else:
@@ -85,11 +85,11 @@ class S3Fifo:
 class SecondSight:
     """An LRU of blocks seen before; others leave first. Remembers `memory` capacities of them."""
 
-    def __init__(self, capacity_bytes, memory=math.inf):
+    def __init__(self, capacity, memory=math.inf):
         self.seen, self.once, self.again = OrderedDict(), OrderedDict(), OrderedDict()
-        self.seen_limit = memory * capacity_bytes / BLOCK_BYTES
+        self.seen_limit = memory * capacity
 
-    def add(self, block, size, position, count):
+    def add(self, block):
         if self.seen.pop(block, False) or block in self.again or block in self.once:
             self.touch(block)
             return
@@ -109,14 +109,14 @@ class SecondSight:
 class Arc:
     """ARC, with `memory` capacities of ghosts on each side."""
 
-    def __init__(self, capacity_bytes, memory=1):
-        self.capacity = capacity_bytes // BLOCK_BYTES
+    def __init__(self, capacity, memory=1):
+        self.capacity = capacity
         self.ghost_limit = memory * self.capacity
         self.once, self.again = OrderedDict(), OrderedDict()
         self.once_ghosts, self.again_ghosts = OrderedDict(), OrderedDict()
         self.once_target = 0.0
 
-    def add(self, block, size, position, count):
+    def add(self, block):
         if self.once_ghosts.pop(block, False):
             step = max(1, len(self.again_ghosts) / (len(self.once_ghosts) + 1))
             self.once_target = min(self.capacity, self.once_target + step)
@@ -142,3 +142,15 @@ class Arc:
         if len(ghosts) > self.ghost_limit:
             pop_oldest(ghosts)
         return block
+
+
+def rising_worths(entered, reused):
+    """In place of `eviction._worths`: the best rate that is still to come, which may rise with age."""
+    rooms, waiting = [], entered
+    for hits in reused:
+        rooms.append(max(waiting - hits / 2, entered / 50, 1.0))
+        waiting -= hits
+    return [
+        max(map(truediv, accumulate(reused[age:]), accumulate(rooms[age:])), default=0.0)
+        for age in range(len(reused) + 1)
+    ]

@@ -68,7 +68,7 @@ class RivalNode:
     """A policy that is told of one block at a time."""
 
     def __init__(self, make_policy, capacity_blocks):
-        self.policy = make_policy(capacity_blocks * BLOCK_BYTES)
+        self.policy = make_policy(capacity_blocks)
         self.capacity_blocks = capacity_blocks
         self.blocks = set()
         self.next_ids = {}
@@ -85,12 +85,12 @@ class RivalNode:
             self.policy.touch(block)
 
     def offload(self, blocks):
-        for position, block in reversed(list(enumerate(blocks))):
+        for block in reversed(blocks):
             if block not in self.blocks and len(self.blocks) >= self.capacity_blocks:
                 self.blocks.remove(victim := self.policy.evict())
                 self.next_ids.pop(victim, None)
             self.blocks.add(block)
-            self.policy.add(block, BLOCK_BYTES, position, len(blocks))
+            self.policy.add(block)
 
 
 def plain_hits(chain, nodes):

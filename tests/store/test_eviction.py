@@ -115,16 +115,16 @@ def test_unlearns_chat_when_blocks_seen_twice_become_worthless():
     assert ours >= 0.95 * prefix_hits(after, Lru, 800)
 
 
-def test_starts_as_lru():
+def test_new_blocks_go_in_the_order_of_their_age_and_before_one_that_was_read():
     rng, index = random.Random(0), Index(4 * SIZE)
     a, b, c, d = blocks = [rng.randbytes(16) for _ in range(4)]
     for block in blocks:
         store(index, [block], SIZE)
     index.published.touch([b], 0)
-    for victim in (a, c, d, b):
+    for victim in (a, c, d):
         assert held(index, [victim]) == [True]
         store(index, run_of(rng, 1), SIZE)
-        assert held(index, [victim]) == [False]
+        assert held(index, [victim, b]) == [False, True]
 
 
 @pytest.mark.parametrize("workload", [chat, agents_and_scans])
@@ -181,7 +181,7 @@ def test_a_run_is_evicted_from_its_tail(walks):
             index.walk(chain[: at + 30], index.order, False, 0)
         store(index, chain[at : at + 30], SIZE)
         store(index, run_of(rng, 10), SIZE)
-    for _ in range(100):
+    for _ in range(700):
         store(index, run_of(rng, 7), SIZE)
         found = held(index, chain)
         assert found == sorted(found, reverse=True)

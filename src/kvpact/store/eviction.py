@@ -3,7 +3,7 @@
 Blocks are sorted into tiers by how often the node has seen them, counting sightings from before an
 eviction. The node counts at what age each tier's blocks are wanted again, evicted ones included.
 From that it works out what a block of each tier and age is worth, and evicts the least worthy
-first, and of equals the one unused for longest. So it starts as plain LRU.
+first, and of equals the one unused for longest.
 
 A chain goes from its tail. A block is wanted whenever its successor is, so its tier is no lower;
 worth never falls with the tier; and of blocks used together, the later ones are queued first.
@@ -32,6 +32,8 @@ PLANS_PER_TURNOVER = 2
 HALF_LIFE_TURNOVERS = 5
 HALF_LIFE_SEGMENTS = 600
 """Old traffic counts half after both have been written, so a small node still has a fair sample."""
+PRIOR_TURNOVERS = 2.0
+"""The weight of the first guess: the more often a block was seen, the likelier it is to return."""
 LEAST_WAITING_SHARE = 0.5  # so that a few late returns do not look like a certainty
 GHOST_TURNOVERS = 7
 GHOST_COST_BYTES = 500  # of the node's own memory, and one more for each of its blocks
@@ -78,8 +80,11 @@ class Policy:
         self._ghost_bytes, self.ghost_limit_bytes = 0, ghost_limit_bytes
 
         # Decaying sums of bytes: entering each tier, and wanted again at each age.
-        self._entered = [0.0] * TIERS
-        self._reused = [[0.0] * _STEPS for _ in range(TIERS)]
+        self._entered = [PRIOR_TURNOVERS * capacity_bytes * (tier > 0) for tier in range(TIERS)]
+        self._reused = [
+            [entered * tier / (tier + 2) / _STEPS] * _STEPS
+            for tier, entered in enumerate(self._entered)
+        ]
         self._planned_at = 0
         self._worths = [[0.0] * (_STEPS + 1) for _ in range(TIERS)]
 
