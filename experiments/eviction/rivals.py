@@ -15,7 +15,7 @@ class Lru:
         self.queue = OrderedDict()
 
     def add(self, block):
-        self.queue[block] = size
+        self.queue[block] = None
         self.queue.move_to_end(block)
 
     def touch(self, block):
@@ -145,7 +145,7 @@ class Arc:
 
 
 def rising_worths(entered, reused):
-    """In place of `eviction._worths`: the best rate that is still to come, which may rise with age."""
+    """In place of `eviction._worths`: the best rate still to come, which may rise with age."""
     rooms, waiting = [], entered
     for hits in reused:
         rooms.append(max(waiting - hits / 2, entered / 50, 1.0))
