@@ -2,7 +2,9 @@
  * It follows store/index.py. Writes are numbered from 1, and each has a slice from two ranks.
  *
  * The agreement is one step here. Its verdict may reach the node late or never. The reload's two
- * ranks read at different times, and may wait for a verdict.
+ * ranks read at different times, and may wait for a verdict. Expiry may come at any moment, which
+ * covers every timer of the node. Once, the address may lead to another server, where a write is
+ * stored; the node is told so before it answers again.
  *
  * Checked: a hit is both slices of one write, agreed `stored`, and not one that a later write
  * had replaced before the reload began; and without expiry or eviction, a reload that meets no
@@ -70,6 +72,22 @@ end:
   od
 }
 
+proctype elsewhere() {
+  d_step {
+    completions++; newest_stored = completions; lost = 1;
+#ifndef DISPLACED_KEEPS_PUBLISHED
+    published = 0;
+#endif
+#ifndef DISPLACED_KEEPS_STAGED
+    in_doubt = 0;
+    for (i : 1 .. WRITES) {
+      if :: slices[i] -> ADD(buried, i) :: else fi
+    }
+#endif
+    skip
+  }
+}
+
 #ifdef HIT_IGNORES_WRITE_IDS
 #define HIT (got[0] && got[1])
 #else
@@ -107,6 +125,6 @@ init {
   byte w;
   atomic {
     for (w : 1 .. WRITES) { run write(w) }
-    run reader(0); run reader(1)
+    run reader(0); run reader(1); run elsewhere()
   }
 }
