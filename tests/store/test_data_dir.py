@@ -295,7 +295,7 @@ def ledger_of(mark, record):
 
 
 def test_format_version_2(data, listener):
-    """Written from docs/store.md. If this fails, the format needs a new version."""
+    """Written from the two modules' descriptions. If it fails, the format needs a new version."""
     with DataDirectory(data, 4096, listener) as opened:
         publish(opened.index, A)
         opened.index.retire(OLD)

@@ -2,7 +2,15 @@
 
 The blocks and the ledger are mapped and never synced, so they survive a kill and not a reboot. A
 node resumes only if the header, the witness and the ledger together show that these very files
-are the last that served this address, unchanged since. docs/store.md gives the format.
+are the last that served this address, unchanged since.
+
+    kvpact.json       the `Header`
+    kvpact.blocks     the arena
+    kvpact.ledger     as ledger.py describes
+    kvpact.retired    16-byte generation ids, padded with zeros to 1 MiB; synced at each change
+
+The witness, /dev/shm/kvpact-witness-PORT-IP, is a 16-byte digest of the header's file and then the
+ledger's seal twice, as u64. The two differ only during a change. All files have mode 0600.
 """
 
 import errno
@@ -53,7 +61,7 @@ class Header(_Versioned):
     address: str
     boot_id: str
     inodes: list[int]  # the device, the directory, the blocks and the ledger
-    nonce: str
+    nonce: str  # 16 random bytes, in hex
 
 
 class DataDirectory(ExitStack):

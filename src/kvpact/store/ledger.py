@@ -7,7 +7,32 @@ mark is set, so a kill leaves each change whole or absent.
 
 The seal, which is kept apart from the data, is a digest of all that counts. It names both the old
 and the new digest while a mark changes and only the new one afterwards, so a ledger that is
-damaged, or behind by even one change, does not match it. docs/store.md gives the format.
+damaged, or behind by even one change, does not match it.
+
+The format. Numbers are little-endian. The ledger is N marks and then N cells of 128 bytes, where N
+is the capacity / 4,096, and at least 16,384. A cell is the next cell's number (u32, all ones at the
+end) and 124 bytes of a record, which is padded with zeros. The mark of a record's first cell is 2
+if its first state counts, 3 if its second does, and otherwise 0.
+
+    blocks                  u8
+    two states              each a bitmap of the shown blocks and one of the fork points
+    generation, identity    16 bytes each; the body begins here
+    block bytes, ranks      u64, u16
+    when it was written     f64, in seconds since the machine booted
+    scattered extents       u32
+    ids                     16 bytes a block
+    starts in the arena     u64 a block
+    stamps                  u64 a block
+    checksums               u64 for each rank of each block
+    each scattered extent   its block's start, its offset and its length: u64 each
+
+Mark 1 is a record of version 1, which is still read. It has one block: id and generation (16 bytes
+each); stamp, block bytes and order (u64); position, blocks in its offload and ranks (u16); extents
+(u32); a checksum a rank (u64); and each extent's offset and length (u64).
+
+The seal is the XOR of an XXH3-64 for each retired id and for each record that counts. A record's is
+that of its state, seeded with that of its body, which is seeded with `first cell * 256 + blocks`.
+In version 1 it is that of the whole record, seeded with `first cell * 256 + 1`.
 """
 
 import re
