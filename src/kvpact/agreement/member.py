@@ -127,6 +127,10 @@ class Member:
         elif not isinstance(call, Offer):
             self._calls.pass_over(call)
 
+    def skip(self, operation: Operation) -> None:
+        """Refuse a call without a log entry. A peer that did accept it fails a little later."""
+        self._calls.pass_over(operation)
+
     def vote(self, handle: int, vote: Vote) -> None:
         """A vote that comes after the call's verdict is ignored."""
         self._calls.vote(handle, vote)

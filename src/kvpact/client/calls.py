@@ -118,7 +118,8 @@ class OpenCalls:
         submission._codes = codes.whole(codes.REFUSED) * len(submission.keys)
         self.words[REFUSALS + _PRESSURES.index(pressure)] += 1
         if pressure is not Pressure.EXECUTOR_DOWN:
-            self.send(refusal, urgent=pressure is not Pressure.OVERLOADED)
+            refusal.by_all = pressure is Pressure.OVERLOADED
+            self.send(refusal, urgent=not refusal.by_all)
 
     def _retry_after_s(self, pressure: Pressure) -> float:
         if pressure in (Pressure.OVERLOADED, Pressure.QUEUE_FULL):
@@ -325,7 +326,7 @@ class OpenCalls:
         if plan:
             submission._plan, verdict = plan, _HIT * plan.hits + _ABSENT * (count - plan.hits)
         elif verdict[0] == codes.OVERLOADED or (
-            verdict[0] == codes.PEER_REFUSED and self.words[LOAD] == 1000
+            verdict[0] in (codes.PEER_REFUSED, codes.PEER_SKIPPED) and self.words[LOAD] == 1000
         ):
             submission._retry_after_s = self._retry_after_s(Pressure.OVERLOADED)
         submission._codes = verdict if len(verdict) == count else verdict[:1] * count

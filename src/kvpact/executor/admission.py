@@ -90,7 +90,7 @@ class Admission:
         # Sums that fade as work is done: blocks moved, and the seconds with work in flight.
         self._moved = self._busy_s = self._faded_s = 0.0
         self._mean_blocks = 1.0  # of an operation
-        self._latency_s = 0.0
+        self._latency_s = 0.0  # of an operation of that size
         self._best = [inf, inf]  # seconds a block of the quickest operation, lately and before
         self._best_from_s = 0.0
 
@@ -130,8 +130,9 @@ class Admission:
         self._moved += moved_blocks
         self._totals.moved += moved_blocks
         if moved_blocks >= self._mean_blocks / 2:
-            self._best[0] = min(self._best[0], (now - flight.since_s) / moved_blocks)
-            self._latency_s += (now - flight.since_s - self._latency_s) / 4
+            block_s = (now - flight.since_s) / moved_blocks
+            self._best[0] = min(self._best[0], block_s)
+            self._latency_s += (block_s * self._mean_blocks - self._latency_s) / 4
 
     def review(self, now: float, starved: bool) -> list[int]:
         """Returns the operations to shed although they were admitted, because overload has begun

@@ -271,6 +271,8 @@ class Service:
                 if self.observer:
                     self.observer.taken(handle, request.kind)
                 self.operations.take(handle, request)
+            case Refused(kind, int(op_id), by_all=True):
+                self.member.skip((kind, op_id))
             case Refused(kind, op_id):
                 offer = Offer(kind, request.pairing, request.repeats)
                 self.member.decline(offer if op_id is None else (kind, op_id))

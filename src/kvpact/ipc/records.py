@@ -42,6 +42,7 @@ class Refused(Record, tag=1):
     op_id: int | None
     repeats: int
     pairing: bytes
+    by_all: bool = False  # the peers are expected to refuse it too
 
 
 class Cancel(Record, tag=2):
