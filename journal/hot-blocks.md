@@ -1,11 +1,15 @@
 # Hot blocks
 
-**Chosen:** a conditional reload. With one viral block the busiest of 48 nodes moves at most 1.3 times
-the mean in bytes, at every chain length. Its requests and CPU stay within 1.5 times only for chains
-of about 24 blocks or more. Today's figures are in [the manual](../docs/operations.md#hot-blocks).
+**Replaced.** Executors once kept private copies of hot slices, and reloaded them conditionally. With
+one viral block the busiest of 48 nodes then moved at most 1.3 times the mean in bytes. But the copies
+held 8 MiB, four slices of the main job, and every request still went to the block's node. Hot runs are
+now copied in the store, which has neither limit, so commit b9826e3 deleted them. The price is that a
+viral block under a plain key is again served by one node, as in the first table below. The last commit
+with the copies and their benchmark is aed237f.
 
-Figures are from `python benchmarks/uneven.py` (48 node processes, 2 ranks, 64 KiB slices, the nodes' own
-counters; a 32-core AMD EPYC VM, overloaded with other work) and `experiments/placement/simulate.py`.
+Figures are from `python benchmarks/uneven.py` at that commit (48 node processes, 2 ranks, 64 KiB slices,
+the nodes' own counters; a 32-core AMD EPYC VM, overloaded with other work) and
+`experiments/placement/simulate.py`. The stampede is now `benchmarks/racing.py`.
 
 ## A viral prompt
 
