@@ -39,7 +39,9 @@ class Tail(Struct, array_like=True, gc=False):
     avoid: tuple[int, ...] = ()
 
     def runs(self, hashes: Sequence[bytes]) -> list[Run]:
-        return lay_out(hashes, self, lambda place: place % self.modulus not in self.avoid)
+        return lay_out(
+            hashes, self, range(self.modulus), lambda place: place % self.modulus not in self.avoid
+        )
 
     def after(self, runs: Sequence[Run]) -> "Tail":
         """The tail once these runs, which were laid out from this one, have joined the chain."""
@@ -67,6 +69,7 @@ class Plan(Struct, array_like=True, gc=False):
     hits: int
     runs: list[Run]  # they cover every block of the chain, in order
     cursor: Cursor
+    all_answered: bool  # so the first block that missed is absent, and not just out of reach
 
 
 def candidates(head: bytes) -> Iterator[int]:
@@ -74,7 +77,7 @@ def candidates(head: bytes) -> Iterator[int]:
     return iter(struct.unpack("<16I", blake2b(head, person=b"kvpact places").digest()))
 
 
-def homes(head: bytes, owners: Sequence[str]) -> list[int]:
+def homes(head: bytes, owners: Sequence[object]) -> list[int]:
     """A run's two possible places, on different nodes. One, if the store has a single node."""
     places = candidates(head)
     first = next(places)
@@ -85,12 +88,15 @@ def homes(head: bytes, owners: Sequence[str]) -> list[int]:
     return [first]
 
 
-def lay_out(hashes: Sequence[bytes], tail: Tail, usable: Callable[[int], bool]) -> list[Run]:
-    """Runs for new blocks: first the tail's room, then full runs at their first usable place."""
+def lay_out(
+    hashes: Sequence[bytes], tail: Tail, owners: Sequence[object], usable: Callable[[int], bool]
+) -> list[Run]:
+    """Runs for new blocks: first the tail's room, then full runs at a usable home. If neither
+    is, the blocks will fail, since no walk would find them elsewhere."""
     start = min(tail.room, len(hashes))
     runs = [(tail.place, start)] if start else []
     for head in range(start, len(hashes), tail.run_blocks):
-        places = list(candidates(hashes[head]))
+        places = homes(hashes[head], owners)
         place = next(filter(usable, places), places[0])
         runs.append((place, min(tail.run_blocks, len(hashes) - head)))
     return runs

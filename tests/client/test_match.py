@@ -8,7 +8,7 @@ import pytest
 from cluster import agreed, eventually
 
 from kvpact import Kind, Pressure, Verdict
-from kvpact.chains import MAX_RUN_BLOCKS, hash_of
+from kvpact.chains import MAX_RUN_BLOCKS, Tail, hash_of, homes
 
 
 def chain(name, length):
@@ -151,6 +151,18 @@ def test_new_chains_are_stored_whole_while_a_node_is_dead(cluster, replica):
         hashes = chain(str(name), 3 * MAX_RUN_BLOCKS)
         save(replica, serve(replica, hashes[:300]).extend(hashes[300:]))
         assert match(replica, hashes)[0].leading_hits == len(hashes)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_run_is_placed_only_where_a_walk_will_ask(seed):
+    rng = random.Random(seed)
+    for name in range(200):
+        nodes, hashes = rng.randint(1, 6), chain(f"{seed} {name}", 30)
+        sick = tuple(rng.sample(range(nodes), rng.randint(0, nodes)))
+        for index, (place, _) in enumerate(Tail(0, 0, 10, nodes, sick).runs(hashes)):
+            asked = homes(hashes[10 * index], [f"node{n}" for n in range(nodes)])
+            assert place in asked
+            assert place % nodes not in sick or all(home % nodes in sick for home in asked)
 
 
 @pytest.mark.slow

@@ -56,7 +56,7 @@ _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Result).decode
 _KIND_INDEX = {kind: index for index, kind in enumerate(KINDS)}
 _PRESSURES = tuple(Pressure)
-_HIT, _ABSENT = codes.whole(codes.HIT), codes.whole(codes.ABSENT)
+_HIT = codes.whole(codes.HIT)
 
 
 class OpenCalls:
@@ -324,7 +324,8 @@ class OpenCalls:
             return
         count = len(submission.keys)
         if plan:
-            submission._plan, verdict = plan, _HIT * plan.hits + _ABSENT * (count - plan.hits)
+            miss = codes.whole(codes.ABSENT if plan.all_answered else codes.NODE_UNHEALTHY)
+            submission._plan, verdict = plan, _HIT * plan.hits + miss * (count - plan.hits)
         elif verdict[0] == codes.OVERLOADED or (
             verdict[0] in (codes.PEER_REFUSED, codes.PEER_SKIPPED) and self.words[LOAD] == 1000
         ):

@@ -133,12 +133,13 @@ class Survey:
             len(self._store.owners),
             self._store.unusable_entries(MAX_AVOIDED),
         )
-        if new_runs := lay_out(self._hashes[hits:], tail, self._store.usable):
+        if new_runs := lay_out(self._hashes[hits:], tail, self._store.owners, self._store.usable):
             cursor = Cursor.at(self._hashes[-1], tail.after(new_runs))
         else:
             ends = [(s.place, s.before + hits - s.head) for s in found if s.end == hits]
             cursor = Cursor(self._hashes[-1], ends[:MAX_ENDS], tail)
-        plan = Plan(hits, [run for run in runs + new_runs if run[1]], cursor)
+        answered = all(s.reach for head, asked in self.heads.items() if head <= hits for s in asked)
+        plan = Plan(hits, [run for run in runs + new_runs if run[1]], cursor, answered)
         return Finding(plan, sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES])
 
     def _tail(self, found: list[Stretch], path: list[tuple[Stretch, int]], hits: int) -> Tail:
@@ -153,7 +154,7 @@ class Survey:
             )
         elif self._after:
             place, room = self._after.tail.place, self._after.tail.room
-        if room > 0 and self._store.usable(place):
+        if room > 0:  # even on a node that takes no offloads: a run that began here might be missed
             return Tail(place, room, run_blocks)
         if hits < len(self._hashes) and (home := self._new_home(self.heads[hits])):
             return Tail(home.place, run_blocks, run_blocks)
