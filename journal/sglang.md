@@ -62,6 +62,21 @@ In the first release `benchmarks/sglang_adapter.py` had 24 cases; the table give
 - Each call without an id woke the rank twice. One wake-up is gone, but the saving is within the noise of these runs.
 - The worst gap left is the pairing round. The bare API with `op_id=None` reached 0.83 and 0.86 of its rate with ids, and 0.83 over SGLang's pool. Reads could start before their call is paired; that was not tried.
 
+### With `match`
+
+The target was 0.9 of the bare API. Commit 9bfba8a on an idle 32-core AMD EPYC VM: `python benchmarks/sglang_adapter.py --repeats 3` in `.venv-sglang`, medians of three runs. 8 ranks and one node make one call at a time, and a call is a match and then an offload or a reload. Shares are of the bare API with ids under the same scheduler.
+
+| Slice | Pages a call | Bare API, blocks/s: offload / reload | Bare API without ids | Backend | Backend, scheduler spinning in Python |
+|---|---|---|---|---|---|
+| 4 KiB | 1 | 234 / 259 | 0.75 / 0.73 | 0.73 / 0.71 | 0.89 / 0.87 |
+| 4 KiB | 128 | 18,798 / 10,873 | 0.68 / 1.30 | 0.67 / 1.39 | 0.85 / 0.84 |
+| 64 KiB | 128 | 10,466 / 11,630 | 0.83 / 0.87 | 0.85 / 0.84 | 0.85 / 0.89 |
+| 2 MiB | 16 | 661 / 688 | 0.90 / 0.93 | 0.95 / 0.93 | 0.92 / 0.93 |
+
+It is met at 2 MiB, about a real model's page, and missed below. The bare API without ids is within 0.05 of the backend nearly everywhere, so the gap is the pairing round, which each call now pays twice. The share above 1 is no gain: the bare reload was slow in that one case in all three runs, and the cause was not found.
+
+Two ways to real ids were considered and not built. Counting SGLang's queued operations would serve reads, but a backup can be missing on one rank, and a count that drifts fails every call from then on. Counting agreed matches drifts too, if one rank sees a match as undecided. Starting a read's I/O before it is paired has neither fault, and belongs in the executor.
+
 ## Left out
 
 Pipeline and context parallelism are refused: their ranks make the same call at different times, and that could not be tested without a whole server.
