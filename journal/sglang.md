@@ -41,7 +41,7 @@ SGLang asks about suffixes, and its writes follow no match. It can pass the page
 - A wrong guess: that those are the whole prefix, as SGLang's comment says. For a prefetch they leave out the pages of the last node that it holds, so no suffix would ever have matched. The adapter adds them.
 - SGLang writes a page once, and never again while it holds it. If the store loses a system prompt that every server holds, no match gets past it, for good. Writing the prefix again needs SGLang's tree, which a storage thread may not touch. Starting a new chain at the suffix works only if reader and writer cut at the same page. So such pages get plain keys, and a reader whose prefix is missing looks those up: the first release's behaviour, until some server stores the prefix again.
 - A read uses the keys that its own request's query found. One table for all requests would let a second query change the keys on some ranks between their reads.
-- After a skipped call, calls with equal keys are in doubt and fail a few times. A cancelled prefetch is routine, and made the next requests miss their system prompt: four tests showed it. Calls are now paired by request too. Writes carry no request, so a skipped write still fails its next repeats.
+- After a skipped call, calls with equal keys are in doubt and fail a few times. A cancelled prefetch is routine, and made the next requests miss their system prompt: four tests showed it. Calls are now paired by request too. Writes carry no request, and at first a skipped one failed its next repeats too. They are now labelled by the last write that succeeded, which every rank took part in. Should the ranks ever remember different ones, four failures in a row make them all forget.
 
 ## Equal slices
 

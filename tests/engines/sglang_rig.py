@@ -302,6 +302,11 @@ class Rank:
     def hold_other_bytes(self, rank):
         self.head += 100 * (rank == self.rank)
 
+    def forget_the_last_write(self, rank):
+        """As if this rank alone had seen it end undecided."""
+        if rank == self.rank:
+            self.controller.storage_backend._pages._written = None
+
     def verdicts(self):
         return dict(self.controller.storage_backend.executor.stats().verdicts)
 

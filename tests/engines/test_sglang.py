@@ -113,10 +113,15 @@ def test_a_skipped_backup_fails_everywhere_and_ranks_get_back_in_step(a, b, skip
     assert acknowledged[0][4:] == [pages] * 8
     for prompt, count in zip(prompts, acknowledged[0], strict=True):
         assert b.prefetch(prompt, pages, "a") == [["a"] * count] * RANKS
-    # Nothing tells a repeat of that call from a late rank's first, until the ranks are in step.
-    repeats = [a.backup([prompts[1]], pages, "a") for _ in range(5)]
-    assert all(counts in ([[0]] * RANKS, [[pages]] * RANKS) for counts in repeats)
-    assert repeats[-1] == [[pages]] * RANKS
+    assert a.backup([prompts[1]], pages, "a") == [[pages]] * RANKS
+
+
+def test_ranks_that_remember_different_writes_get_back_in_step(node):
+    with Replica(node.address, ranks=2) as replica:
+        assert replica.backup([new_prompt()], 4, "a") == [[4]] * 2
+        replica.forget_the_last_write(1)
+        counts = [replica.backup([new_prompt()], 4, "a") for _ in range(6)]
+        assert counts == [[[0]] * 2] * 4 + [[[4]] * 2] * 2
 
 
 @pytest.mark.parametrize("step", ["skip_query", "skip_read"])

@@ -5,7 +5,7 @@ again while it holds one, so if the store has lost the prefix, no match could re
 Such pages get plain keys instead, and are found by servers that hold the same prefix.
 
 Ranks must make the same kvpact calls. So whatever is remembered here comes from an agreed success,
-which every rank has seen. A failure changes nothing, since some rank may have skipped that call.
+which every rank has seen. One failure changes nothing, as some rank may have skipped that call.
 """
 
 from collections.abc import Sequence
@@ -19,6 +19,9 @@ from kvpact.adapters.sglang.weights import Version
 from kvpact.sizes import MAX_KEYS
 
 MAX_REQUESTS = 256  # whose pages have been found and not yet read
+# A success that one rank saw as undecided leaves the ranks remembering different writes. Their
+# later writes then fail, and after this many in a row each of them forgets.
+FAILURES_TO_FORGET = 4
 
 
 class Stretch(NamedTuple):
@@ -43,6 +46,8 @@ class Pages:
         self._found: dict[tuple[Version, str], dict[str, bytes]] = {}  # by request, then by page
         # The last page of a write that SGLang may be about to continue, and its chain's end.
         self._unfinished: tuple[Version, str, ChainEnd] | None = None
+        self._written: tuple[Version, str] | None = None  # the last page of the last good write
+        self._failures = 0  # of writes, since then
 
     def count(self, stretch: Stretch, request: str) -> int:
         """How many of the leading pages are stored."""
@@ -76,14 +81,32 @@ class Pages:
         return ok
 
     def write(self, stretch: Stretch, slots: Sequence[int]) -> list[bool]:
-        placement = self._continue_write(stretch) or self._place(stretch, "write")
+        """A write has no request, so it is labelled by the last one that succeeded.
+
+        Every rank took part in that, so no call made before it can be meant. Without the label, a
+        write that one rank has skipped would leave all its repeats in doubt.
+        """
+        version, last_page = self._written or (None, "")
+        label = f"write after {last_page if version == stretch.version else ''}"
+        ok = self._write(stretch, slots, label)
+        if all(ok):
+            self._written, self._failures = (stretch.version, stretch.pages[-1]), 0
+        else:
+            self._failures += 1
+            if self._failures >= FAILURES_TO_FORGET:
+                self._written = self._unfinished = None
+        return ok
+
+    def _write(self, stretch: Stretch, slots: Sequence[int], label: str) -> list[bool]:
+        placement = self._continue_write(stretch) or self._place(stretch, label)
         if placement is None:
             return [False] * len(slots)
         keys, hits, end = placement
         if hits == len(slots):
             return [True] * hits
+        generation = stretch.version.generation
         offload = self._executor.offload(
-            None, keys[hits:], slots[hits:], if_absent=True, generation=stretch.version.generation
+            None, keys[hits:], slots[hits:], if_absent=True, generation=generation, label=label
         )
         ok = [True] * hits + list(offload.result().ok)
         if all(ok):
