@@ -104,16 +104,15 @@ class Traffic:
         stamp = first_stamp(writer.offload.tag)
         while writer.unsent and self.rng.random() < 0.9:
             rank, batch = writer.unsent.pop()
-            staging, claimed = index.begin(writer.offload, self.now), None
+            staging = index.begin(writer.offload, self.now)
             if isinstance(staging, int):
                 continue
             blocks = [writer.blocks[at] if self.rng.random() < 0.99 else NOT_SERVED for at in batch]
-            if writer.if_absent:
-                claimed, stamps = index.claim(staging, batch, blocks, self.now)
-                for at, *answer in zip(batch, claimed, stamps, strict=True):
-                    if answer[0] <= codes.HIT:
-                        assert writer.told.setdefault(at, answer) == answer
-            writer.in_flight.append(index.stage(staging, batch, blocks, rank, self.now, claimed))
+            arrival = index.stage(staging, batch, blocks, rank, self.now, writer.if_absent)
+            for at, *answer in zip(batch, arrival.outcome, arrival.stamps, strict=False):
+                if answer[0] <= codes.HIT:
+                    assert writer.told.setdefault(at, answer) == answer
+            writer.in_flight.append(arrival)
         while writer.in_flight and self.rng.random() < 0.9:
             arrival = writer.in_flight.pop()
             sums = array("Q", [stamp + at ^ arrival.rank for at in arrival.positions])

@@ -52,7 +52,8 @@ class Arrival(Struct, gc=False):
     rank: int
     positions: list[int]
     outcome: bytearray  # STAGED for each slice that has room
-    starts: Numbers  # of those slices' blocks
+    stamps: list[int]  # as from `claim`, for an `if_absent` offload
+    starts: Numbers  # of the blocks whose slices have room
 
 
 class Index:
@@ -146,13 +147,23 @@ class Index:
         blocks: list[bytes],
         rank: int,
         now: float,
-        claimed: bytes | None = None,
+        if_absent: bool = False,
     ) -> Arrival:
-        """Find room for one rank's slices. It is held until `staged` or `broken_off`.
-        `claimed` is the outcome of `claim`, if the slices came along with one."""
-        staging.progress_s = now
-        outcome = bytearray(claimed or staging.wanted(positions, blocks))
-        arrival, bit = Arrival(staging, rank, positions, outcome, array("Q")), 1 << rank
+        """Find room for one rank's slices. It is held until `staged` or `broken_off`."""
+        staging.progress_s, bit = now, 1 << rank
+        stamps = [0] * len(positions) if if_absent else []
+        writes = staging.writes.get(positions[0])
+        if writes and not writes.begun & bit and writes.is_batch(positions, blocks):
+            writes.begun |= bit  # as for all ranks but the first, most of the time
+            writes.arriving |= bit
+            outcome = bytearray(_STAGED * len(positions))
+            return Arrival(staging, rank, positions, outcome, stamps, writes.starts)
+        if if_absent:
+            wanted, stamps = self.claim(staging, positions, blocks, now)
+        else:
+            wanted = staging.wanted(positions, blocks)
+        outcome = bytearray(wanted)
+        arrival = Arrival(staging, rank, positions, outcome, stamps, array("Q"))
         at = outcome.find(codes.STAGED)
         while at >= 0:
             stop = len(outcome) - len(outcome[at:].lstrip(_STAGED))
@@ -252,7 +263,7 @@ class Index:
                 for block in blocks
             ]
         stretches = list(self.published.stretches(blocks))
-        if sum([stop - start for _, _, start, stop in stretches]) == len(blocks):
+        if len(stretches) == 1 and stretches[0][3] - stretches[0][2] == len(blocks):
             return _HIT * len(blocks), stretches
         outcome = bytearray(map(_MISS_CODES.get, blocks, repeat(codes.ABSENT)))
         for at, _, start, stop in stretches:

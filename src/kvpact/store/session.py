@@ -275,10 +275,9 @@ class Session:
             answer.codes, answer.stamps = bytes([staging]) * count, [0] * count * put.if_absent
             extents: Extents = [(DISCARD, slice_bytes)] * count
         else:
-            names, now, claimed = self._names_to_write(put.blocks), node.loop.now, None
-            if put.if_absent:
-                claimed, answer.stamps = index.claim(staging, put.positions, names, now)
-            arrival = index.stage(staging, put.positions, names, part.rank, now, claimed)
+            names, now = self._names_to_write(put.blocks), node.loop.now
+            arrival = index.stage(staging, put.positions, names, part.rank, now, put.if_absent)
+            answer.stamps = arrival.stamps
             extents = self._targets(arrival, part)
         node.receiving[self], self._arriving_tag = node.loop.now, put.offload.tag
         arrived = partial(self._arrived, answer, arrival, sums, slice_bytes)

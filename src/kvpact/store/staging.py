@@ -36,6 +36,9 @@ class Writes(Struct, eq=False, gc=False):
     # Ids that a later write has replaced, whatever the verdict on these will be.
     replaced: frozenset[bytes] = frozenset()
 
+    def is_batch(self, positions: list[int], ids: list[bytes]) -> bool:
+        return self.positions == positions and self.ids == ids
+
 
 class Staging(Struct, eq=False, gc=False):
     offload: Offload
@@ -71,8 +74,6 @@ class Staging(Struct, eq=False, gc=False):
 
     def align(self, writes: Writes, positions: list[int], ids: list[bytes]) -> Writes | None:
         """The part of `writes` with which this batch begins. None if it names another block."""
-        if writes.positions == positions and writes.ids == ids:
-            return writes
         start = writes.positions.index(positions[0])
         count = min(
             common_length(writes.positions[start:], positions),
