@@ -14,8 +14,9 @@ from kvpact import codes
 from kvpact.backends.base import GET, OFFER, PUT, Backend, Batch, Context, Slots, Task
 from kvpact.executor.lanes import WINDOW_BATCHES, Lane
 from kvpact.executor.watch import NodeState, Watch
+from kvpact.health.contact import Contact
 from kvpact.health.patience import SHORTEST_TIMEOUT_S
-from kvpact.health.tracker import FULL_SHARE, Contact, Healed, Trouble, View
+from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, Reach
 from kvpact.wire.transfer import ZERO_COPY_BYTES
@@ -237,7 +238,7 @@ class Nodes:
         state = self.in_use.get(node)
         if state is None:
             reads, writes = (Lane(w, self._slice_bytes, self.most_blocks) for w in (False, True))
-            contact = Contact(self._rank, self._rng, presumed_well=True)
+            contact = Contact(self._rank, self._rng)
             contact.see(self._view.nodes.get(node), self._loop.now)
             state = self.in_use[node] = NodeState(node, contact, reads, writes)
             self._note_standing(state)

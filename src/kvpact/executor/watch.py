@@ -17,8 +17,8 @@ from statistics import median_low
 
 from kvpact.backends.base import Backend, Batch, Task
 from kvpact.executor.lanes import Lane
+from kvpact.health.contact import Contact
 from kvpact.health.patience import CALM_S, LONGEST_TIMEOUT_S, SHORTEST_TIMEOUT_S, Patience
-from kvpact.health.tracker import Contact
 
 QUIET_S = 0.02  # a lane that ends batches more often than this is not looked into
 PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone do not add up to this

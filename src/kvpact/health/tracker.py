@@ -11,7 +11,6 @@ that trial it rests for longer before the next, up to a limit.
 from collections.abc import Container
 from dataclasses import dataclass
 from math import inf
-from random import Random
 
 from msgspec import Struct
 
@@ -19,15 +18,10 @@ FULL_SHARE = 256
 STRIKES_TO_SICKEN = 2
 STRIKE_MEMORY_S = 5.0
 SAME_INCIDENT_S = 0.3  # ranks that report within this time saw the same failure
-PROBE_GAP_S = (0.25, 0.6)
-GOOD_PROBES = 2
-# After a first failure a whole fleet reconnects with no ramp, so this alone spreads the load.
-FIRST_RECONNECT_S = (0.0, 0.6)
 RECONNECT_JITTER_S = 0.2  # between a node's healing and its ramp
 RAMP_S = 3.0
 RAMP_STEPS = 10
 RAMP_START = 0.1
-READ_RAMP_SPEEDUP = 4  # a reload is worth more than an offload, and a restarted node has its blocks
 RELAPSE_MEMORY_S = 10.0
 MAX_RELAPSES = 3
 SLOW_REST_S = (0.0, 2.0, 4.0, 4.0)  # by relapses; with the probes and the ramp, under 10 s
@@ -145,56 +139,3 @@ def _share(record: _Record, now: float) -> int:
     start = RAMP_START / (1 << record.relapses)
     step = int((now - record.ramp_s) / RAMP_S * RAMP_STEPS)
     return int(FULL_SHARE * (start + (1 - start) * step / RAMP_STEPS))
-
-
-class Contact:
-    """When one rank connects to or probes one node, given the replica's view of it."""
-
-    def __init__(self, rank: int, rng: Random, presumed_well: bool = False) -> None:
-        self._rank = rank
-        self._rng = rng
-        self._prober: int | None = None
-        self._good_probes = 0
-        self._greet = False
-        self.share = self.read_share = FULL_SHARE
-        self.on_trial = False  # the node is on a ramp after it was slow
-        self.connected = presumed_well  # no failure has come since the last answer
-        self._next_s: float | None = 0.0  # None while an attempt is under way
-
-    def see(self, standing: Standing | None, now: float) -> None:
-        prober = standing.prober if standing else None
-        if self._prober is not None and prober is None and self._next_s is not None:
-            self._next_s = now + self._rng.uniform(0, RECONNECT_JITTER_S / 2)
-        if prober != self._prober:
-            self._good_probes = 0
-        self._prober = prober
-        self.share = standing.share if standing else FULL_SHARE
-        self.on_trial = bool(standing and standing.slow)
-        self.read_share = min(self.share * (1 if self.on_trial else READ_RAMP_SPEEDUP), FULL_SHARE)
-
-    def greet(self) -> None:
-        """Make one attempt soon, although the node is presumed well."""
-        self._greet = True
-
-    def due(self, now: float) -> bool:
-        """Whether to connect, if need be, and ping now. Follow with `answered` or `failed`."""
-        wanted = self._greet or not self.connected
-        if self._prober is not None:
-            wanted = self._prober == self._rank
-        if not wanted or self._next_s is None or now < self._next_s:
-            return False
-        self._next_s = None
-        return True
-
-    def answered(self, now: float) -> bool:
-        """Whether the node has now answered enough probes to count as healed."""
-        self.connected, self._greet = True, False
-        self._next_s = now + PROBE_GAP_S[0]
-        self._good_probes += 1
-        return self._prober == self._rank and self._good_probes >= GOOD_PROBES
-
-    def failed(self, now: float) -> None:
-        first = self.connected and self._prober is None and not self._greet
-        gap_s = FIRST_RECONNECT_S if first else PROBE_GAP_S
-        self.connected, self._good_probes = False, 0
-        self._next_s = now + self._rng.uniform(*gap_s)

@@ -1,0 +1,66 @@
+"""When one rank connects to or probes one node, given the replica's view of it.
+
+A node is presumed well until something fails. Gaps between attempts are random and never grow, so
+a fleet neither comes back all at once nor stays away from a node that has healed.
+"""
+
+from random import Random
+
+from kvpact.health.tracker import FULL_SHARE, RECONNECT_JITTER_S, Standing
+
+PROBE_GAP_S = (0.25, 0.6)
+GOOD_PROBES = 2
+# After a first failure a whole fleet reconnects with no ramp, so this alone spreads the load.
+FIRST_RECONNECT_S = (0.0, 0.6)
+READ_RAMP_SPEEDUP = 4  # a reload is worth more than an offload, and a restarted node has its blocks
+
+
+class Contact:
+    def __init__(self, rank: int, rng: Random) -> None:
+        self._rank = rank
+        self._rng = rng
+        self._prober: int | None = None
+        self._good_probes = 0
+        self._greet = False
+        self.share = self.read_share = FULL_SHARE
+        self.on_trial = False  # the node is on a ramp after it was slow
+        self.connected = True  # no failure has come since the last answer
+        self._next_s: float | None = 0.0  # None while an attempt is under way
+
+    def see(self, standing: Standing | None, now: float) -> None:
+        prober = standing.prober if standing else None
+        if self._prober is not None and prober is None and self._next_s is not None:
+            self._next_s = now + self._rng.uniform(0, RECONNECT_JITTER_S / 2)
+        if prober != self._prober:
+            self._good_probes = 0
+        self._prober = prober
+        self.share = standing.share if standing else FULL_SHARE
+        self.on_trial = bool(standing and standing.slow)
+        self.read_share = min(self.share * (1 if self.on_trial else READ_RAMP_SPEEDUP), FULL_SHARE)
+
+    def greet(self) -> None:
+        """Make one attempt soon, although the node is presumed well."""
+        self._greet = True
+
+    def due(self, now: float) -> bool:
+        """Whether to connect, if need be, and ping now. Follow with `answered` or `failed`."""
+        wanted = self._greet or not self.connected
+        if self._prober is not None:
+            wanted = self._prober == self._rank
+        if not wanted or self._next_s is None or now < self._next_s:
+            return False
+        self._next_s = None
+        return True
+
+    def answered(self, now: float) -> bool:
+        """Whether the node has now answered enough probes to count as healed."""
+        self.connected, self._greet = True, False
+        self._next_s = now + PROBE_GAP_S[0]
+        self._good_probes += 1
+        return self._prober == self._rank and self._good_probes >= GOOD_PROBES
+
+    def failed(self, now: float) -> None:
+        first = self.connected and self._prober is None and not self._greet
+        gap_s = FIRST_RECONNECT_S if first else PROBE_GAP_S
+        self.connected, self._good_probes = False, 0
+        self._next_s = now + self._rng.uniform(*gap_s)
