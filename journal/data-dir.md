@@ -59,7 +59,30 @@ directory is gone was rejected: a container cannot see its neighbour's directory
 - A real node killed at 40 random moments lost only the write in doubt.
 - `kvpact bench` with 30% rewrites and 8 restarts in 30 s: every restart resumed, with no violation.
 - A 16 MiB tmpfs, a full `/dev/shm` and a read-only mount each gave an error at start.
-- The index's cost is in docs/store.md. End to end, at 2 MiB slices, two rounds gave 0.42 and 0.46
+- The index took 32 µs a block with a directory, and 19 without. End to end, at 2 MiB slices, two rounds gave 0.42 and 0.46
   CPU-s/GB in memory, 0.43 and 0.51 on tmpfs, and 0.43 and 0.58 on ext4. The machine was overloaded,
   and goodput varied threefold between rounds, so this shows no more than the order of the cost. The
   mapped arena does not ask for huge pages, and disk write-back at full rate was not measured.
+
+## A restart at any capacity
+
+Resuming took 1 s for 24 GiB. None of it was the ledger, whose 40,000 blocks now load in 0.08 s: it
+was `posix_fallocate` visiting every page, in case a tool had punched holes. The file's count of
+blocks says the same at once, and a node of 12 GiB then served 0.27 s after it was started.
+
+That uncovered the other half. The old process took 0.9-1.8 s to *exit* at 12 GiB, while the kernel
+took down its page tables with the port still bound: over a minute for a real node. A new directory's
+arena is therefore collapsed into huge pages, which a tmpfs keeps across restarts. At 8 GiB the exit
+took 0.01 s, and the first pass over the arena 0.3 CPU-s a GiB in place of 0.8. A directory on a disk,
+one made by aed237f, or a kernel before 6.1 keeps small pages and the slow exit.
+
+A kill still loses the writes that await a verdict. Recording them too would put ledger work before
+every `stored` answer. A planned stop instead refuses new writes and waits up to 2 s for those verdicts.
+
+## Records of many blocks
+
+Once the node worked on segments, a record for each block was most of a directory's cost. Rewriting
+a record at each split would need two records to change at once. So a record is written once, with two
+copies of a bitmap of its shown blocks, and its mark chooses the copy: still one byte a change.
+Converting version 1 at start could overflow a full ledger, so its records stay until they are evicted.
+A directory written by aed237f, with 543 blocks of mixed sizes, gave the same hits and bytes under both.

@@ -36,3 +36,26 @@ So a write hides its predecessors from the moment it is complete, and expiry dro
   A node that needs room now gives up on offloads that have been silent for 2 s.
 - **The arena hands out lists of extents.** One extent a block is simpler, but going from small
   blocks to large would then evict almost everything to open one hole.
+
+## How long a staged write waits
+
+Independent checks lost blocks after `stored` in three ways, all from the node's timers: an offload
+that took over 10 s on one node expired on the others; a verdict died in a socket that was reset; and
+the 2 s rule above dropped complete writes.
+
+| Option | Why not |
+|---|---|
+| A longer expiry | Any bound is too short for some offload, and lengthens what a dead replica hides |
+| No expiry while the writer's link is open | A broken link must lose nothing, and an open one proves little |
+| **Executors hold their open offloads, and repeat a verdict until it is answered** | Chosen. Expiry is 15 s: a hold's gap, 10 s of broken link, and a redial |
+
+- **Two promises pull apart.** Keeping every complete write for 15 s broke recovery within 10 s on a
+  node that a dead replica had filled; the simulation found it within minutes. Such writes now go
+  after 7 s, but only once half of the node was written after them, when a published block could have
+  been evicted too.
+- **A frame can outlast the expiry.** Holds begin with the first answer, so 3 MB at 0.15 MB/s expired
+  on its way in. Bytes that move now count as a hold.
+- **Overtaking a quiet rival was wrong once its write is complete.** On starved cores a verdict took
+  over 0.15 s, and an `if_absent` offload replaced a block that had been reported `stored` before it
+  began. It now waits, and if two wait for each other the higher tag fails those blocks. Two
+  offloads that overlap in time can still both be stored, if the first stalls before it is complete.
