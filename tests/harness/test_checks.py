@@ -296,6 +296,14 @@ def test_growth(story, kib_a_second, fds_a_second, expected):
     assert story.broken() == expected
 
 
+@pytest.mark.parametrize(("nodes", "expected"), [(100, set()), (30, {"growth"})])
+def test_descriptors_may_rise_until_every_node_has_its_links(story, nodes, expected):
+    story.change_plan(store_nodes=nodes)
+    for s in range(60):
+        story.add((0, 0), Table.SAMPLES, s * S, 0, 0, 0, 9000, 9, 77, 0, 9000, 9 + 3 * s)
+    assert story.broken() == expected
+
+
 def test_growth_that_lasts_only_as_long_as_the_fault(story):
     story.fault("5 pause node:0 for=20")
     for s in range(60):

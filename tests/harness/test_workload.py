@@ -19,7 +19,7 @@ WORKLOADS = [
     Agents(2, 5000, sessions=7),
     Race(2, 2000),
     Steps(2, [(5, 100), (15, 400)]),
-    Trace(RECORDED, split=3, copies=4),
+    Trace(RECORDED, split=3, copies=4, echo=0.25),
 ]
 
 

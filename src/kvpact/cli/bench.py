@@ -86,6 +86,7 @@ def _add_trace(group: argparse._ArgumentGroup) -> None:
     add("--speed", type=number(1e-3, 1e6), help="replay it this many times faster")
     add("--split", type=count(1, 512), metavar="N", help="make each block this many")
     add("--copies", type=count(1, 1024), metavar="N", help="overlay this many, shifted in time")
+    add("--echo", type=number(0, 1), metavar="SHARE", help="of requests to repeat after 0.15 s")
     add("--time-unit", choices=("s", "ms", "us", "ns"), help="default: that of the format")
 
 

@@ -27,13 +27,14 @@ SHAPES = {
     "prompt": [*_CHAT, "prompt_blocks"],
     "agents": ["prompt_blocks"],
     "race": ["prompt_blocks"],
-    "trace": ["speed", "split", "copies", "time_unit"],
+    "trace": ["speed", "split", "copies", "echo", "time_unit"],
 }
 LONG_PROMPT = {"prompts": 1, "prompt_blocks": 200, "request_blocks": 160, "reload_share": 0.7}
 DEFAULT_SECONDS = 10.0
 DEFAULT_CAPACITY_BYTES = 1 << 30
 ETCD_MEMBERS = 3
-FEW_NODES = 8  # which are sampled more often, so that more is known of their evictions
+FEW_NODES = 8
+SAMPLES_PER_S = 100  # of all the nodes on one machine
 MAX_RUN_S = 60_000
 MAX_MACHINES = 100_000
 # By default each half of a pool holds this much load, within these bounds.
@@ -67,7 +68,7 @@ def plan_from(args: argparse.Namespace) -> Plan:
         placed_keys=not plain_keys,
         ids=args.ids or ("all" if plain_keys else "matches"),
         prompt_cache=args.prompt_cache,
-        node_sample_s=0.1 if args.store_nodes <= FEW_NODES else 0.5,
+        node_sample_s=_node_sample_s(args.store_nodes, spread),
         max_queued_blocks=args.max_queued_blocks,
         if_absent=args.if_absent,
         naive_retries=args.naive_retries,
@@ -79,6 +80,12 @@ def plan_from(args: argparse.Namespace) -> Plan:
         plan = msgspec.structs.replace(plan, faults=read_schedule(args.faults, plan, args.seed))
     _validate(plan)
     return plan
+
+
+def _node_sample_s(nodes: int, spread: Spread | None) -> float:
+    """Often, so that more is known of their evictions. But every sample costs a handshake."""
+    a_machine = nodes / len(spread.store_machines) if spread else nodes
+    return 0.1 if nodes <= FEW_NODES else max(0.5, a_machine / SAMPLES_PER_S)
 
 
 def fresh_name() -> str:

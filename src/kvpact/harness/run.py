@@ -34,7 +34,9 @@ START_DELAY_NS = 200_000_000  # for every rank to learn the origin before it has
 CLOSE_TIMEOUT_S = DRAIN_TIMEOUT_S + 20
 STORE_LINGER_S = 5.0  # a machine's nodes outlast the other machines' last operations
 NODE_QUERY_TIMEOUT_S = 0.5
+MAX_SAMPLERS = 64  # threads; a silent node holds one until its timeout
 POLL_GAP_S = 0.05
+POLLS_PER_S = 2000
 PROCESS_BYTES = 60 << 20  # a rough allowance for a rank with its executor, beside the pool
 
 Say = Callable[[str], None]
@@ -129,7 +131,7 @@ class _Run:
     async def _play(self, clock: Clock) -> None:
         injector = Injector(Scene(self._layout, clock, self._crash_dir, self._say))
         nodes = self._watched_nodes()
-        with ThreadPoolExecutor(max(1, len(nodes))) as threads:
+        with ThreadPoolExecutor(min(max(1, len(nodes)), MAX_SAMPLERS)) as threads:
             async with asyncio.TaskGroup() as group:
                 watchers = [group.create_task(self._show_progress(clock))]
                 watchers.append(group.create_task(self._poll_processes()))
@@ -139,6 +141,8 @@ class _Run:
                 await self._wait_for_ranks(clock)
                 for watcher in watchers:
                     watcher.cancel()
+            for index, address in nodes.items():  # so that the counts are whole
+                threads.submit(self._sample_node, index, address, clock)
         self._history.faults = sorted(injector.done, key=lambda fault: fault.at_s)
 
     async def _wait_for_ranks(self, clock: Clock) -> None:
@@ -153,10 +157,11 @@ class _Run:
             await asyncio.sleep(end_s + STORE_LINGER_S - clock.now_s())
 
     async def _poll_processes(self) -> None:
+        processes = self._layout.processes
         while True:
-            for process in self._layout.processes:
+            for process in processes:
                 process.poll()
-            await asyncio.sleep(POLL_GAP_S)
+            await asyncio.sleep(max(POLL_GAP_S, len(processes) / POLLS_PER_S))
 
     def _watched_nodes(self) -> dict[int, str]:
         """This machine's own, or a fixed list that the run did not start, from one machine."""
@@ -169,16 +174,17 @@ class _Run:
         self, index: int, address: str, clock: Clock, threads: ThreadPoolExecutor
     ) -> None:
         gap_s, loop = self._plan.node_sample_s, asyncio.get_running_loop()
-        await asyncio.sleep(-clock.now_s())
+        phase_s = gap_s * index / self._plan.store_nodes  # so that the nodes are asked in turn
+        await asyncio.sleep(phase_s - gap_s - clock.now_s())
         while True:
-            own = self._layout.nodes[index].itself() if index in self._layout.nodes else []
-            pid = own[0].pid if own else 0
-            await loop.run_in_executor(threads, self._sample_node, index, address, pid, clock)
-            await asyncio.sleep(gap_s - clock.now_s() % gap_s)
+            await loop.run_in_executor(threads, self._sample_node, index, address, clock)
+            await asyncio.sleep(gap_s - (clock.now_s() - phase_s) % gap_s)
 
-    def _sample_node(self, index: int, address: str, pid: int, clock: Clock) -> None:
+    def _sample_node(self, index: int, address: str, clock: Clock) -> None:
+        own = self._layout.nodes.get(index)
+        pid = own.process.pid if own and own.alive else 0
         try:
-            if own := self._layout.nodes.get(index):
+            if own:
                 stats = own.stats(NODE_QUERY_TIMEOUT_S)
             else:
                 stats = node_stats(address, timeout_s=NODE_QUERY_TIMEOUT_S)

@@ -47,7 +47,7 @@ def check(history: History, findings: Findings) -> None:
         if life.replica in whole:
             _check_completions(history, life, felt, findings)
         _check_calls(history, life, findings)
-        _check_growth(life, felt, findings)
+        _check_growth(history, life, felt, findings)
 
 
 def concerns(fault: Fault, replica: int) -> bool:
@@ -132,19 +132,22 @@ def _check_calls(history: History, life: Life, findings: Findings) -> None:
     )
 
 
-def _check_growth(life: Life, felt: list[Fault], findings: Findings) -> None:
+def _check_growth(history: History, life: Life, felt: list[Fault], findings: Findings) -> None:
     """Over a process's life, and within each long fault, the later half must stay level."""
     samples = life.tables[Table.SAMPLES]
-    at_s = samples["at_us"] / 1e6
+    at_s, plan = samples["at_us"] / 1e6, history.plan
+    # An executor dials a node when it first needs it, so it takes a while to have all its links.
+    links = 2 * (plan.store_nodes + plan.ranks)
     spans = {(fault.at_s, fault.until_s) for fault in felt} | {(-math.inf, math.inf)}
     for begin_s, end_s in sorted(spans):
         rows = samples[(at_s >= begin_s) & (at_s <= end_s)]
         for process, own in _by_process(rows):
             for unit, limit in GROWTH_LIMITS.items():
                 early, late = np.array_split(own[f"{process}_{unit}"], 2)
+                allowed = limit + links if (process, unit) == ("executor", "fds") else 0
                 findings.judge_one(
                     "growth",
-                    late.max() > early.max() + limit,
+                    late.max() > max(early.max() + limit, allowed),
                     f"rank {life.replica}.{life.rank}, {process} process: from {early.max()} to "
                     f"{late.max()} {unit} by {own['at_us'][-1] / 1e6:.0f} s",
                 )

@@ -30,7 +30,7 @@ class Request(NamedTuple):
     offload: Sequence[int] = ()
     chain: Sequence[int] = ()
     shared: int = 0  # the chain's first blocks, which are a prompt that many conversations have
-    fresh: int = 0  # its last blocks, which are new by design, so that their miss is no loss
+    fresh: int = 0  # its last blocks, which are new by design and do not count in the hit ratio
     rewrite: bool = False  # offload the stored prefix too
 
 

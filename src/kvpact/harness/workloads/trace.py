@@ -3,12 +3,14 @@
 import heapq
 import itertools
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import msgspec
 
 from kvpact.harness.workloads.requests import Request
 from kvpact.sizes import MAX_KEYS
 
+ECHO_S = 0.15
 COPY_BITS = 36  # a copy's own keys have its number above these
 
 
@@ -22,6 +24,13 @@ class Recorded(msgspec.Struct, frozen=True, array_like=True):
         return sum(count for _, count in self.stretches)
 
 
+class _Arrival(NamedTuple):
+    due_s: float
+    copy: int
+    place: int  # among the recorded requests
+    is_echo: bool = False
+
+
 class Trace(msgspec.Struct, frozen=True, tag=True):
     """Requests in time order, dealt to the replicas in turn.
 
@@ -33,6 +42,9 @@ class Trace(msgspec.Struct, frozen=True, tag=True):
     speed: float = 1.0
     split: int = 1  # blocks for each recorded one
     copies: int = 1
+    # The share of requests that are made again ECHO_S later. People take minutes to return, so
+    # without these nothing shows whether a full node keeps a new block.
+    echo: float = 0.0
 
     @property
     def seconds(self) -> float:
@@ -51,21 +63,28 @@ class Trace(msgspec.Struct, frozen=True, tag=True):
         return min(self.longest_request, MAX_KEYS)
 
     def requests(self, replica: int, replicas: int, from_s: float) -> Iterator[Request]:
-        arrivals = heapq.merge(*map(self._arrivals, range(self.copies)))
-        own = itertools.islice(arrivals, replica, None, replicas)
-        for number, (due_s, copy, index) in enumerate(own):
+        firsts = [self._arrivals(copy) for copy in range(self.copies)]
+        echoes = [self._echoes(copy) for copy in range(self.copies) if self.echo]
+        own = itertools.islice(heapq.merge(*firsts, *echoes), replica, None, replicas)
+        for number, (due_s, copy, index, is_echo) in enumerate(own):
             if due_s >= from_s:
-                yield self._request(number, due_s, copy, self.recorded[index])
+                request = self._request(number, due_s, copy, self.recorded[index])
+                yield request._replace(fresh=len(request.chain)) if is_echo else request
 
-    def _arrivals(self, copy: int) -> Iterator[tuple[float, int, int]]:
-        """When, which copy and which request. What wraps around counts as a copy of its own."""
+    def _echoes(self, copy: int) -> Iterator[_Arrival]:
+        for arrival in self._arrivals(copy):
+            if arrival.place * self.echo % 1 < self.echo:
+                yield arrival._replace(due_s=arrival.due_s + ECHO_S, is_echo=True)
+
+    def _arrivals(self, copy: int) -> Iterator[_Arrival]:
+        """What wraps around counts as a copy of its own."""
         whole_s = self.recorded[-1].at_s
         shift_s = whole_s * copy / self.copies
         for wrapped in (False, True):
             for index, request in enumerate(self.recorded):
                 if (request.at_s < shift_s) == wrapped:
                     at_s = request.at_s - shift_s + wrapped * whole_s
-                    yield at_s / self.speed, 2 * copy + wrapped, index
+                    yield _Arrival(at_s / self.speed, 2 * copy + wrapped, index)
 
     def _request(self, number: int, due_s: float, copy: int, recorded: Recorded) -> Request:
         chain: list[int] = []
