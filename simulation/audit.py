@@ -33,7 +33,13 @@ class Audit:
     def run(self):
         self._check_hits_were_stored()
         self._check_order()
+        skipped = set()  # later calls like these may fail, with whatever reason
         for operation in self._history.operations:
+            call = (operation.replica, operation.kind, operation.keys, operation.label)
+            if operation.op_id is None and len(operation.calls) < operation.replica.size:
+                skipped.add(call)
+            if operation.op_id is None and call in skipped:
+                continue
             if operation.first and operation.unanimous and _one_generation(operation):
                 self._check_answers(operation)
 
@@ -130,7 +136,7 @@ class Audit:
             ):
                 writes = [w for block in match.chain[: missed + 1] for w in self._writes[block]]
                 until_s = match.first.ended_s
-                if not any(_placed_blind(w) or self._excused(w, w.key, until_s) for w in writes):
+                if not any(self._excused(w, w.key, until_s) for w in writes):
                     detail = f"{match} finds {missed} blocks, though {offload} made them {length}"
                     raise Violation("saved means readable", detail)
 
@@ -214,18 +220,6 @@ def orphaned(offload):
         call.executor.survived and call.completion and not call.completion.undecided
         for call in offload.calls.values()
         if call.accepted
-    )
-
-
-def _placed_blind(write):
-    """Whether the write's match may have lacked a node's answer. It then chooses another node,
-    where later matches need not look."""
-    match = write.operation
-    while match.kind is not Kind.MATCH:
-        match = match.basis
-    faults = match.replica.world.history.store_faults
-    return any(
-        from_s < match.ended_s and match.began_s < to_s + AFTERMATH_S for from_s, to_s in faults
     )
 
 

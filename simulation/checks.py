@@ -7,6 +7,7 @@ from kvpact import Kind, Reason, Verdict
 from kvpact.chains import hash_of
 
 COMPLETION_BOUND_S = 2.0
+PEER_TIMEOUT_S = 1.0
 MAX_LOG_ENTRIES = 500
 MIN_CALLS_TO_JUDGE_WAITING = 10
 
@@ -26,6 +27,13 @@ class Violation(AssertionError):
 
 def majority(size):
     return size // 2 + 1
+
+
+def _due_s(call):
+    """From when a call is timed. A peer that is late, but not too late, is a fault that ends when
+    it makes the call."""
+    made_s = (other.submitted_s for other in call.operation.calls.values())
+    return max(at_s for at_s in made_s if at_s <= call.submitted_s + PEER_TIMEOUT_S)
 
 
 class Checks:
@@ -145,7 +153,7 @@ class Checks:
             since_s = min(now, self._able_since_s.get(rank, inf)) if able else inf
             self._able_since_s[rank] = since_s
             if able and (call := next(iter(rank.calls.values()), None)):
-                start_s = max(since_s, self.last_fault_s, self.throttled_until_s, call.submitted_s)
+                start_s = max(since_s, self.last_fault_s, self.throttled_until_s, _due_s(call))
                 self._time(call, now - start_s)
 
     def _time(self, call, waited_s):

@@ -74,19 +74,17 @@ class Faults:
 
     def lose_packets(self, rank, seconds):
         self._network.lose(rank.name, seconds)
-        self._mark_store(seconds + 1.4)
         self._mark([rank], seconds + 1.4)
 
     def slow_down(self, rank, seconds):
         delay_s = self._rng.choice((0.05, 0.2, 0.45, 0.8))
         self._network.slow(rank.name, seconds, delay_s)
-        self._mark_store(seconds + delay_s)
         self._mark([rank], seconds + delay_s)
 
     def reset_link(self, rank, seconds):
         if links := list(rank.executor.links):
             self._rng.choice(links).reset()
-            self._mark_store(0.3)
+            self._mark([], 0.3)
 
     def reset_peer_link(self, rank, seconds):
         if links := [link for link in rank.executor.links if link.purpose != PURPOSE]:
@@ -130,7 +128,7 @@ class Faults:
 
     def pause_node(self, rank, seconds):
         self._rng.choice(self._world.nodes).process.pause(seconds)
-        self._mark_store(seconds)
+        self._mark([], seconds)
 
     def restart_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)
@@ -142,14 +140,14 @@ class Faults:
             node.crash()
             self._clock.after(seconds, node.start)
             history.node_deaths.append((now, now + seconds))
-            self._mark_store(seconds)
+            self._mark([], seconds)
 
         self._doom(node.process, crashpoints.NODE_POINTS, kill)
 
     def cut_from_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)
         self._network.cut(*self._rng.sample((rank.name, node.name), 2), seconds)
-        self._mark_store(seconds)
+        self._mark([], seconds)
 
     def long_node_pause(self, rank, seconds):
         self.pause_node(rank, self._long(seconds))
@@ -159,7 +157,7 @@ class Faults:
         if links := [link for link in rank.executor.links if link.purpose == PURPOSE]:
             link = self._rng.choice(links)
             self._rng.choice((link, link, link.other)).stall(seconds)
-            self._mark_store(seconds)
+            self._mark([], seconds)
 
     def throttle_node(self, rank, seconds):
         node, blocks_per_s = self._rng.choice(self._world.nodes), self._rng.choice((2, 10, 100))
@@ -167,7 +165,7 @@ class Faults:
         self._clock.after(seconds, self._network.unthrottle, node.name)
         checks = self._world.checks
         checks.throttled_until_s = max(checks.throttled_until_s, self._clock.now + seconds)
-        self._mark_store(seconds)
+        self._mark([], seconds)
 
     def corrupt_slice(self, rank, seconds):
         self._corruptions += 1
@@ -175,7 +173,7 @@ class Faults:
     def reset_at_verdict(self, rank, seconds):
         def strike(link, sender):
             link.reset()
-            self._mark_store(0.3)
+            self._mark([], 0.3)
 
         self._verdict_ambushes += [strike] * self._rng.choice((1, 3))
 
@@ -184,7 +182,7 @@ class Faults:
             cut_s = self._long(seconds) if self._clock.chance(0.3) else seconds
             for rank in sender.replica.ranks:
                 self._network.cut(rank.name, link.other.process.host, cut_s)
-            self._mark_store(cut_s)
+            self._mark([], cut_s)
 
         self._verdict_ambushes.append(strike)
 
@@ -195,7 +193,7 @@ class Faults:
             link.reset()
             for victim in sender.replica.ranks if self._clock.chance(0.3) else [sender]:
                 self._clock.after(0, self._ambush_with, ["crash_now"], victim, seconds)
-            self._mark_store(0.3)
+            self._mark([], 0.3)
 
         self._verdict_ambushes.append(strike)
 
@@ -264,10 +262,6 @@ class Faults:
         self._clock.note("FAULT", rank.name, "loses its executor and keeper")
         rank.keeper.kill()
         self._mark([], 1.5)
-
-    def _mark_store(self, seconds):
-        self._world.history.store_faults.append((self._clock.now, self._clock.now + seconds))
-        self._mark([], seconds)
 
     def _mark(self, impaired, seconds):
         checks, history, now = self._world.checks, self._world.history, self._clock.now

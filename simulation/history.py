@@ -135,7 +135,6 @@ class History:
         self.node_deaths = []  # when a node was down, from and to
         self.corrupted = set()  # keys with a slice that was damaged on its way
         self.disturbances = []  # when a fault was in effect, from and to
-        self.store_faults = []  # those of them that kept a rank from a node
         self.evicted = False  # some node has evicted a block
 
     @property

@@ -5,6 +5,7 @@ from kvpact.chains import is_placed
 from kvpact.store.index import EXPIRY_S
 from simulation.audit import Audit, orphaned
 from simulation.chains import Chains, Conversations
+from simulation.checks import PEER_TIMEOUT_S
 from simulation.clock import Clock
 from simulation.faults import Faults
 from simulation.history import Write
@@ -16,7 +17,6 @@ RANK_WEIGHTS = (1, 4, 10, 4, 1)
 # Slices under 32 KiB are copied, and from 128 KiB offloads have a link of their own.
 SLICE_SIZES = ((24,), (24,), (700,), (16, 700, 100), (32 << 10,), (128 << 10,))
 AFTERSHOCK_S = 1.5  # what a fault held up can still arrive, and be noticed, after it ends
-PEER_TIMEOUT_S = 1.0
 SWEEP_S = 1.5  # for a node to notice what has expired
 
 
