@@ -49,3 +49,10 @@ one can send its slices with the claim, and the node throws away those that it d
 | **After 32 claims in a row were won** | 1.03 |
 
 The last rule bounds the waste at one offload in 33, whatever the traffic.
+
+## Questions behind slices
+
+Walks and claims share a link with the slices of reloads. On four nodes behind a saturated link, a
+match took 95 ms at the median. A third link would take them out of that queue, for half as many
+descriptors again on every node. We did not build it: among 48 nodes, a rank's walk seldom goes to
+the node that it is reloading from.
