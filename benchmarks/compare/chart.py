@@ -9,12 +9,17 @@ from .rows import SHAPES
 OURS, LIMIT, PEER = "#1f6feb", "#d0d7de", "#8c959f"
 BARS = {
     "bare": ("Bare sockets + checksum (limit)", LIMIT),
-    "bare-small-pages": ("The same, without huge pages", LIMIT),
-    "kvpact": ("kvpact (agreement + checksum)", OURS),
-    "valkey": ("Valkey, direct client", PEER),
-    "valkey-redis-py": ("Valkey, redis-py", PEER),
+    "bare-small-chunks": ("The same, in 256 KiB chunks", LIMIT),
+    "kvpact": ("kvpact (match, agreement, checksum)", OURS),
+    "valkey": ("Valkey", PEER),
     "valkey-gloo": ("Valkey + gloo all-reduce", PEER),
     "mooncake": ("Mooncake Store", PEER),
+}
+TITLES = {
+    "2MiB": "2 MiB slices",
+    "160-spans": "512 KiB in 160 spans",
+    "64KiB": "64 KiB slices",
+    "4KiB": "4 KiB slices",
 }
 
 
@@ -24,28 +29,30 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def draw(arguments: argparse.Namespace) -> int:
-    from matplotlib.figure import Figure  # only this command needs it
+    from matplotlib import rc_context  # only this command needs it
+    from matplotlib.figure import Figure
 
     cases = results.read(arguments.results)
     sizes = [size for size in SHAPES if any((size, name) in cases for name in BARS)]
     names = [name for name in BARS if any((size, name) in cases for size in sizes)]
     if not sizes:
         raise ValueError(f"{arguments.results} has none of the rows {', '.join(SHAPES)}")
-    figure = Figure((2.6 + 2.8 * len(sizes), 1.2 + 0.34 * len(names)), layout="constrained")
+    figure = Figure((2.6 + 2.2 * len(sizes), 1.2 + 0.34 * len(names)), layout="constrained")
     panels = figure.subplots(1, len(sizes), sharey=True, squeeze=False)[0]
     for panel, size in zip(panels, sizes, strict=True):
         for place, name in enumerate(names):
             if (size, name) in cases:
                 _bar(panel, place, cases[size, name], BARS[name][1])
-        panel.set_title(f"{size[:-3]} {size[-3:]} slices", loc="left")
+        panel.set_title(TITLES[size], loc="left")
         panel.set_xticks([])
-        panel.margins(x=0.3)
+        panel.margins(x=0.45)
         panel.spines[["top", "right", "bottom"]].set_visible(False)
         panel.tick_params(left=False)
     panels[0].set_yticks(range(len(names)), [BARS[name][0] for name in names])
     panels[0].invert_yaxis()
     figure.supxlabel("Blocks a second stored or hit on all ranks: median and range", size="medium")
-    figure.savefig(arguments.image, dpi=150)
+    with rc_context({"svg.fonttype": "none"}):  # text stays text
+        figure.savefig(arguments.image, dpi=150)
     return 0
 
 

@@ -144,8 +144,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--grouping",
         choices=("chain", "chain-and-rank", "key"),
-        default="chain",
-        help="what chooses a peer's server (default: the chain, as for kvpact)",
+        default="chain-and-rank",
+        help="what chooses a peer's server (default: %(default)s, which suits them best)",
     )
     add("--staged", action="store_true", help="for Valkey: copy spans through a buffer")
     add("--client", choices=("direct", "redis-py"), default="direct", help="for Valkey")

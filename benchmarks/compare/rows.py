@@ -7,41 +7,65 @@ their median blocks a second. journal/peers.md has the shapes that lost.
 import os
 from functools import partial
 
-BARE_LARGE = "bare --stores 16 --chunk-bytes 256KiB --socket-bytes 256KiB"
+WORK = {  # what all the systems of a row are given
+    "2MiB": "--slice-bytes 2MiB --capacity 16GiB",
+    "160-spans": "--slice-bytes 524800 --spans 160",  # 512 KiB, rounded up to equal spans
+    "64KiB": "--slice-bytes 64KiB",
+    "4KiB": "--slice-bytes 4KiB",
+}
 SHAPES = {
     "2MiB": {
-        "kvpact": "kvpact --depth 3",
-        "bare": BARE_LARGE,
-        "bare-small-pages": f"{BARE_LARGE} --no-huge-pages",
+        "kvpact": "kvpact --depth 8",
+        "bare": "bare --stores 16",
+        "bare-small-chunks": "bare --stores 16 --chunk-bytes 256KiB --socket-bytes 256KiB",
         "valkey": "valkey --stores 16 --depth 1",
-        "valkey-redis-py": "valkey --stores 16 --depth 1 --client redis-py",
         "valkey-gloo": "valkey-gloo --stores 16 --replicas 4",
         "mooncake": "mooncake --stores 16 --replicas 1",
     },
+    "160-spans": {
+        "kvpact": "kvpact --depth 24 --replicas 1",
+        "valkey": "valkey --stores 16 --depth 1",
+        "mooncake": "mooncake --stores 16 --replicas 1",
+    },
     "64KiB": {
-        "kvpact": "kvpact --depth 16 --stores 6",
+        "kvpact": "kvpact --depth 48 --stores 6",
         "bare": "bare --stores 16",
-        "valkey": "valkey --stores 8 --depth 4 --replicas 1",
-        "valkey-redis-py": "valkey --stores 8 --depth 4 --client redis-py",
+        "valkey": "valkey --stores 8 --depth 4",
         "valkey-gloo": "valkey-gloo --replicas 4 --depth 4",
         "mooncake": "mooncake --replicas 1",
     },
     "4KiB": {
-        "kvpact": "kvpact --depth 32 --stores 6",
+        "kvpact": "kvpact --depth 128",
         "bare": "bare --stores 16",
-        "valkey": "valkey --stores 8 --depth 16",
-        "valkey-redis-py": "valkey --stores 6 --depth 16 --client redis-py",
+        "valkey": "valkey --stores 8 --depth 48",
         "valkey-gloo": "valkey-gloo --replicas 4 --depth 4",
         "mooncake": "mooncake --replicas 1",
     },
 }
-LARGE = SHAPES["2MiB"]
+RUNS = {
+    size: {name: f"{shape} {WORK[size]}" for name, shape in shapes.items()}
+    for size, shapes in SHAPES.items()
+}
+LARGE = RUNS["2MiB"]
+LONG_OPERATIONS = {
+    "4KiB": {"kvpact": "kvpact --depth 16 --stores 6 --slice-bytes 4KiB"},
+    "2MiB": {
+        "kvpact": "kvpact --depth 2 --capacity 32GiB",
+        "bare": "bare --stores 16 --depth 1 --capacity 32GiB",
+    },
+}
 PAIR = ("kvpact", "valkey")
-RANK_CORES = 16
+RANK_CORES = 24
 
 
 def throughput(size: str, measure) -> None:
-    measure(size, {name: f"{shape} --slice-bytes {size}" for name, shape in SHAPES[size].items()})
+    measure(size, RUNS[size])
+
+
+def long_operations(size: str, measure) -> None:
+    """128 blocks an operation. `kvpact-plain` is the same work with plain keys and no match."""
+    runs = {name: f"{shape} --blocks 128" for name, shape in LONG_OPERATIONS[size].items()}
+    measure(f"128x{size}", runs | {"kvpact-plain": f"{runs['kvpact']} --keys plain"})
 
 
 def capacity(measure) -> float:
@@ -52,13 +76,18 @@ def latency(measure) -> None:
     """Valkey saturated by one operation a rank, then the others offered what it carried."""
     rate = measure("latency", {"valkey": LARGE["valkey"]}, needed=True)["valkey"]
     offered = {name: f"{LARGE[name]} --rate {rate:.0f}" for name in ("kvpact", "bare")}
-    measure("latency", offered | {"valkey-at-90%": f"{LARGE['valkey']} --rate {0.9 * rate:.0f}"})
+    others = {
+        "valkey-at-90%": f"{LARGE['valkey']} --rate {0.9 * rate:.0f}",
+        "valkey-by-key": f"{LARGE['valkey']} --grouping key",
+    }
+    measure("latency", offered | others)
 
 
 def long_reloads(blocks: int, seconds: int, measure) -> None:
     """Offloads at half of capacity, and reloads at a fifth. 1,024 blocks need 70 GiB of memory."""
     work = f"--replicas 1 --backlog 16 --mix 5:2 --rate {0.7 * capacity(measure):.0f}"
     work += f" --reload-blocks {blocks} --seconds {seconds}"
+    work += f" --capacity {max(16, blocks * 3 // 64)}GiB"
     measure(f"reload-{blocks}", {"kvpact": f"{LARGE['kvpact']} {work}"})
 
 
@@ -68,7 +97,7 @@ def overload(measure) -> None:
 
 
 def one_node(cores: int, measure) -> None:
-    """The node has the last cores to itself; the ranks have up to 16 others."""
+    """The node has the last cores to itself; the ranks have up to 24 others."""
     allowed = [str(core) for core in sorted(os.sched_getaffinity(0))]
     work = f"--stores 1 --store-cores {','.join(allowed[-cores:])}"
     work += f" --cores {','.join(allowed[:-cores][:RANK_CORES])}"
@@ -76,8 +105,7 @@ def one_node(cores: int, measure) -> None:
 
 
 def variant(row: str, size: str, work: str, names: tuple[str, ...], measure) -> None:
-    shapes = SHAPES[size]
-    measure(row, {name: f"{shapes[name]} --slice-bytes {size} {work}" for name in names})
+    measure(row, {name: f"{RUNS[size][name]} {work}" for name in names})
 
 
 VARIANTS = {
@@ -85,6 +113,7 @@ VARIANTS = {
     "skew": ("2MiB", "--mix 5:95 --skew 1.2", PAIR),
     "odd-large": ("2MiB", "--slice-bytes 1500001", PAIR),
     "odd-small": ("64KiB", "--slice-bytes 70001", PAIR),
+    "plain-keys": ("2MiB", "--keys plain", ("kvpact",)),
     "spans-2MiB": ("2MiB", "--spans 128", ("kvpact",)),
     "spans-64KiB": ("64KiB", "--spans 64", ("kvpact",)),
     "ranks-1": ("2MiB", "--ranks 1 --replicas 16", PAIR),
@@ -93,6 +122,7 @@ VARIANTS = {
 }
 PARTS = {  # each is sized to take under 13 minutes
     "throughput": {size: partial(throughput, size) for size in SHAPES},
+    "long-operations": {f"128x{size}": partial(long_operations, size) for size in LONG_OPERATIONS},
     "waits": {
         "latency": latency,
         "reload-128": partial(long_reloads, 128, 10),

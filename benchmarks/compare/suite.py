@@ -11,7 +11,7 @@ from . import results
 from .config import positive
 from .rows import PARTS, ROWS, SHAPES
 
-NAMES = sorted({name for shapes in SHAPES.values() for name in shapes} | {"valkey-at-90%"})
+NAMES = sorted({*SHAPES["2MiB"], "kvpact-plain", "valkey-at-90%", "valkey-by-key"})
 MEDIANS = {  # heading: figure and format
     "hit": ("hit_ratio", ".2f"),
     "GB/s": ("gb_per_s", ".1f"),

@@ -12,10 +12,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from benchmarks.compare import config, results, summary
+from benchmarks.compare import config, results, rows, summary
 from benchmarks.compare.rank import Outcome
 from benchmarks.compare.schedule import OFFLOAD, RELOAD, SHED, Phase, Schedule, arrivals
 from benchmarks.compare.slices import Slices
+from benchmarks.compare.systems.base import group
 
 ROOT = Path(__file__).parents[2]
 
@@ -89,13 +90,36 @@ def test_an_open_loop_sheds_until_the_slowest_rank_has_slots():
     assert chains == [0, 1, SHED, SHED, 2]
 
 
+def test_every_row_gives_options_that_a_run_accepts(monkeypatch):
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(32)))
+    shapes = []
+
+    def measure(row, systems, needed=False):
+        shapes.extend(map(configured, systems.values()))
+        return dict.fromkeys(systems, 1000)
+
+    for row in rows.ROWS.values():
+        row(measure)
+    assert {shape.system for shape in shapes} == set(config.SYSTEMS) - {"kvpact-valkey"}
+
+
+def test_a_peer_keeps_a_chain_on_one_server():
+    shape, keys = configured("valkey --reload-blocks 32"), [b"%d" % n for n in range(32)]
+    for rank in range(8):
+        written = [group(shape, keys[start : start + 16], rank, 16) for start in (0, 16)]
+        assert [list(groups.values()) for groups in written] == [[list(range(16))]] * 2
+        assert group(shape, keys, rank, 16).keys() == {*written[0], *written[1]}
+
+
 def test_a_bad_results_line_is_named(tmp_path):
     (tmp_path / "r").write_text('\ufeff{"row": "a", "name": "b"}\r\n\r\n[]\r\n')
     with pytest.raises(ValueError, match="line 3"):
         results.read(tmp_path / "r")
 
 
-@pytest.mark.parametrize("options", ["bare --rate 2000", "kvpact --spans 3"])
+@pytest.mark.parametrize(
+    "options", ["bare --rate 2000", "kvpact --spans 3 --reload-blocks 32", "kvpact --keys plain"]
+)
 def test_a_small_run_stores_and_reloads(options):
     options += " --ranks 2 --replicas 1 --stores 1 --slice-bytes 65535 --capacity 64MiB"
     options += " --seconds 0.5 --settle-seconds 0.1"
