@@ -41,6 +41,12 @@ BUGS = {
         TRACE,
     ),
     "a full node has no floor": ("store/eviction.py", "FLOOR_SHARE = 0.1", "FLOOR_SHARE = 0", FULL),
+    "a full node evicts its newest blocks": (
+        "store/eviction.py",
+        "        long_ago = self._clock",
+        "        return max(self._tails(), key=_turn, default=None); long_ago = self._clock",
+        FULL,
+    ),
     "block ids leave the generation out": (
         "executor/layout.py",
         "*namespace, generation, store",

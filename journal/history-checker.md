@@ -30,27 +30,69 @@ packed when the run ends. Bytes for each operation on each rank, for an 84-secon
 
 The made-up fleet history came to 31 MB.
 
+Format 2 added columns and one table. They only ever go at the end, and a missing one reads as zeros,
+so the files of 0.1.0 need no reader of their own. Two of them are kept as fixtures.
+
+## Placed keys
+
+A block is known by its hash, since that is what a request wants. One hash may have several writes
+under different keys, so "a later write replaced it" does not apply. Three rules take its place: a
+match finds every block whose writer left the whole prefix stored; no placed key is `stored` twice;
+and all ranks get the same keys. To tell keys apart without reading the library's format, a rank
+records a digest of each key less its hash, which is the same along a run and so costs one row.
+
+## Promise 2 on a full store
+
+At first any fault anywhere, and any eviction, excused every miss. That left the promise unjudged in
+the store's normal state, and hid verdicts lost on a broken link. Now only a lost node, a change of
+the map, a break of 10 s or the death of half a replica excuses one, and an eviction does so only once
+some node has taken in a tenth of its capacity. That comes from the nodes' counters, bracketed by the
+samples on either side, so coarse samples can hide a violation and cannot invent one.
+
+Working out each block's node would excuse far less: one lost node would release a 48th of the blocks,
+not all. But the checker would have to repeat the library's placement and the map's history, and would
+share their mistakes. Instead, schedules without node deaths are run beside the random ones. On the
+chat trace such a schedule judges about 123,000 blocks, and a random one 27,000.
+
+A wrong guess: that the chat trace would test the floor. People return after minutes, and a tenth of
+a 31 s store is 3 s, so a 12 s replay on a full node judged 103 blocks. `--echo 0.1` repeats a tenth
+of the requests after 0.15 s. With 8 overlaid copies, which smooth the trace's bursts, 40 s judge 24,000.
+
 ## Can it fail?
 
 Each rule has a test with a history that breaks it. `experiments/planted_in_processes.py` also
-plants bugs in a copy of the package and runs real processes for 12 s. Two runs:
+plants bugs in a copy of the package and runs real processes. One run each:
 
 | Planted | Found |
 |---|---|
-| Nothing | Nothing, both times |
-| A hit ignores write ids | 151 and 163 mixed hits |
-| A write is served before its verdict | 4 hits of unstored writes; in the second run, only 3 processes that died |
-| A replacement keeps the old write | 4,797 hits of replaced writes, both times |
-| One block in 256 is lost | 11 and 10 unreadable blocks |
-| Block ids leave the generation out | 1,110 hits with old bytes, both times |
+| Nothing: chat, plain keys, a full node | Nothing |
+| A hit ignores write ids | 64 mixed hits |
+| One block in 256 is lost | 27 matches that ended early |
+| A full node evicts its newest blocks | 1,109 unreadable, 346 matches, 2,395 keys written again |
+| Block ids leave the generation out | 9,105 hits with old bytes |
+| A full node has no floor | **Nothing.** The echoes probably teach the policy to keep young blocks anyway |
+| A walk passes fork points by | **Nothing.** It needs a race that the trace did not give |
+
+On 0.1.0 it also caught a write served before its verdict, and a replacement that kept the old write.
+
+The stricter rules found four real faults within an hour of being written:
+
+| Run | Fault |
+|---|---|
+| Trace, random faults, no ids | After a rank's restart, bursts of identical reloads were paired one call apart for 20 s |
+| Racing writers on one core | A claim overtook a complete write whose verdict was late, so a placed key was written twice |
+| Trace, a rank cut off for 5 s | With both homes still ramping, a run was stored at a third place, where no walk asks |
+| `drill node-pause` | A paused node was given up only after 2 s, and a match completed late |
 
 ## What a history cannot prove
 
-- A miss is lawful after any eviction, and nodes count evictions without naming them. Promise 2 is
-  judged only across times when no node's count moved.
-- Promise 4 is for a core of the scheduler's own. On shared cores every slow call is still counted
-  and given its cause, from the thread's CPU time and context switches, but only 100 ms of sleeping
-  or computing is a violation. `--own-cores` applies the full 1 ms.
+Promise 4 is for a core of the scheduler's own. On shared cores every slow call is still counted
+and given its cause, from the thread's CPU time and context switches, but only 100 ms of sleeping
+or computing is a violation. `--own-cores` applies the full 1 ms.
+
+A recovering node's load is held to 1.1 times its share plus four standard deviations. Runs arrive
+in lumps, so under placed keys that margin is wide unless the rate is high. The flapping drill holds
+the bare 1.1, with plain keys.
 
 ## Partitions through relays
 

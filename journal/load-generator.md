@@ -14,14 +14,38 @@ earlier one, and which; following those links back gives its prefix. A rank so c
 own replica's turns, although conversations move between replicas. The id is the turn's number,
 and a restarted rank begins with the first turn due after its start, so it cannot reuse one.
 
-Two designs were set aside without being built. Simulating the fleet's conversations in every rank
-costs each rank 240 times its own work. Letting misses decide the next offloads makes the offered
-rate depend on the store, so two systems would be compared under different loads. The price of the
-choice: a block that misses is not written again, so a conversation keeps its hole after a fault.
+Simulating the fleet's conversations in every rank would cost each rank 240 times its own work.
 
-A trace does need verdicts, since a request offloads what its lookup missed. Verdicts are agreed
-but arrive in different orders, so each kind is a queue in request order whose head waits for its
-verdict. A refusal needs no care: it means all negative, and the peers report the same.
+At first a missed block was not written again, so that two systems would meet the same load. But a
+conversation then kept its hole after a fault, which no engine does. Now a request is a chain: it is
+matched, and every block of it is either reloaded or offloaded. The blocks on offer are still the
+same whatever the store does, and only their direction changes. The flapping drill keeps the fixed
+load, because it compares one node's intake with its own past.
+
+## From a match to its reload
+
+Verdicts are agreed, but reach the ranks in different orders. Three ways to cope are kept, as `--ids`:
+
+| Ids on | Order | Price |
+|---|---|---|
+| `all` | Each kind is a queue in request order, whose head waits for its verdict | One match that waits for a paused node holds up every later reload |
+| `matches`, the default | Reloads and offloads go when their match ends, labelled with the request | None found |
+| `none` | The same with no label. Matches end in their log's order on every rank | A rank must never skip a call silently, or identical calls pair up wrongly. So an overdue reload is still made, and holds new matches back |
+
+A chain longer than an operation or the pool goes in parts, each matched `after=` the one before.
+
+## Traces
+
+| Source | What a plain Mooncake reader would get wrong |
+|---|---|
+| Mooncake's conversation, tool-agent and synthetic traces | Nothing: they share one format |
+| Qwen-Bailian | Times are in seconds, so it would replay 1,000 times too fast. Ids are hashes of a block's own 16 tokens, so equal ids after different prefixes would count as hits |
+| WEKA's kv-cache-tester, and AgentX | A session is one object with nested subagents. Ids are local to it. A subagent's times count from its own start in some files, and from the session's in others |
+
+Blocks are therefore numbered by their whole prefix, in every format. Only the conversation trace was
+replayed whole; the others' formats were taken from their documentation and from tools that read them.
+Ranks hold a trace as stretches of block numbers and expand each request when it is due: split in ten
+and overlaid twelve times, it would otherwise be 35 million integers in every rank.
 
 ## Shedding in frames
 
@@ -47,16 +71,25 @@ share of the cores being measured. Between its stamps a slice is one of 61 windo
 tape. A stale piece that covers no stamp therefore goes unseen one time in 61, and any that covers
 one always shows.
 
+## Overload drills
+
+With the chat, prefix hits under overload depend on which offloads were shed earlier, so a good
+policy and a bad one both look poor. The drills instead store a few chains first and want only
+those, so every miss is a loss. A link's capacity is its rate. That of starved cores is the best
+goodput on a ladder of rates, in a run of its own.
+
 ## Wrong guesses
 
 - The pause drill first compared the other nodes' load with their earlier load, and read 80.5%.
-  The reloads on offer in those 1.5 s happened to be half the mean. It now divides by the blocks
-  on offer in each window.
+  The reloads on offer in those 1.5 s happened to be half the mean. It was changed to divide by the blocks
+  on offer, which is laxer whenever fewer are offered. The fault was in the workload: it now offers an
+  even load, and must pass both measures.
 - The flapping drill first measured load only between a node's samples. A paused node gives none,
   so the backlog that it read on waking was averaged over the pause, and 1.35 times its usual load
   read as 1.05. The drill now also measures the first second awake.
 - The naive run first read 7 times the usual load through a link capped at 1.5. The cap is lifted
-  when the load ends, and the last samples had caught the flood.
+  when the load ends, and the last samples had caught the flood. Cutting them off also
+  hid the end of the real drill, so now only the naive run cuts them.
 
 ## What the drills found
 
