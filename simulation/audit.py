@@ -86,6 +86,8 @@ class Audit:
             elif operation.kind is Kind.MATCH:
                 self._check_whole_prefix(operation)
                 break
+            elif reason is Reason.OVERLOADED:
+                break
             elif verdict is Verdict.MISS and (
                 reason is Reason.ABSENT or self._undisturbed(operation, key)
             ):
