@@ -31,7 +31,7 @@ class Node:
     bytes_per_s: float = inf  # on each link
     paused: bool = False
     holds: bool = True
-    has_blocks: bool = False  # so every claim is a hit
+    lost_claims: int = 0  # the code that every claim gets, if it is not won
     links: list | None = None
     dials: int = 0
 
@@ -64,8 +64,10 @@ class Backend:
         count, writes = len(batch.positions), batch.step in (PUT, OFFER)
         size = count * self._context.slots.slice_bytes * (writes or batch.step is GET)
         code = codes.STORED if writes else codes.STAGED if batch.step is CLAIM else codes.HIT
-        if batch.step in (CLAIM, OFFER) and self.models[batch.node].has_blocks:
-            code = codes.HIT
+        if batch.step in (CLAIM, OFFER):
+            code = self.models[batch.node].lost_claims or code
+        if code == codes.RIVAL_WRITE:  # a node waits a little for the rival
+            size = 0.2 * self.models[batch.node].bytes_per_s
         answer = batch, bytes([code]) * count, [1] * count
         self._queue(
             batch.node, size, batch, lambda: self._context.listener.finished(*answer), writes

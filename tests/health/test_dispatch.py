@@ -268,6 +268,14 @@ def test_an_offload_does_not_wait_for_ever_for_an_earlier_ones_verdict():
     assert rank.succeeded(first) and list(second.codes) == [codes.RIVAL_WRITE]
 
 
+def test_an_offload_does_not_wait_for_ever_for_rivals_and_stores_its_other_runs():
+    rank = Rank(2)
+    rank.nodes["n0"].lost_claims, rank.nodes["n0"].bytes_per_s = codes.RIVAL_WRITE, MB
+    task = rank.start(CLAIM, (0, 1), (1, 1))
+    rank.run(1.9)
+    assert task in rank.done_s and list(task.codes) == [codes.RIVAL_WRITE, codes.STORED]
+
+
 def test_slices_go_with_their_claim_only_if_they_are_few_and_claims_are_being_won():
     rank = Rank(1, slice_bytes=4096)
 
@@ -279,7 +287,7 @@ def test_slices_go_with_their_claim_only_if_they_are_few_and_claims_are_being_wo
 
     assert [first_step() for _ in range(34)] == [CLAIM] * 32 + [OFFER] * 2
     assert first_step(placed=False) is first_step(blocks=1000) is CLAIM
-    rank.nodes["n0"].has_blocks = True
+    rank.nodes["n0"].lost_claims = codes.HIT
     assert [first_step() for _ in range(3)] == [OFFER, CLAIM, CLAIM]
 
 

@@ -78,6 +78,7 @@ class Task(Struct, eq=False, gc=False):
     # The rest belongs to the dispatcher.
     identity: Identify | None = None  # for the node's report of what it holds
     map_version: int = 0
+    started_s: float = 0.0
     patient: bool = True  # still willing to wait for rivals' verdicts
     cancelled: bool = False
     batches: "dict[Batch, None]" = field(default_factory=dict)  # that the task still waits for

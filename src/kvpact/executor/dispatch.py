@@ -41,6 +41,7 @@ from kvpact.wire.store_messages import (
 )
 
 TIMEOUT_S = SHORTEST_TIMEOUT_S
+RIVAL_PATIENCE_S = 1.5  # from an offload's start; one rival after another could hold it for ever
 CANCEL_GRACE_S = 0.5  # for a batch that is half-way through a link
 STALLED_S = 0.05
 STALLED_OFFLOAD_S = 0.2  # a node tells of slices that are still arriving only ten times a second
@@ -135,6 +136,7 @@ class Dispatcher:
     def start(self, task: Task, step: Step) -> None:
         """Ends in `on_done`, with a code for each block, once nothing touches the task's slots."""
         task.pool, task.identity = task.pool or self._pool, self._identity
+        task.started_s = self._loop.now
         unrouted = Batch(task, "", step, ())  # stands for the task's batches until it has them
         task.batches[unrouted] = None
         if task.offload:
@@ -324,9 +326,10 @@ class Dispatcher:
         if task.placed:
             won = not contested and codes.HIT not in block_codes
             self._claims_won = self._claims_won + 1 if won else 0
+        in_time = self._loop.now - task.started_s < RIVAL_PATIENCE_S
         if not contested:
             self._claim_rest(task)
-        elif batch.attempts < MAX_CLAIM_ATTEMPTS and not task.cancelled:
+        elif in_time and batch.attempts < MAX_CLAIM_ATTEMPTS and not task.cancelled:
             again = _with_code(batch, block_codes, codes.RIVAL_WRITE)
             self._add(task, node, CLAIM, again, batch.attempts + 1)
 
