@@ -12,7 +12,7 @@ from xxhash import xxh3_64_intdigest
 from kvpact.memory import Region
 from kvpact.wire._pump import gather, mix_checksums, scatter
 from kvpact.wire.address import tune
-from kvpact.wire.connection import Connection
+from kvpact.wire.connection import PREFIX, Connection
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.transfer import DISCARD, Payload, pack_spans
@@ -145,3 +145,19 @@ def test_the_native_code_stays_inside_the_memory_that_it_is_given(extents):
         with pytest.raises(ValueError):
             call()
     assert memory == bytes(100)
+
+
+def test_small_slices_are_copied_before_send_returns_even_if_nobody_reads():
+    rng, size, frames = Random(0), 30_000, 60
+    with ExitStack() as stack:
+        stack.callback((loop := Loop()).close)
+        stack.callback((pump := Pump(loop, 2)).close)
+        stack.callback((pool := Region.create("test", SLOTS * size)).close)
+        sender, expected = End(stack, loop, pump), b""
+        for _ in range(frames):
+            pool.view[:] = data = rng.randbytes(SLOTS * size)
+            sender.link.send(b"", Payload(pool, [(0, len(data))], size, array("Q", [0] * SLOTS)))
+            expected += PREFIX.pack(0, SLOTS, size) + bytes(8 * SLOTS) + data
+        assert sender.link.queued_bytes
+        sender.far.settimeout(20)
+        assert sender.far.makefile("rb").read(len(expected)) == expected

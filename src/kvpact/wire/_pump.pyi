@@ -16,15 +16,16 @@ def mix_checksums(
     """XOR the XXH3-64 of each slice in the extents into its sum."""
 
 class Transfer:
-    """Sends `head`, the extents of `memory`, which maps `file`, and `sums` if `sums_follow`. With
-    a negative `file` it receives them instead, and has no head. Unless `slice_bytes` is 0 it does
-    what `mix_checksums` does on the way. The first `skip` bytes count as moved."""
+    """Sends `head`, the extents of `memory`, and `sums` if `sums_follow`. With no head it receives
+    them instead. Given the `file` that `memory` maps, a sender lends the kernel its pages, and
+    with -1 it copies them. Unless `slice_bytes` is 0 it does what `mix_checksums` does on the way.
+    The first `skip` bytes count as moved."""
 
     def __init__(
         self,
         socket: int,
         file: int,
-        head: bytes,
+        head: bytes | memoryview | None,
         memory: memoryview,
         extents: _Extents,
         sums: array[int],

@@ -30,10 +30,10 @@ SUMS_FOLLOW = 1 << 31  # added to the number of slices
 MAX_SLICES = 1024
 MAX_QUEUED_BYTES = 32 << 20
 MAX_QUEUED_TRANSFERS = 1024
-FLUSH_BYTES = 1 << 20
+FLUSH_BYTES = 256 << 10
 WORKER_BYTES = 512 << 10
 READ_BYTES = 120 << 10  # malloc maps and unmaps anything from 128 KiB
-HEAD_READ_BYTES = 2 << 10  # after a large slice, so that the next is not read through the buffer
+HEAD_READ_BYTES = 2 << 10  # after a large payload, so that the next is not read through the buffer
 
 _SEND_FLAGS = int(socket.MSG_NOSIGNAL)
 _NO_SUMS = array("Q")
@@ -125,12 +125,31 @@ class Connection:
             message,
             b"" if sums_follow else sums.tobytes(),
         )
-        if copied:
+        if copied and size < READ_BYTES:  # it shares a system call with its neighbours
             self._unsent.append(gather(payload.region.view, payload.extents, size))
             self._copied_bytes += size
+            return
+        head, self._unsent, self._copied_bytes = b"".join(self._unsent), [], 0
+        if copied:
+            self._send_copy(head, payload, size)
         else:
-            head, self._unsent = b"".join(self._unsent), []
-            self._start_sending(payload.transfer(self._fd, head, sums_follow), len(head), size)
+            self._start_sending(payload.lending(self._fd, head), len(head), size)
+
+    def _send_copy(self, head: bytes, payload: Payload, size: int) -> None:
+        """The kernel copies what it has room for, and we copy only the rest."""
+        self._reap()
+        transfer = payload.copying(self._fd, head)
+        if not self._with_workers:
+            transfer.step()
+        self._sent += transfer.moved
+        if transfer.moved < len(head):
+            self._send_rest(head, transfer.moved)
+        if transfer.moved < len(head) + size:
+            body = gather(payload.region.view, payload.extents, size)
+            self._send_rest(body, max(0, transfer.moved - len(head)))
+
+    def _send_rest(self, data: bytes, start: int) -> None:
+        self._start_sending(sending_bytes(self._fd, memoryview(data)[start:]), len(data), 0)
 
     def flush(self) -> None:
         if self.closed:
@@ -145,8 +164,7 @@ class Connection:
                 return self.close(_cause(error))
             self._sent += count
             if count < len(data):
-                rest = data[count:]
-                self._start_sending(sending_bytes(self._fd, rest), len(rest), 0)
+                self._send_rest(data, count)
         if self._with_workers:
             self._check_sending()
 
@@ -249,7 +267,9 @@ class Connection:
             sums = _NO_SUMS
             if slices:
                 sums = array("Q", bytes(8 * slices if sums_follow else data[sums_at:slices_at]))
-                self._read_bytes = READ_BYTES if slice_bytes < ZERO_COPY_BYTES else HEAD_READ_BYTES
+                self._read_bytes = (
+                    READ_BYTES if slices * slice_bytes < READ_BYTES else HEAD_READ_BYTES
+                )
             payload = self.handler.on_frame(data[start + PREFIX_BYTES : sums_at], sums, slice_bytes)
             start = sums_at + slices * (8 + slice_bytes)
             if payload is not None:
@@ -277,9 +297,9 @@ class Connection:
                 payload.arrived(True)
             return
         self._received -= len(data)
-        transfer = payload.transfer(self._fd, None, sums_follow, len(data))
+        transfer = payload.receiving(self._fd, sums_follow, len(data))
         self._receiving = (transfer, payload)
-        if size < WORKER_BYTES:
+        if size < WORKER_BYTES or payload.slice_bytes < ZERO_COPY_BYTES:
             self._after_receiving(transfer.step())
             return
         # epoll reports a hang-up whatever the mask, and the loop then closes the connection.

@@ -43,15 +43,24 @@ class Payload(Struct, gc=False):
     def mix_checksums(self) -> None:
         mix_checksums(self.region.view, self.extents, self.slice_bytes, self.sums)
 
-    def transfer(self, fd: int, head: bytes | None, sums_follow: bool, skip: int = 0) -> Transfer:
-        """Sends after a head, or receives if there is none."""
-        file = -1 if head is None else self.region.fd
-        hashed_bytes = self.slice_bytes if self.checksummed else 0
-        memory, extents, sums = self.region.view, self.extents, self.sums
+    def lending(self, fd: int, head: bytes) -> Transfer:
+        """The sums follow the slices if they are checksummed, and else belong in `head`."""
+        region, follow = self.region, bool(self.checksummed)
+        hashed_bytes = self.slice_bytes * follow
         return Transfer(
-            fd, file, head or b"", memory, extents, sums, hashed_bytes, sums_follow, skip
+            fd, region.fd, head, region.view, self.extents, self.sums, hashed_bytes, follow, 0
+        )
+
+    def copying(self, fd: int, head: bytes) -> Transfer:
+        """Takes no checksum. What it has moved no longer depends on the region."""
+        return Transfer(fd, -1, head, self.region.view, self.extents, _NO_SUMS, 0, False, 0)
+
+    def receiving(self, fd: int, sums_follow: bool, skip: int) -> Transfer:
+        memory, hashed_bytes = self.region.view, self.slice_bytes if self.checksummed else 0
+        return Transfer(
+            fd, -1, None, memory, self.extents, self.sums, hashed_bytes, sums_follow, skip
         )
 
 
-def sending_bytes(fd: int, data: bytes) -> Transfer:
-    return Transfer(fd, 0, data, _NO_MEMORY, [], _NO_SUMS, 0, False, 0)
+def sending_bytes(fd: int, data: bytes | memoryview) -> Transfer:
+    return Transfer(fd, -1, data, _NO_MEMORY, [], _NO_SUMS, 0, False, 0)

@@ -58,8 +58,8 @@ typedef struct Transfer {
     PyObject_HEAD
     struct Transfer *next; /* in its socket's queue */
     int socket;
-    int file; /* that `body` maps; negative when receiving */
-    Py_buffer head;
+    int file;       /* that `body` maps, if the kernel may keep its pages; or else negative */
+    Py_buffer head; /* has no `buf` when receiving */
     Extents body;
     Mixer mixer;
     Cursor cursor;      /* how much of `body` has moved */

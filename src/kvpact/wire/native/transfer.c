@@ -19,14 +19,14 @@
 
 static char sink[SINK_BYTES];
 
-static int is_sending(const Transfer *t) { return t->file >= 0; }
+static int is_sending(const Transfer *t) { return t->head.buf != NULL; }
 
 static int64_t bytes_left(const Transfer *t) {
     return t->head.len + t->body.size + t->tail_bytes - t->moved;
 }
 
 static int lends_pages(const Transfer *t, Py_ssize_t index) {
-    return is_sending(t) && index < t->body.count && t->body.items[index].length >= SENDFILE_BYTES;
+    return t->file >= 0 && index < t->body.count && t->body.items[index].length >= SENDFILE_BYTES;
 }
 
 static void advance(Transfer *t, int64_t count) {
@@ -103,14 +103,14 @@ static PyObject *transfer_new(PyTypeObject *type, PyObject *args, PyObject *keyw
     long long slice_bytes, skip;
     int sums_follow;
     if (!t) return NULL;
-    if (!PyArg_ParseTuple(args, "iiy*w*Ow*LpL", &t->socket, &t->file, &t->head, &t->body.memory,
+    if (!PyArg_ParseTuple(args, "iiz*w*Ow*LpL", &t->socket, &t->file, &t->head, &t->body.memory,
                           &extents, &t->mixer.sums, &slice_bytes, &sums_follow, &skip))
         goto failed;
     t->mixer.slice_bytes = slice_bytes;
     t->tail_bytes = sums_follow ? t->mixer.sums.len : 0;
     if (extents_open(&t->body, extents, !is_sending(t) && !slice_bytes)) goto failed;
     if (slice_bytes && mixer_open(&t->mixer, &t->body)) goto failed;
-    int only_for_senders = t->head.len || (slice_bytes && sums_follow);
+    int only_for_senders = t->file >= 0 || (slice_bytes && sums_follow);
     if (skip < 0 || skip > bytes_left(t) || (only_for_senders && !is_sending(t))) {
         PyErr_SetString(PyExc_ValueError, "no such transfer can be made");
         goto failed;
