@@ -99,12 +99,15 @@ def balance(args: argparse.Namespace) -> str:
 
 
 def eviction(args: argparse.Namespace) -> str:
+    """The whole trace, from an empty store. Checking so many blocks would take minutes."""
     trace = workload_for(args)
     distinct = max(sum(request.stretches[-1]) for request in trace.recorded) * SPLIT * args.copies
     blocks = round(distinct * TURNOVER_S / trace.recorded[-1].at_s / args.nodes)
-    report = play(plan_for(args, trace, capacity_bytes=blocks * args.ranks * args.slice_bytes))
+    whole = {"seconds": trace.seconds, "warmup_s": 0}
+    capacity_bytes = blocks * args.ranks * args.slice_bytes
+    report = play(plan_for(args, trace, capacity_bytes=capacity_bytes, **whole), checked=False)
     return (
-        f"{blocks} blocks a node, {args.seconds * trace.speed:.0f} s of the trace: "
+        f"{blocks} blocks a node: "
         f"hits {report.hit_ratio:.2%}, LRU {report.ideal_hit_ratio:.2%}, "
         f"{report.hit_ratio / report.ideal_hit_ratio:.2f}x; stored {report.stored_ratio:.1%}, "
         f"copies {report.extra_copy_ratio or 0:.1%}"
@@ -161,6 +164,8 @@ def main() -> None:
     os.environ.setdefault("KVPACT_LOG", "error")
     if args.measure == "eviction" and args.workload != "trace":
         parser.error("eviction is measured on the trace")
+    if args.measure == "eviction" and args.ranks * args.slice_bytes % 512:
+        parser.error("a node counts a block in units of 512 bytes, so make it a multiple")
     if args.workload == "trace" and args.measure != "match" and not args.trace:
         parser.error("give --trace, or another --workload")
     words = [args.measure, args.workload * (args.measure != "match")]

@@ -6,7 +6,9 @@ from typing import Any
 from msgspec.structs import replace
 
 from kvpact.harness.checks import check_history
+from kvpact.harness.checks.findings import Findings
 from kvpact.harness.faults.schedule import read_schedule
+from kvpact.harness.history.outcomes import concatenate, join_replicas
 from kvpact.harness.options import LONG_PROMPT, default_slots, fresh_name
 from kvpact.harness.plan import Plan
 from kvpact.harness.report.figures import Report, summarize
@@ -50,8 +52,12 @@ def plan_for(args: argparse.Namespace, workload: Workload, faults: str = "", **m
     return replace(plan, faults=read_schedule(faults, plan)) if faults else plan
 
 
-def play(plan: Plan) -> Report:
+def play(plan: Plan, checked: bool = True) -> Report:
     history = run(plan, lambda _: None)
+    if not checked:
+        return summarize(
+            history, concatenate([own for own, _ in join_replicas(history)]), Findings(0)
+        )
     findings, outcomes = check_history(history)
     if findings.violations:
         print(*(line for line in findings.lines() if " kept " not in line), sep="\n")

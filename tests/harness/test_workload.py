@@ -51,6 +51,14 @@ def test_a_block_has_one_prefix_and_was_brought_before_it_is_wanted(workload):
     assert len(before) < 0.9 * sum(len(request.chain) for request in requests)
 
 
+def test_every_step_offers_its_rate_and_the_same_mix():
+    workload = Steps(1, [(1, 256), (10, 1600), (10, 16_000)])
+    for begin_s, count in ((1, 1000), (11, 10_000)):
+        requests = play(workload, 1, 2, begin_s, begin_s + 10)
+        assert len(requests) == count
+        assert sum(not request.fresh for request in requests) == pytest.approx(0.3 * count, abs=1)
+
+
 def test_copies_of_a_trace_share_its_prompt_and_nothing_else():
     one, many = (play(Trace(RECORDED, split=3, copies=n), 0, 1, 0, 99) for n in (1, 4))
     assert len(many) == 4 * len(one) and one[0].chain == list(range(12))

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from kvpact.harness.workloads.requests import Request, draw, prompt_keys, turn_keys
+from kvpact.harness.workloads.requests import Request, draw, is_chosen, prompt_keys, turn_keys
 
 
 def _numbers_from(from_s: float, gap_s: float) -> Iterator[int]:
@@ -106,7 +106,7 @@ class Steps(msgspec.Struct, frozen=True, tag=True):
         for number, (begin_s, gap_s) in enumerate(self._intervals()):
             arrival, which, *_ = draw(self.seed, number * replicas + replica)
             # By rule and not by chance, so that every step has the same mix.
-            wants = number >= self.kept and number * self.reload_share % 1 < self.reload_share
+            wants = number >= self.kept and is_chosen(number, self.reload_share)
             first_seen = int(which * self.kept) if wants else number
             chain = turn_keys(first_seen * replicas + replica, self.chain_blocks)
             if (due_s := begin_s + arrival * gap_s) >= from_s:

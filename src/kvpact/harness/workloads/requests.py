@@ -40,6 +40,11 @@ def draw(seed: int, turn: int) -> list[float]:
     return [(word + 0.5) / 65536 for word in _DRAWS.unpack(digest)]
 
 
+def is_chosen(number: int, share: float) -> bool:
+    """True of this share of the numbers, spread evenly."""
+    return int((number + 1) * share) > int(number * share)
+
+
 def prompt_keys(prompt: int, blocks: int) -> range:
     first = FIRST_PROMPT_KEY + (prompt << POSITION_BITS)
     return range(first, first + blocks)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from kvpact.harness.workloads.requests import Request
+from kvpact.harness.workloads.requests import Request, is_chosen
 from kvpact.sizes import MAX_KEYS
 
 ECHO_S = 0.15
@@ -73,7 +73,7 @@ class Trace(msgspec.Struct, frozen=True, tag=True):
 
     def _echoes(self, copy: int) -> Iterator[_Arrival]:
         for arrival in self._arrivals(copy):
-            if arrival.place * self.echo % 1 < self.echo:
+            if is_chosen(arrival.place, self.echo):
                 yield arrival._replace(due_s=arrival.due_s + ECHO_S, is_echo=True)
 
     def _arrivals(self, copy: int) -> Iterator[_Arrival]:
