@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import groupby
+from math import ceil
 from typing import Protocol
 
 from msgspec import Struct, msgpack
@@ -13,9 +14,13 @@ from kvpact.wire.store_messages import Reach
 MAX_RUN_BYTES = 2 << 30  # of all ranks: a run is read from one node
 MIN_RUNS_A_NODE = 16
 MIN_RUN_BLOCKS = 8
-BUSIER = 1.2  # a new run goes to its second home if the first moves this many times the bytes
-QUIET_LOAD = 1 << 20  # bytes a second; no node is busy below this
-STRIPES = (8, 128)  # a viral prefix is spread over half of the nodes, within these bounds
+BUSIER = 1.1  # a new run goes to its second home if the first moves this many times the bytes
+QUIET_BLOCKS = 32  # a second; a difference below this is chance
+# A viral prefix is spread over the nodes in pieces. Each piece costs every reader a request, so a
+# long prefix is not cut into single blocks.
+MAX_STRIPES = 128
+STRIPE_BLOCKS = 4
+MIN_STRIPES = 16
 MAX_COPIES = 1024  # that one match asks for
 MAX_ENDS = 4
 MAX_AVOIDED = 8
@@ -76,8 +81,10 @@ def stripes(first_hash: bytes, viral: int, store: Store) -> list[tuple[Stretch, 
     entries, size = store.entries, len(store.owners)
     if len(entries) <= 2:  # the two homes are all there is
         return []
-    count = min(max(len(entries) // 2, STRIPES[0]), STRIPES[1], len(entries))
-    length, salt = min(-(-viral // count), MAX_RUN_BLOCKS), next(candidates(first_hash))
+    length = max(
+        ceil(viral / min(len(entries), MAX_STRIPES)), min(STRIPE_BLOCKS, viral // MIN_STRIPES)
+    )
+    length, salt = min(length, MAX_RUN_BLOCKS), next(candidates(first_hash))
     base = salt % (PLACES // size) * size
     return [
         (Stretch(head, base + entries[(salt + index) % len(entries)]), min(head + length, viral))
@@ -169,7 +176,8 @@ class Survey:
         (first, one), (second, two) = open_homes
         if one.remembered != two.remembered:
             return first if one.remembered else second
-        return second if one.load > BUSIER * two.load + QUIET_LOAD else first
+        busier = one.load > BUSIER * two.load + QUIET_BLOCKS * self._block_bytes
+        return second if busier else first
 
     def run_blocks(self) -> int:
         """The same for all writers of one chain, so that their runs end at the same blocks."""
