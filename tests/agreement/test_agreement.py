@@ -322,9 +322,21 @@ def test_keys_in_doubt_work_again_once_the_ranks_are_in_step_and_others_at_once(
     assert replica.store(2, b"other keys") == STORED
     began_s, handles = replica.now, iter(range(3, 100))
     while (said := replica.store(next(handles))) == LATE:
-        pass
-    assert 2 < replica.now - began_s < 2.3
+        assert replica.store(1000 + next(handles), b"other keys") == STORED
+    assert 2 < replica.now - began_s < 2.4
     assert said == replica.store(next(handles)) == STORED
+
+
+@pytest.mark.parametrize("period_s", [1.5, 0.6])
+def test_a_rank_that_is_whole_periods_late_is_never_paired_with_later_calls(period_s):
+    replica, lag = Replica(2), int(1 / period_s) + 1
+    for call in range(1, 30):
+        replica.call([0], call)
+        if call > lag:
+            replica.call([1], call - lag)
+        assert "0: stored" not in replica.wait()
+        replica.vote([0], call), replica.vote([1], call - lag)
+        assert "0: stored" not in replica.wait(period_s)
 
 
 def test_a_late_rank_that_has_caught_up_costs_one_quiet_timeout():

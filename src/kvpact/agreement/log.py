@@ -74,6 +74,7 @@ class Leader:
         self._round_trip_s = max(self._round_trip_s, now - report.echo_s)
         self._tally.seen[rank] = report.seen
         self._tally.floors[rank] = report.floors
+        self._pairer.met_s = max(self._pairer.met_s, self._tally.met_s)
         for offer in report.offers:  # before the votes, which they may put in doubt
             self._pairer.take(rank, offer, now)
         for vote in report.votes:

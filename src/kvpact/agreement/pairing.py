@@ -48,42 +48,51 @@ class _Doubt:
     """Watches the calls that fail, to learn how the ranks' counts differ when all are level.
 
     The ranks seem level during a pause in these calls that is long beside the time between their
-    last ones. One such pause can be chance, where calls come in bursts, so many must agree.
+    last ones. That can be chance where calls come in bursts, so many pauses must agree. It is also
+    how a rank looks that is a whole period late. So in one of the pauses all ranks must have met in
+    some other operation, unless a rank is new and had no count to be late with.
     """
 
-    def __init__(self, size: int, peer_timeout_s: float, offsets: list[int]) -> None:
+    def __init__(self, size: int, timeout_s: float, offsets: list[int], newcomer: bool) -> None:
         self.offsets = offsets  # as the last pause showed them, or as they were before the doubt
         self._size = size
-        self._peer_timeout_s = peer_timeout_s
+        self._timeout_s = timeout_s
         self._before = offsets
+        self._newcomer = newcomer
         self._last: dict[int, tuple[int, float]] = {}  # since the last pause: count, and when
         self._evidence = 0
-        self._since_s = 0.0  # of the first pause that showed these offsets
+        self._met = False  # in a pause that showed these offsets
+        self._since_s = 0.0  # of the first such pause
 
     def note(self, rank: int, repeats: int, now: float) -> None:
         self._last[rank] = (repeats, now)
 
-    def ends(self, now: float) -> bool:
-        """Whether the pause before a call that has come now settles it."""
+    def ends(self, met_s: float, now: float) -> bool:
+        """Whether the pause before a call that has come now settles it. `met_s` is when the latest
+        operation that all ranks took part in began."""
         if len(self._last) < self._size:
             return False
         counts, times = zip(*(self._last[rank] for rank in range(self._size)), strict=True)
-        pause_s = now - max(times)
-        quiet = pause_s > self._peer_timeout_s  # no rank that still counts is further behind
-        if not quiet and pause_s <= PAUSE_TO_SPREAD * (max(times) - min(times)):
+        pause_s, met = now - max(times), met_s > max(times)
+        quiet = pause_s > self._timeout_s
+        if not (quiet or met) and pause_s <= PAUSE_TO_SPREAD * (max(times) - min(times)):
             return False
         offsets, self._last = [count - counts[0] for count in counts], {}
         if offsets != self.offsets or not self._evidence:
-            self.offsets, self._evidence, self._since_s = offsets, 0, max(times)
+            self.offsets, self._evidence, self._met, self._since_s = offsets, 0, False, max(times)
         self._evidence += PAUSES // 2 if quiet else 1
-        lasted = now - self._since_s > 2 * self._peer_timeout_s
-        return (quiet and offsets == self._before) or (self._evidence >= PAUSES and lasted)
+        self._met |= met
+        steady = self._evidence >= PAUSES and now - self._since_s > 2 * self._timeout_s
+        if offsets == self._before:
+            return quiet or steady
+        return steady and (self._met or self._newcomer)
 
 
 class Pairer:
     def __init__(self, size: int, peer_timeout_s: float, append: Callable[[Entry], None]) -> None:
         self.pairings: list[Pairing] = []  # not yet sent
         self.waiting: dict[_Call, _Line] = {}  # some ranks have made these, and some have not
+        self.met_s = 0.0  # when the latest operation that all ranks took part in began
         self._size = size
         self._peer_timeout_s = peer_timeout_s
         self._append = append
@@ -135,8 +144,9 @@ class Pairer:
         offers = [queue[0][0] for queue in line.queues]
         offsets = [offer.repeats - offers[0].repeats for offer in offers]
         if offsets != self._offsets_of(call):
-            self._doubt(call, line, now)
+            self._doubt(call, line, now, newcomer=any(not offer.repeats for offer in offers))
             return
+        self.met_s = max(self.met_s, line.oldest_s)
         handles = [queue.popleft()[0].handle for queue in line.queues]
         if None in handles:
             self._fail(handles, codes.PEER_REFUSED)
@@ -149,8 +159,8 @@ class Pairer:
             del self.waiting[call]
             self._conclude_held(line, now)
 
-    def _doubt(self, call: _Call, line: _Line, now: float) -> None:
-        doubt = _Doubt(self._size, self._peer_timeout_s, self._offsets_of(call))
+    def _doubt(self, call: _Call, line: _Line, now: float, newcomer: bool = False) -> None:
+        doubt = _Doubt(self._size, self._peer_timeout_s, self._offsets_of(call), newcomer)
         _remember(self._doubts, call, doubt)
         for rank, queue in enumerate(line.queues):
             if queue:
@@ -169,7 +179,7 @@ class Pairer:
 
     def _still_in_doubt(self, call: _Call, rank: int, offer: Offer, now: float) -> bool:
         doubt = self._doubts[call]
-        if not doubt.ends(now):
+        if not doubt.ends(self.met_s, now):
             doubt.note(rank, offer.repeats, now)
             return True
         del self._doubts[call]

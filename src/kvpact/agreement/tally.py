@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from kvpact import codes
 from kvpact.agreement.messages import (
+    KINDS,
     NO_ID,
     SERIES,
     STAMP_BYTES,
@@ -56,6 +57,7 @@ class _Count:
 
 class Tally:
     def __init__(self, size: int, peer_timeout_s: float) -> None:
+        self.met_s = 0.0  # the first vote on the latest call with an id that all ranks voted on
         self._size = size
         self._peer_timeout_s = peer_timeout_s
         self.open: dict[Operation, _Count] = {}
@@ -81,6 +83,8 @@ class Tally:
             del self.open[vote.operation]
             return Entry(vote.operation, codes.whole(code))
         del self.open[vote.operation]
+        if vote.operation[0] < KINDS:
+            self.met_s = max(self.met_s, count.opened_s)
         votes = list(count.votes.values())
         verdict = combine(votes)
         plan = max(v.plan for v in votes) if codes.any_yes(verdict) else b""
