@@ -8,7 +8,17 @@ from typing import Protocol
 
 from msgspec import Struct, msgpack
 
-from kvpact.chains import MAX_RUN_BLOCKS, PLACES, Cursor, Plan, Tail, candidates, lay_out
+from kvpact.chains import (
+    MAX_RUN_BLOCKS,
+    PLACES,
+    Cursor,
+    Plan,
+    Run,
+    Tail,
+    candidates,
+    homes,
+    lay_out,
+)
 from kvpact.wire.store_messages import Reach
 
 MAX_RUN_BYTES = 2 << 30  # of all ranks: a run is read from one node
@@ -22,7 +32,7 @@ MAX_STRIPES = 128
 STRIPE_BLOCKS = 4
 MIN_STRIPES = 16
 MAX_COPIES = 1024  # that one match asks for
-MAX_ENDS = 4
+MAX_ENDS = 16
 MAX_AVOIDED = 8
 
 
@@ -140,14 +150,23 @@ class Survey:
             len(self._store.owners),
             self._store.unusable_entries(MAX_AVOIDED),
         )
-        if new_runs := lay_out(self._hashes[hits:], tail, self._store.owners, self._store.usable):
-            cursor = Cursor.at(self._hashes[-1], tail.after(new_runs))
-        else:
-            ends = [(s.place, s.before + hits - s.head) for s in found if s.end == hits]
-            cursor = Cursor(self._hashes[-1], ends[:MAX_ENDS], tail)
+        new_runs = lay_out(self._hashes[hits:], tail, self._store.owners, self._store.usable)
+        tail = tail.after(new_runs) if new_runs else tail
+        cursor = Cursor(self._hashes[-1], self._ends(found, hits, new_runs, tail), tail)
         answered = all(s.reach for head, asked in self.heads.items() if head <= hits for s in asked)
         plan = Plan(hits, [run for run in runs + new_runs if run[1]], cursor, answered)
         return Finding(plan, sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES])
+
+    def _ends(self, found: list[Stretch], hits: int, new_runs: list[Run], tail: Tail) -> list[Run]:
+        """The runs that hold the chain's last block, or may once racing writers have stored it."""
+        length = len(self._hashes)
+        ends = [(tail.place, tail.run_blocks - tail.room)] if new_runs else []
+        if new_runs:
+            for head in (length - new_runs[-1][1], hits):
+                places = homes(self._hashes[head], self._store.owners)
+                ends += [(place, length - head) for place in places]
+        ends += [(s.place, s.before + length - s.head) for s in found if s.end == hits]
+        return [end for end in dict.fromkeys(ends) if end[1] <= MAX_RUN_BLOCKS][:MAX_ENDS]
 
     def _tail(self, found: list[Stretch], path: list[tuple[Stretch, int]], hits: int) -> Tail:
         """Where the first block that is missing goes."""
