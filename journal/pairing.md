@@ -25,7 +25,8 @@ Counts go wrong for good after a skip or a restart, so the leader must learn new
 |---|---|
 | Two rounds in a row whose calls lay closer to each other than to the round before (3b04b2b) | Wrong. The chat trace under random faults found it within an hour: reloads of one prompt came 1-5 ms apart, ranks lagged by as much, and calls were paired one apart for 20 s |
 | Only a pause longer than the peer timeout | Sound, but a hot key never pauses |
-| **Eight pauses that agree, each 8 times longer than the spread between ranks, over two peer timeouts** | 20 seeds of such bursts, 3,000 calls each: none askew, and over two thirds paired. A skip costs equal calls about 2 s |
+| Eight pauses that agree, each 8 times longer than the spread between ranks, over two peer timeouts | 20 seeds of such bursts, 3,000 calls each: none askew, and over two thirds paired. A skip costs equal calls about 2 s. Still wrong: an independent check ran one rank a whole period late, and every write was a mix |
+| **That, and all ranks must have met in another operation during one of the pauses** | A late rank cannot. A restarted rank is excused, as it has no count to be late with. A caller that only ever repeats one call now never recovers from a skip, which we prefer to a mix |
 
 We first held only offloads, reasoning that a wrongly paired read still has right bytes. The
 simulation showed that ranks then report different verdicts, which a lock-step scheduler cannot
@@ -33,9 +34,7 @@ survive. It also showed that an offload with an id overtook an earlier one witho
 pair made two ranks order their offloads differently and wait 5 s for each other.
 
 **What no design can close.** Rank 1 skips a call and makes an equal one, while rank 0 still waits in
-the first. Every message is then the same as in a correct run. Likewise, ranks that repeat one call
-with a fixed period, a whole number of periods apart and more than a timeout apart, look level. Labels
-or ids remove both.
+the first. Every message is then the same as in a correct run. Labels or ids remove that.
 
 Pairing costs a round trip. Reads now overlap with it. Offloads cannot: their tag must be new for every
 write, and a scheduler's counts are forgotten after 4,096 other calls.
@@ -52,7 +51,8 @@ The question was when a token is spent.
 |---|---|
 | A name forms | Ranks switch one after another. If a name forms half-way, the first rank's new token is spent and nothing forms again |
 | An operation succeeds | With the store down nothing is spent, so one rank's switch alone makes a name for mixed weights |
-| **Any rank makes a call under the name, even a refused one** | Neither. A call between a restart and the peers' switch uses a name, and all must switch again |
+| Any rank makes a call under the name, even a refused one | Open, switch, offload on every rank, with one rank 50 ms behind: the quick rank spends its token on a name with the slow rank's first, and the replica is stuck |
+| **The same, unless some rank says that it left the name without a call** | None of these. A restarted rank cannot say so, so a call between a restart and the peers' switch still uses a name up |
 
 A switch returns once every peer has its token. Without that, the first call after the last switch
 could fix a name from an outdated list.

@@ -55,6 +55,17 @@ def test_a_private_name_forms_only_when_every_rank_has_switched_or_opened(cluste
     assert len(names | {ranks[0].generation}) == 5
 
 
+def test_a_call_before_a_slower_ranks_switch_does_not_strand_the_replica(cluster):
+    replica = cluster.replica(3, generation=None)
+    for executor in replica.ranks:
+        executor.switch_generation(None)
+        executor.offload(1, [b"key"], [0])
+    next(replica.ids)
+    assert stores(replica)
+    replica.ranks[0].switch_generation(None)
+    assert not stores(replica)
+
+
 def test_a_private_name_outlives_an_executor_process(cluster):
     replica = cluster.replica(2, generation=None)
     assert stores(replica)

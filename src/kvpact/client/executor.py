@@ -307,9 +307,7 @@ class Executor:
                 repeats = self._repeats.count(kind, pairing)
             else:
                 self._last_ids[kind] = op_id
-            if generations.in_use is None and not self._switching:
-                generations.use()
-            name = generations.in_use
+            name = generations.in_use if self._switching else generations.use()
             submission = Submission(calls, KINDS[kind], op_id, keys, slots, name or "")
             pressure = self._pressure() if name else self._pressure() or Pressure.REPLICA_INCOMPLETE
             if pressure is None:

@@ -1,19 +1,21 @@
 """Which weights a rank's blocks belong to.
 
 A private name is a digest of one random token from each rank, drawn when the rank opened or last
-switched. Once any rank has made a call under a name, its tokens are spent and make no other name.
-So the next name forms only after every rank has switched or opened again, and nothing is counted.
+switched. Once any rank has made a call under a name, its tokens are spent and make no other name,
+unless another rank has left it without a call. So the next name forms only after every rank has
+switched or opened again, and nothing is counted.
 """
 
 from collections.abc import Callable
 
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
 from kvpact.identity import ID_BYTES, digest, generation_id
 from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, Channel
 from kvpact.ipc.records import PrivateName, Token
 
 MAX_NAME_CHARS = 1024
+MAX_UNUSED = 16
 
 _decode = msgpack.Decoder(PrivateName).decode
 
@@ -37,43 +39,56 @@ class Generations:
         self._random_bytes = random_bytes
         self._changed = changed
         self._token = Token()
+        # What the executor last offered: as read, decoded, and as a name.
+        self._offer_data, self._offer = b"", PrivateName()
+        self._offered_name: str | None = None
 
     @property
     def name(self) -> str | None:
         """The name that a call would be made under now."""
-        return self.in_use or _private_name(self._offered().tokens)
+        if self._token.own:
+            offered = self._offered()
+            if offered.known or offered.tokens:
+                return self._offered_name
+        return self.in_use
 
     @property
     def announced(self) -> bool:
         """Whether the ranks have told each other all that a private name depends on."""
         return self.in_use is not None or self._offered().known
 
-    def use(self) -> None:
-        """A call is being made, so a private name that has formed stays until the next switch."""
-        tokens = self._offered().tokens
-        if name := _private_name(tokens):
-            self._enter(name, self._token.own, tokens)
+    def use(self) -> str | None:
+        """The same as `name`, for a call that is being made. It spends a private name's tokens."""
+        name = self.name
+        if name and name != self.in_use:
+            self._enter(name, structs.replace(self._token, spent=self._offer.tokens))
+        return name
 
     def switch(self, name: str | None) -> None:
         if name is not None and name == self.in_use:
             return
+        last = self._token
         if self.in_use is not None:
             self.left.add(self.in_use)
+        elif last.own:
+            last = structs.replace(last, unused=(*last.unused, last.own)[-MAX_UNUSED:])
         self._channel.words[GENERATION_PRIVATE] = name is None
         self._channel.words[GENERATION_RETIRED] = 0
-        self._enter(name, b"" if name else self._random_bytes(ID_BYTES), self._token.spent)
+        self._enter(name, structs.replace(last, own=b"" if name else self._random_bytes(ID_BYTES)))
 
-    def _enter(self, name: str | None, own: bytes, spent: tuple[bytes, ...]) -> None:
+    def _enter(self, name: str | None, token: Token) -> None:
         self.in_use, self.id = name, generation_id(name or "")
-        label = (name or "")[:200].encode(errors="replace").decode()
-        self._token = Token(label, own, spent)
-        self._channel.token.put(msgpack.encode(self._token))
+        token.name = (name or "")[:200].encode(errors="replace").decode()
+        self._token = token
+        self._channel.token.put(msgpack.encode(token))
         self._changed()
 
     def _offered(self) -> PrivateName:
         data = self._channel.private_name.get()
-        offered = _decode(data) if data else PrivateName()
-        return offered if offered.own == self._token.own else PrivateName()
+        if data and data != self._offer_data:
+            self._offer_data, self._offer = data, _decode(data)
+            self._offered_name = _private_name(self._offer.tokens)
+        return self._offer if self._offer.own == self._token.own else PrivateName()
 
 
 def _private_name(tokens: tuple[bytes, ...]) -> str | None:

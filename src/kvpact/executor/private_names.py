@@ -61,7 +61,10 @@ class PrivateNames:
                 self._news[r].token if r != self._rank else self.token for r in range(self._size)
             ]
             tokens = tuple(token.own for token in ranks)
-            spent = {t for token in ranks if token.spent != tokens for t in token.spent}
+            # A name that some rank left without a call had no operation, and spends nothing.
+            unused = {own for token in ranks for own in token.unused}
+            used = [token.spent for token in ranks if unused.isdisjoint(token.spent)]
+            spent = {own for other in used if other != tokens for own in other}
             if all(tokens) and spent.isdisjoint(tokens):
                 name.tokens = tokens
         if name != self._published:

@@ -118,6 +118,7 @@ class Token(Struct, array_like=True):
     name: str = ""  # empty until a private name has been used
     own: bytes = b""  # random, and new at each switch to a private generation; else empty
     spent: tuple[bytes, ...] = ()  # every rank's token, in the private name that was last used
+    unused: tuple[bytes, ...] = ()  # earlier ones of its own, with which it made no call
 
 
 class PrivateName(Struct, array_like=True):
