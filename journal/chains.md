@@ -1,0 +1,75 @@
+# Keeping a conversation on few nodes
+
+**Chosen:** runs that start at fork points, with two homes, and copies made by executors.
+
+## The problem
+
+With every block hashed to its own node, one node of 48 away cost three quarters of prefix hits.
+[placement.md](placement.md) had rejected fixed runs, since all chats behind a prompt then start on the
+prompt's node. A rule has to know where a chain leaves what is stored, and only the store knows.
+
+## Racing writers
+
+If writers may fork anywhere, a walk that stops inside one run misses a longer fork that began earlier.
+
+| Option | |
+|---|---|
+| Ask for a head at every block | Every node, for every match: what we were leaving |
+| The parent's node records each fork | A second write for every new run, to a node that may be away |
+| **Forks only at fork points** | The node counts the different next blocks of walks that stop at a block. From the second, the block is a fork point for good. No write is needed, since the walk that is told to fork has just made the mark |
+
+Two shortcuts broke this, and `kvpact check` and the simulation caught both. With both homes out of use
+we took a third place, and with the run's node recovering we began a new run. Either way blocks were
+`stored` where no walk looked. They now fail.
+
+`match(after=)` cannot walk the earlier part again. It asks every run that held the last block or that a
+racer could have chosen, up to 16. A racer that forked inside the earlier part's misses is not found.
+
+## What each part costs
+
+48 nodes, 8 replicas of 2 ranks, a 200-block prompt in a quarter of requests, 20,000 blocks a second
+(`python -m benchmarks.chains balance --workload prompt`). Variants of d6984af, single runs on a machine
+with other work, so counts are sound and times are not.
+
+| | Busiest / mean, bytes | Its requests a second | Extra bytes | Worst node of 16 paused: hits kept |
+|---|---|---|---|---|
+| One home | 15.3 | 110 | 0 | |
+| Two homes | 14.8 | 101 | 0 | 23% |
+| And a shared prefix at both | 7.8 | 75 | 0.1% | |
+| And spread over half of the nodes | 1.61 | 141 | 0.2% | 94% |
+| Spread over all, in pieces of 4 or more | 1.51 | 142 | 0.2% | |
+| **And new runs choose by load at any size** | 1.23 | 144 | under 0.1% | |
+
+- **The walk** is a whole agreement round before the reload. On an idle machine with 8 ranks a match of
+  240 blocks took 6.1 ms, and 5.0 ms once it asked ahead about a prompt that it knew. An offload of one
+  block takes 3.0 ms there, so the 3 ms target would need a walk that costs nothing. With 16-block
+  operations at 4 KiB, a match for each costs a quarter of the rate.
+- **The second home** doubles a walk's questions, which go out together: 3.5 and 3.9 ms a match, within
+  the noise. By itself it saves no hit. It is what lets new chains avoid a dead node.
+- **Copies** are few bytes, but every piece is a request for each reader. Block by block, agents' busiest
+  node took 124 requests a second against 99 with plain keys; with pieces, 81 against 76.
+
+Many replicas racing on one new prompt stay at 2.4-2.8 times the mean. Each prompt is read for 0.3 s and
+never again, so nothing is copied, and 80 of them fall unevenly on 48 nodes.
+
+## Who copies
+
+Nodes of a fixed list do not know each other, and Valkey cannot dial out. So a replica reloads into a
+private buffer and offloads from it, by ordinary agreed operations. A copy has its own key. Hiding copies
+behind one key would have saved the walk its questions, but a copy could then outlive a newer write.
+
+## Run length
+
+Same machine. Hits are for agents with 1,000-block prefixes, 8 nodes paused in turn. The waits are for the
+chat trace with each node capped at 6 MB/s, about a quarter used, so the links set them and not the CPU.
+
+| Blocks a run | Hits kept, mean / worst | Reload p50 / p99, ms | Busiest / mean |
+|---|---|---|---|
+| Plain keys | | 75 / 255 | 1.18 |
+| 32 | 75% / 71% | 49 / 327 | 1.26 |
+| 64 | 87% / 85% | 62 / 347 | 1.36 |
+| 128 | 93% / 91% | 91 / 471 | 1.34 |
+| 256 | 96% / 93% | 140 / 691 | 1.49 |
+
+128 is the shortest that keeps 93%, and costs 1.85 times the p99 of plain keys on capped links. So a run
+has at most 2 GiB, which is 128 blocks of 16 MiB. Smaller blocks take less of a link's time, and get 256.
