@@ -137,14 +137,17 @@ def test_up_serves_a_bench_until_interrupted():
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("store", ["", pytest.param("--etcd", marks=pytest.mark.etcd)])
-def test_replicas_that_span_machines_merge_into_one_history(tmp_path, store):
-    if store and not shutil.which("etcd"):
+@pytest.mark.parametrize(
+    ("store", "rule"),
+    [("--plain-keys", "replaced"), pytest.param("--etcd", "unmatched", marks=pytest.mark.etcd)],
+)
+def test_replicas_that_span_machines_merge_into_one_history(tmp_path, store, rule):
+    if store == "--etcd" and not shutil.which("etcd"):
         pytest.skip("etcd is not on PATH")
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = min(probe.getsockname()[1], 65000)
     common = f"bench {SMALL} --replicas 3 --seconds 3 --rank-machines 127.0.0.[2-3]"
-    start_at = time.time() + (20 if store else 8)
+    start_at = time.time() + (20 if store == "--etcd" else 8)
     common += f" --store-machines 127.0.0.4 --first-port {port} --start-at {start_at} {store}"
     with contextlib.ExitStack() as stack:
         machines = [
@@ -154,7 +157,7 @@ def test_replicas_that_span_machines_merge_into_one_history(tmp_path, store):
         assert [machine.wait(60) for machine in machines] == [0, 0, 0]
     report = json.loads(kvpact("check --json", tmp_path).stdout)
     assert (report["missing_ranks"], report["stored_ratio"], report["clock_skew_ms"]) == (0, 1, 100)
-    assert report["checks"]["unmatched"]["checked"] > 0
+    assert report["checks"][rule]["checked"] > 0
 
 
 @pytest.mark.slow
