@@ -30,7 +30,7 @@ RIVALS = {
 VARIANTS = {
     "kvpact": {"TIERS": eviction.TIERS},
     "no floor": {"FLOOR_SHARE": 0},
-    "no first guess": {"PRIOR_TURNOVERS": 0},
+    "no guess": {"PRIOR_TURNOVERS": 0},
     "rising worth": {"_worths": rivals.rising_worths},
 }
 SPLIT = 10  # the trace's blocks have 512 tokens

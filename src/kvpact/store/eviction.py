@@ -32,8 +32,8 @@ PLANS_PER_TURNOVER = 2
 HALF_LIFE_TURNOVERS = 5
 HALF_LIFE_SEGMENTS = 600
 """Old traffic counts half after both have been written, so a small node still has a fair sample."""
-PRIOR_TURNOVERS = 2.0
-"""The weight of the first guess: the more often a block was seen, the likelier it is to return."""
+PRIOR_TURNOVERS = 1.0
+"""The weight of a standing guess, beside the counts: blocks seen more often return more often."""
 LEAST_WAITING_SHARE = 0.5  # so that a few late returns do not look like a certainty
 GHOST_TURNOVERS = 7
 GHOST_COST_BYTES = 500  # of the node's own memory, and one more for each of its blocks
@@ -80,11 +80,8 @@ class Policy:
         self._ghost_bytes, self.ghost_limit_bytes = 0, ghost_limit_bytes
 
         # Decaying sums of bytes: entering each tier, and wanted again at each age.
-        self._entered = [PRIOR_TURNOVERS * capacity_bytes * (tier > 0) for tier in range(TIERS)]
-        self._reused = [
-            [entered * tier / (tier + 2) / _STEPS] * _STEPS
-            for tier, entered in enumerate(self._entered)
-        ]
+        self._entered = [0.0] * TIERS
+        self._reused = [[0.0] * _STEPS for _ in range(TIERS)]
         self._planned_at = 0
         self._worths = [[0.0] * (_STEPS + 1) for _ in range(TIERS)]
 
@@ -226,7 +223,10 @@ class Policy:
         self._planned_at, self._ranked_step = self._clock, -1
         least = [0.0] * (_STEPS + 1)
         for tier in range(TIERS):
-            worths = _worths(self._entered[tier], self._reused[tier])
+            guessed = PRIOR_TURNOVERS * self._capacity_bytes if tier else 0
+            returns = guessed * tier / (tier + 2) / _STEPS
+            reused = [size + returns for size in self._reused[tier]]
+            worths = _worths(self._entered[tier] + guessed, reused)
             least = self._worths[tier] = list(map(max, worths, least))
 
         half_life = HALF_LIFE_TURNOVERS + HALF_LIFE_SEGMENTS / self.held_segments
