@@ -378,3 +378,11 @@ def test_of_two_offloads_that_wait_for_each_others_verdict_one_gives_up():
     assert high.answers[0] == codes.RIVAL_WRITE and 1 not in low.answers
     index.settle(high.offload.tag, bytes([codes.RIVAL_WRITE, codes.STORED]))
     assert index.claim(low, [1], [BLOCKS[1]], 0.8)[0][0] == codes.HIT
+
+
+def test_nobody_waits_for_a_rival_whose_write_found_no_room():
+    index = Index(GRAIN_BYTES)
+    first, second = (index.begin(Offload(bytes([n]) * 16, b"g" * 16, 2, 1, 1), 0) for n in (1, 2))
+    arrival = index.stage(first, [0, 1], BLOCKS[:2], 0, 0, if_absent=True)
+    assert list(arrival.outcome) == [codes.STAGED, codes.STORE_FULL]
+    assert list(index.claim(second, [0, 1], BLOCKS[:2], 0)[0]) == [codes.RIVAL_WRITE, codes.STAGED]

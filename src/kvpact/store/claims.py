@@ -45,9 +45,10 @@ class Claims:
                 return bytes([codes.STAGED]) * len(blocks), []
         return self._decide_each(staging, positions, blocks, now)
 
-    def release(self, staging: Staging) -> None:
+    def release(self, staging: Staging, blocks: list[bytes]) -> None:
+        """The offload will not write these, so nobody need wait for it."""
         owners = self._owners
-        for block in staging.claimed:
+        for block in blocks:
             if owners.get(block) is staging:
                 del owners[block]
 

@@ -187,6 +187,7 @@ class Index:
                 outcome[at:stop] = bytes([codes.STORE_FULL]) * (stop - at)
                 self._open_positions += len({*batch[0]} - staging.answers.keys())
                 staging.answer(batch[0], codes.STORE_FULL)
+                self._claims.release(staging, batch[1])
             at = outcome.find(codes.STAGED, at)
         return arrival
 
@@ -429,7 +430,7 @@ class Index:
         self._open_positions -= len(staging.answers) + len(staging.writes)
         self.stats.staged_writes -= len(staging.writes)
         self.stats.staged_bytes -= len(staging.writes) * staging.origin.size
-        self._claims.release(staging)
+        self._claims.release(staging, staging.claimed)
         return sorted(staging.distinct_writes(), key=lambda writes: -writes.order)
 
     def _bury(self, tag: bytes) -> None:
