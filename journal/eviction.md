@@ -1,7 +1,8 @@
 # Eviction
 
-**Chosen:** LRU queues by number of sightings, with lifetimes that each node learns
-(`store/eviction.py`).
+**Chosen:** blocks in tiers by number of sightings, evicted by the worth that each node learns for a
+tier and an age (`store/eviction.py`). The first design, learned lifetimes for single blocks, comes
+first here; its figures are from the scripts at aed237f. [The second](#runs-a-floor-and-worth) follows.
 
 ## The problem
 
@@ -89,9 +90,63 @@ The fleet's nodes hold about 39,000 blocks each.
 - **One half-life in turnovers.** At 16, a change from chat to a scan read twice cost 7%; at 8, tiny
   nodes had too few samples. It is now 6 turnovers plus 600 blocks.
 
-## Costs and limits
+## What it cost
 
 On a node of 40,000 blocks, `add` takes 1.5-1.9 µs, `touch` 1.0-1.4 and `evict` 1.9-2.5 (LRU: 0.4-0.5,
 0.1-0.2, 0.3-0.5). A node remembers up to 7 evicted ids for each block held, and never more than 262,144
 beyond one for each; so past about 44,000 blocks it looks less far back. While blocks seen once are not
-paying, a full node may evict one within moments of storing it. What was learned is lost on a restart.
+paying, a full node could evict one within moments of storing it. What was learned is lost on a restart.
+
+## Runs, a floor, and worth
+
+Two things changed. A full node of 1,600 blocks evicted part of 29% of new offloads within 2% of a
+turnover, so a block now stays until a tenth of the capacity has been written after it. And a chain
+lies in runs, so a node sees whole conversations, but few: at 2,000 blocks it holds about eight. The
+target was 1.8 times LRU's hits at 31 s of capacity.
+
+`compare.py` now drives the real index, with each block split in ten. Prefix hits, and their ratio
+to LRU's. The rivals have no floor:
+
+| Policy | 31 s: 2,000 blocks a node | 4,000 | 16,000 | 120 s | 600 s | 31 s, plain keys | Worst ratio, ten other workloads |
+|---|---|---|---|---|---|---|---|
+| LRU | 4.9% | 4.9% | 4.9% | 13.5% | 32.7% | 4.9% | |
+| SIEVE | 1.07 | 1.10 | 1.16 | 0.70 | 0.84 | 1.16 | not run |
+| S3-FIFO | 1.39 | 1.48 | 1.45 | 1.18 | 0.88 | 1.44 | 0.02 |
+| ARC | 1.39 | 1.47 | 1.62 | 1.24 | 0.96 | 1.59 | 0.94 |
+| Second sight | 1.88 | 1.98 | 2.02 | 1.33 | 0.86 | 1.99 | 0.02 |
+| Worth that may rise with age | 1.80 | 1.84 | 1.97 | 1.23 | 1.00 | 1.74 | 0.26 |
+| **Worth** | 1.79 | 1.88 | 1.94 | 1.27 | 1.00 | 1.83 | 0.95 |
+| The same with no floor | 1.82 | 1.95 | 2.03 | 1.30 | 1.00 | 1.91 | not run |
+| The same with no standing guess | 1.73 | 1.81 | 1.92 | 1.30 | 1.01 | 1.78 | not run |
+
+On 48 simulated nodes under shifted copies of the trace it gives 1.76 at 2,000 blocks a node and 1.80
+at 4,000. Four running nodes of 4,005 blocks gave 1.80 (8.81% against 4.89%; one run of `python -m
+benchmarks.chains eviction --nodes 4 --copies 1 --rate 20000 --ranks 1 --slice-bytes 512 --seconds 120
+--warmup 20`). So the target is reached from about 4,000 blocks a node, and missed below. The fleet's
+nodes hold 39,000.
+
+The steps, in hits at 2,000 blocks a node:
+
+| Step | Hits | Why |
+|---|---|---|
+| Learned lifetimes with the floor (76226aa) | 7.7% | A long offload pushed out valuable blocks, since everything else was too new |
+| The write that needs room counts towards the tenth (c27de50) | 8.2% | |
+| Worth in place of lifetimes (6ee753b) | 8.4% | Lifetimes share the room out for the mean load, which a small node seldom has. A ranking is right at any load |
+| A guess that a block seen more often returns more often | 8.7% | Learning took 13 turnovers, and the upper tiers stay sparse for good |
+
+The constants were chosen on the whole trace, on the unit tests' workloads and on one seed of eight
+synthetic ones. The table's last column uses another seed. Two unit tests pass by under 1%: the
+ranking is a little worse than lifetimes were on documents that are popular only while new.
+
+Wrong guesses:
+
+- **More features.** Trained on one half of the trace and judged on the other, the last gap, the
+  chain's length or the size of the turn gained 3-5%. Giving a turn's new blocks the tier of their
+  conversation lost 5%. None was built.
+- **Worth that rises with age** (a Gittins index), so that a chat which has waited outlives one that has
+  just left. It is best in theory and on loops, but nodes then drop different parts of a plain chain.
+- **Evicting a cohort at a time**, lowest tier first. That is LRU only to within a quarter of a turnover,
+  and it cost 31% on a scan read twice. Cohorts of equal worth are now merged by last use.
+- **Shorter runs**, for more samples. Runs of 32 blocks did worse than runs of 125.
+- **A floor counted from the last use.** It needs no state, but when every block has been read lately
+  all are protected, and the new one goes first.
