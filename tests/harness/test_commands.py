@@ -96,6 +96,8 @@ def test_check_fails_on_a_bad_history(story, tmp_path):
         ("--capacity 1MiB", "at least one block"),
         ("--capacity 900GiB --store-nodes 1000", "GiB is available"),
         ("--workload race --mix 1:1", "--mix is for the chat or prompt workload"),
+        ("--prompt-blocks 900", "raise --request-blocks"),
+        ("--valkey v --data-dir d", "--data-dir is for the kvpact nodes"),
         ("--machine a", "needs --rank-machines"),
     ],
 )

@@ -48,6 +48,8 @@ def plan_from(args: argparse.Namespace) -> Plan:
     spread, named = _spread(args), _named_store(args.store)
     plain_keys = args.plain_keys or args.naive_retries or args.if_absent
     options = _words(args.store_options)
+    if args.data_dir and (args.store or args.valkey):
+        raise HarnessError("--data-dir is for the kvpact nodes that the run starts")
     if args.data_dir:
         options += ["--data-dir", str(Path(args.data_dir).expanduser() / "node-{node}")]
     plan = Plan(
@@ -137,7 +139,13 @@ def _built_in(args: argparse.Namespace) -> tuple[Workload, float]:
     if "mix" in shape:
         shape["reload_share"] = _reload_share(shape.pop("mix"))
     shape = (LONG_PROMPT if name == "prompt" else {}) | shape
-    return Chat(args.seed, blocks_per_s, fixed_load=args.naive_retries, **shape), seconds
+    chat = Chat(args.seed, blocks_per_s, fixed_load=args.naive_retries, **shape)
+    if "prompt_blocks" in shape and chat.prompt_share > chat.most_prompt_share:
+        raise HarnessError(
+            f"prompts of {chat.prompt_blocks} blocks fit {chat.most_prompt_share:.1%} of requests, "
+            f"not {chat.prompt_share:.0%}; raise --request-blocks or the reloads of --mix"
+        )
+    return chat, seconds
 
 
 def agents_for(replicas: int, seed: int, blocks_per_s: float, **shape: Any) -> Agents:

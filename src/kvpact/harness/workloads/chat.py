@@ -59,6 +59,11 @@ class Chat(msgspec.Struct, frozen=True, tag=True):
         longest = LONGEST_CHAIN_IN_MEANS * max(self.request_blocks, round(self._mean_blocks()))
         return min(max(longest, 2 * self.prompt_blocks), MAX_KEYS)
 
+    @property
+    def most_prompt_share(self) -> float:
+        """Prompts make up at most half of the reloads."""
+        return self._mean_blocks() * self.reload_share / 2 / self.prompt_blocks
+
     def _mean_blocks(self) -> float:
         """Raised where the mix would leave a turn less than one new block."""
         return max(self.request_blocks, 1 / (1 - self.reload_share))
@@ -79,7 +84,7 @@ class _Turns:
         self.gap_s = mean_blocks / chat.blocks_per_s
         reloaded = mean_blocks * chat.reload_share
         self._new_blocks = max(1.0, mean_blocks - reloaded * (1 + chat.rewrite_share))
-        self._prompt_share = min(chat.prompt_share, reloaded / 2 / chat.prompt_blocks)
+        self._prompt_share = min(chat.prompt_share, chat.most_prompt_share)
         # A chain of earlier turns is p / (1 - p) long on average; choose p to meet the mix.
         earlier_turns = (reloaded - self._prompt_share * chat.prompt_blocks) / self._new_blocks
         self._returning_share = earlier_turns / (1 + earlier_turns)
