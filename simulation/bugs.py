@@ -86,7 +86,11 @@ def restarted_rank_votes():
         with patch.object(own, "_incarnations", [0] * own.size):
             pursue_seal(own, now)
 
-    with _wrap(Member, "_on_other_epoch", rejoin), _wrap(Member, "_pursue_seal", trust_all):
+    with (
+        _wrap(Member, "_on_other_epoch", rejoin),
+        _wrap(Member, "_pursue_seal", trust_all),
+        _disable(Member, "contradicts"),
+    ):
         yield
 
 

@@ -28,6 +28,7 @@ SMALL_RACE = {
 }
 CALM = SMALL_RACE | {"fault_clusters": 0, "keys": 1, "own_keys": 0}
 SEALS = SMALL_RACE | {"faults": ["leave_behind"], "seal_ambushes": 6, "poll_lags_s": (0,)}
+FAR = {"delay_s": 0.02, "skew_s": 0}
 
 
 def under(*faults, **given):
@@ -35,7 +36,7 @@ def under(*faults, **given):
 
 
 CASES = {
-    bugs.report_before_majority: ("one outcome", SEALS),
+    bugs.report_before_majority: ("one outcome", SEALS | FAR | {"faults": ["partition"]}),
     bugs.takeover_drops_accepted: ("one outcome", SEALS),
     bugs.restarted_rank_votes: ("one outcome", SEALS),
     bugs.hit_ignores_write_ids: ("one write", CALM | {"replicas": 3, "skew_s": 0.01}),
@@ -56,7 +57,10 @@ CASES = {
     bugs.ids_repeat_across_epochs: ("one write", {"scenario": stragglers}),
     bugs.private_names_are_counted: ("recovery", under("crash_rank", private_replicas=1)),
     bugs.submit_sleeps: ("no waiting", CALM),
-    bugs.offloads_overtake: ("one write", CALM),
+    bugs.offloads_overtake: (
+        "one write",
+        CALM | FAR | {"switching": 0.15, "keys": 3, "longest_gap_s": 0.1},
+    ),
     bugs.long_offload_expires: ("saved means readable", {"scenario": long, "ranks": 1}),
     bugs.verdict_is_sent_once: ("saved means readable", under("reset_at_verdict")),
     bugs.nobody_republishes: ("saved means readable", under("crash_at_verdict")),

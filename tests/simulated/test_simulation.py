@@ -20,6 +20,7 @@ def counts_of(seeds, **given):
 def test_the_promises_hold_under_faults(ranks, seeds):
     counts = counts_of(range(seeds), scenario=race, ranks=ranks, fault_clusters=2)
     assert all(counts[happened] for happened in ("faults", "stored", "hit"))
+    assert any(happened.startswith(("failed", "miss:")) for happened in counts)
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS)
