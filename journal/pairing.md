@@ -26,7 +26,8 @@ Counts go wrong for good after a skip or a restart, so the leader must learn new
 | Two rounds in a row whose calls lay closer to each other than to the round before (3b04b2b) | Wrong. The chat trace under random faults found it within an hour: reloads of one prompt came 1-5 ms apart, ranks lagged by as much, and calls were paired one apart for 20 s |
 | Only a pause longer than the peer timeout | Sound, but a hot key never pauses |
 | Eight pauses that agree, each 8 times longer than the spread between ranks, over two peer timeouts | 20 seeds of such bursts, 3,000 calls each: none askew, and over two thirds paired. A skip costs equal calls about 2 s. Still wrong: an independent check ran one rank a whole period late, and every write was a mix |
-| **That, and all ranks must have met in another operation during one of the pauses** | A late rank cannot. A restarted rank is excused, as it has no count to be late with. A caller that only ever repeats one call now never recovers from a skip, which we prefer to a mix |
+| That, and all ranks must have met in another operation during one of the pauses | The same check then made only a rank's offloading thread late, and got a mix again |
+| **That for reads. Offloads take new offsets only from a rank that has restarted** | A skip and a steady lag of one call look the same, so one of them has to be served wrongly. A skipped offload's keys now fail until the counts are forgotten, or under a new label |
 
 We first held only offloads, reasoning that a wrongly paired read still has right bytes. The
 simulation showed that ranks then report different verdicts, which a lock-step scheduler cannot

@@ -22,6 +22,7 @@ class Replica:
     def __init__(self, size):
         self.now = 0.0
         self.size = size
+        self.kind = 0  # of calls without an id: offloads, or 1 for reloads
         self.blocked = set()
         self.lost = ()  # kinds of message that never arrive
         self.members = {}
@@ -61,9 +62,9 @@ class Replica:
             self._started[rank, op_id] = (0, op_id)
 
     def call(self, ranks, handle, keys=b"keys", refused=False, heard=True):
-        """An offload without an id. One that is not `heard` never reaches the executor."""
+        """A call without an id. One that is not `heard` never reaches the executor."""
         for rank in ranks:
-            offer = Offer(0, keys, self._repeats[rank, keys])
+            offer = Offer(self.kind, keys, self._repeats[rank, keys])
             self._repeats[rank, keys] += 1
             if heard and refused:
                 self.members[rank].decline(offer)
@@ -315,8 +316,19 @@ def test_repeated_offloads_are_stored_once_a_lagging_rank_has_made_them_all():
     assert replica.wait() == STORED
 
 
-def test_keys_in_doubt_work_again_once_the_ranks_are_in_step_and_others_at_once():
+def test_an_offload_that_a_rank_may_yet_be_late_with_is_never_paired():
     replica = Replica(2)
+    replica.call([0], 1)
+    replica.wait(1.1)
+    for handle in range(2, 20):
+        assert replica.store(handle) == LATE
+        assert replica.store(100 + handle, b"other keys") == STORED
+        replica.wait(1.5)
+
+
+def test_reads_in_doubt_work_again_once_the_ranks_are_level_and_others_at_once():
+    replica = Replica(2)
+    replica.kind = 1
     replica.call([0], 1)
     assert replica.wait(1.1) == ["0: peer_late"]
     assert replica.store(2, b"other keys") == STORED

@@ -22,6 +22,7 @@ from typing import TypeVar
 from kvpact import codes
 from kvpact.agreement.messages import PAIRED_SERIES, Entry, Offer, Operation, Pairing
 
+OFFLOAD = 0  # the kind whose wrong pairing would mix two writes
 PAUSES = 8  # that must agree to end a doubt
 PAUSE_TO_SPREAD = 8
 MAX_REMEMBERED = 1 << 14  # calls whose ranks are, or have been, out of step
@@ -49,16 +50,20 @@ class _Doubt:
 
     The ranks seem level during a pause in these calls that is long beside the time between their
     last ones. That can be chance where calls come in bursts, so many pauses must agree. It is also
-    how a rank looks that is a whole period late. So in one of the pauses all ranks must have met in
-    some other operation, unless a rank is new and had no count to be late with.
+    how a rank looks that is a whole period late. So, unless a rank is new and had no count to be
+    late with, all ranks must have met in some other operation during one of the pauses. Even then
+    a thread that only offloads may be late, so for offloads nothing but equal counts will do.
     """
 
-    def __init__(self, size: int, timeout_s: float, offsets: list[int], newcomer: bool) -> None:
+    def __init__(
+        self, size: int, timeout_s: float, offsets: list[int], newcomer: bool, reads: bool
+    ) -> None:
         self.offsets = offsets  # as the last pause showed them, or as they were before the doubt
         self._size = size
         self._timeout_s = timeout_s
         self._before = offsets
         self._newcomer = newcomer
+        self._reads = reads
         self._last: dict[int, tuple[int, float]] = {}  # since the last pause: count, and when
         self._evidence = 0
         self._met = False  # in a pause that showed these offsets
@@ -85,7 +90,7 @@ class _Doubt:
         steady = self._evidence >= PAUSES and now - self._since_s > 2 * self._timeout_s
         if offsets == self._before:
             return quiet or steady
-        return steady and (self._met or self._newcomer)
+        return steady and (self._newcomer or (self._met and self._reads))
 
 
 class Pairer:
@@ -160,7 +165,13 @@ class Pairer:
             self._conclude_held(line, now)
 
     def _doubt(self, call: _Call, line: _Line, now: float, newcomer: bool = False) -> None:
-        doubt = _Doubt(self._size, self._peer_timeout_s, self._offsets_of(call), newcomer)
+        doubt = _Doubt(
+            self._size,
+            self._peer_timeout_s,
+            self._offsets_of(call),
+            newcomer,
+            reads=call[0] != OFFLOAD,
+        )
         _remember(self._doubts, call, doubt)
         for rank, queue in enumerate(line.queues):
             if queue:
