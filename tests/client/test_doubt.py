@@ -38,6 +38,14 @@ def restart(replica, rank):
     replica.wait_ready()
 
 
+def test_an_earlier_call_without_an_id_works_at_once_after_a_rank_restarts(cluster):
+    replica = cluster.replica(2, peer_timeout_s=0.5)
+    assert agreed([e.offload(None, [b"key"], [0]) for e in replica.ranks]).ok == (True,)
+    time.sleep(1.6)
+    restart(replica, 1)
+    assert agreed([e.offload(None, [b"key"], [0]) for e in replica.ranks]).ok == (True,)
+
+
 def test_a_private_name_forms_only_when_every_rank_has_switched_or_opened(cluster):
     replica = cluster.replica(3, generation=None)
     ranks, names = replica.ranks, set()

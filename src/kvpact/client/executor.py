@@ -38,7 +38,7 @@ from kvpact.client.stats import Stats, read_stats
 from kvpact.client.system import Options, System
 from kvpact.identity import Namespace
 from kvpact.ipc import records
-from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, SHARES, TURNED_AWAY
+from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, RANK_OPENED_NS, SHARES, TURNED_AWAY
 from kvpact.ipc.records import (
     LOOKUP,
     MATCH,
@@ -56,6 +56,7 @@ from kvpact.wire.address import resolve_secret
 
 CLOSE_VERDICTS_S = 2.5
 CLOSE_EXIT_S = 1.0
+ANNOUNCE_S = 0.5
 STARTING_NODES_NS = 5 * 10**9  # after opening, `wait_ready` also waits for nodes that refuse so far
 # Matches hold no slots, so their queue is longer in blocks than the others, and shorter in calls.
 MATCH_BLOCKS_A_BLOCK = 16
@@ -140,7 +141,7 @@ class Executor:
         self._switch_lock = threading.Lock()
         self._switching = False
         self._last_ids: list[int | None] = [None] * len(KINDS)
-        self._repeats = Repeats()
+        self._repeats = Repeats(peer_timeout_s)
         self._last_readiness = Readiness()
         self._patient_until_ns = system.now_ns() + STARTING_NODES_NS
         _open_executors.add(self)
@@ -255,7 +256,8 @@ class Executor:
                 generations.switch(name)
             # Once the last rank's switch has returned, every rank then knows the private name.
             calls.wait(
-                lambda: generations.announced or calls.state() < records.UNHEALTHY, timeout_s
+                lambda: generations.announced or calls.state() < records.UNHEALTHY,
+                min(timeout_s, ANNOUNCE_S),
             )
             with calls.lock:
                 self._switching = False
@@ -292,7 +294,9 @@ class Executor:
         slots, packed = checked_slots(slots, len(keys) if kind <= RELOAD else 0, self.pool.slots)
         pairing = b""  # for a call without an id: what the peers' calls must have in common with it
         if op_id is None:
-            pairing = keys_digest(lengths, joined, runs, checked_label(label))
+            pairing = keys_digest(
+                lengths, joined, runs, checked_label(label) + (placed_under or b"")
+            )
         elif label is not None:
             raise TypeError("label= is for calls whose op_id is None")
         calls, words, generations = self._calls, self._calls.words, self._generations
@@ -304,7 +308,9 @@ class Executor:
             # From here on the call counts, whether it is accepted or refused.
             repeats = 0
             if op_id is None:
-                repeats = self._repeats.count(kind, pairing)
+                repeats = self._repeats.count(
+                    kind, pairing, self._system.now_ns(), words[RANK_OPENED_NS]
+                )
             else:
                 self._last_ids[kind] = op_id
             name = generations.in_use if self._switching else generations.use()

@@ -44,7 +44,9 @@ from kvpact.ipc.channel import (
     APPLIED,
     HEARTBEAT_NS,
     LOAD,
+    RANK_OPENED_NS,
     RETRY_AFTER_US,
+    SCHEDULERS,
     SHARES,
     TURNED_AWAY,
     Channel,
@@ -263,7 +265,10 @@ class Service:
         shards, sizes = [g.shard for g in greetings], [g.slice_bytes for g in greetings]
         self.operations.join(Layout(self.member.rank, shards, sizes))
         self._readiness_due = True
-        self._break_log.joined(self.member.epoch, [greeting.scheduler for greeting in greetings])
+        schedulers = [greeting.scheduler for greeting in greetings]
+        self._break_log.joined(self.member.epoch, schedulers)
+        if (latest := int.from_bytes(digest(*schedulers, size=8))) != self._words[SCHEDULERS]:
+            self._words[RANK_OPENED_NS], self._words[SCHEDULERS] = self._now_ns(), latest
 
     def _on_request(self, handle: int, request: Request) -> None:
         match request:
