@@ -34,7 +34,7 @@ engine could not overlap its copies with them. They now go by the time at which 
 had the lane to itself (d18f441). Equal ones end one after another, a short one still passes a long
 one, and since the time is fixed on arrival, none starves.
 
-A batch is what a lane moves in 0.1 s, from 1 to 16 MiB. What is in flight cannot be overtaken or
+A batch is what a lane moves in 0.1 s, from 1 to 64 MiB. What is in flight cannot be overtaken or
 cancelled, and 32 MiB on a slow link was many seconds of it.
 
 ## The claim's round trip
@@ -49,6 +49,21 @@ one can send its slices with the claim, and the node throws away those that it d
 | **After 32 claims in a row were won** | 1.03 |
 
 The last rule bounds the waste at one offload in 33, whatever the traffic.
+
+What it gains, by `python -m benchmarks.compare run kvpact --seconds 3` on 16 cores of an idle
+machine, at 2982e2c with `OFFER_BYTES` and `BATCH_BYTES` changed. Median and range of six runs:
+
+| Slices, 16 an operation | Variant | Blocks a second |
+|---|---|---|
+| 64 KiB, `--depth 8` | Claim first | 14,810 (14,090-15,710) |
+| | **With the claim** | 15,490 (14,980-17,610) |
+| 2 MiB, `--depth 3` | Claim first, batches of 16 MiB | 1,203 (1,102-1,313) |
+| | **Claim first, batches of 64 MiB** | 1,283 (1,100-1,433) |
+| | With the claim, batches of 64 MiB | 1,230 (1,087-1,410) |
+
+The ranges overlap, but each chosen variant beat the one above it in five of the six rounds. We had
+expected the most from large slices, where every wake-up finds the caches cold, and found nothing.
+So only offloads of up to 1 MiB a rank skip the round trip, and large slices are never sent in vain.
 
 ## Questions behind slices
 

@@ -21,7 +21,7 @@ from kvpact.wire.links import Network
 from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, Reach
 from kvpact.wire.transfer import ZERO_COPY_BYTES
 
-BATCH_BYTES = 16 << 20
+BATCH_BYTES = 64 << 20
 COPIED_BATCH_BYTES = 1 << 20  # a node's loop copies small slices, while its other clients wait
 MAX_BATCH_EXTENTS = 1 << 16
 MAX_BATCHES_IN_FLIGHT = 128  # on a lane
