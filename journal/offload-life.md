@@ -18,7 +18,9 @@ possible too: a later claim passed an earlier plain write, and found the block a
 It needs nothing of the store, so it holds for Valkey and across a change of map. Offloads that
 share no key pay three dictionary operations, each over the whole list of blocks in C. Those that do
 share one take an agreement round each. Ranks that started two of them in opposite orders would
-wait for each other, so after 5 s the later one fails.
+wait for each other, so after 5 s the later one fails. That happened with no fault to placed keys,
+whose calls need no order, when an offload with an id overlapped one without. Placed keys are written
+once, so they now skip this rule, and the node's claims decide between them.
 
 ## Holds
 

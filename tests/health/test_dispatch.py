@@ -261,6 +261,14 @@ def test_an_offload_starts_only_when_all_earlier_ones_of_its_keys_are_decided(se
     assert not undecided
 
 
+def test_offloads_of_placed_keys_do_not_wait_for_each_others_verdicts():
+    """Another rank may have started them in the other order."""
+    rank = Rank(1)
+    both = [rank.start(CLAIM, (0, 1), keys=[b"key"], placed=True) for _ in range(2)]
+    rank.run(0.1)
+    assert all(task in rank.done_s for task in both)
+
+
 def test_an_offload_does_not_wait_for_ever_for_an_earlier_ones_verdict():
     rank = Rank(1)
     first, second = (rank.start(PUT, (0, 1), keys=[b"key"]) for _ in range(2))

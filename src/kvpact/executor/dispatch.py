@@ -139,7 +139,7 @@ class Dispatcher:
         task.started_s = self._loop.now
         unrouted = Batch(task, "", step, ())  # stands for the task's batches until it has them
         task.batches[unrouted] = None
-        if task.offload:
+        if task.offload and not task.placed:
             self._order.enter(task, partial(self._route, unrouted))
         else:
             self._route(unrouted)

@@ -4,6 +4,8 @@ A node orders the writes of a block by when they become complete, and decides a 
 first rank asks. Neither follows the order of submission, since ranks and links run at their own
 pace. So an offload that shares a block with an earlier one starts only once that one has its
 verdict. By then the earlier write is complete or can never be published.
+
+Placed keys need no order, since they are written once, and so their offloads do not come here.
 """
 
 from collections import deque
