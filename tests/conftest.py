@@ -1,5 +1,12 @@
+import signal
+
 import pytest
 from cluster import Cluster
+
+
+def pytest_configure():
+    # A shell's background job ignores Ctrl-C, and the commands that tests interrupt would too.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture

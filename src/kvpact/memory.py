@@ -50,11 +50,11 @@ class Region:
         fd = memfd_create(name)
         os.ftruncate(fd, size)
         region = cls(fd)
-        region._use_huge_pages()
+        region.use_huge_pages()
         os.posix_fallocate(fd, 0, size)
         return region
 
-    def _use_huge_pages(self) -> None:
+    def use_huge_pages(self) -> None:
         size = len(self.view) // HUGE_PAGE_BYTES * HUGE_PAGE_BYTES
         for offset in range(0, size, HUGE_PAGE_BYTES):
             self.view[offset] = 0  # the kernel collapses only ranges that have a page

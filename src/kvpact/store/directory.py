@@ -157,7 +157,7 @@ class DataDirectory(ExitStack):
         try:
             self._replace(RETIRED, b"".join(self._retired).ljust(RETIRED_BYTES, b"\0"))
             self._remove_data()  # new files, since a hard-linked copy may share the old ones
-            self._use_huge_pages()
+            self.use_huge_pages()
             self._allocate()
             boot_id, self.server = BOOT_ID.read_text().strip(), os.urandom(ID_BYTES)
             header = Header(
@@ -256,7 +256,7 @@ class DataDirectory(ExitStack):
                 if min(status.st_size, status.st_blocks * 512) < size:
                     os.posix_fallocate(file.fileno(), 0, size)
 
-    def _use_huge_pages(self) -> None:
+    def use_huge_pages(self) -> None:
         """For new blocks on a tmpfs. With small pages, a node takes 0.1 s a GiB just to exit."""
         with open(self._open(BLOCKS, os.O_CREAT), "r+b", buffering=0) as file:
             file.truncate(self._capacity_bytes)
@@ -264,7 +264,7 @@ class DataDirectory(ExitStack):
             for offset in range(0, self._capacity_bytes, HUGE_PAGE_BYTES):
                 os.pwrite(file.fileno(), b"\0", offset)
         region = Region(self._open(BLOCKS))
-        region._use_huge_pages()
+        region.use_huge_pages()
         region.close()
 
     def _remove_data(self) -> None:
