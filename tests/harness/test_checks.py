@@ -412,6 +412,16 @@ def test_a_fault_that_moves_no_range_excuses_no_miss(story, faults):
     assert story.broken() == {"unreadable"}
 
 
+@pytest.mark.parametrize(("sampled", "expected"), [(True, {"node_unused"}), (False, set())])
+def test_a_node_that_never_answers_again_is_told_from_one_never_sampled(story, sampled, expected):
+    story.fault("1 kill node:0 for=1")
+    if sampled:
+        story.node(0.5)
+    for s in range(14):
+        story.offload(s + 0.5, range(s * 200, s * 200 + 200))
+    assert story.broken() == expected
+
+
 @pytest.mark.parametrize(("load", "expected"), [(1, set()), (0, {"node_unused"}), (1.6, {"storm"})])
 def test_the_load_on_a_recovering_node(story, load, expected):
     story.fault("1 pause node:0 for=1")

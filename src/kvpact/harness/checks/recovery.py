@@ -81,6 +81,8 @@ def _check_nodes_recover(
         sick = during(faults, healed_s - RECOVERY_LIMIT_S, healed_s)
         for node in sorted({fault.index for fault in sick if fault.target == "node"}):
             rows = history.nodes[history.nodes["node"] == node]
+            if not len(rows):  # nobody sampled it, or its machine's history was lost
+                continue
             rows = rows[(rows["at_us"] >= healed_s * 1e6) & (rows["at_us"] <= until_s * 1e6)]
             _check_node_load(history, node, rows, offloads, lump, moves, findings)
             share = _share_of_blocks(history, offloads, healed_s, until_s, set())
