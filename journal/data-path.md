@@ -1,6 +1,7 @@
 # The data path: a native byte pump under a Python protocol
 
-The baseline for all measurements is the tag `baseline`, commit 18f3856.
+The baseline is commit 18f3856. The first sections led to 0.1.0 (aed237f), and those from
+[Checksums in the pump](#checksums-in-the-pump) on to 0.2.0.
 
 ## The problem
 
@@ -27,8 +28,8 @@ On the quiet machine, 63b5319 gave 886 (808-904) and f6ed168, with the pump and 
 them. They cut the system calls, but not the hand-offs of the GIL. The pump also takes over a
 socket's queue, so a finished send wakes nobody. The price is a C compiler at install time.
 
-Checksums stay in Python: the pump calls back once a batch. Hashing in C would have meant carrying
-a copy of xxHash, or relying on symbols that its Python package happens to export.
+Checksums stayed in Python at first, and the pump called back once a batch. Hashing in C meant
+carrying a copy of xxHash, which we later did.
 
 ## A node as threads or as shard processes
 
@@ -89,3 +90,69 @@ blocks costs each rank about twelve frames, and a frame costs about 30 µs whate
 Structs that the collector ignores, and gathering slices in C, moved 64 KiB from 11,900 to 13,200
 and 4 KiB from 32,700 to 33,500. Valkey's server is C, and its client has no second process and no
 agreement. Closing the gap would take the node's index and the framing in C, which we ruled out.
+
+## Checksums in the pump
+
+0.1.0 ran at 73% of bare sockets at 2 MiB, and the aim was 90%. `perf`, in milliseconds of CPU for
+each GB, *busy*:
+
+| | Copy | Hash | Interpreter | Rest of the kernel | All |
+|---|---|---|---|---|---|
+| 0.1.0's pump, plain keys | 125 | 75 | 85 | 245 | 534 |
+| Bare sockets, in turn with it | 126 | 50 | 18 | 216 | 414 |
+| This pump, with a match for each operation | 99 | 48 | 99 | 205 | 451 |
+| Bare sockets, in turn with it | 125 | 48 | 18 | 180 | 371 |
+
+A batch of 16 MiB was hashed whole, before its first byte left or after its last had come, so every
+byte came from memory twice. Now the pump hashes 128 KiB just before it sends them, or just after
+it has received them (549ee69). A sender then has its sums only at the end, so in that one case
+they follow the slices; a node knows its sums, and still sends them first. xxHash is vendored with
+its own choice of vector width, because stored sums are XXH3-64 and a wheel must run on any x86.
+
+**A byte now costs what it costs bare sockets. All that is left of the gap is the interpreter.**
+
+Settings of the new pump, on the quiet machine, medians of three runs of 1.5 s that differ by about
+8% (`experiments/data-path/pump-settings.patch`, on 88be419). Bare sockets gave 1,901.
+
+| 2 MiB | Blocks/s | |
+|---|---|---|
+| As it was | 1,359 | 1,381 with plain keys and no match |
+| Workers as `SCHED_BATCH` threads | 1,437 | Kept for offloads. A woken worker used to preempt the loop in mid-turn: 28% of a node's samples were in that one call |
+| The loops too | 1,428 | |
+| `SO_RCVLOWAT` of 256 KiB; `TCP_NOTSENT_LOWAT` | 1,408; 1,359 | Inside the noise |
+| Chunks of 512 KiB | 1,309 | |
+| Socket buffers of 256 KiB | 1,289 | We expected the copy to find the hashed bytes in the cache |
+| `vmsplice` for `sendfile` | 1,275 | We expected huge pages to make it cheaper than the page cache |
+
+## A slice in 160 spans
+
+A 70B model's rank keeps a slice as 160 pieces of about 3 KiB. Python used to list every piece and
+hash the slice from a gathered copy. The pump now takes the pool's spans and the slots, works the
+pieces out itself, and joins neighbours.
+
+We then took the copy into the socket for the remaining cost, since pieces that short are not worth
+a `sendfile` each, and built a path that lends them all at once through `vmsplice`. It gave 3,187
+blocks a second against 3,234. The profile named the hash instead: 106 ms/GB against 52 for whole
+slices, because the processor prefetches only within a page and each piece began with a wait for
+memory. Asking for the next piece while this one is hashed:
+
+| Hashing alone, ms/GB, *busy* | No prefetch | Its first 512 B | All of it, into L1 | **All of it, into L2** |
+|---|---|---|---|---|
+| Pieces of 3,280 B | 105 | 119 | 82 | **60** |
+
+## What the interpreter costs
+
+At 2 MiB one rank's share of one operation, its match included, took about 3 ms of Python: 8 turns
+of the executor's loop, 10 frames and 1,400 calls, and at the node 4 turns and 490 calls. No
+function had more than 4%. The copies empty the caches between two turns, so a turn costs some
+250 µs whatever it does. That is why deep queues help (turns merge), why long operations come much
+closer to bare sockets than short ones, and why a round trip saved is worth more than any line.
+
+| Tried | Result |
+|---|---|
+| Python's heap on huge pages, in case the misses were the TLB's | 79-99 ms/GB against 82-98. Nothing |
+| No workers under 4 MiB, at 64 KiB slices | 4% less CPU a byte, but cores stood idle: 17,700 against 18,400 |
+| No workers at all, at 160 spans | 1,950 against 3,190 |
+| Plain frames sent by one `send`, with no transfer object (78341b6) | Kept; not measured by itself |
+| Long payloads of small slices sent straight from their memory (13f5f11) | Kept. Gathering and joining them, into fresh pages, had been 45% of a node's samples at 128 blocks of 4 KiB |
+| Framing and the loop in C | Not built. They are about a fifth of the interpreter's time, so at most 4% at 2 MiB and 15% at 4 KiB, where the gap to Valkey is over 2x |

@@ -94,6 +94,41 @@ With leases of 1 s it hit as little as 78% on the faster VM, where the store tur
 than a lease; with 300 ms it hits 100%. The 0.3.13 wheel without CUDA still links `libcudart`, and
 post1 does not.
 
+## With chains
+
+kvpact now keeps a chain on one node, so the peers may too. `--grouping` chooses their server by the
+chain, by the chain and the rank, or by the key as before; Mooncake is told a preferred segment.
+Single runs of 1.5 s, in turn on one quiet VM:
+
+| | By chain | **By chain and rank** | By key |
+|---|---|---|---|
+| Valkey, 2 MiB | 467, with 9 cores idle | 637 | 584 |
+| Mooncake, 2 MiB | 533 | 601 | 593 |
+| Valkey, 64 KiB, one replica | | 20,800 | 19,900 |
+| Valkey, 4 KiB | 121,300 | 120,700 | 74,300 |
+
+Exactly our grouping would have flattered us: a Valkey server has one thread, and all eight ranks
+would queue for it. Grouping raised the bar at 4 KiB by 60%, and a depth of 48 by 16% more.
+
+With 160 spans Valkey's client hands the pieces to `sendmsg` and reads into them (2,300), or copies
+them through a buffer with numpy (1,500-1,900). Mooncake always uses the buffer (1,560); its calls
+for several buffers were not tried. Every system's pool has huge pages.
+
+kvpact pays for a match before **every** offload and every reload, while the peers are never asked
+what they hold. An engine pays less than that, since one match serves both. Deeper queues suit it:
+
+| Slice | Depth and blocks/s |
+|---|---|
+| 2 MiB | 2: 1,095. 3: 1,229. **8**, with 16 GiB: 1,457 |
+| 160 spans | 4: 2,770. 12: 2,870. **24, one replica**: 3,210 |
+| 64 KiB | 16: 18,300. **48**: 22,200 |
+| 4 KiB | 32: 38,400. **128**, four nodes: 51,600 |
+
+Those depths buy the rate with waits of 100 ms and more, so latency is measured apart, at a fixed
+rate. A chain of 2 MiB slices is 256 MiB, an eighth of a node of the old 8 GiB store, and up to 5%
+of reloads missed there; the row now has 16 GiB for every system. On this VM bare sockets were
+faster without the small chunks (1,757 against 1,577), so both shapes run and the faster is the limit.
+
 ## Repeating it
 
 ```sh
@@ -102,4 +137,4 @@ vendor/peers/venv/bin/python -m benchmarks.compare suite throughput --out result
 vendor/peers/venv/bin/python -m benchmarks.compare chart results.jsonl chart.svg
 ```
 
-The suite's other parts are `waits`, `node` and `variants`. The peers need `unshare` and `ip`.
+The suite's other parts are `long-operations`, `waits`, `node` and `variants`. The peers need `unshare` and `ip`.
