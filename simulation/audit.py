@@ -218,11 +218,16 @@ class Audit:
 
 def orphaned(offload):
     """Whether the write may be whole on its node, while no executor that had its verdict lived."""
-    return offload.may_be_whole and not any(
-        call.executor.survived and call.completion and not call.completion.undecided
+    witnesses = [
+        bool(call.executor.survived and call.completion and not call.completion.undecided)
         for call in offload.calls.values()
         if call.accepted
+    ]
+    # A rank that shares its shard may fail a call before it has learned the name of the write.
+    unaware = offload.replica.world.setup.ranks_a_shard > 1 and not (
+        offload.first and any(offload.first.ok)
     )
+    return offload.may_be_whole and not (all(witnesses) if unaware else any(witnesses))
 
 
 def _stored_prefix(operation):

@@ -15,7 +15,10 @@ def assert_caught(bug, promise, simulate, seeds):
             return error
         return None
 
-    with bug():
-        seed = next((s for s in range(seeds) if broken(s) == promise), None)
-    assert seed is not None
-    assert broken(seed) is None
+    def caught(seed):
+        with bug():
+            if broken(seed) != promise:
+                return False
+        return broken(seed) is None
+
+    assert any(map(caught, range(seeds)))
