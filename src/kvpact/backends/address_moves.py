@@ -5,13 +5,15 @@ A fixed list has no arbiter, so the executors that met B are the witnesses. Each
 in memory that outlives its process, and tells the next two nodes of the list. Before it uses a new
 link it consults its notes and those two nodes. If another server has answered at the address, it
 says how long ago, and the node drops what it got before then. A restart loses nothing this way:
-the earlier server last answered before the later one began.
+the earlier server last answered before the later one began. For that, an answer is dated by when
+its request was sent, since a paused executor may read it long after its server has gone.
 """
 
 import struct
 from collections.abc import Sequence
 
 NEIGHBOURS = 2
+FRESH_S = 0.05  # no node restarts this fast, so a greeting within this of the dial is current
 NEIGHBOUR_WAIT_S = 0.25  # then work goes ahead, and a late answer is still acted on
 
 _NOTE = struct.Struct("8sd8sd")  # the last two servers, the latest first, and when each answered
@@ -32,7 +34,7 @@ class Notes:
         return [nodes[(index + step) % len(nodes)] for step in steps]
 
     def met(self, node: str, server: bytes, clock_s: float) -> float | None:
-        """Note that the server answers. Returns how long ago another one last did."""
+        """Note that the server answered then. Returns when another one last did."""
         offset = self._indexes[node] * _NOTE.size
         if offset + _NOTE.size > len(self._memory):  # past 2,048 nodes, only neighbours remember
             return None
@@ -40,4 +42,4 @@ class Notes:
         if latest != server[:8]:
             other, other_s = latest, latest_s
         _NOTE.pack_into(self._memory, offset, server, clock_s, other, other_s)
-        return None if other == _NOBODY else max(0.0, clock_s - float(other_s))
+        return None if other == _NOBODY else float(other_s)

@@ -1,17 +1,17 @@
 """kvpact's own store nodes as a backend."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 
-from kvpact.backends.address_moves import NEIGHBOUR_WAIT_S, Notes
+from kvpact.backends.address_moves import FRESH_S, NEIGHBOUR_WAIT_S, Notes
 from kvpact.backends.base import OFFER, PUT, Batch, Context, Task
 from kvpact.backends.native_link import NodeLink
 from kvpact.backends.placement import FixedList, Placement
 from kvpact.wire.links import Refusal
-from kvpact.wire.store_messages import Seen, Sightings
+from kvpact.wire.store_messages import Sightings
 
 SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
 VISIT_S = 2.0
-SEEN_ID = 1  # the answer names the address, and one that comes unasked has the id 0
 
 
 class NativeBackend:
@@ -27,6 +27,7 @@ class NativeBackend:
             Notes(placement.nodes, context.notes) if isinstance(placement, FixedList) else None
         )
         self._asking: dict[str, tuple[float, list[NodeLink]]] = {}  # until when, and whom
+        self._confirming: set[str] = set()  # the nodes whose greeting came late
         self._visits: dict[NodeLink, float] = {}  # to neighbours that are not in use; until when
 
     @property
@@ -67,9 +68,15 @@ class NativeBackend:
 
     def settle(self, node: str, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         link = self._links[node][0]
-        link.settle(task, verdict, done)
         if self._notes and link.greeting:
-            self._notes.met(node, link.greeting.server, self._context.network.clock())
+            notes, server, sent_s = self._notes, link.greeting.server, self._context.network.clock()
+
+            def acknowledged() -> None:
+                notes.met(node, server, sent_s)
+                done()
+
+            return link.settle(task, verdict, acknowledged)
+        link.settle(task, verdict, done)
 
     def hold(self, node: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         self._links[node][0].hold(tasks, done)
@@ -82,11 +89,13 @@ class NativeBackend:
 
     def cut(self, batch: Batch) -> list[Batch]:
         self._asking.pop(batch.node, None)
+        self._confirming.discard(batch.node)
         return self._link_of(batch).close()
 
     def reset(self, node: str) -> None:
         self._probed.discard(node)
         self._asking.pop(node, None)
+        self._confirming.discard(node)
         for link in self._links.pop(node, ()):
             link.close()
 
@@ -111,14 +120,20 @@ class NativeBackend:
         if any(each.greeting != greeting for each in links):
             cause = "several servers answer at this address; give each its own"
             return self._context.listener.failed(link.node, cause, final=False)
-        if self._notes:
-            self._look_for_moves(self._notes, link.node, greeting.server)
-        self.link_pinged(link)
+        if self._notes is None:
+            return self.link_pinged(link)
+        now_s = self._context.network.clock()
+        look = partial(self._look_for_moves, self._notes, link, greeting.server, now_s)
+        if now_s - link.dialled_s < FRESH_S:
+            return look()
+        # The greeting may have waited in a buffer, and its server may be gone by now.
+        self._confirming.add(link.node)
+        link.confirm(look)
 
     def link_pinged(self, link: NodeLink) -> None:
         """An answer on either link proves that the node is alive."""
         node = link.node
-        waits = node in self._probed and node not in self._asking
+        waits = node in self._probed and node not in self._asking and node not in self._confirming
         if waits and all(each.greeting for each in self._links[node]):
             self._probed.remove(node)
             self._context.listener.answered(node)
@@ -151,16 +166,19 @@ class NativeBackend:
 
     # Moves of an address, which `address_moves` explains.
 
-    def _look_for_moves(self, notes: Notes, node: str, server: bytes) -> None:
-        network = self._context.network
-        if (age_s := notes.met(node, server, network.clock())) is not None:
+    def _look_for_moves(self, notes: Notes, own: NodeLink, server: bytes, met_s: float) -> None:
+        network, node = self._context.network, own.node
+        self._confirming.discard(node)
+        now_s = network.clock()
+        if (other_s := notes.met(node, server, met_s)) is not None:
             for link in self._links[node]:
-                link.displace(age_s)
+                link.displace(max(0.0, now_s - other_s))
         asked = [self._reach(neighbour) for neighbour in notes.neighbours(node)]
         for link in asked:
-            link.tell(Seen(SEEN_ID, node, server))
+            link.report_server(node, server, met_s)
         if asked:
             self._asking[node] = (network.loop.now + NEIGHBOUR_WAIT_S, asked)
+        self.link_pinged(own)
 
     def _reach(self, neighbour: str) -> NodeLink:
         if (links := self._links.get(neighbour)) and links[0].dialled:

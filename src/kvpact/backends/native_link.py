@@ -41,6 +41,7 @@ from kvpact.wire.store_messages import (
     Reach,
     Release,
     Request,
+    Seen,
     Settle,
     Sightings,
     Walk,
@@ -50,6 +51,7 @@ from kvpact.wire.store_messages import (
 from kvpact.wire.transfer import DISCARD, ZERO_COPY_BYTES, Payload
 
 PING_ID = 0
+SEEN_ID = 1  # the answer names the address, and one that comes unasked has the id 0
 SECOND_DIAL_S = 0.1  # TCP itself waits a whole second before it repeats a lost first packet
 
 _encode = msgpack.Encoder().encode
@@ -74,11 +76,12 @@ class NodeLink:
         self._listener = context.listener
         self._slice_bytes = context.slots.slice_bytes
         self._owner = owner
+        self.dialled_s = 0.0  # on the network's clock, which runs through pauses
         self._ids = count(PING_ID + 1)
 
         # `close` clears all of these.
         self.greeting: NodeGreeting | None = None  # while it is open
-        self._unsent: list[Request] = []  # until it is
+        self._reports: list[tuple[str, bytes, float]] = []  # for `report_server`, until it is
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
         self._identity: Identify | None = None  # the last one sent
@@ -103,10 +106,11 @@ class NodeLink:
     def probe(self, greeting: bytes) -> None:
         attempts, network = self._attempts, self._network
         if self._link:
-            self.tell(Ping(PING_ID))
+            self._tell(Ping(PING_ID))
         elif not attempts or (
             len(attempts) == 1 and network.loop.now - attempts[0].started_s > SECOND_DIAL_S
         ):
+            self.dialled_s = self.dialled_s if attempts else network.clock()
             opened = partial(self._opened, len(attempts))
             attempts.append(network.dial(self.node, PURPOSE, greeting, opened, self._failed))
 
@@ -115,7 +119,7 @@ class NodeLink:
         attempts, lost = self._attempts, list(self._batches.values())
         self._attempts, self._link, self._identity, self._receiving = [], None, None, None
         self._batches, self._callbacks, self._put_ends = {}, {}, {}
-        self._abandoned, self.greeting, self._unsent = set(), None, []
+        self._abandoned, self.greeting, self._reports = set(), None, []
         self._taken_bytes = 0
         for attempt in attempts:
             attempt.abandon()
@@ -142,16 +146,16 @@ class NodeLink:
         self._batches[request_id] = batch
         if task.identity is not self._identity and task.identity:
             self._identity = task.identity
-            self.tell(task.identity)
+            self._tell(task.identity)
         blocks, version = list(pick(task.blocks, positions)), task.map_version
         if step is GET:
-            self.tell(Get(request_id, version, task.part, blocks, task.patient, task.counts))
+            self._tell(Get(request_id, version, task.part, blocks, task.patient, task.counts))
         elif step is WALK:
-            self.tell(Walk(request_id, version, blocks))
+            self._tell(Walk(request_id, version, blocks))
         elif task.offload is None:
-            self.tell(Get(request_id, version, None, blocks, task.patient))
+            self._tell(Get(request_id, version, None, blocks, task.patient))
         elif step is CLAIM:
-            self.tell(Claim(request_id, version, task.offload, list(positions), blocks))
+            self._tell(Claim(request_id, version, task.offload, list(positions), blocks))
         else:
             assert self._link and task.pool
             stamps = list(map(first_stamp(task.offload.tag).__add__, positions))
@@ -162,7 +166,7 @@ class NodeLink:
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         assert task.offload
-        self.tell(Settle(task.offload.tag, verdict, self._expect(lambda _: done())))
+        self._tell(Settle(task.offload.tag, verdict, self._expect(lambda _: done())))
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         tags, held = [task.offload.tag for task in tasks if task.offload], list[bool]()
@@ -176,22 +180,30 @@ class NodeLink:
 
         for start in range(0, len(tags), MAX_HOLD_TAGS):
             some = tags[start : start + MAX_HOLD_TAGS]
-            self.tell(Hold(self._expect(partial(answered, len(some))), some))
+            self._tell(Hold(self._expect(partial(answered, len(some))), some))
+
+    def confirm(self, done: Callable[[], None]) -> None:
+        self._tell(Ping(self._expect(lambda _: done())))
+
+    def report_server(self, address: str, server: bytes, met_s: float) -> None:
+        """Tell this node who answered at its neighbour's address."""
+        if self._link:
+            self._tell(Seen(SEEN_ID, address, server, self._network.clock() - met_s))
+        else:
+            self._reports.append((address, server, met_s))
 
     def displace(self, age_s: float) -> None:
         """The node acts on this before any later request of this link."""
-        self.tell(Displaced(self._expect(lambda _: None), age_s))
+        self._tell(Displaced(self._expect(lambda _: None), age_s))
 
     def _expect(self, callback: Callable[[Answer], None]) -> int:
         request_id = next(self._ids)
         self._callbacks[request_id] = callback
         return request_id
 
-    def tell(self, request: Request) -> None:
-        if self._link:
-            self._link.send(_encode(request))
-        else:
-            self._unsent.append(request)
+    def _tell(self, request: Request) -> None:
+        assert self._link
+        self._link.send(_encode(request))
 
     # What the link reports.
 
@@ -235,8 +247,8 @@ class NodeLink:
         for attempt in self._attempts:
             attempt.abandon()
         self._attempts, self._link = [winner], link
-        while self._unsent:
-            self.tell(self._unsent.pop(0))
+        while self._reports:
+            self.report_server(*self._reports.pop(0))
         self._owner.link_opened(self)
 
     def _failed(self, refusal: Refusal) -> None:
@@ -286,7 +298,7 @@ class NodeLink:
             for n, index in enumerate(hits):
                 if sums[n] != expected[n]:
                     marked[index] = codes.CHECKSUM
-                    self.tell(Drop(task.blocks[positions[n]], stamps[n]))
+                    self._tell(Drop(task.blocks[positions[n]], stamps[n]))
             answer.codes = bytes(marked)
         self._end(answer, whole)
 
@@ -294,7 +306,7 @@ class NodeLink:
         if whole:
             self._receiving = None
             if self._slice_bytes >= ZERO_COPY_BYTES:
-                self.tell(Release(answer.id))
+                self._tell(Release(answer.id))
             self._finish(answer)
 
 
