@@ -305,7 +305,9 @@ class Operations:
         if task.offload and verdict.codes[0] != codes.UNDECIDED:
             publisher = (verdict.index or 0) % self._member.size
             # Every rank aborts for itself, since the others may never have seen the operation.
-            if publisher == self._member.rank or not codes.any_yes(verdict.codes):
+            # And once the epoch is ending, the publisher may be gone.
+            alone = self._member.phase is not Phase.RUNNING or not codes.any_yes(verdict.codes)
+            if alone or publisher == self._member.rank:
                 self._dispatcher.settle(task, verdict.codes)
             else:
                 self._stored.append((self._loop.now, task, verdict.codes))
