@@ -20,6 +20,8 @@ import threading
 from contextlib import ExitStack
 from pathlib import Path
 
+from kvpact.harness.cluster import LocalStore
+
 NEAR, FAR = "10.77.0.1", "10.77.0.2"
 DEVICE = "lossy"
 FIRST_PORT = 7400
@@ -57,14 +59,10 @@ def main():
     os.environ["KVPACT_SECRET"] = secrets.token_hex()
     ports = range(FIRST_PORT, FIRST_PORT + args.store_nodes)
     with ExitStack() as stack:
+        nodes = stack.enter_context(LocalStore())
         for port in ports:
-            flags = ["--listen", f"{NEAR}:{port}", "--capacity", "1GiB", "--exit-with-parent"]
-            flags += ["--advertise", f"{FAR}:{port}"]
-            node = subprocess.Popen([*KVPACT, "store", *flags], stdout=subprocess.PIPE)
-            stack.enter_context(node)
-            stack.callback(node.kill)
-            if not node.stdout.readline():
-                sys.exit("a node did not start")
+            nodes.add_node("1GiB", "--advertise", f"{FAR}:{port}", address=f"{NEAR}:{port}")
+        nodes.start()
         log = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "log"
         store = ",".join(f"{FAR}:{port}" for port in ports)
         subprocess.run([*KVPACT, "bench", "--store", store, "--log", log, *bench_flags])

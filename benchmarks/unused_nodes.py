@@ -7,8 +7,6 @@ import argparse
 import asyncio
 import resource
 import statistics
-import subprocess
-import sys
 import threading
 import time
 from contextlib import suppress
@@ -16,8 +14,9 @@ from contextlib import suppress
 import psutil
 
 from kvpact import Executor, HostPool, Namespace
+from kvpact.harness.cluster import local_store
 
-SETTLE_S = 30  # longer than an unused link stays open
+SETTLE_S = 30  # longer than a link that was only greeted stays open
 IDLE_S = 10
 LOOKUPS = 8
 
@@ -58,13 +57,15 @@ def main():
     parser.add_argument("--store-nodes", type=int, nargs="+", default=[8, 48, 1000])
     args = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
-    command = [sys.executable, "-m", "kvpact", "store", "--listen", "127.0.0.1:0"]
-    node = subprocess.Popen([*command, "--exit-with-parent"], stdout=subprocess.PIPE, text=True)
-    addresses = start_relay(node.stdout.readline().split()[-1], max(args.store_nodes))
+    with local_store() as store:
+        measure(start_relay(store.nodes[0].address, max(args.store_nodes)), args.store_nodes)
+
+
+def measure(addresses, counts):
     options = {"rank": 0, "exchange": lambda own: [own], "namespace": Namespace("idle", "uint8")}
     executors = {
         count: Executor(HostPool(1, 2 << 20), store=addresses[:count], generation="g", **options)
-        for count in args.store_nodes
+        for count in counts
     }
     processes = {}
     for count, executor in executors.items():

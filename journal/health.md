@@ -58,7 +58,7 @@ One timeout had stood for four different things. `executor/watch.py` tells them 
 | Busy | Bytes move, or a ping is answered | Nothing |
 | Silent | Nothing at all comes for 0.5 to 1.5 s | Its links are reset. Two such failures make it sick |
 | Stalled | It answers, but one lane has not moved for 1 to 1.5 s | That link alone is closed. No blame |
-| Slow | A lane lags for 0.4 s at under a tenth of its peers' speed | Sick, after more reports in a row than there are ranks |
+| Slow | A lane lags for 0.4 s at under a tenth of the other nodes' speed | Sick, after more reports in a row than there are ranks |
 
 The timeout is eight times the longest recent delay that proved harmless: a late answer, a late
 tick of our own, a lane that lags but moves. Timeouts themselves do not count.
@@ -67,8 +67,8 @@ tick of our own, a lane that lags but moves. Timeouts themselves do not count.
 
 | Version | Seen | Change |
 |---|---|---|
-| A lane's speed began with a guess of 40 MB/s (151b94a) | Of two nodes at 0.3 MB/s, the one with more work was "slow": its idle peer still showed the guess | No guess counts as evidence (7f53f00) |
-| Slow meant a tenth of the peers' median | 32 ranks on two cores: 4 nodes sick in 15 s. Starved of CPU, lanes ran at 0 to 10 MB/s at random | A rank that runs late judges nobody (761cc8d): 1 sick in the starved-cores drill. A peer that lags counts as standing still (d48a63b): 0 |
+| A lane's speed began with a guess of 40 MB/s (151b94a) | Of two nodes at 0.3 MB/s, the one with more work was "slow": the idle one still showed the guess | No guess counts as evidence (7f53f00) |
+| Slow meant a tenth of the other nodes' median | 32 ranks on two cores: 4 nodes sick in 15 s. Starved of CPU, lanes ran at 0 to 10 MB/s at random | A rank that runs late judges nobody (761cc8d): 1 sick in the starved-cores drill. A node that lags counts as standing still (d48a63b): 0 |
 | Every rank pinged after 0.1 s of silence, and again each 0.2 s | In the flapping simulation, 1.25 to 1.3 times the usual requests during a pause | Ping only when nothing else was sent for 0.15 s: 1.07 |
 | A cancelled batch had 0.75 s before its link was closed | Full link, 8 ranks: 880 and 432 blocks lost. In the second run 38 of 43 closings were for shed offloads, and took admitted ones with them | Close only a link that carries nothing else, and count lag as a reason for patience (5c9df72): 144 |
 | Bytes that the node's kernel had taken counted as progress | On a busy machine a match waited 2.0 s for a paused node. Our reading: a later put restarted a timeout that was already at its longest | Only the node's own word counts, and the timeout is at most 0.75 s while other nodes answer on time (7ce5fc6) |

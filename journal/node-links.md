@@ -7,7 +7,9 @@ At 1,000 nodes that is 2,000 descriptors a rank. With whole runs on one node, a 
 them at a time.
 
 A node now has a record only while it is in use. It is dialled on first use, with the work waiting
-for the dial, and closed after 20 s without any. Two exceptions keep `wait_ready` and `stats().nodes`
+for the dial, and closed after 120 s without any, or 20 s if it was only greeted. We began with 20 s for
+all. But at the fleet's peak a rank comes to each of 48 nodes about that often, so a quarter of the
+links were closed at any time, only to be dialled again. Two exceptions keep `wait_ready` and `stats().nodes`
 true:
 
 - A store of up to 16 nodes keeps its links, so its first use is never slow, and a death is noticed

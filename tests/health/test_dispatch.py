@@ -9,6 +9,7 @@ from health.stand_in import Rank
 
 from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT
+from kvpact.executor.nodes import IDLE_LINK_S
 
 MB = 1 << 20
 
@@ -307,7 +308,8 @@ def test_nodes_that_are_not_in_use_cost_no_link_and_no_work():
         assert all(map(rank.succeeded, tasks))
         for _ in range(30):
             rank.start(GET, (0, 1))
-            rank.run(1)
+            rank.run(0.1)
+            rank.loop.now += IDLE_LINK_S / 24
         assert [name for name, node in rank.nodes.items() if node.links] == ["n0"]
         return calls_made(rank.dispatcher.tick)
 

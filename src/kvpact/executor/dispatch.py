@@ -28,7 +28,6 @@ from kvpact.backends.base import (
 from kvpact.executor.holds import Holds
 from kvpact.executor.nodes import Nodes, NodeTrouble
 from kvpact.executor.offload_order import OffloadOrder
-from kvpact.health.patience import SHORTEST_TIMEOUT_S
 from kvpact.health.tracker import Healed, Trouble, View, admits
 from kvpact.stores.opener import open_backend
 from kvpact.wire.links import Network
@@ -40,7 +39,6 @@ from kvpact.wire.store_messages import (
     Reach,
 )
 
-TIMEOUT_S = SHORTEST_TIMEOUT_S
 RIVAL_PATIENCE_S = 1.5  # from an offload's start; one rival after another could hold it for ever
 CANCEL_GRACE_S = 0.5  # for a batch that is half-way through a link
 STALLED_S = 0.05

@@ -28,7 +28,8 @@ MAX_BATCHES_IN_FLIGHT = 128  # on a lane
 VERDICT_RETRY_S = 20.0  # by then the node has dropped the write
 SMALL_STORE_NODES = 16  # links to so few are never closed, and a sample of a large store is this
 GREETED_NODES = 64  # a store of up to this many is greeted whole
-IDLE_LINK_S = 20.0
+IDLE_LINK_S = 120.0  # at the peak, a rank comes to each of 48 nodes about every 20 s
+GREETED_LINK_S = 20.0  # for a link that has carried no work
 
 log = logging.getLogger(__name__)
 
@@ -176,9 +177,9 @@ class Nodes:
             elif state.node not in self.shares:
                 del self._watched[state.node]
         if now >= self._sweep_s and len(self.members) > SMALL_STORE_NODES:
-            self._sweep_s = now + IDLE_LINK_S / 4
+            self._sweep_s = now + min(IDLE_LINK_S, GREETED_LINK_S) / 4
             for node, state in list(self.in_use.items()):
-                if now - state.used_s > IDLE_LINK_S and node not in self._watched:
+                if now > state.keep_until_s and node not in self._watched:
                     self._forget(state)
 
     # What the backend reports.
@@ -242,7 +243,7 @@ class Nodes:
             contact.see(self._view.nodes.get(node), self._loop.now)
             state = self.in_use[node] = NodeState(node, contact, reads, writes)
             self._note_standing(state)
-        state.used_s = self._loop.now
+        state.keep_until_s = self._loop.now + IDLE_LINK_S
         self._watched[node] = state
         return state
 
@@ -251,7 +252,7 @@ class Nodes:
         for node in nodes:
             if node in self.members and node not in self.in_use:
                 state = self._use(node)
-                state.greeting = True
+                state.greeting, state.keep_until_s = True, self._loop.now + GREETED_LINK_S
                 state.contact.greet()
                 self._note_standing(state)
 
@@ -311,17 +312,17 @@ class Nodes:
         dialling = not (state.linked or state.reads.flying or state.writes.flying)
         if dialling and self.backend.looking_up(state.node):
             return self._wait_for_name(state, now)
-        finding = self._watch.examine(state, now)
-        if finding.silence:
+        diagnosis = self._watch.examine(state, now)
+        if diagnosis.silence:
             # Where all is slow, one silence may be bad luck. The next probe will tell.
-            doubtful = finding.congested and state.contact.connected
-            self._fail(state, finding.silence, final=False)
+            doubtful = diagnosis.congested and state.contact.connected
+            self._fail(state, diagnosis.silence, final=False)
             if not doubtful:
-                self._report(Trouble(state.node, finding.silence))
+                self._report(Trouble(state.node, diagnosis.silence))
             return
-        if finding.ping:
+        if diagnosis.ping:
             self._probe(state)
-        if stalled := finding.stalled:
+        if stalled := diagnosis.stalled:
             log.info("a link to store node %s has stopped moving, and is closed", state.node)
             self._lose(
                 self._unqueue([stalled.queued]) + self._cut(state, next(iter(stalled.flying)))
@@ -329,8 +330,8 @@ class Nodes:
         for lane in (state.reads, state.writes):
             if lane.overdue(now):
                 self._lose(self._cut(state, next(iter(lane.flying))))
-        if finding.slowness:
-            self._report(Trouble(state.node, finding.slowness, slow=True))
+        if diagnosis.slowness:
+            self._report(Trouble(state.node, diagnosis.slowness, slow=True))
         self._feed(state)
 
     def _wait_for_name(self, state: NodeState, now: float) -> None:

@@ -29,7 +29,7 @@ from kvpact.agreement.messages import (
 )
 from kvpact.backends.base import Slots
 from kvpact.executor.break_log import BreakLog
-from kvpact.executor.dispatch import TIMEOUT_S, Dispatcher
+from kvpact.executor.dispatch import Dispatcher
 from kvpact.executor.gate import GateNews
 from kvpact.executor.health import SharedHealth
 from kvpact.executor.layout import Layout
@@ -38,6 +38,7 @@ from kvpact.executor.peers import Greeting, Leaving, PeerMessage, Peers
 from kvpact.executor.private_names import PrivateNames, TokenNews
 from kvpact.executor.readiness import assess
 from kvpact.executor.scheduler import SchedulerLink
+from kvpact.health.patience import SHORTEST_TIMEOUT_S
 from kvpact.health.tracker import HealthMessage
 from kvpact.identity import digest
 from kvpact.ipc.channel import (
@@ -285,7 +286,7 @@ class Service:
                 for call in self.operations.open if request.handle is None else [request.handle]:
                     self.member.cancel(call)
             case Stop():
-                self._stop_by_s = self._loop.now + TIMEOUT_S
+                self._stop_by_s = self._loop.now + SHORTEST_TIMEOUT_S
                 self._peers.send(list(self._peers.links), Leaving())
                 self._advance()
                 self.operations.republish()

@@ -1,12 +1,12 @@
-"""Tells a node that is busy from one that is silent, stalled or far slower than its peers.
+"""Tells a node that is busy from one that is silent, stalled or far slower than the others.
 
 - Busy: bytes move, however few, or a ping is answered. Nothing happens to it.
 - Silent: it owes an answer, and nothing at all has come for as long as `Patience` allows.
 - Stalled: it answers, but one of its lanes has stopped moving. Only that lane's link is at fault.
 - Slow: a lane lags, and moves at a small fraction of the speed of the other nodes' lanes. Where a
   shared link or the cores are the limit, all lanes lag alike, so none is slow.
-  Short of CPU, speeds differ at random, so a peer that lags or is late counts as standing still,
-  and a rank that itself runs late judges nobody.
+  Short of CPU, speeds differ at random. So another node that lags or is late counts as standing
+  still, and a rank that itself runs late judges nobody.
 """
 
 from collections import OrderedDict
@@ -29,8 +29,8 @@ LATE_MEMORY_S = 2.0
 LAG_S = 0.4  # longer than a node waits for a rival's verdict
 LAG_AGAIN_S = 0.1  # for a node that is on trial after it was slow
 SLOW_RATIO = 10
-PEERS_COMPARED = 5  # those that showed their speed last
-PEER_MEMORY_S = 10.0
+NODES_COMPARED = 5  # those that showed their speed last
+SPEED_MEMORY_S = 10.0
 
 
 @dataclass(slots=True, eq=False)
@@ -48,7 +48,7 @@ class NodeState:
     cause: str = ""  # of the last failure, while it lasts
     turned_away: bool = False  # that failure was final
     shown: tuple[bool, str] = (False, "")  # `greeting` and `cause`, as last announced
-    used_s: float = 0.0
+    keep_until_s: float = 0.0  # its links may be closed after this
     heard_s: float = 0.0  # the last sign of life, or the start of the wait if that is later
     sent_s: float = -inf  # the last batch; its answer would prove as much as a ping's
     pinged_s: float = -inf
@@ -66,7 +66,7 @@ class NodeState:
 
 
 @dataclass(slots=True)
-class Finding:
+class Diagnosis:
     silence: str = ""  # the cause, if the node is silent
     congested: bool = False  # answers have lately been late from all over
     ping: bool = False
@@ -98,25 +98,25 @@ class Watch:
             state.late_s = now
         state.heard_s = self._heard_s = now
 
-    def examine(self, state: NodeState, now: float) -> Finding:
+    def examine(self, state: NodeState, now: float) -> Diagnosis:
         """Call it at each tick while the node owes an answer."""
-        finding, timeout_s = Finding(), self._timeout_s
+        diagnosis, timeout_s = Diagnosis(), self._timeout_s
         for lane in (state.reads, state.writes):
             if not lane.flying:
                 continue
             if now - lane.moved_s > QUIET_S:
                 self._look_for_progress(state, lane, now)
             if now - lane.moved_s > min(2 * timeout_s, LONGEST_TIMEOUT_S):
-                finding.stalled = lane
-            finding.slowness = finding.slowness or self._slowness(state, lane, now)
+                diagnosis.stalled = lane
+            diagnosis.slowness = diagnosis.slowness or self._slowness(state, lane, now)
         silence_s = now - state.heard_s
         if silence_s > timeout_s:
-            finding.silence = f"no answer for {timeout_s:.1f} s"
-            finding.congested = timeout_s > SHORTEST_TIMEOUT_S
+            diagnosis.silence = f"no answer for {timeout_s:.1f} s"
+            diagnosis.congested = timeout_s > SHORTEST_TIMEOUT_S
         elif min(silence_s, now - state.sent_s) > PING_AFTER_S and state.contact.connected:
             unanswered = state.probing and state.linked
-            finding.ping = now - state.pinged_s > (PING_AGAIN_S if unanswered else PING_AFTER_S)
-        return finding
+            diagnosis.ping = now - state.pinged_s > (PING_AGAIN_S if unanswered else PING_AFTER_S)
+        return diagnosis
 
     def _look_for_progress(self, state: NodeState, lane: Lane, now: float) -> None:
         progress = self._backend.progress(state.node, lane.writes)
@@ -149,16 +149,16 @@ class Watch:
 
     def _usual_rate(self, state: NodeState, lane: Lane, now: float) -> float:
         speeds = []
-        for peer in self._in_use.values():
-            other = peer.writes if lane.writes else peer.reads
+        for each in self._in_use.values():
+            other = each.writes if lane.writes else each.reads
             if other is lane:
                 continue
-            if now - peer.late_s < LATE_MEMORY_S:
+            if now - each.late_s < LATE_MEMORY_S:
                 speeds.append((now, 0.0))
             elif other.flying and other.timed and now - other.timed[0] > LAG_AGAIN_S / 2:
-                moved = self._backend.progress(peer.node, other.writes) - other.timed[1]
+                moved = self._backend.progress(each.node, other.writes) - other.timed[1]
                 speeds.append((now, moved / (now - other.timed[0])))
             else:
                 speeds.append((other.measured_s, other.rate))
-        latest = nlargest(PEERS_COMPARED, speeds)
-        return median_low([rate for at_s, rate in latest if now - at_s < PEER_MEMORY_S] or [0.0])
+        latest = nlargest(NODES_COMPARED, speeds)
+        return median_low([rate for at_s, rate in latest if now - at_s < SPEED_MEMORY_S] or [0.0])
