@@ -1,7 +1,8 @@
 # The vLLM connector
 
-Written from the sources of vLLM 0.31.0 and 0.36.0. All figures are from a 32-core AMD EPYC VM that
-was heavily loaded with other work (load average 5 for the copy table, 45 to 130 for the rest).
+Written from the sources of vLLM 0.31.0 and 0.36.0. Figures are from 32-core AMD EPYC VMs, idle for the
+table of ratios and loaded with other work for the rest. Sliding windows have
+[their own entry](vllm-hybrid.md).
 
 ## Who admits work
 
@@ -19,6 +20,8 @@ its block for no longer than the step that fills it, and a reload can be given u
 price is the copy.
 
 ## Hearing of new weights
+
+This was the first design. Its private generations gave way to [a fingerprint](engine-identity.md).
 
 vLLM passes no weight version to a connector, and `reset_prefix_cache()` by default does not reach
 it. So the documented `reset_cache` hook alone would serve old blocks after the most common update.
@@ -65,6 +68,43 @@ could not be tested here.
 Next was the cost to a worker's step with 256 requests decoding: 4.1 ms at first and 2.3 to 2.5 ms
 with the new copy, for about 17 one-block offloads. Joining them into one operation gave 1.7 ms; later
 runs under more load gave 2.2 and 3.8 ms, so that gain is within the noise of this machine.
+
+## Against the bare API
+
+The target was 0.9, and it is not met. A trace of one prefix showed three causes:
+
+- A worker copied all of a step's offloads before it submitted any. Each piece now leaves as soon as it
+  is copied.
+- Indexing into the cache ran at 5.8 GB/s for 2 MiB slices and 1.7 for 64 KiB. Viewing it as
+  `complex128`, a 16-byte word, gave 9.9 and 4.9. NumPy with each row as one element gave 13.7 and 6.6,
+  and lost because the GPU's path would then be one that no test runs.
+- A piece had 32 MiB, so a 64 MiB prefix hardly overlapped its copies. The guess was that smaller is
+  better, but each operation has its cost, and 4 MiB was the worst size tried.
+
+`benchmarks/vllm_adapter.py --rounds 7`, connector over bare API, offload and reload, medians of three
+runs. Both sides now match first.
+
+| Prefixes at once | aed237f | Pieces of 8 MiB (8354d4b) | **16 MiB** |
+|---|---|---|---|
+| 1 of 256 x 2 MiB | 0.65, 0.64 | 0.86, 0.80 | 0.86, 0.84 |
+| 1 of 1,024 x 512 KiB | | 0.79, 0.83 | 0.81, 0.83 |
+| 1 of 1,024 x 64 KiB | 0.66, 0.50 | 0.65, 0.61 | 0.65, 0.65 |
+| 8 of 1,024 x 64 KiB | | 0.82, 0.78 | 0.84, 0.87 |
+
+The reload's ratio rose mostly because the bare API's reload of one long run was slower: at 2 MiB the
+connector reloaded 1,273 blocks a second, and aed237f's 1,340 on another VM of the same kind. For one
+small prefix, much of what is left comes before the first byte moves: vLLM's allocation, and the steps
+that carry a match to a worker and back, each with a sleep of 1 ms.
+
+The connector's share of a scheduler step with 256 requests decoding doubled, from 0.48 to 0.94 ms of
+about 9. No one call dominates; placing each new block is a fifth of it.
+
+## Where a match's result lives
+
+The executors are in the workers, and keys are planned in the scheduler. Keeping each chain in the workers
+would send fewer bytes, but a reload could then reach a rank before its own completion of the match.
+So rank 0 sends the keys and the chain's end to the scheduler, and the workers keep no chains. A failed
+match needs no keys, so any rank's report of it lets the request go on. The alternative was not built.
 
 ## What the tests taught
 

@@ -12,7 +12,7 @@ from kvpact.adapters.vllm.messages import Operation, Outcome, Page, PoolShape
 from kvpact.sizes import MAX_KEYS
 
 MAX_MATCH_BLOCKS = 1 << 15  # open at once; further requests wait their turn
-OPERATION_BYTES = 8 << 20  # a long prefix moves in pieces, so that transfers and copies overlap
+OPERATION_BYTES = 16 << 20  # a long prefix moves in pieces, so that transfers and copies overlap
 OFFLOAD_SHARE = 0.75  # of the pool; the rest is kept for reloads
 
 # Operations end within seconds unless executors are frozen. Long steps are not mistaken for that.
