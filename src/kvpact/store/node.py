@@ -150,6 +150,8 @@ class Node:
         """Callers with a fixed list, and tools, name no store."""
         if obstacle := self._obstacle():
             return Refusal(obstacle, final=False)
+        if store_id and self._fence and not self._fence.store_id:
+            return Refusal("it has not read the first map yet", final=False)
         if store_id and not (self._fence and store_id == self._fence.store_id):
             return Refusal("it belongs to another store", final=False)
         if not self.clients.make_room(self.loop.now):
