@@ -155,7 +155,7 @@ class Audit:
             or any(
                 orphaned(rival.operation) and rival.operation.began_s < until_s
                 for rival in self._writes[hash_of(key)]
-                if rival == write or rival.operation.ended_s > from_s
+                if rival.operation.ended_s + AFTERMATH_S > from_s  # its slices may come late
             )
             or self._may_be_evicted(write, until_s)
         )

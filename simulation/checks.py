@@ -8,6 +8,7 @@ from kvpact.chains import hash_of
 
 COMPLETION_BOUND_S = 2.0
 PEER_TIMEOUT_S = 1.0
+NOTICE_S = 0.1  # for the leader to hear of a call, and to see that its time is up
 MAX_LOG_ENTRIES = 500
 MIN_CALLS_TO_JUDGE_WAITING = 10
 
@@ -33,7 +34,7 @@ def _due_s(call):
     """From when a call is timed. A peer that is late, but not too late, is a fault that ends when
     it makes the call."""
     made_s = (other.submitted_s for other in call.operation.calls.values())
-    return max(at_s for at_s in made_s if at_s <= call.submitted_s + PEER_TIMEOUT_S)
+    return max(at_s for at_s in made_s if at_s <= call.submitted_s + PEER_TIMEOUT_S + NOTICE_S)
 
 
 class Checks:

@@ -49,9 +49,12 @@ class Operation:
 
     @property
     def may_be_whole(self):
-        """Whether some rank of every shard took the call, so that a node may get every slice."""
+        """Whether a node may get every slice: some rank of every shard took the call, or it has no
+        id and may have been paired with another until the leader saw the mistake."""
         shards = {call.rank.shard for call in self.calls.values() if call.accepted}
-        return len(shards) == len(self.replica.world.setup.slice_sizes)
+        return len(shards) >= (
+            1 if self.op_id is None else len(self.replica.world.setup.slice_sizes)
+        )
 
     @property
     def began_s(self):

@@ -33,6 +33,7 @@ class Traffic:
         self._longest_gap_s = clock.draw("longest_gap_s", (0.1, inf, inf, inf))
         self._written = []  # keys that no other call rewrites
         self._fresh = count()
+        self._strays = {}  # by the operation meant and their keys, since ranks may stray alike
         self._alike = defaultdict(list)  # calls without ids, by kind, keys and label
         clock.after(rng.uniform(0, 0.1), self._next)
 
@@ -77,8 +78,11 @@ class Traffic:
     def _stray(self, rank, meant, when_s):
         keys = self._some_keys(meant.kind)
         if keys != meant.keys:
-            stray = self.new(meant.kind, meant.op_id, keys, meant.if_absent)
-            stray.passed = self._replica.size - 1
+            if (meant, keys) not in self._strays:
+                self._strays[meant, keys] = self.new(meant.kind, meant.op_id, keys, meant.if_absent)
+                self._strays[meant, keys].passed = self._replica.size
+            stray = self._strays[meant, keys]
+            stray.passed -= 1
             rank.soon(when_s, self._make, rank, stray, "")
 
     def new(self, kind, op_id, keys, if_absent=False, label=None):
