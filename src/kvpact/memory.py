@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from kvpact.linux import memfd_create
+from kvpact.sizes import format_size
 
 HUGE_PAGE_BYTES = 2 << 20
 _MAP_FIXED = 0x10
@@ -44,9 +45,8 @@ class Region:
         """Zeroed memory, all of it allocated now so that a shortage is an error here."""
         available = available_bytes()
         if size > available:
-            raise OSError(
-                errno.ENOMEM, f"{name} needs {size} bytes of memory, and {available} are available"
-            )
+            needs = f"{name} needs {format_size(size)} of memory"
+            raise OSError(errno.ENOMEM, f"{needs}, and {format_size(available)} are available")
         fd = memfd_create(name)
         os.ftruncate(fd, size)
         region = cls(fd)

@@ -1,4 +1,4 @@
-"""Sizes as people write them."""
+"""The limits on ranks, slices and keys, and sizes as people write and read them."""
 
 import re
 from decimal import Decimal
@@ -25,3 +25,10 @@ def parse_size(text: str) -> int:
     if size < 1 or (not prefix and size % 1):
         raise ValueError(f"{text!r} is not a size: it must be a whole number of bytes, 1 or more")
     return int(size)
+
+
+def format_size(count: float) -> str:
+    for unit, shift in (("TiB", 40), ("GiB", 30), ("MiB", 20), ("KiB", 10)):
+        if count >= 1 << shift:
+            return f"{count / (1 << shift):.1f} {unit}"
+    return f"{count:.0f} B"
