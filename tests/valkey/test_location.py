@@ -6,9 +6,9 @@ from hypothesis import strategies as st
 from valkey.crc import key_slot
 
 from kvpact.backends.valkey.keys import HASH_SLOTS, block_keys, hash_slot, write_key
-from kvpact.backends.valkey.layout import Layout
 from kvpact.backends.valkey.location import Location, parse_location
 from kvpact.backends.valkey.slices import cut
+from kvpact.backends.valkey.topology import Topology
 from kvpact.stores.locator import normalize_store
 
 PASSWORD = "hunter2"
@@ -72,12 +72,16 @@ def test_cutting_spans_keeps_every_byte_in_order(lengths, count):
     assert (offsets(front), offsets(back)) == (offsets(spans)[:count], offsets(spans)[count:])
 
 
-def test_a_clusters_layout_is_read():
-    layout = Layout.of_cluster(
+def test_a_clusters_topology_is_read():
+    topology = Topology.of_cluster(
         "a :7000@17000 myself,master - 0 0 3 connected 0-9 11 [11->-b]\n"
         "b ::1:7001@17001,name master,fail - 0 0 5 disconnected 10 12-16382\n"
         "c 10.0.0.3:7002@17002 slave a 0 0 3 connected\n",
         asked="seed:7000",
     )
-    assert layout.owners()[9:13] == ["seed:7000", "[::1]:7001", "seed:7000", "[::1]:7001"]
-    assert (layout.unassigned, layout.replicas, layout.migrating) == (1, ("10.0.0.3:7002",), True)
+    assert topology.owners()[9:13] == ["seed:7000", "[::1]:7001", "seed:7000", "[::1]:7001"]
+    assert (topology.unassigned, topology.replicas, topology.migrating) == (
+        1,
+        ("10.0.0.3:7002",),
+        True,
+    )

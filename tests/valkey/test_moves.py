@@ -8,7 +8,7 @@ from cluster import eventually
 from valkey import Valkey
 
 from kvpact.backends.valkey.keys import HASH_SLOTS
-from kvpact.backends.valkey.layout import Layout
+from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import MAX_VISITS, Visits
 from kvpact.harness.cluster import LocalStore
 from kvpact.wire.address import split_address
@@ -122,7 +122,7 @@ class TestOnServers:
 
 
 def member(myself, **slots):
-    return Layout((), myself=myself, slots=slots)
+    return Topology((), myself=myself, slots=slots)
 
 
 def test_only_another_holder_of_the_same_slots_counts_as_a_replacement():

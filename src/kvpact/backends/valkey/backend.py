@@ -12,16 +12,16 @@ from kvpact import codes
 from kvpact.backends.base import Batch, Context, Step, Task
 from kvpact.backends.valkey.jobs import JOBS, BatchJob, Check, Walk, WriteSteps, keys_at, own_stamps
 from kvpact.backends.valkey.keys import hash_slot
-from kvpact.backends.valkey.lane import Lane, start_thread
-from kvpact.backends.valkey.layout import Layout
+from kvpact.backends.valkey.link import Link, start_thread
 from kvpact.backends.valkey.location import Location
 from kvpact.backends.valkey.server import Server, ServerError, Setup
 from kvpact.backends.valkey.slices import Slices
+from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import Visit, Visits
 from kvpact.wire.loop import Loop
 
-SEPARATE_LANE_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
-LAYOUT_GAP_S = (1.0, 3.0)
+SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
+TOPOLOGY_GAP_S = (1.0, 3.0)
 
 log = logging.getLogger(__name__)
 
@@ -35,9 +35,9 @@ class ValkeyBackend:
     def __init__(self, location: Location, context: Context) -> None:
         self.location, self.context = location, context
         self.nodes: Sequence[str] = location.seeds
-        self.owners: Sequence[str] = Layout.of_one(location.seeds[0]).owners()  # by hash slot
-        self._layout: Layout | None = None
-        self._links: dict[str, _Link] = {}
+        self.owners: Sequence[str] = Topology.of_one(location.seeds[0]).owners()  # by hash slot
+        self._topology: Topology | None = None
+        self._servers: dict[str, _ServerLinks] = {}
         self._slices = cache(Slices)  # by pool and rank
         self._visits = Visits(context.notes)
 
@@ -50,20 +50,21 @@ class ValkeyBackend:
         pass
 
     def looking_up(self, node: str) -> bool:
-        link = self._links.get(node)
-        return link is not None and any(lane.looking_up for lane in link.lanes)
+        server = self._servers.get(node)
+        return server is not None and any(link.looking_up for link in server.links)
 
     def probe(self, node: str) -> None:
-        if node not in self._links:
-            self._links[node] = _Link(node, self)
-        elif self._links[node].visit:
-            self._links[node].lanes[0].add(Check(), partial(self.context.listener.answered, node))
+        if node not in self._servers:
+            self._servers[node] = _ServerLinks(node, self)
+        elif self._servers[node].visit:
+            self._servers[node].links[0].add(Check(), partial(self.context.listener.answered, node))
 
     def send(self, batch: Batch) -> None:
-        link, task = self._links[batch.node], batch.task
+        server, task = self._servers[batch.node], batch.task
         job = JOBS[batch.step](batch, self._slices(task.pool or self.context.slots, task.part.rank))
-        link.jobs[batch] = job
-        link.lanes[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, link, job))
+        server.jobs[batch] = job
+        link = server.links[-1 if batch.step is Step.PUT else 0]
+        link.add(job, partial(self._finish, server, job))
 
     def settle(self, node: str, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
@@ -72,7 +73,7 @@ class ValkeyBackend:
             if code != codes.HIT:
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
         calls = [(step, keys_at(task, at), own_stamps(task, at)) for step, at in steps.items()]
-        self._links[node].lanes[0].add(WriteSteps(calls), done)
+        self._servers[node].links[0].add(WriteSteps(calls), done)
 
     def hold(self, node: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         calls = []
@@ -80,96 +81,96 @@ class ValkeyBackend:
             staged = [at for at in task.nodes[node] if task.codes[at] <= codes.STORED]
             calls.append((b"hold", keys_at(task, staged), own_stamps(task, staged)))
         job = WriteSteps(calls)
-        self._links[node].lanes[0].add(
+        self._servers[node].links[0].add(
             job, lambda: done([codes.ABSENT not in answer for answer in job.codes])
         )
 
     def progress(self, node: str, writes: bool) -> int:
-        return self._links[node].lanes[-writes].moved
+        return self._servers[node].links[-writes].moved
 
     def abandon(self, batch: Batch) -> bool:
-        return self._links[batch.node].jobs[batch].abandon()
+        return self._servers[batch.node].jobs[batch].abandon()
 
     def cut(self, batch: Batch) -> list[Batch]:
-        lost = list(self._links[batch.node].jobs)
+        lost = list(self._servers[batch.node].jobs)
         self.reset(batch.node)
         return lost
 
     def reset(self, node: str) -> None:
-        if link := self._links.pop(node, None):
-            for lane in link.lanes:
-                lane.close()
-            if link.visit:
+        if server := self._servers.pop(node, None):
+            for link in server.links:
+                link.close()
+            if server.visit:
                 self._visits.save()
 
     def connected(self, node: str, setups: list[Setup]) -> None:
-        """Every lane has opened. No work is sent until the server knows who has stood in for it."""
+        """Every link has opened. No work is sent until the server knows who has stood in for it."""
         setup = setups[-1]
         try:
             if any(other.process != setup.process for other in setups):
                 raise ServerError("several servers answer at this address; give each its own")
-            if self._layout is None:
+            if self._topology is None:
                 self._begin(node, setup)
         except ServerError as error:
             return self.context.listener.failed(node, str(error), error.final)
-        sightings = [self._visits.replaced_s(setup.process, setup.layout)]
+        sightings = [self._visits.replaced_s(setup.process, setup.topology)]
         sightings += [other.replaced_s for other in setups]
         check = Check(max((at_s for at_s in sightings if at_s is not None), default=None))
-        self._links[node].lanes[0].add(check, partial(self._admit, node, setup, check))
+        self._servers[node].links[0].add(check, partial(self._admit, node, setup, check))
 
     def _admit(self, node: str, setup: Setup, check: Check) -> None:
         if check.emptied:
             log.warning("another server has answered in place of %s, so it starts empty", node)
-        self._links[node].visit = self._visits.begin(setup.process, setup.layout, check.sent_s)
-        self._adopt(setup.layout)
+        self._servers[node].visit = self._visits.begin(setup.process, setup.topology, check.sent_s)
+        self._adopt(setup.topology)
         if node in self.nodes:
             self.context.listener.answered(node)
 
-    def _finish(self, link: "_Link", job: BatchJob) -> None:
+    def _finish(self, server: "_ServerLinks", job: BatchJob) -> None:
         batch = job.batch
-        del link.jobs[batch]
+        del server.jobs[batch]
         if isinstance(job, Walk):
             return self.context.listener.reached(batch, job.reach)
         if codes.CHECKSUM in job.codes:
             damaged = [i for i, code in enumerate(job.codes) if code == codes.CHECKSUM]
             keys = keys_at(batch.task, [batch.positions[i] for i in damaged])
-            link.lanes[0].add(WriteSteps([(b"drop", keys, [job.stamps[i] for i in damaged])]))
+            server.links[0].add(WriteSteps([(b"drop", keys, [job.stamps[i] for i in damaged])]))
         self.context.listener.finished(batch, bytes(job.codes), job.stamps)
 
     def _begin(self, node: str, setup: Setup) -> None:
-        layout = setup.layout
-        if layout.replicas:
+        topology = setup.topology
+        if topology.replicas:
             raise ServerError(
-                f"unsafe for kvpact: the cluster has a replica, {layout.replicas[0]}, and after a "
-                "failover the old primary could serve replaced blocks; remove the replicas",
+                f"unsafe for kvpact: the cluster has a replica, {topology.replicas[0]}, and "
+                "after a failover the old primary could serve replaced blocks; remove the replicas",
                 final=True,
             )
-        if layout.unassigned:
-            raise ServerError(f"{layout.unassigned} of the cluster's hash slots have no server")
+        if topology.unassigned:
+            raise ServerError(f"{topology.unassigned} of the cluster's hash slots have no server")
         if setup.advice:
             log.warning("Valkey at %s %s", node, setup.advice)
 
-    def _adopt(self, layout: Layout) -> None:
-        if layout.unassigned or (self._layout and layout.ranges == self._layout.ranges):
+    def _adopt(self, topology: Topology) -> None:
+        if topology.unassigned or (self._topology and topology.ranges == self._topology.ranges):
             return
-        if self._layout is None and layout.clustered:
-            start_thread(self._watch_layout)
-        self._layout, self.owners, self.nodes = layout, layout.owners(), layout.servers
-        self._visits.follow(layout)
+        if self._topology is None and topology.clustered:
+            start_thread(self._watch_topology)
+        self._topology, self.owners, self.nodes = topology, topology.owners(), topology.servers
+        self._visits.follow(topology)
         self.context.listener.nodes_changed()
 
-    def _watch_layout(self) -> None:
+    def _watch_topology(self) -> None:
         """A server that is gone or has moved cannot say so itself."""
         while True:
-            time.sleep(random.uniform(*LAYOUT_GAP_S))
-            answering = [node for node, link in list(self._links.items()) if link.visit]
+            time.sleep(random.uniform(*TOPOLOGY_GAP_S))
+            answering = [node for node, server in list(self._servers.items()) if server.visit]
             address = random.choice(answering or [*self.nodes, *self.location.seeds])
-            with suppress(ServerError), Server(self.location, address) as server:
-                self.context.network.loop.call_from_thread(partial(self._adopt, server.layout()))
+            with suppress(ServerError), Server(self.location, address) as asked:
+                self.context.network.loop.call_from_thread(partial(self._adopt, asked.topology()))
 
 
-class _Link:
-    """The lanes to one server. Slices go out on the last, and all else on the first."""
+class _ServerLinks:
+    """The links to one server. Slices go out on the last, and all else on the first."""
 
     def __init__(self, node: str, backend: ValkeyBackend) -> None:
         context = backend.context
@@ -177,14 +178,14 @@ class _Link:
         self._node, self._backend, self._listener = node, backend, context.listener
         self.jobs: dict[Batch, BatchJob] = {}  # sent and not finished
         self._setups: list[Setup] = []
-        count = 1 + (context.slots.slice_bytes >= SEPARATE_LANE_BYTES)
+        count = 1 + (context.slots.slice_bytes >= SEPARATE_LINK_BYTES)
         loop = context.network.loop
-        assert isinstance(loop, Loop), "lanes use real sockets"
-        self.lanes = [Lane(backend.location, node, loop, self) for _ in range(count)]
+        assert isinstance(loop, Loop), "links use real sockets"
+        self.links = [Link(backend.location, node, loop, self) for _ in range(count)]
 
     def opened(self, setup: Setup) -> None:
         self._setups.append(setup)
-        if len(self._setups) == len(self.lanes):
+        if len(self._setups) == len(self.links):
             self._backend.connected(self._node, self._setups)
 
     def heard(self, at_s: float) -> None:

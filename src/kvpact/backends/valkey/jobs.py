@@ -1,4 +1,4 @@
-"""A batch or a verdict as Valkey commands. Jobs run on a lane's thread.
+"""A batch or a verdict as Valkey commands. Jobs run on a link's thread.
 
 A reader asks the library which write to serve and fetches its slice in the same round trip. Another
 write may be published in between, so a slice counts only with the stamp that the library named.
@@ -25,7 +25,7 @@ ANSWER_BYTES = 17  # a code, and a stamp in hex
 
 
 class Job:
-    then: Callable[[], None]  # set by the lane
+    then: Callable[[], None]  # set by the link
 
     def send(self, stream: Stream) -> None:
         raise NotImplementedError
@@ -80,7 +80,7 @@ class BatchJob(Job):
         self._task, self._slices = batch.task, slices
         self._open = list(range(len(batch.positions)))  # indexes that have no answer yet
         self._patient_until_s = time.monotonic() + PATIENCE_S * batch.task.patient
-        # Taken by whoever has the slots: the lane while it may touch them, or `abandon` for good.
+        # Taken by whoever has the slots: the link while it may touch them, or `abandon` for good.
         self._slots_lock = threading.Lock()
 
     def abandon(self) -> bool:

@@ -53,7 +53,7 @@ def _servers(location: Location) -> list[str]:
     for seed in location.seeds:
         try:
             with Server(location, seed) as server:
-                return server.layout().servers or [seed]
+                return server.topology().servers or [seed]
         except ServerError as error:
             cause = f"could not reach {seed}: {error}"
     raise ConnectionError(cause)

@@ -11,9 +11,9 @@ from typing import Any
 
 from valkey import Connection, exceptions
 
-from kvpact.backends.valkey.layout import Layout
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import Location
+from kvpact.backends.valkey.topology import Topology
 from kvpact.wire.address import split_address
 
 PASSWORD_VARIABLE = "KVPACT_VALKEY_PASSWORD"
@@ -42,7 +42,7 @@ def error_from_reply(text: str) -> ServerError:
 
 @dataclass(frozen=True)
 class Setup:
-    layout: Layout
+    topology: Topology
     process: str  # differs between servers, and after a restart
     advice: str
     replaced_s: float | None  # when the cluster last saw another process in this one's place
@@ -120,15 +120,15 @@ class Server:
         lines = self.ask("INFO", *sections).decode(errors="replace").splitlines()
         return dict(line.split(":", 1) for line in lines if ":" in line)
 
-    def layout(self) -> Layout:
+    def topology(self) -> Topology:
         if self.info("cluster").get("cluster_enabled") == "1":
-            return Layout.of_cluster(self.ask("CLUSTER", "NODES").decode(), self.address)
+            return Topology.of_cluster(self.ask("CLUSTER", "NODES").decode(), self.address)
         if self._location.seeds != (self.address,):
             raise ServerError(
                 "it is not in a cluster; give one server's address, or those of one cluster's",
                 final=True,
             )
-        return Layout.of_one(self.address)
+        return Topology.of_one(self.address)
 
     def prepare(self) -> Setup:
         """Check the setup and load the library, which repeats at each call what can change."""
@@ -136,16 +136,18 @@ class Server:
         version = about.get("redis_version", "0")
         if tuple(int(part) for part in version.split(".")[:2] if part.isdigit()) < OLDEST_VERSION:
             raise ServerError("it is too old; use Valkey 7.2 or later", final=True)
-        layout = self.layout()
+        topology = self.topology()
         self.load_library()
         self.call("check")
-        if layout.migrating:
+        if topology.migrating:
             raise ServerError(
                 "it is migrating a hash slot; let that finish, or run valkey-cli --cluster fix",
                 final=True,
             )
         process = about["run_id"]
-        return Setup(layout, process, self._eviction_advice(), self._ask_witnesses(layout, process))
+        return Setup(
+            topology, process, self._eviction_advice(), self._ask_witnesses(topology, process)
+        )
 
     def call(self, *arguments: bytes | str | int) -> Any:
         return self.ask("FCALL", FUNCTION, 0, *arguments)
@@ -159,14 +161,14 @@ class Server:
                 if "already exists" not in str(error):  # another executor was quicker
                     raise
 
-    def _ask_witnesses(self, layout: Layout, process: str) -> float | None:
+    def _ask_witnesses(self, topology: Topology, process: str) -> float | None:
         """Tell the next servers of the cluster who answers here, and hear who did before."""
-        others = sorted(set(layout.servers) - {self.address}, key=lambda a: (a < self.address, a))
+        others = sorted(set(topology.servers) - {self.address}, key=lambda a: (a < self.address, a))
         times_s = []
-        for address in others[:WITNESSES] if layout.clustered else ():
+        for address in others[:WITNESSES] if topology.clustered else ():
             with suppress(ServerError), Server(self._location, address, WITNESS_TIMEOUT_S) as other:
                 other.load_library()
-                if (ago_ms := other.call("witness", layout.myself, process)) >= 0:
+                if (ago_ms := other.call("witness", topology.myself, process)) >= 0:
                     times_s.append(time.monotonic() - ago_ms / 1000)
         return max(times_s, default=None)
 

@@ -12,7 +12,7 @@ from contextlib import suppress
 from msgspec import Struct, msgpack
 
 from kvpact.backends.valkey.keys import HASH_SLOTS
-from kvpact.backends.valkey.layout import Layout
+from kvpact.backends.valkey.topology import Topology
 
 MAX_VISITS = 400  # the oldest are forgotten; this many fit the notes with room to spare
 NEVER = float("-inf")
@@ -33,34 +33,34 @@ class Visits:
             with suppress(zlib.error):
                 self._by_process = msgpack.decode(zlib.decompress(copy), type=dict[str, Visit])
 
-    def replaced_s(self, process: str, layout: Layout) -> float | None:
+    def replaced_s(self, process: str, topology: Topology) -> float | None:
         """When another last answered in this process's place, if that was since its own answer.
 
         Hash slots that moved within its cluster do not count: the server knows of those itself.
         """
         own = self._by_process.get(process)
-        since_s, slots = own.answered_s if own else NEVER, layout.slots[layout.myself]
+        since_s, slots = own.answered_s if own else NEVER, topology.slots[topology.myself]
         others = [
             visit.answered_s
             for visit in self._by_process.values()
             if visit.answered_s > since_s
-            and (visit.member == layout.myself or visit.member not in layout.slots)
+            and (visit.member == topology.myself or visit.member not in topology.slots)
             and int.from_bytes(visit.slots) & slots
         ]
         return max(others, default=None)
 
-    def begin(self, process: str, layout: Layout, now_s: float) -> Visit:
+    def begin(self, process: str, topology: Topology, now_s: float) -> Visit:
         """The process has been told what `replaced_s` said. Keep `answered_s` up to date."""
         self._by_process.pop(process, None)
-        visit = self._by_process[process] = Visit(layout.myself, b"", now_s)
-        self.follow(layout)
+        visit = self._by_process[process] = Visit(topology.myself, b"", now_s)
+        self.follow(topology)
         return visit
 
-    def follow(self, layout: Layout) -> None:
-        """Note which hash slots each server of this layout has now."""
+    def follow(self, topology: Topology) -> None:
+        """Note which hash slots each server of this topology has now."""
         for visit in self._by_process.values():
-            if visit.member in layout.slots:
-                visit.slots = layout.slots[visit.member].to_bytes(HASH_SLOTS // 8)
+            if visit.member in topology.slots:
+                visit.slots = topology.slots[visit.member].to_bytes(HASH_SLOTS // 8)
         self.save()
 
     def save(self) -> None:

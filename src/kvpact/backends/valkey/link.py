@@ -48,7 +48,7 @@ def start_thread(work: Callable[[], None]) -> None:
     threading.Thread(target=run, name="valkey", daemon=True).start()
 
 
-class Lane:
+class Link:
     def __init__(self, location: Location, address: str, loop: Loop, owner: Owner) -> None:
         self._loop, self._owner = loop, owner
         self._jobs: SimpleQueue[list[Job]] = SimpleQueue()
@@ -91,7 +91,7 @@ class Lane:
             self._report(partial(self._owner.broke, "it takes no verdicts", False))
 
     def _watch(self) -> None:
-        """An idle lane would otherwise learn of a restart only by failing an operation."""
+        """An idle link would otherwise learn of a restart only by failing an operation."""
         assert self._sock
         self._loop.watch(self._sock.fileno(), EPOLLRDHUP, self._on_hangup)
         self._watched = True

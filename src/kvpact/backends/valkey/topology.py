@@ -1,4 +1,4 @@
-"""Which server holds each hash slot. A wrong layout costs misses only: servers refuse what is
+"""Which server holds each hash slot. A wrong topology costs misses only: servers refuse what is
 not theirs."""
 
 from dataclasses import dataclass, field
@@ -8,7 +8,7 @@ from kvpact.wire.address import join_address, split_address
 
 
 @dataclass(frozen=True)
-class Layout:
+class Topology:
     ranges: tuple[tuple[int, int, str], ...]  # first slot, last slot and server, in order
     clustered: bool = False
     replicas: tuple[str, ...] = ()
@@ -18,11 +18,11 @@ class Layout:
     slots: dict[str, int] = field(default_factory=lambda: {"": (1 << HASH_SLOTS) - 1})
 
     @classmethod
-    def of_one(cls, address: str) -> "Layout":
+    def of_one(cls, address: str) -> "Topology":
         return cls(((0, HASH_SLOTS - 1, address),))
 
     @classmethod
-    def of_cluster(cls, cluster_nodes: str, asked: str) -> "Layout":
+    def of_cluster(cls, cluster_nodes: str, asked: str) -> "Topology":
         """From the answer that the server at `asked` gave to CLUSTER NODES."""
         ranges, replicas, migrating = [], [], False
         myself, masks = "", {}
