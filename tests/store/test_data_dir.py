@@ -320,8 +320,8 @@ def test_format_version_2(data, listener):
         119, b"\0"
     )
     assert (data / "kvpact.ledger").read_bytes() == ledger_of(2, b"\1" + b"\1\0\0\0" + body)
-    seal = xxh3_64_intdigest(b"\1\0", xxh3_64_intdigest(body, 1)) ^ xxh3_64_intdigest(OLD)
-    expected = digest(text) + struct.pack("<QQ", seal, seal)
+    ledger_digest = xxh3_64_intdigest(b"\1\0", xxh3_64_intdigest(body, 1)) ^ xxh3_64_intdigest(OLD)
+    expected = digest(text) + struct.pack("<QQ", ledger_digest, ledger_digest)
     assert witness.witness_path(listener).read_bytes() == expected
 
 
@@ -331,13 +331,13 @@ def test_a_directory_of_format_version_1_opens_whole_and_stays_correct(node, dat
     edit_header(data, kvpact_data_version=1)
     numbers = (1 << 62, 600, 1, 1, 3, 1, 2, 0xA0, 1024, 512, 0, 512)
     record = (A + b"g" * 16 + struct.pack("<QQQHHHIQQQQQ", *numbers)).ljust(124, b"\0")
-    seal, content = xxh3_64_intdigest(record, 1) ^ xxh3_64_intdigest(OLD), os.urandom(600)
+    ledger_digest, content = xxh3_64_intdigest(record, 1) ^ xxh3_64_intdigest(OLD), os.urandom(600)
     for path, written in {
         data / "kvpact.ledger": ledger_of(1, record),
         data / "kvpact.retired": OLD,
         data / "kvpact.blocks": content[512:].ljust(1024) + content[:512],
         witness_of(node.address): digest((data / "kvpact.json").read_bytes())
-        + struct.pack("<QQ", seal, seal),
+        + struct.pack("<QQ", ledger_digest, ledger_digest),
     }.items():
         with open(path, "r+b") as file:
             file.write(written)

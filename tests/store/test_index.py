@@ -23,7 +23,7 @@ class Disk:
 
     def __init__(self, watch=lambda: None, cells=CELLS):
         self.memory = bytearray(cells * (1 + CELL_BYTES))
-        self.seal = memoryview(bytearray(16)).cast("Q")
+        self.ledger_digest = memoryview(bytearray(16)).cast("Q")
         self.retired = []
         self.watch = watch
 
@@ -40,14 +40,18 @@ class Disk:
                 disk.watch()
                 super().end_change()
 
-        ledger = Watched(memoryview(self.memory), self.seal, self.retired.append)
+        ledger = Watched(memoryview(self.memory), self.ledger_digest, self.retired.append)
         index = Index(capacity_bytes, ledger)
         index.restore(ledger.load(self.retired))
         return index
 
     def copy(self):
         other = Disk()
-        other.memory[:], other.seal[:], other.retired = self.memory, self.seal, [*self.retired]
+        other.memory[:], other.ledger_digest[:], other.retired = (
+            self.memory,
+            self.ledger_digest,
+            [*self.retired],
+        )
         return other
 
 

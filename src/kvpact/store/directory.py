@@ -10,7 +10,7 @@ are the last that served this address, unchanged since.
     kvpact.retired    16-byte generation ids, padded with zeros to 1 MiB; synced at each change
 
 The witness, /dev/shm/kvpact-witness-PORT-IP, is a 16-byte digest of the header's file and then the
-ledger's seal twice, as u64. The two differ only during a change. All files have mode 0600.
+ledger digest twice, as u64. The two differ only during a change. All files have mode 0600.
 """
 
 import errno
@@ -122,9 +122,9 @@ class DataDirectory(ExitStack):
                 raise Unproven(f"the directory was damaged: {name} is missing or resized")
         if header.inodes != self._inodes():
             raise Unproven("the directory or one of its files is a copy")
-        seal = open_witness(self._listener, digest(text, size=TOKEN_BYTES))
+        ledger_digest = open_witness(self._listener, digest(text, size=TOKEN_BYTES))
         self._allocate()  # a tool may have punched holes since
-        ledger = self._map_ledger(seal)
+        ledger = self._map_ledger(ledger_digest)
         saved = ledger.load(self._retired)
         revoke_witnesses(self._listener, keep_own=True)
         self.server = bytes.fromhex(header.nonce)
@@ -173,8 +173,8 @@ class DataDirectory(ExitStack):
             self._remove_data()
             message = f"cannot make the files in {self._path}: {error.strerror}"
             raise OSError(error.errno, message) from None
-        seal = create_witness(self._listener, token, digest_retired(self._retired))
-        return self._map_ledger(seal)
+        ledger_digest = create_witness(self._listener, token, digest_retired(self._retired))
+        return self._map_ledger(ledger_digest)
 
     def _write_header(self, header: Header) -> bytes:
         """Returns the token by which the witness names it."""
@@ -229,9 +229,9 @@ class DataDirectory(ExitStack):
         files = [os.lstat(name, dir_fd=self._fd).st_ino for name in self._sizes]
         return [folder.st_dev, folder.st_ino, *files]
 
-    def _map_ledger(self, seal: memoryview) -> Ledger:
+    def _map_ledger(self, ledger_digest: memoryview) -> Ledger:
         region = Region(self._open(LEDGER))
-        ledger = Ledger(region.view, seal, self._append_retired)
+        ledger = Ledger(region.view, ledger_digest, self._append_retired)
         region.close()
         return ledger
 

@@ -5,8 +5,8 @@ which of them are shown, and which are fork points. Its mark, one byte, says whi
 that the record does not. A change is written to the other copy, or into free cells, before the
 mark is set, so a kill leaves each change whole or absent.
 
-The seal, which is kept apart from the data, is a digest of all that counts. It names both the old
-and the new digest while a mark changes and only the new one afterwards, so a ledger that is
+The *ledger digest* covers all that counts, and is kept apart from the data. Both its old and its
+new value are kept while a mark changes, and only the new one afterwards. So a ledger that is
 damaged, or behind by even one change, does not match it.
 
 The format. Numbers are little-endian. The ledger is N marks and then N cells of 128 bytes, where N
@@ -30,9 +30,10 @@ Mark 1 is a record of version 1, which is still read. It has one block: id and g
 each); stamp, block bytes and order (u64); position, blocks in its offload and ranks (u16); extents
 (u32); a checksum a rank (u64); and each extent's offset and length (u64).
 
-The seal is the XOR of an XXH3-64 for each retired id and for each record that counts. A record's is
-that of its state, seeded with that of its body, which is seeded with `first cell * 256 + blocks`.
-In version 1 it is that of the whole record, seeded with `first cell * 256 + 1`.
+The ledger digest is the XOR of an XXH3-64 for each retired id and for each record that counts. A
+record's is that of its state, seeded with that of its body, which is seeded with
+`first cell * 256 + blocks`. In version 1 it is that of the whole record, seeded with
+`first cell * 256 + 1`.
 """
 
 import re
@@ -84,7 +85,7 @@ class _Record(Struct, gc=False):
         return self.shown.to_bytes(size, "little") + self.forks.to_bytes(size, "little")
 
     def digest(self) -> int:
-        """Its part in the seal."""
+        """Its part in the ledger digest."""
         if not self.shown:
             return 0
         if not self.blocks:
@@ -104,29 +105,29 @@ def digest_retired(generations: Iterable[bytes]) -> int:
 
 
 class Ledger:
-    """The `Persistence` of a node. `memory` is one mark a cell and then the cells; `seal` is two
-    64-bit words; `append_retired` adds a generation to the list that `load` is given."""
+    """The `Persistence` of a node. `memory` is one mark a cell and then the cells; `ledger_digest`
+    is two 64-bit words; `append_retired` adds a generation to the list that `load` is given."""
 
     def __init__(
-        self, memory: memoryview, seal: memoryview, append_retired: Callable[[bytes], None]
+        self, memory: memoryview, ledger_digest: memoryview, append_retired: Callable[[bytes], None]
     ) -> None:
         self._count = len(memory) // (1 + CELL_BYTES)
         self._marks, self._cells = memory[: self._count], memory[self._count :]
-        self._seal = seal
+        self._ledger_digest = ledger_digest
         self._append_retired = append_retired
         self._records: dict[int, _Record] = {}  # by first cell
         self._free = array("I")
         self._untouched = 0  # cells from here on are free too
 
     def load(self, retired: list[bytes]) -> Saved:
-        """Raises Unproven unless the records and `retired` are what the seal says."""
+        """Raises Unproven unless the records and `retired` are what the ledger digest says."""
         found = list(self._read_marked())
         digest = digest_retired(retired)
         for record, _ in found:
             digest ^= record.digest()
-        if digest not in (self._seal[0], self._seal[1]):
+        if digest not in (self._ledger_digest[0], self._ledger_digest[1]):
             raise Unproven("the directory was damaged, or restored from an earlier copy")
-        self._seal[0] = self._seal[1] = digest
+        self._ledger_digest[0] = self._ledger_digest[1] = digest
         used = {cell for record, _ in found for cell in record.cells}
         self._untouched = max(used, default=-1) + 1
         self._free = array("I", [cell for cell in range(self._untouched) if cell not in used])
@@ -180,11 +181,11 @@ class Ledger:
         self.end_change()
 
     def begin_change(self, digest: int) -> None:
-        """The seal is about to change by this digest."""
-        self._seal[1] = self._seal[0] ^ digest
+        """The ledger digest is about to change by this digest."""
+        self._ledger_digest[1] = self._ledger_digest[0] ^ digest
 
     def end_change(self) -> None:
-        self._seal[0] = self._seal[1]
+        self._ledger_digest[0] = self._ledger_digest[1]
 
     def _by_record(self, entries: Numbers) -> Iterator[tuple[_Record, int]]:
         """The records of these entries, and which of their blocks they are, as bits."""

@@ -40,7 +40,7 @@ def revoke_witnesses(listener: socket.socket, keep_own: bool = False) -> None:
 
 
 def create_witness(listener: socket.socket, token: bytes, digest: int) -> memoryview:
-    """The seal of a new witness."""
+    """The ledger digest of a new witness."""
     fd = os.open(witness_path(listener), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
     with open(fd, "r+b", buffering=0) as file:
         try:
@@ -48,11 +48,11 @@ def create_witness(listener: socket.socket, token: bytes, digest: int) -> memory
         except OSError as error:
             witness_path(listener).unlink()
             raise OSError(error.errno, f"too little shared memory: {FOLDER} is full") from None
-        return _seal(fd)
+        return _map_digest(fd)
 
 
 def open_witness(listener: socket.socket, token: bytes) -> memoryview:
-    """The seal, if `token` was the last to serve here. Raises Unproven."""
+    """The ledger digest, if `token` was the last to serve here. Raises Unproven."""
     path = witness_path(listener)
     try:
         fd = os.open(path, os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK)
@@ -66,7 +66,7 @@ def open_witness(listener: socket.socket, token: bytes) -> memoryview:
             raise Unproven(
                 "another node has served this address since, or the directory is an earlier copy"
             )
-        return _seal(fd)
+        return _map_digest(fd)
     finally:
         os.close(fd)
 
@@ -76,7 +76,7 @@ def replace_token(listener: socket.socket, token: bytes) -> None:
         file.write(token)
 
 
-def _seal(fd: int) -> memoryview:
+def _map_digest(fd: int) -> memoryview:
     return memoryview(mmap.mmap(fd, _BYTES))[TOKEN_BYTES:].cast("Q")
 
 
