@@ -136,3 +136,9 @@ def test_a_schedule_of_membership_faults_breaks_no_promise():
     assert (report["violations"], report["faults"]) == (0, 6)
     assert report["checks"]["replaced"]["checked"] > 0
     assert report["checks"]["node_unused"]["checked"] > 0
+
+
+@pytest.mark.parametrize("store", ["127.0.0.1:1", "127.0.0.1:1,127.0.0.1:2"])
+def test_draining_a_fixed_list_says_that_it_takes_etcd(store, capsys):
+    assert main(["drain", "127.0.0.1:1", "--store", store]) == 2
+    assert "only a store in etcd can drain" in capsys.readouterr().err

@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from kvpact.cli import main
-from kvpact.metrics.survey import Survey
+from kvpact.cli.survey import Survey
 
 KEYS = [b"%d" % number for number in range(16)]
 

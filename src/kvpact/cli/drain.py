@@ -19,10 +19,14 @@ def add_parser(subparsers: Any) -> None:
 
 def run(arguments: argparse.Namespace) -> None:
     from kvpact.membership.admin import Admin
-    from kvpact.membership.location import parse_location
+    from kvpact.stores.locator import EtcdStore, parse_store
     from kvpact.wire.address import join_address, split_address
 
-    location, node = parse_location(arguments.store), join_address(*split_address(arguments.node))
+    location, node = parse_store(arguments.store), join_address(*split_address(arguments.node))
+    if not isinstance(location, EtcdStore):
+        raise ValueError(
+            "only a store in etcd can drain a node; give --store etcd://HOST:PORT,.../NAME"
+        )
     admin = Admin(location)
     if arguments.undo:
         if node not in (drained := admin.existing().unwanted):

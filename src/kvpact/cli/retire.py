@@ -55,8 +55,8 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def _use_of(store: "Store", generation: str) -> Use:
+    from kvpact.cli.identities import list_identities
     from kvpact.identity import generation_id
-    from kvpact.metrics.identities import list_identities
     from kvpact.stores.locator import ValkeyStore
 
     if isinstance(store, ValkeyStore):

@@ -7,8 +7,8 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from kvpact.metrics.identities import Identity
-    from kvpact.metrics.survey import NodeStatus, StoreStatus
+    from kvpact.cli.identities import Identity
+    from kvpact.cli.survey import NodeStatus, StoreStatus
 
 SECONDS = (0.05, 3600.0)
 CLEAR_SCREEN = "\x1b[H\x1b[J"
@@ -46,7 +46,7 @@ def add_parser(subparsers: Any) -> None:
 def run(arguments: argparse.Namespace) -> int:
     from msgspec import json
 
-    from kvpact.metrics.survey import Survey
+    from kvpact.cli.survey import Survey
 
     for name in ("interval", "timeout"):
         if not SECONDS[0] <= getattr(arguments, name) <= SECONDS[1]:
@@ -70,8 +70,8 @@ def run(arguments: argparse.Namespace) -> int:
 def _show_identities(arguments: argparse.Namespace) -> int:
     from msgspec import json
 
-    from kvpact.metrics.identities import list_identities
-    from kvpact.metrics.survey import parse_own_store
+    from kvpact.cli.identities import list_identities
+    from kvpact.cli.survey import parse_own_store
 
     identities, unreached = list_identities(parse_own_store(arguments.store), arguments.timeout)
     rows = [
