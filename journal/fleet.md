@@ -28,12 +28,11 @@ at 6x kept 92%. The timeout was left alone, since it is what makes a paused node
 The starved run also broke promise 2 three times. An offload was agreed `stored` after 3.6 s, and
 its blocks were absent 45 s later. An executor dropped a verdict if it had no link to the node at
 that moment, so the write expired unpublished. That this was the cause is inferred from the history;
-`tests/faults/test_owed_verdicts.py` reproduces the loss. An executor now keeps up to 64 verdicts for
-each node, and sends them when the node next answers.
+`tests/faults/test_stored_blocks_last.py` reproduces the loss. The first fix kept up to 64 verdicts
+for each node, and sent them when the node next answered.
 
-A verdict that is already in a socket when the link is reset is still lost, and costs a miss.
-Closing that gap needs an answer to each verdict, which was not built. The starved run was not
-repeated.
+That still lost a verdict which was already in a socket when the link was reset. So verdicts are now
+[kept until the node acknowledges them](offload-life.md). The starved run was not repeated.
 
 ## The harness
 
