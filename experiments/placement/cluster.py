@@ -1,4 +1,4 @@
-"""Compares placements on real processes. Apply runs.patch first, then from the checkout:
+"""Compares placements on real processes. Check out commit 6e5e32e, apply runs.patch, and then run:
 
 PYTHONPATH=benchmarks python experiments/placement/cluster.py TRACE
 """
