@@ -52,8 +52,8 @@ The question was when a token is spent.
 |---|---|
 | A name forms | Ranks switch one after another. If a name forms half-way, the first rank's new token is spent and nothing forms again |
 | An operation succeeds | With the store down nothing is spent, so one rank's switch alone makes a name for mixed weights |
-| Any rank makes a call under the name, even a refused one | Open, switch, offload on every rank, with one rank 50 ms behind: the quick rank spends its token on a name with the slow rank's first, and the replica is stuck |
-| **The same, unless some rank says that it left the name without a call** | None of these. A restarted rank cannot say so, so a call between a restart and the peers' switch still uses a name up |
+| **Any rank makes a call under the name, even a refused one** | Open, switch, offload on every rank, with one rank 50 ms behind: the quick rank spends its token on a name with the slow rank's first. Work is then refused until the quick rank switches again |
+| The same, unless some rank says that it left the name without a call (23900ae) | Mends that, but the slow rank may as well be a quick one that is an update ahead. 7 of 100,000 seeds stored mixed weights, so it was taken out |
 
 A switch returns once every peer has its token. Without that, the first call after the last switch
 could fix a name from an outdated list.

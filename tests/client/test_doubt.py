@@ -46,6 +46,24 @@ def test_an_earlier_call_without_an_id_works_at_once_after_a_rank_restarts(clust
     assert agreed([e.offload(None, [b"key"], [0]) for e in replica.ranks]).ok == (True,)
 
 
+@pytest.mark.slow
+def test_a_repeated_call_without_an_id_recovers_from_a_restart_and_from_later_breaks(cluster):
+    replica = cluster.replica(2, peer_timeout_s=0.5)
+
+    def stored():
+        time.sleep(0.1)
+        return agreed([e.offload(None, [b"key"], [0]) for e in replica.ranks]).ok[0]
+
+    assert stored() and stored()
+    replica.ranks[1].close()
+    replica.ranks[1] = replica.open_rank(1)
+    eventually(stored)
+    pid = replica.ranks[0].stats().executor_pid
+    os.kill(pid, signal.SIGKILL)
+    eventually(lambda: replica.ranks[0].stats().executor_pid != pid)
+    eventually(stored)
+
+
 def test_a_private_name_forms_only_when_every_rank_has_switched_or_opened(cluster):
     replica = cluster.replica(3, generation=None)
     ranks, names = replica.ranks, set()
@@ -63,15 +81,16 @@ def test_a_private_name_forms_only_when_every_rank_has_switched_or_opened(cluste
     assert len(names | {ranks[0].generation}) == 5
 
 
-def test_a_call_before_a_slower_ranks_switch_does_not_strand_the_replica(cluster):
-    replica = cluster.replica(3, generation=None)
-    for executor in replica.ranks:
-        executor.switch_generation(None)
-        executor.offload(1, [b"key"], [0])
-    next(replica.ids)
-    assert stores(replica)
-    replica.ranks[0].switch_generation(None)
+def test_a_name_that_only_one_rank_has_used_is_spent_too(cluster):
+    """Its peer may have moved on to other weights, and both then show that they are not ready."""
+    replica = cluster.replica(2, generation=None)
+    replica.ranks[0].offload(next(replica.ids), [b"key"], [0])
+    eventually(lambda: cluster.nodes[0].stats().slices_in)
+    replica.ranks[1].switch_generation(None)
     assert not stores(replica)
+    assert not any(executor.stats().ready for executor in replica.ranks)
+    replica.ranks[0].switch_generation(None)
+    assert stores(replica)
 
 
 def test_a_private_name_outlives_an_executor_process(cluster):

@@ -56,7 +56,7 @@ class Calls:
         self.opened_s[handle] = now
         if isinstance(call, Offer):
             self._unpaired.add(handle)
-            self._offers.append(Offer(call.kind, call.keys, call.repeats, handle))
+            self._offers.append(Offer(call.kind, call.keys, call.repeats, handle, call.uneven))
         else:
             self._start(handle, call)
 

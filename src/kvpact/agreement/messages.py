@@ -58,6 +58,7 @@ class Offer(Plain):
     keys: bytes  # a digest of them, and of the call's label
     repeats: int  # how often the rank's scheduler has made this call before, refusals included
     handle: int | None = None  # None if the rank refused the call
+    uneven: bool = False  # a rank opened after the count began, so the counts may differ for good
 
 
 class Pairing(Plain):

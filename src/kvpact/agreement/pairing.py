@@ -46,23 +46,25 @@ class _Line:
 
 
 class _Doubt:
-    """Watches the calls that fail, to learn how the ranks' counts differ when all are level.
+    """Watches the calls that fail, to learn the offsets: by how much each rank's count is ahead of
+    rank 0's when all have made the same calls.
 
     The ranks seem level during a pause in these calls that is long beside the time between their
-    last ones. That can be chance where calls come in bursts, so many pauses must agree. It is also
-    how a rank looks that is a whole period late. So, unless a rank is new and had no count to be
-    late with, all ranks must have met in some other operation during one of the pauses. Even then
-    a thread that only offloads may be late, so for offloads nothing but equal counts will do.
+    last ones. That can be chance where calls come in bursts, so many pauses must agree.
+
+    A rank that stays exactly one call behind also seems level, with another offset. So new offsets
+    are believed only if a restart explains them, or for reads if all ranks met in some other
+    operation during a pause. That is not enough for offloads, whose thread alone may be behind.
     """
 
     def __init__(
-        self, size: int, timeout_s: float, offsets: list[int], newcomer: bool, reads: bool
+        self, size: int, timeout_s: float, offsets: list[int], restarted: bool, reads: bool
     ) -> None:
         self.offsets = offsets  # as the last pause showed them, or as they were before the doubt
         self._size = size
         self._timeout_s = timeout_s
         self._before = offsets
-        self._newcomer = newcomer
+        self._restarted = restarted
         self._reads = reads
         self._last: dict[int, tuple[int, float]] = {}  # since the last pause: count, and when
         self._evidence = 0
@@ -90,7 +92,7 @@ class _Doubt:
         steady = self._evidence >= PAUSES and now - self._since_s > 2 * self._timeout_s
         if offsets == self._before:
             return quiet or steady
-        return steady and (self._newcomer or (self._met and self._reads))
+        return steady and (self._restarted or (self._met and self._reads))
 
 
 class Pairer:
@@ -149,7 +151,7 @@ class Pairer:
         offers = [queue[0][0] for queue in line.queues]
         offsets = [offer.repeats - offers[0].repeats for offer in offers]
         if offsets != self._offsets_of(call):
-            self._doubt(call, line, now, newcomer=any(not offer.repeats for offer in offers))
+            self._doubt(call, line, now)
             return
         self.met_s = max(self.met_s, line.oldest_s)
         handles = [queue.popleft()[0].handle for queue in line.queues]
@@ -164,12 +166,14 @@ class Pairer:
             del self.waiting[call]
             self._conclude_held(line, now)
 
-    def _doubt(self, call: _Call, line: _Line, now: float, newcomer: bool = False) -> None:
+    def _doubt(self, call: _Call, line: _Line, now: float) -> None:
+        uneven = any(offer.uneven for queue in line.queues for offer, _ in queue)
+        restarted = uneven and call not in self._offsets
         doubt = _Doubt(
             self._size,
             self._peer_timeout_s,
             self._offsets_of(call),
-            newcomer,
+            restarted,
             reads=call[0] != OFFLOAD,
         )
         _remember(self._doubts, call, doubt)

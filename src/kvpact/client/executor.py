@@ -306,7 +306,7 @@ class Executor:
                 op_id = checked_id(op_id, self._last_ids[kind])
             calls.slots.take(packed, kind == RELOAD)
             # From here on the call counts, whether it is accepted or refused.
-            repeats = 0
+            repeats = (0, False)
             if op_id is None:
                 repeats = self._repeats.count(
                     kind, pairing, self._system.now_ns(), words[RANK_OPENED_NS]
@@ -320,7 +320,7 @@ class Executor:
                 pressure = self._objection(placed_under, computed_under)
             # Under overload new requests are turned away, so that those begun are served whole.
             if words[TURNED_AWAY] and kind in (MATCH, OFFLOAD) and placed_under is None:
-                number = int.from_bytes(pairing[:7]) + repeats if op_id is None else op_id
+                number = int.from_bytes(pairing[:7]) + repeats[0] if op_id is None else op_id
                 if number * _GOLDEN % SHARES < words[TURNED_AWAY]:
                     pressure = pressure or Pressure.OVERLOADED
             if pressure is None and self._has_room(kind, len(keys)):

@@ -1,9 +1,8 @@
 """Which weights a rank's blocks belong to.
 
 A private name is a digest of one random token from each rank, drawn when the rank opened or last
-switched. Once any rank has made a call under a name, its tokens are spent and make no other name,
-unless another rank has left it without a call. So the next name forms only after every rank has
-switched or opened again, and nothing is counted.
+switched. Once any rank has made a call under a name, its tokens are spent and make no other name.
+So the next name forms only after every rank has switched or opened again, and nothing is counted.
 """
 
 from collections.abc import Callable
@@ -15,7 +14,6 @@ from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, Channel
 from kvpact.ipc.records import PrivateName, Token
 
 MAX_NAME_CHARS = 1024
-MAX_UNUSED = 16
 
 _decode = msgpack.Decoder(PrivateName).decode
 
@@ -49,7 +47,8 @@ class Generations:
         if self._token.own:
             offered = self._offered()
             if offered.known or offered.tokens:
-                return self._offered_name
+                # A rank keeps the name that it has used, or has none if a peer has moved on.
+                return self._offered_name if self.in_use in (None, self._offered_name) else None
         return self.in_use
 
     @property
@@ -67,14 +66,12 @@ class Generations:
     def switch(self, name: str | None) -> None:
         if name is not None and name == self.in_use:
             return
-        last = self._token
         if self.in_use is not None:
             self.left.add(self.in_use)
-        elif last.own:
-            last = structs.replace(last, unused=(*last.unused, last.own)[-MAX_UNUSED:])
         self._channel.words[GENERATION_PRIVATE] = name is None
         self._channel.words[GENERATION_RETIRED] = 0
-        self._enter(name, structs.replace(last, own=b"" if name else self._random_bytes(ID_BYTES)))
+        own = b"" if name else self._random_bytes(ID_BYTES)
+        self._enter(name, structs.replace(self._token, own=own))
 
     def _enter(self, name: str | None, token: Token) -> None:
         self.in_use, self.id = name, generation_id(name or "")

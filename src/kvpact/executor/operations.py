@@ -3,11 +3,11 @@
 A result goes out only when the verdict is known and no I/O can touch the slots any more.
 """
 
+import itertools
 from array import array
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from functools import partial
-from itertools import count
 
 from msgspec import Struct, msgpack
 from xxhash import xxh3_128_digest
@@ -90,7 +90,7 @@ class Operations:
         self._tasks = Tasks(config, dispatcher, generation_name)
         self._line = OffloadLine(self._enter_gate)
         self._copier = Copier(new_buffer, self._take_copy)
-        self._copy_handles = count(-1, -1)
+        self._copy_handles = itertools.count(-1, -1)
         self._prompts: Prompts = OrderedDict()
         self._walks: dict[int, Walk] = {}
         self._summing: OrderedDict[int, Iterator[None]] = OrderedDict()
@@ -108,7 +108,10 @@ class Operations:
         if submit.kind == OFFLOAD:
             self._line.join(handle, has_id=submit.op_id is not None, placed=bool(submit.runs))
         if submit.op_id is None:
-            self._member.open(handle, Offer(submit.kind, keys, submit.repeats), self._loop.now)
+            count, uneven = submit.repeats
+            self._member.open(
+                handle, Offer(submit.kind, keys, count, uneven=uneven), self._loop.now
+            )
             # A read harms nothing, so it overlaps with its pairing, unless it may be shed.
             may_begin = submit.kind != RELOAD or self.gate.is_open
             if submit.kind != OFFLOAD and may_begin and self._member.phase is Phase.RUNNING:
@@ -244,8 +247,11 @@ class Operations:
         )
         walk.start()
 
-    def _walked(self, handle: int, finding: Finding) -> None:
+    def _walked(self, handle: int, finding: Finding | None) -> None:
         del self._walks[handle]
+        if finding is None:
+            self._member.cancel(handle, codes.NODE_UNHEALTHY)
+            return
         operation = self.open[handle]
         crashpoints.reach("transferred")
         self._cast(handle, Vote(operation.id, operation.digest, _YES, plan=_encode(finding)))

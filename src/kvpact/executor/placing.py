@@ -132,7 +132,10 @@ class Survey:
         ends = [s.head + length(s.reach) for s in self.found() if s.reach and length(s.reach)]
         return max(ends, default=0)
 
-    def conclude(self) -> Finding:
+    def conclude(self) -> Finding | None:
+        """None if no node could say how long this chain's runs are."""
+        if not self._after and not any(stretch.reach for stretch in self.heads[0]):
+            return None
         found, shared = self.found(), self.longest(lambda reach: reach.shared)
         hits = max((stretch.end for stretch in found), default=0)
         path = _path(found, hits, shared)
@@ -165,7 +168,8 @@ class Survey:
             for head in (length - new_runs[-1][1], hits):
                 places = homes(self._hashes[head], self._store.owners)
                 ends += [(place, length - head) for place in places]
-        ends += [(s.place, s.before + length - s.head) for s in found if s.end == hits]
+        last = [home for s in found if s.end == hits for home in (s, *self.heads[s.head])]
+        ends += [(s.place, s.before + length - s.head) for s in last]
         return [end for end in dict.fromkeys(ends) if end[1] <= MAX_RUN_BLOCKS][:MAX_ENDS]
 
     def _tail(self, found: list[Stretch], path: list[tuple[Stretch, int]], hits: int) -> Tail:

@@ -61,10 +61,7 @@ class PrivateNames:
                 self._news[r].token if r != self._rank else self.token for r in range(self._size)
             ]
             tokens = tuple(token.own for token in ranks)
-            # A name that some rank left without a call had no operation, and spends nothing.
-            unused = {own for token in ranks for own in token.unused}
-            used = [token.spent for token in ranks if unused.isdisjoint(token.spent)]
-            spent = {own for other in used if other != tokens for own in other}
+            spent = {t for token in ranks if token.spent != tokens for t in token.spent}
             if all(tokens) and spent.isdisjoint(tokens):
                 name.tokens = tokens
         if name != self._published:

@@ -44,7 +44,7 @@ class Walk:
         names: list[bytes],
         after: Cursor | None,
         block_bytes: int,
-        done: Callable[[Finding], None],
+        done: Callable[[Finding | None], None],
     ) -> None:
         """`names` has each block's id less its place. With `after`, it ends with the name of the
         block that comes before the chain, so that `names[-1]` is right."""

@@ -26,7 +26,7 @@ class Record(Struct, array_like=True, gc=False, tag=True):
 class Submit(Record, tag=0):
     kind: int
     op_id: int | None
-    repeats: int  # without an id: how often this scheduler has made the same call before
+    repeats: tuple[int, bool]  # without an id: as `client.repeats` has counted the call
     pairing: bytes  # without an id: the digest of its keys and label
     generation: bytes
     lengths: bytes  # of the plain keys or block hashes
@@ -40,7 +40,7 @@ class Submit(Record, tag=0):
 class Refused(Record, tag=1):
     kind: int
     op_id: int | None
-    repeats: int
+    repeats: tuple[int, bool]
     pairing: bytes
     by_all: bool = False  # the peers are expected to refuse it too
 
@@ -118,7 +118,6 @@ class Token(Struct, array_like=True):
     name: str = ""  # empty until a private name has been used
     own: bytes = b""  # random, and new at each switch to a private generation; else empty
     spent: tuple[bytes, ...] = ()  # every rank's token, in the private name that was last used
-    unused: tuple[bytes, ...] = ()  # earlier ones of its own, with which it made no call
 
 
 class PrivateName(Struct, array_like=True):
