@@ -22,7 +22,7 @@ from pathlib import Path
 
 from kvpact.harness.cluster import LocalStore
 
-NEAR, FAR = "10.77.0.1", "10.77.0.2"
+NEAR, FAR = "192.0.2.1", "192.0.2.2"  # reserved for examples
 DEVICE = "lossy"
 FIRST_PORT = 7400
 TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from kvpact.sizes import parse_size
+from kvpact.sizes import format_size, parse_size
 
 MAX_DEFAULT_THREADS = 8
 WORKING_BYTES = 16 << 20  # the least that a node needs beside its arena and its program
@@ -98,8 +98,8 @@ def run(arguments: argparse.Namespace) -> None:
         revoke_witnesses(listener)
     if (spare_bytes := available_bytes()) < WORKING_BYTES:
         raise ValueError(
-            f"only {spare_bytes} bytes of memory are left beside the blocks, and the node needs "
-            f"{WORKING_BYTES} more; lower --capacity"
+            f"only {format_size(spare_bytes)} of memory are left beside the blocks, and the "
+            f"node needs {format_size(WORKING_BYTES)} more; lower --capacity"
         )
     index.published.limit_memory(spare_bytes // 2)
     loop = Loop()

@@ -26,6 +26,7 @@ import msgspec
 
 from kvpact.identity import ID_BYTES, digest
 from kvpact.memory import HUGE_PAGE_BYTES, Region, available_bytes
+from kvpact.sizes import format_size
 from kvpact.store.index import MAX_RETIRED, Index
 from kvpact.store.ledger import Ledger, Unproven, digest_retired, ledger_bytes
 from kvpact.store.segment import Saved
@@ -192,14 +193,14 @@ class DataDirectory(ExitStack):
         if disk.f_blocks and needed > free:
             raise OSError(
                 errno.ENOSPC,
-                f"{self._path} needs {needed} bytes of space, and its file system has {free} "
-                "free; lower --capacity or make room",
+                f"{self._path} needs {format_size(needed)} of space, and its file system has "
+                f"{format_size(free)} free; lower --capacity or make room",
             )
         if needed > (available := available_bytes() + held):
             raise OSError(
                 errno.ENOMEM,
-                f"{self._path} needs {needed} bytes of memory, and {available} are available; "
-                "lower --capacity",
+                f"{self._path} needs {format_size(needed)} of memory, and "
+                f"{format_size(available)} are available; lower --capacity",
             )
 
     def _append_retired(self, generation: bytes) -> None:
