@@ -16,6 +16,8 @@ from collections import Counter
 from kvpact import Executor, HostPool, Namespace, block_hashes
 from kvpact.aio import AsyncExecutor
 
+if len(sys.argv) != 4:
+    sys.exit(__doc__)
 store, ranks, rank = sys.argv[1], sys.argv[2], int(sys.argv[3])
 pool, counts = HostPool(slots=256, slice_bytes=64 << 10), Counter()
 

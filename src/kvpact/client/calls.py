@@ -36,7 +36,7 @@ from kvpact.ipc.channel import (
 from kvpact.ipc.records import (
     Cancel,
     Done,
-    Learned,
+    Inherited,
     Named,
     Recovered,
     Refused,
@@ -78,7 +78,7 @@ class OpenCalls:
         self._now_ns = system.now_ns
         self._process = process
         self._written = self._read = 0
-        self._learned: dict[tuple[int, int, int], Learned] = {}
+        self._learned: dict[tuple[int, int, int], Inherited] = {}
         self._recovering: Recovered | None = None  # a result that is not fully acted on yet
         self._waiting_bells: dict[Bell, None] = {}
         self._spare_bells: list[Bell] = []
@@ -298,7 +298,7 @@ class OpenCalls:
         elif isinstance(result, Named):
             if submission := self.undecided.get(result.handle):
                 submission._operation = result.operation
-        elif isinstance(result, Learned):
+        elif isinstance(result, Inherited):
             self._learned[result.operation] = result
         else:
             self._recovering = result

@@ -58,9 +58,9 @@ CLOSE_VERDICTS_S = 2.5
 CLOSE_EXIT_S = 1.0
 ANNOUNCE_S = 0.5
 STARTING_NODES_NS = 5 * 10**9  # after opening, `wait_ready` also waits for nodes that refuse so far
-# Matches hold no slots, so their queue is longer in blocks than the others, and shorter in calls.
-MATCH_BLOCKS_A_BLOCK = 16
-BLOCKS_A_MATCH = 4
+# Matches hold no slots, so their limits are these multiples of `max_queued_blocks`.
+MATCH_BLOCKS_FACTOR = 16
+MATCH_CALLS_FACTOR = 0.25
 
 _GOLDEN = int(SHARES * 0.618034) | 1  # its multiples fall evenly over the shares
 _STATE_PRESSURE = {
@@ -344,8 +344,8 @@ class Executor:
     def _has_room(self, kind: int, blocks: int) -> bool:
         queued, limit = self._calls.words[QUEUED + kind], self._limit
         if kind == MATCH and queued:
-            few = self._calls.open_matches * BLOCKS_A_MATCH < limit
-            return few and queued + blocks <= limit * MATCH_BLOCKS_A_BLOCK
+            few = self._calls.open_matches < limit * MATCH_CALLS_FACTOR
+            return few and queued + blocks <= limit * MATCH_BLOCKS_FACTOR
         return not queued or queued + blocks <= limit
 
     def _require_open(self) -> None:

@@ -52,23 +52,23 @@ class PerBlock(tuple[bool, ...]):
 class Reason(StrEnum):
     """Why a block failed or missed. Ranks agree on the verdict, but may name different reasons."""
 
-    ABSENT = auto()
-    RIVAL_WRITE = auto()
-    INCOMPLETE_WRITE = auto()
-    STORE_FULL = auto()
-    RETIRED = auto()
-    NODE_UNHEALTHY = auto()
-    CHECKSUM = auto()
-    PEER_LATE = auto()
-    PEER_SKIPPED = auto()
-    PEER_REFUSED = auto()
-    PEER_MISMATCH = auto()
-    CANCELLED = auto()
-    REPLICA_INCOMPLETE = auto()
-    EXECUTOR_DOWN = auto()
-    UNDECIDED = auto()
-    REFUSED = auto()
-    OVERLOADED = auto()
+    ABSENT = auto()  # the store does not hold it
+    RIVAL_WRITE = auto()  # another write of it was in the way
+    INCOMPLETE_WRITE = auto()  # the node did not get, or did not keep, every slice
+    STORE_FULL = auto()  # the node had no room that it could free
+    RETIRED = auto()  # the store refuses this generation
+    NODE_UNHEALTHY = auto()  # its node is sick, or did not answer
+    CHECKSUM = auto()  # the bytes were damaged; the write has been dropped
+    PEER_LATE = auto()  # a rank did not make the call in time, or its pairing was in doubt
+    PEER_SKIPPED = auto()  # a rank went on to later calls
+    PEER_REFUSED = auto()  # a rank's submit was refused
+    PEER_MISMATCH = auto()  # ranks gave other keys, generations or, for one shard, slices
+    CANCELLED = auto()  # by this rank or another
+    REPLICA_INCOMPLETE = auto()  # a rank is away
+    EXECUTOR_DOWN = auto()  # this rank's executor process died
+    UNDECIDED = auto()  # no verdict could be learned
+    REFUSED = auto()  # this rank's submit was; see its pressure
+    OVERLOADED = auto()  # it was shed
 
 
 class Pressure(StrEnum):

@@ -45,7 +45,7 @@ class BreakLog:
         self._cause, self._broken_s = "", inf
 
     def joined(self, epoch: int, schedulers: Sequence[int]) -> None:
-        """`schedulers` names each rank's run."""
+        """`schedulers` has each rank's `Config.scheduler`."""
         lower_survivors = set(schedulers[: self._rank]).intersection(self._schedulers or schedulers)
         speaks = self._has_joined and not lower_survivors
         log.log(

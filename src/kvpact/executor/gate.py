@@ -26,7 +26,7 @@ class GateNews(Struct, array_like=True, gc=False, tag=32):
     shed: list[Operation]  # since the last message
     pressure: float
     retry_after_s: float
-    turned_away: float = 0.0  # the share of new requests that the schedulers are to refuse
+    turned_away: float = 0.0  # the share of new requests to refuse: 1 - `Admission.welcome`
 
 
 class Work(Protocol):

@@ -1,4 +1,5 @@
-"""Keeps a rank's offloads in the order submitted, where some have ids and some do not.
+"""Hands a rank's offloads to the dispatcher in the order submitted, although some wait for an id.
+`offload_order.py` then keeps that order on the way to the nodes.
 
 A call with an id can start at once, and one without must first be paired. Left alone, the later
 could overtake the earlier, whose bytes would then replace its own. Placed keys are written once, so

@@ -22,7 +22,7 @@ from kvpact.executor.dispatch import Dispatcher
 from kvpact.executor.gate import Gate, GateNews
 from kvpact.executor.layout import Layout
 from kvpact.executor.offload_line import OffloadLine
-from kvpact.executor.placing import Finding, decode_finding
+from kvpact.executor.placing import MatchResult, decode_match_result
 from kvpact.executor.tasks import StoreView, Tasks, checksums
 from kvpact.executor.walk import Prompts, Walk
 from kvpact.ipc.records import (
@@ -31,7 +31,7 @@ from kvpact.ipc.records import (
     RELOAD,
     Config,
     Done,
-    Learned,
+    Inherited,
     Named,
     Result,
     Submit,
@@ -202,8 +202,8 @@ class Operations:
         series, op_id = entry.operation
         if series != COPY_SERIES:
             epoch = learned.epoch if series > COPY_SERIES else 0
-            plan = decode_finding(entry.plan).plan if entry.plan else None
-            self._deliver(Learned((epoch, series, op_id), entry.codes, plan))
+            plan = decode_match_result(entry.plan).plan if entry.plan else None
+            self._deliver(Inherited((epoch, series, op_id), entry.codes, plan))
 
     def republish(self) -> None:
         """The rank that was to publish these may be gone."""
@@ -247,14 +247,14 @@ class Operations:
         )
         walk.start()
 
-    def _walked(self, handle: int, finding: Finding | None) -> None:
+    def _walked(self, handle: int, result: MatchResult | None) -> None:
         del self._walks[handle]
-        if finding is None:
+        if result is None:
             self._member.cancel(handle, codes.NODE_UNHEALTHY)
             return
         operation = self.open[handle]
         crashpoints.reach("transferred")
-        self._cast(handle, Vote(operation.id, operation.digest, _YES, plan=_encode(finding)))
+        self._cast(handle, Vote(operation.id, operation.digest, _YES, plan=_encode(result)))
 
     def move(self, handle: int) -> None:
         """Start the operation's I/O."""
@@ -291,11 +291,11 @@ class Operations:
     def _finish(self, operation: _Operation, verdict: Decided) -> None:
         del self.open[verdict.handle]
         call, task, positive = operation.call, operation.task, codes.any_yes(verdict.codes)
-        finding = decode_finding(verdict.plan) if verdict.plan else None
+        result = decode_match_result(verdict.plan) if verdict.plan else None
         if isinstance(call, Submit):
             if positive:
                 crashpoints.reach("committed")
-            self._deliver(Done(verdict.handle, verdict.codes, finding.plan if finding else None))
+            self._deliver(Done(verdict.handle, verdict.codes, result.plan if result else None))
             if positive:
                 crashpoints.reach("reported")
         if task:
@@ -303,9 +303,9 @@ class Operations:
         same_epoch = operation.epoch == self._member.epoch
         if isinstance(call, CopyStep):
             self._copier.ended(verdict.codes if same_epoch else codes.whole(codes.CANCELLED))
-        elif finding and finding.copies and same_epoch and verdict.index is not None:
+        elif result and result.copies and same_epoch and verdict.index is not None:
             names, widest = self._tasks.chain(call)[1], max(self._tasks.layout.sizes)
-            self._copier.offer(verdict.index, call.generation, names, finding.copies, widest)
+            self._copier.offer(verdict.index, call.generation, names, result.copies, widest)
 
     def _tell_store(self, task: Task, verdict: Decided) -> None:
         if task.offload and verdict.codes[0] != codes.UNDECIDED:

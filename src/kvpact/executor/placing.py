@@ -44,14 +44,14 @@ class Copy(Struct, array_like=True, gc=False):
     target: int
 
 
-class Finding(Struct, array_like=True, gc=False):
+class MatchResult(Struct, array_like=True, gc=False):
     """What the walker tells all ranks, through the log."""
 
     plan: Plan
     copies: list[Copy]
 
 
-decode_finding = msgpack.Decoder(Finding).decode
+decode_match_result = msgpack.Decoder(MatchResult).decode
 
 
 class Store(Protocol):
@@ -102,7 +102,7 @@ def stripes(first_hash: bytes, viral: int, store: Store) -> list[tuple[Stretch, 
     ]
 
 
-class Survey:
+class Answers:
     """The answers of one walk."""
 
     def __init__(
@@ -132,7 +132,7 @@ class Survey:
         ends = [s.head + length(s.reach) for s in self.found() if s.reach and length(s.reach)]
         return max(ends, default=0)
 
-    def conclude(self) -> Finding | None:
+    def conclude(self) -> MatchResult | None:
         """None if no node could say how long this chain's runs are."""
         if not self._after and not any(stretch.reach for stretch in self.heads[0]):
             return None
@@ -143,7 +143,7 @@ class Survey:
         copies: list[Copy] = []
         if shared:
             places = [place for place, count in runs for _ in range(count)]
-            copies = self._missing_twins(path, shared)
+            copies = self._missing_at_other_homes(path, shared)
             copies += self._use_stripes(places)
             runs = [(place, len(list(blocks))) for place, blocks in groupby(places)]
             if not any(stretch.reach and stretch.reach.copy for stretch in found):
@@ -158,7 +158,7 @@ class Survey:
         cursor = Cursor(self._hashes[-1], self._ends(found, hits, new_runs, tail), tail)
         answered = all(s.reach for head, asked in self.heads.items() if head <= hits for s in asked)
         plan = Plan(hits, [run for run in runs + new_runs if run[1]], cursor, answered)
-        return Finding(plan, sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES])
+        return MatchResult(plan, sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES])
 
     def _ends(self, found: list[Stretch], hits: int, new_runs: list[Run], tail: Tail) -> list[Run]:
         """The runs that hold the chain's last block, or may once racing writers have stored it."""
@@ -211,15 +211,15 @@ class Survey:
         fit = min(MAX_RUN_BYTES, share // MIN_RUNS_A_NODE) // self._block_bytes
         return max(MIN_RUN_BLOCKS, min(fit, MAX_RUN_BLOCKS))
 
-    def _missing_twins(self, path: list[tuple[Stretch, int]], shared: int) -> list[Copy]:
+    def _missing_at_other_homes(self, path: list[tuple[Stretch, int]], shared: int) -> list[Copy]:
         """A prefix that many chains share is kept at both homes of each of its runs."""
         return [
-            Copy(position, stretch.place, twin.place)
+            Copy(position, stretch.place, other.place)
             for stretch, end in path
             if stretch.head >= 0
-            for twin in self.heads[stretch.head]
-            if twin.reach and self._store.usable(twin.place)
-            for position in range(twin.end, min(end, shared))
+            for other in self.heads[stretch.head]
+            if other.reach and self._store.usable(other.place)
+            for position in range(other.end, min(end, shared))
         ]
 
     def _use_stripes(self, places: list[int]) -> list[Copy]:

@@ -17,7 +17,7 @@ from kvpact.agreement.messages import (
     Vote,
 )
 from kvpact.executor.gate import GateNews
-from kvpact.executor.placing import decode_finding
+from kvpact.executor.placing import decode_match_result
 
 MAX_ROUND = 1 << 48
 
@@ -58,5 +58,5 @@ def _names_or_fails(pairing: Pairing) -> bool:
 
 def _coded(item: Vote | Entry, allowed: bytes) -> bool:
     if item.plan:
-        decode_finding(item.plan)  # a failure here closes the link too
+        decode_match_result(item.plan)  # a failure here closes the link too
     return 0 <= item.operation[0] < SERIES and bool(item.codes) and not item.codes.strip(allowed)

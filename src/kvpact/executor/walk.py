@@ -14,7 +14,7 @@ from functools import partial
 from typing import NamedTuple
 
 from kvpact.chains import MAX_RUN_BLOCKS, Cursor, homes
-from kvpact.executor.placing import Finding, Store, Stretch, Survey, stripes
+from kvpact.executor.placing import Answers, MatchResult, Store, Stretch, stripes
 from kvpact.wire.store_messages import MAX_WALK_BLOCKS, Reach
 
 SPARE_PATIENCE_S = 0.05  # for the answer about a copy of blocks that have been found already
@@ -44,7 +44,7 @@ class Walk:
         names: list[bytes],
         after: Cursor | None,
         block_bytes: int,
-        done: Callable[[Finding | None], None],
+        done: Callable[[MatchResult | None], None],
     ) -> None:
         """`names` has each block's id less its place. With `after`, it ends with the name of the
         block that comes before the chain, so that `names[-1]` is right."""
@@ -55,7 +55,7 @@ class Walk:
         self._names = names
         self._after = after
         self._done = done
-        self._survey = Survey(store, hashes, after, block_bytes)
+        self._answers = Answers(store, hashes, after, block_bytes)
         self._striped = 0  # the length of prefix that the stripes were asked about
         self._unanswered: dict[Stretch, bool] = {}  # and whether it is a stripe
         self._asking = 0  # above 0 while questions are being put, since some are answered at once
@@ -67,7 +67,7 @@ class Walk:
         if self._after:
             names = [self._names[-1], *self._names[: min(len(hashes), MAX_RUN_BLOCKS)]]
             ends = [Stretch(-1, place, used - 1) for place, used in self._after.ends]
-            self._survey.heads[-1] = ends
+            self._answers.heads[-1] = ends
             for stretch in ends:
                 self._ask(stretch, names)
         self._ask_homes(0)
@@ -81,7 +81,7 @@ class Walk:
 
     def tick(self, now: float) -> None:
         """A hot prefix has other copies, so it need not wait for a node that has gone quiet."""
-        if not all(stripe or self._has_twin(s) for s, stripe in self._unanswered.items()):
+        if not all(stripe or self._is_spare(s) for s, stripe in self._unanswered.items()):
             self._spare_s = None
         elif self._spare_s is None:
             self._spare_s = now
@@ -90,12 +90,12 @@ class Walk:
             self._unanswered.clear()
             self._advance()
 
-    def _has_twin(self, stretch: Stretch) -> bool:
-        held = any(twin.end > twin.head for twin in self._survey.heads[stretch.head])
-        return held and stretch.head < self._survey.longest(lambda reach: reach.shared)
+    def _is_spare(self, stretch: Stretch) -> bool:
+        held = any(other.end > other.head for other in self._answers.heads[stretch.head])
+        return held and stretch.head < self._answers.longest(lambda reach: reach.shared)
 
     def _ask_homes(self, head: int) -> None:
-        heads = self._survey.heads
+        heads = self._answers.heads
         if head in heads or head >= len(self._hashes):
             return
         heads[head] = [Stretch(head, p) for p in homes(self._hashes[head], self._store.owners)]
@@ -105,8 +105,8 @@ class Walk:
 
     def _ask_stripes(self, viral: int) -> None:
         self._striped = viral
-        self._survey.stripes = stripes(self._hashes[0], viral, self._store) if viral else []
-        for stripe, end in self._survey.stripes:
+        self._answers.stripes = stripes(self._hashes[0], viral, self._store) if viral else []
+        for stripe, end in self._answers.stripes:
             self._ask(stripe, self._names[stripe.head : end], stripe=True)
 
     def _ask(self, stretch: Stretch, names: list[bytes], stripe: bool = False) -> None:
@@ -123,7 +123,7 @@ class Walk:
             self._asking += 1
             for length in (*reach.forks, reach.held):
                 self._ask_homes(stretch.head + length)
-            if stretch.before + reach.held >= (run_blocks := self._survey.run_blocks()):
+            if stretch.before + reach.held >= (run_blocks := self._answers.run_blocks()):
                 for ahead in range(1, RUNS_AHEAD + 1):
                     self._ask_homes(stretch.end + ahead * run_blocks)
             self._asking -= 1
@@ -132,19 +132,19 @@ class Walk:
     def _advance(self) -> None:
         if self._asking or self._unanswered or self.over:
             return
-        if (viral := self._survey.longest(lambda reach: reach.viral)) != self._striped:
+        if (viral := self._answers.longest(lambda reach: reach.viral)) != self._striped:
             self._asking += 1
             self._ask_stripes(viral)
             self._asking -= 1
         if not self._unanswered:
             self.over = True
             self._remember_prompt()
-            self._done(self._survey.conclude())
+            self._done(self._answers.conclude())
 
     def _remember_prompt(self) -> None:
-        first, shared = self._hashes[0], self._survey.longest(lambda reach: reach.shared)
+        first, shared = self._hashes[0], self._answers.longest(lambda reach: reach.shared)
         if shared:
-            heads = [stretch.head for stretch in self._survey.found() if 0 < stretch.head < shared]
+            heads = [stretch.head for stretch in self._answers.found() if 0 < stretch.head < shared]
             self._prompts.pop(first, None)
             self._prompts[first] = Prompt(
                 shared, self._hashes[shared - 1], [*heads, shared], self._striped

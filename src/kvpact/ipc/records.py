@@ -70,7 +70,7 @@ class Named(Record, tag=11):
     operation: tuple[int, int, int]
 
 
-class Learned(Record, tag=12):
+class Inherited(Record, tag=12):
     """A positive verdict of a dead executor, which its successor has from the peers."""
 
     operation: tuple[int, int, int]  # as in `Named`; the epoch is 0 for a scheduler's own id
@@ -86,7 +86,7 @@ class Recovered(Record, tag=13):
 
 
 Request = Submit | Refused | Cancel | Stop | TokenChanged
-Result = Done | Named | Learned | Recovered
+Result = Done | Named | Inherited | Recovered
 
 
 class Config(Struct):
@@ -98,7 +98,7 @@ class Config(Struct):
     peer_timeout_s: float
     slots: int
     spans: list[tuple[int, int, int]]
-    scheduler: int  # a random name for this run of the rank
+    scheduler: int  # a random name, new each time that the rank opens
     max_queued_blocks: int
     shard: int
 
