@@ -5,7 +5,7 @@ every layer's blocks for the whole context. A Gemma 3 model lost three quarters 
 tokens became 87,360). With the manager on, each group of layers has its own table of blocks, and
 a sliding group frees a block once it leaves the window.
 
-Only the last option below was built. The counts are for 20 spans of a model with five sliding groups to
+Only the last option below was built. The counts are for 20 periods (see `adapters/vllm/layout.py`) of a model with five sliding groups to
 one full one and a window of 3 blocks, as in `tests/engines/test_vllm_hybrid.py`.
 
 | Option | Blocks of one group that a reload moves | Problem |

@@ -124,9 +124,9 @@ def _layer_config(window, spec):
 def make_scheduler(config, cache_config):
     config.cache_config.num_gpu_blocks = cache_config.num_blocks
     kind = AsyncScheduler if config.scheduler_config.async_scheduling else Scheduler
-    span, hashed = core.resolve_kv_cache_block_sizes(cache_config, config)
+    period, hashed = core.resolve_kv_cache_block_sizes(cache_config, config)
     scheduler = kind(
-        config, cache_config, StructuredOutputManager(config), span, hash_block_size=hashed
+        config, cache_config, StructuredOutputManager(config), period, hash_block_size=hashed
     )
     # Room for media, which the model whose configuration we borrow would not be given.
     scheduler.max_num_encoder_input_tokens = 1000

@@ -1,9 +1,10 @@
 """How a request's tokens become a chain of blocks, and where those are in vLLM's cache.
 
 vLLM keeps one table of blocks for each group of layers: a single group for most models, and
-several when sliding-window and full layers are mixed. A *span* is the fewest tokens that fill whole
-blocks in every group. The chain lists the blocks of the first span, group by group, then those of
-the next. So one match covers all groups, and a reload can leave out what no window reaches.
+several when sliding-window and full layers are mixed. A *period* is the fewest tokens that fill
+whole blocks in every group. The chain lists the blocks of the first period, group by group, then
+those of the next. So one match covers all groups, and a reload can leave out what no window
+reaches.
 """
 
 from vllm.v1.core.kv_cache_manager import KVCacheManager
@@ -39,28 +40,28 @@ class ChainLayout:
             )
         # Otherwise vLLM cannot resume from the middle of a reload, where no window was loaded.
         self.keeps_partial_reloads = kinds == [FullAttentionManager]
-        self.span_tokens: int = cache.coordinator.scheduler_block_size
+        self.period_tokens: int = cache.coordinator.scheduler_block_size
         self._hash_tokens: int = cache.block_pool.hash_block_size
-        counts = [self.span_tokens // manager.block_size for manager in self._managers]
-        # For each block of a span: its group, that group's blocks in a span, and which it is.
-        self._span = [
+        counts = [self.period_tokens // manager.block_size for manager in self._managers]
+        # For each block of a period: its group, that group's blocks in a period, and which it is.
+        self._period = [
             (group, count, index) for group, count in enumerate(counts) for index in range(count)
         ]
 
     def blocks_in(self, tokens: int) -> int:
-        """The length of the chain of the whole spans in `tokens`."""
-        return tokens // self.span_tokens * len(self._span)
+        """The length of the chain of the whole periods in `tokens`."""
+        return tokens // self.period_tokens * len(self._period)
 
     def tokens_in(self, blocks: int) -> int:
-        return blocks // len(self._span) * self.span_tokens
+        return blocks // len(self._period) * self.period_tokens
 
     def hashed_blocks(self, request: Request) -> int:
         """Draft tokens, and those of a step whose output is not in yet, have no hash."""
         return self.blocks_in(len(request.block_hashes) * self._hash_tokens)
 
     def hashes(self, request: Request, start: int, stop: int) -> list[bytes]:
-        """vLLM's chained hash of each block's span, and the block's number within the span."""
-        width, stride = len(self._span), self.span_tokens // self._hash_tokens
+        """vLLM's chained hash of each block's period, and the block's number within the period."""
+        width, stride = len(self._period), self.period_tokens // self._hash_tokens
         hashes = request.block_hashes
         return [
             hashes[(position // width + 1) * stride - 1] + (position % width).to_bytes(2)
@@ -69,9 +70,9 @@ class ChainLayout:
 
     def pages(self, request_id: str, start: int, stop: int) -> list[Page]:
         tables = [manager.req_to_blocks[request_id] for manager in self._managers]
-        width, pages = len(self._span), []
+        width, pages = len(self._period), []
         for position in range(start, stop):
-            group, count, index = self._span[position % width]
+            group, count, index = self._period[position % width]
             index += position // width * count
             table = tables[group]
             held = index < len(table) and not table[index].is_null

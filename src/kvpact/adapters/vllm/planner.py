@@ -63,7 +63,7 @@ class Planner:
         if chain.matching:
             # With nothing to reload or to offload in its first step, the request need not wait.
             return None if chain.to_match > chain.local else 0
-        if not self._reads or local_tokens % layout.span_tokens:
+        if not self._reads or local_tokens % layout.period_tokens:
             return 0
         reloadable = layout.blocks_in(request.num_tokens - 1)  # one token is always computed
         return max(layout.tokens_in(min(chain.hits, reloadable)) - local_tokens, 0)
@@ -76,7 +76,7 @@ class Planner:
         chain.admitted = True
         if reload_tokens:
             layout = self._layout
-            stop = chain.local + layout.blocks_in(reload_tokens + layout.span_tokens - 1)
+            stop = chain.local + layout.blocks_in(reload_tokens + layout.period_tokens - 1)
             pages = layout.pages(request.request_id, chain.local, stop)
             keys = chain.keys[chain.local : stop]
             keys = [key for key, page in zip(keys, pages, strict=True) if page != DROPPED]
