@@ -48,9 +48,8 @@ def test_a_slow_link_is_not_taken_for_a_dead_one(binary, size, rate):
         *("--seconds", 8, "--faults", f"0 slow node:0 delay=0 rate={rate}"),
     )
     assert result["stored_ratio"] == 1
-    assert (
-        result["offload_p50_ms"] > 2000 * SHORTEST_TIMEOUT_S
-    )  # or the link was not slow enough to tell
+    # Or else the link was not slow enough to tell.
+    assert result["offload_p50_ms"] > 2000 * SHORTEST_TIMEOUT_S
 
 
 def test_a_history_does_not_hold_the_password(start, tmp_path):

@@ -77,8 +77,8 @@ def _confirm(generation: str, use: Use) -> None:
     if not use.known:
         unreached = f" (could not reach {use.unreached[0]})" if use.unreached else ""
         raise ValueError(
-            f"the store knows no generation {generation!r}{unreached}. Check the name with "
-            "`kvpact status --identities`, or give --force"
+            f"the store knows no generation {generation!r}{unreached}. Check the name (on kvpact's "
+            "own nodes, with `kvpact status --identities`), or give --force"
         )
     if use.idle_s is not None and use.idle_s < IN_USE_S:
         sign = f"it was used {use.idle_s:.0f} s ago"

@@ -6,6 +6,8 @@ import time
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
+from kvpact.sizes import format_size
+
 if TYPE_CHECKING:
     from kvpact.cli.identities import Identity
     from kvpact.cli.survey import NodeStatus, StoreStatus
@@ -75,7 +77,7 @@ def _show_identities(arguments: argparse.Namespace) -> int:
 
     identities, unreached = list_identities(parse_own_store(arguments.store), arguments.timeout)
     rows = [
-        (i.id, f"{i.blocks:,}", _size(i.stored_bytes), str(i.links), _duration(i.idle_s))
+        (i.id, f"{i.blocks:,}", format_size(i.stored_bytes), str(i.links), _duration(i.idle_s))
         for i in identities
     ]
     lines = _aligned([("IDENTITY", "BLOCKS", "SIZE", "LINKS", "IDLE"), *rows], left=1)
@@ -125,9 +127,13 @@ def _table(status: "StoreStatus") -> str:
 def _row(node: "NodeStatus") -> Sequence[str]:
     cells = [node.address, node.health, "" if node.share is None else f"{node.share:.1%}"]
     if stats := node.stats:
-        cells += [f"{node.fill:.0%}", _size(stats["capacity_bytes"] or 0), f"{stats['blocks']:,}"]
+        cells += [
+            f"{node.fill:.0%}",
+            format_size(stats["capacity_bytes"] or 0),
+            f"{stats['blocks']:,}",
+        ]
         if rates := node.rates:
-            cells += [_size(rates["bytes_in"]), _size(rates["bytes_out"])]
+            cells += [format_size(rates["bytes_in"]), format_size(rates["bytes_out"])]
             cells += [f"{rates[name]:,.0f}" for name in ("published", "hits", "misses", "evicted")]
         else:
             cells += ["-"] * 6
@@ -139,21 +145,17 @@ def _summary(status: "StoreStatus") -> str:
     stats = [node.stats for node in status.nodes if node.stats]
     used, capacity = (sum(s[name] or 0 for s in stats) for name in ("used_bytes", "capacity_bytes"))
     written = sum(node.rates["bytes_in"] for node in status.nodes if node.rates)
-    parts = [f"{len(stats)} of {len(status.nodes)} nodes up", f"{_size(used)} of {_size(capacity)}"]
+    parts = [
+        f"{len(stats)} of {len(status.nodes)} nodes up",
+        f"{format_size(used)} of {format_size(capacity)}",
+    ]
     if written:
         parts.append(
-            f"{_size(written)}/s written, which fills it in {_duration(capacity / written)}"
+            f"{format_size(written)}/s written, which fills it in {_duration(capacity / written)}"
         )
     if status.map_version is not None:
         parts.append(f"map {status.map_version}")
     return "; ".join(parts)
-
-
-def _size(count: float) -> str:
-    for unit, shift in (("TiB", 40), ("GiB", 30), ("MiB", 20), ("KiB", 10)):
-        if count >= 1 << shift:
-            return f"{count / (1 << shift):.1f} {unit}"
-    return f"{count:.0f} B"
 
 
 def _duration(seconds: float | None) -> str:
