@@ -45,7 +45,7 @@ class Region:
         """Zeroed memory, all of it allocated now so that a shortage is an error here."""
         available = available_bytes()
         if size > available:
-            needs = f"{name} needs {format_size(size)} of memory"
+            needs = f"{name} needs {size:,} bytes of memory ({format_size(size)})"
             raise OSError(errno.ENOMEM, f"{needs}, and {format_size(available)} are available")
         fd = memfd_create(name)
         os.ftruncate(fd, size)
