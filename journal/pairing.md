@@ -35,7 +35,9 @@ survive. It also showed that an offload with an id overtook an earlier one witho
 pair made two ranks order their offloads differently and wait 5 s for each other.
 
 **What no design can close.** Rank 1 skips a call and makes an equal one, while rank 0 still waits in
-the first. Every message is then the same as in a correct run. Labels or ids remove that.
+the first. Every message is then the same as in a correct run. A restarted rank that stays exactly one equal
+call behind is the same: its count has no fixed start, so only timing says which calls go together.
+Labels or ids remove both.
 
 Pairing costs a round trip. Reads now overlap with it. Offloads cannot: their tag must be new for every
 write, and a scheduler's counts are forgotten after 4,096 other calls.
