@@ -28,7 +28,7 @@ from kvpact.executor.peers import Peers
 from kvpact.executor.scheduler import SchedulerLink
 from kvpact.executor.walk import Walk
 from kvpact.executor.watch import Watch
-from kvpact.ipc.records import Learned, Named
+from kvpact.ipc.records import Inherited, Named
 from kvpact.store import eviction
 from kvpact.store.index import Index
 
@@ -125,7 +125,7 @@ def refusal_without_id_is_no_vote():
         if offer.handle is not None:
             take(pairer, rank, offer, now)
 
-    with _wrap(Pairer, "take", deaf), patch.object(Repeats, "count", lambda *args: 0):
+    with _wrap(Pairer, "take", deaf), patch.object(Repeats, "count", lambda *args: (0, False)):
         yield
 
 
@@ -136,7 +136,7 @@ def skipped_call_raises_no_doubt():
 
 def ids_repeat_across_epochs():
     def forget_epoch(deliver, link, result):
-        if isinstance(result, Named | Learned):
+        if isinstance(result, Named | Inherited):
             result = replace(result, operation=(0, *result.operation[1:]))
         deliver(link, result)
 
