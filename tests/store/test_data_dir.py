@@ -221,7 +221,7 @@ def test_a_refusal_at_start_loses_nothing(node, data):
     with RawClient(node.address) as client:
         client.store(A, b"old")
     node.kill()
-    assert "bytes of space" in refusal("--data-dir", data, "--capacity", "4000TiB")
+    assert "TiB of space" in refusal("--data-dir", data, "--capacity", "4000TiB")
     header = (data / "kvpact.json").read_bytes()
     edit_header(data, kvpact_data_version=3)
     assert "format version 3" in refusal("--data-dir", data)
