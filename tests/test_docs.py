@@ -1,13 +1,58 @@
-"""The README's example does what it says."""
+"""The documents' links lead somewhere, and the README's example does what it says."""
 
 import re
 import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from cluster import Cluster
 
 ROOT = Path(__file__).parents[1]
+PAGES = [
+    ROOT / "README.md",
+    ROOT / "CHANGELOG.md",
+    ROOT / "experiments/README.md",
+    *sorted(ROOT.glob("docs/*.md")),
+    *sorted(ROOT.glob("journal/*.md")),
+]
+
+
+def prose(page):
+    """The page without its blocks of code."""
+    return re.sub(r"(?ms)^ *```.*?^ *```", "", page.read_text(encoding="utf-8"))
+
+
+def anchors(page):
+    """Those that GitHub makes of the page's headings."""
+    headings = re.findall(r"(?m)^#+ +(.+)$", prose(page))
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
+def dead_links(page):
+    dead = []
+    for link in re.findall(r"\]\(([^)\s]+)\)", re.sub(r"`[^`]*`", "", prose(page))):
+        if re.match(r"[a-z]+:", link):
+            continue
+        path, _, anchor = link.partition("#")
+        target = page.parent / path if path else page
+        if not target.exists() or (anchor and anchor not in anchors(target)):
+            dead.append(link)
+    return dead
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))
+def test_every_relative_link_and_anchor_resolves(page):
+    assert dead_links(page) == []
+
+
+def test_a_missing_file_or_heading_is_noticed(tmp_path):
+    page = tmp_path / "page.md"
+    page.write_text(
+        "# The `store=` flag\n```sh\n# comment\n```\n"
+        "[a](#the-store-flag) [b](page.md#comment) [`c`](gone.md) [d](https://example.org)\n"
+    )
+    assert dead_links(page) == ["page.md#comment", "gone.md"]
 
 
 def test_the_readmes_example_prints_what_its_comment_says():
