@@ -55,3 +55,11 @@ would give up the reloads' priority.
 
 With so little let through, a limit of two operations idled the store a tenth of the time in
 `tests/client/test_admission.py`. It is four while the share applies.
+
+The share at first stayed on for as long as the overload lasted. One moment's wait for a core then cut
+offloads behind capped links to 47 blocks a second, and goodput to 376 of 480. It now recovers whenever
+the leader has a core: 279 and 515. That second look also tried rests with jitter, in case replicas had
+been resting in step: goodput was 71% and 76%, so that was not why resting loses.
+
+On a bursty trace (the chat trace at 22 times its speed, 8 replicas of 256 KiB slices on one 8 Gbit/s
+link) the link carried 0.91 of 1 GB/s, and offloads that were admitted waited 4 s at the 99th percentile.

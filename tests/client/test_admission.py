@@ -71,6 +71,15 @@ def test_operations_that_wait_for_a_silent_node_are_no_overload():
     assert model.run(0.8, 0.5, silent_share=0.5)[0] == 0
 
 
+def test_requests_are_turned_away_only_while_cores_are_short():
+    model = Model(starved=True)
+    model.run(10, 2)
+    assert model.admission.welcome < 0.2
+    model.starved = False
+    model.run(10, 3)
+    assert (model.admission.welcome, model.admission.overloaded) == (1, True)
+
+
 @pytest.mark.parametrize("starved", [False, True])
 @pytest.mark.parametrize("load", [3, 10])
 @pytest.mark.parametrize("seed", range(3))

@@ -191,8 +191,9 @@ class Admission:
             return
         change = SURPLUS * self._rate * passed_s / max(now.offered - then.offered, 1)
         change = min(max(change, 0.3), 4)
-        if starved or self.welcome < 1:
-            self.welcome = min(max(self.welcome * change, MIN_WELCOME), 1.0)
+        if not starved:  # a moment's wait for a core must not turn requests away for good
+            change = max(change, SURPLUS)
+        self.welcome = min(max(self.welcome * change, MIN_WELCOME), 1.0)
         self._welcome_from = replace(now)
 
     def _has_room(self, reload: bool) -> bool:
