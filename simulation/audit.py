@@ -126,6 +126,9 @@ class Audit:
             return
         if match.basis and not (match.basis.ok and match.basis.first.completion.end.placed):
             return
+        # A node's answer waits for a write in doubt anywhere in the chain, and the walk may not.
+        if any(orphaned(w.operation) for block in match.chain for w in self._writes[block]):
+            return
         self._history.counts["matches judged"] += 1
         missed = start + done.leading_hits
         for write in self._writes[match.chain[missed]]:

@@ -1,0 +1,185 @@
+# Simulating the code that ships
+
+## The problem
+
+The first simulation ran the real agreement, health tracker and index, with stand-ins for the
+client, the executor, the backend and the node's sessions. It passed 100,000 seeds. Independent
+checks of the same commit, aed237f, then got mixed hits, split verdicts and lost blocks, some with
+no fault at all. Every one was in code that had a stand-in, and the simulation reached no statement
+of `executor/`, `client/`, `backends/` or `store/session.py`.
+
+Its checks shared the blind spot. Calls without ids were compared by the id that the leader had
+given them, so a wrong pairing compared equal to itself.
+
+## Where to cut
+
+| Option | Why or why not |
+|---|---|
+| Better stand-ins | They had drifted once, and would again |
+| Fake the kernel: sockets, epoll, `time` | Needs no change to the code, but the pump moves bytes from C threads, and every turn would pay for framing and handshakes. Not built |
+| Real processes under a deterministic hypervisor | None is freely available, and a seed would cost seconds. Not built |
+| **Give the code its network and its system** | Two small protocols, `wire/links.py` and `client/system.py`. All above them runs as it ships |
+
+A seed went from 43 ms to between 0.25 and 0.4 s of CPU. Three choices made the rest simple:
+
+- **Calls that wait run in a greenlet.** `switch_generation` and `close` keep their blocking form,
+  and `System.wait` switches back to the clock. A wait outside a greenlet is a broken promise 4.
+- **A process dies at its n-th function call**, counted with `sys.setprofile`, or at a named crash
+  point. The old stand-in had four places to die, all chosen by the author of the code.
+- **Slices are real bytes** that name their operation, position and shard. Large ones are read from
+  the sender's memory only when the receiver takes them, as `sendfile` does, and a slot is poisoned
+  when its completion is taken. So memory reused too early shows as wrong bytes.
+
+## Judging from outside
+
+The workload makes one `Operation` for each call that it means, and the checks compare ranks by
+that, never by what the leader paired. They read completions, slots and the nodes' statistics. The
+one look inside is at `Member`: its roster, to know whether `undecided` is allowed, and its log's
+length.
+
+- **Which write is later.** The old check asked the node. Now a block's writes must have some order
+  that agrees with time, with each replica's order of submission, and with every hit. A cycle is a
+  violation. The node's order could not see an offload that overtook an earlier one.
+- **When a miss is allowed.** Each `absent`, and each miss in calm, needs an excuse from the
+  promise: a node's death, a damaged slice, faults that last 10 s, a write whose every executor
+  died, or an eviction after a tenth of the capacity. The old check read one block after healing.
+- **Blocking.** A wall-clock limit on a submit is flaky on a busy machine. The kernel counts a
+  thread's voluntary context switches, and preemption is not one. A call that mostly blocks fails.
+- **Completion.** A call is timed from the last fault, or from its last peer's call if that came in
+  time. Timed from its own submit alone, a late peer followed by a stray call added up to 2.02 s.
+- **What cannot be told.** A rank skips a call without an id, and makes the next one with the same
+  keys before any peer does. The workload then has it skip that one too. The same holds for one
+  network delay after a peer's call, since the leader cannot know of it yet.
+
+## What it found
+
+All in code written the same day, after its own tests had passed.
+
+| Finding | Seeds |
+|---|---|
+| With shards `[0, 0, 1]`, every offload failed as a mismatch | 2 of the first 12 |
+| After a skipped reload without an id, ranks gave two verdicts. Only offloads were held back | 18 of 100 with chains |
+| An offload with an id overtook an earlier one without, whose bytes were then served | 1 of 200 |
+| Ranks that started those two in different orders deadlocked for 5 s, with no fault | 1 of 400 |
+| So did a wrong pair that was never failed | 41 of 600 aimed at it |
+| Queued offloads of one key that a peer never made timed out one a second | 1 of 600 |
+| A rank that sends no slices could not publish, so a block was lost with its sender | 5 of 500 |
+| A small node full of writes without verdicts stored nothing for 15 s | 12 of 2,000 |
+| Of two nodes behind equal links, one was marked slow | Every long offload with two ranks |
+| One frame that took over 15 s expired while it was arriving | The same |
+| A writer that could not reach a chain's node began a run where no walk looked | 1 of 400 with chains |
+| An `if_absent` offload waited over 2 s for one rival after another | 2 of 5,000 |
+| During a pause every rank pinged, which took the node's load to 1.3 times usual | 3 of 3 |
+| With 8 ranks at 3 times a link's capacity, shedding began after 2 s, and reloads then waited 2.5 s | The one run |
+
+The first 100,000 seeds, at bb41083, had 35 failures. Eleven were the checks' or the workload's. The
+rest were rare enough that a few thousand seeds would have missed each of them:
+
+| Finding | Seeds of 100,000 |
+|---|---|
+| Placed keys of two generations counted as the same call, so a skip under one gave two verdicts under the next | 9 |
+| A rank moved to a new private name without switching, and a block of mixed weights was stored | 7 |
+| A private switch waited for a peer that it did not need, and held completions back | 4 |
+| A paused executor read a restarted node's old answers, and made it drop its new blocks | 2 |
+| A match that heard from neither home chose another run length, and hid a run for good | 1 |
+| A match that went on `after` another searched only one of two homes | 1 |
+
+A run aimed at a planted bug found one more: a verdict learned during a seal was never given to the
+node if the seal could not end.
+
+## Wrong guesses
+
+- The first model of a full link gave each connection 2 ms in turn. With 128 connections a short
+  answer then queued for 250 ms, and overload looked worse than any real link makes it. A round is
+  now 20 ms at most.
+- Three "no old weights" failures were the workload's. A rank that puts a switch off while a peer
+  switches twice may share a private name with other weights, by the rule itself.
+- A long offload through one slow node no longer takes long: that node is routed around. The
+  scenario needs two equally slow nodes and lopsided keys.
+- With the eviction floor set to 0, 100 seeds of a full node passed. Reloading each new block had
+  taught the node to keep new blocks. The floor matters only once it has learnt not to.
+- With only the silence timeout taken out, 1 seed in about 300 fails, because the bound on slow
+  operations covers for it. The planted bug takes out both.
+
+## Planted bugs
+
+Random runs seldom reach a given bug, so each test fixes some of the seed's draws by name. A bug
+wraps or edits a named method, and raises if that has moved. Seeds that break the promise, when
+aimed:
+
+| Bug | Caught as | Seeds |
+|---|---|---|
+| A verdict before a majority has it | One outcome | 8 of 93 |
+| A takeover drops an accepted verdict | One outcome | 6 of 200 |
+| A restarted rank votes | One outcome | 4 of 200 |
+| A successor invents `failed` | One outcome | 8 of 12 |
+| A refusal without an id is no vote | One outcome | 8 of 11 |
+| A skipped call raises no doubt | One outcome | 8 of 12 |
+| A hit ignores write ids | One write | 8 of 8 |
+| Ids repeat across epochs | One write | 8 of 54 |
+| Offloads overtake, as `if_absent` did | One write | 8 of 28 |
+| A write is served before its verdict | One write | 8 of 58 |
+| An expired write uncovers the old one | One write | 8 of 36 |
+| A long offload expires | Saved means readable | 8 of 8 |
+| A verdict is sent only once | Saved means readable | 8 of 11 |
+| Nobody publishes again | Saved means readable | 8 of 15 |
+| Eviction has no floor | Saved means readable | 8 of 12 |
+| A walk ignores forks | Saved means readable | 8 of 27 |
+| A silent rank goes unnoticed | Completion | 8 of 20 |
+| A stalled link goes unnoticed | Completion | 8 of 50 |
+| Private names are counted | Recovery | 8 of 12 |
+| Silent links are kept | Recovery | 8 of 96 |
+| A submit sleeps | No waiting | 8 of 8 |
+
+The first three stay rare, since a fault must land inside a verdict or a seal. Spin finds them at
+once.
+
+Four changes once passed every test. Each was made in the source, and now fails:
+
+| Change | Fails |
+|---|---|
+| A 3 ms sleep in every submit | Every run, as "no waiting" |
+| No `republish()` on a break | The runs in which a rank dies as it sends a verdict |
+| No priority for reloads | Blocks reloaded for each one offloaded on a full link fall from 1.45 to 0.84 |
+| No `drop_silent` | The runs with a long partition. This needed TCP's doubling retries in the model |
+
+## Results
+
+Seeds 0 to 99,999 at bf5a1d7 took 10.5 CPU-hours. They had 550,025 faults, and ranks reported 40 M
+blocks `stored` and 229 M `hit`. None gave a wrong byte, two verdicts or old weights. Five failed:
+
+| Seed | What happened |
+|---|---|
+| 54678 | Word that another server had answered at a restarted node's address sat 2.3 s in a cut link. The node dated it by its arrival, and dropped three new blocks |
+| 19100 | A node paused for 3.3 s, and the rank that owed it a verdict died after 3 s. Its peers had forgotten the verdict by then |
+| 52133 | A path between two followers was cut during a private switch. No name formed, and the replica needed another switch |
+| 63552 | A match took 2.07 s over repeated cuts between its ranks and the node |
+| 11238 | The audit's fault: a match stopped short while a later block of its chain had a write in doubt |
+
+Statements reached by seeds 0 to 499 at 2e5c1f9, counting files that are never imported:
+
+| Package | Reached | Most of the rest |
+|---|---|---|
+| `executor/` | 93% | The real process and its keeper |
+| `client/` | 77% | Starting processes, finding peers, errors for misuse |
+| `backends/` | 35% | Valkey. Without it, 97% |
+| `store/` | 80% | The data directory's files |
+| `agreement/`, `health/`, `ipc/` | 99%, 99%, 92% | |
+
+Overload, at bf5a1d7, with four replicas and blocks of 128 KiB. The link carries 480 blocks a second.
+
+| Ranks | Goodput at 3x and 10x | Reload p99 at 0.8x, 3x and 10x |
+|---|---|---|
+| 1 | 100%, 99% | 120, 129, 142 ms |
+| 8 | 99%, 99% | 128, 172, 208 ms |
+| 16 | 100%, 100% | 199, 146, 222 ms |
+
+No node was marked sick, no epoch broke, and nothing failed 2 s after the load fell. With one slow
+node of eight, goodput was 97% to 103% of that with a stopped one. One case of the six fails: with 16
+ranks at 10x, two replicas took over 5 s to route around the node, and matches waited up to 4.4 s.
+
+A node flapping under 240 replicas of 8 real executors was sent at most 1.01 times its usual load,
+and every replica stored again within 2.9 s. Naive retries sent 4.0 times, and 58 of 240 got through
+within 10 s.
+
+Not simulated: executors that are short of CPU, and an address that leads to another server.
