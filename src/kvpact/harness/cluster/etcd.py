@@ -58,7 +58,7 @@ class LocalEtcd:
         return [*self.members.values(), *self.relays.values()]
 
     def admin(self) -> "Admin":
-        from kvpact.membership.admin import Admin  # needs the etcd extra
+        from kvpact.membership.admin import Admin
 
         return Admin(parse_location(self.url))
 
