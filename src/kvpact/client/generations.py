@@ -44,11 +44,9 @@ class Generations:
     @property
     def name(self) -> str | None:
         """The name that a call would be made under now."""
-        if self._token.own:
-            offered = self._offered()
-            if offered.known or offered.tokens:
-                # A rank keeps the name that it has used, or has none if a peer has moved on.
-                return self._offered_name if self.in_use in (None, self._offered_name) else None
+        if self._token.own and self._offered().known:
+            # A rank keeps the name that it has used, or has none if a peer has moved on.
+            return self._offered_name if self.in_use in (None, self._offered_name) else None
         return self.in_use
 
     @property

@@ -62,7 +62,7 @@ class PrivateNames:
             ]
             tokens = tuple(token.own for token in ranks)
             spent = {t for token in ranks if token.spent != tokens for t in token.spent}
-            if all(tokens) and spent.isdisjoint(tokens):
+            if name.known and all(tokens) and spent.isdisjoint(tokens):
                 name.tokens = tokens
         if name != self._published:
             self._published = name
