@@ -43,3 +43,11 @@ Without an arbiter on the path of each operation, knowledge has to arrive from s
 Two gaps are this design's own. Only two neighbours are told, and they keep it in memory. And a
 virtual machine whose boot clock stood still while it was frozen takes its blocks for newer than they
 are; a lease from etcd rests on the same clock. A store that must survive all this uses etcd.
+
+## News that is held up
+
+Sightings travel as ages, since clocks are not compared. In 1 of 100,000 seeds one sat in a cut link for
+3 s, seemed that much newer, and made a restarted node drop good blocks. Each such message now also gives
+the age of its link. The receiver's own figure for that age, less the sender's, is a lower bound on the
+delay, and is added. A bound in the other direction would keep stale blocks, so the sender's figure is
+stretched by 5% for clock rates; on an old link that leaves little of the correction.

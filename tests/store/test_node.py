@@ -65,6 +65,14 @@ def test_a_displaced_node_drops_only_what_it_had_before(cluster):
         assert (client.get(A, 3), client.get(B, 3)) == (None, b"new")
 
 
+def test_news_of_another_server_that_was_held_up_costs_no_newer_block(cluster):
+    with RawClient(cluster.node("1MiB").address) as client:
+        time.sleep(0.3)
+        client.store(A, b"new")
+        client.ask(Displaced(1, age_s=0, link_age_s=0))  # as it was sent when the link opened
+        assert client.get(A, 3) == b"new"
+
+
 def test_a_node_says_that_it_works_while_a_frame_arrives_slowly(cluster):
     offload = Offload(os.urandom(16), GENERATION, 1, 1, 3000)
     frame = encode_frame(Put(7, 0, offload, Part(0, 0, 3000), [0], [A]), [bytes(3000)])

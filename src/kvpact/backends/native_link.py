@@ -47,6 +47,7 @@ from kvpact.wire.store_messages import (
     Walk,
     Working,
     first_stamp,
+    lateness_s,
 )
 from kvpact.wire.transfer import DISCARD, ZERO_COPY_BYTES, Payload
 
@@ -77,6 +78,7 @@ class NodeLink:
         self._slice_bytes = context.slots.slice_bytes
         self._owner = owner
         self.dialled_s = 0.0  # on the network's clock, which runs through pauses
+        self._opened_s = 0.0  # likewise
         self._ids = count(PING_ID + 1)
 
         # `close` clears all of these.
@@ -188,13 +190,17 @@ class NodeLink:
     def report_server(self, address: str, server: bytes, met_s: float) -> None:
         """Tell this node who answered at its neighbour's address."""
         if self._link:
-            self._tell(Seen(SEEN_ID, address, server, self._network.clock() - met_s))
+            self._tell(Seen(SEEN_ID, address, server, self._network.clock() - met_s, self._age_s))
         else:
             self._reports.append((address, server, met_s))
 
     def displace(self, age_s: float) -> None:
         """The node acts on this before any later request of this link."""
-        self._tell(Displaced(self._expect(lambda _: None), age_s))
+        self._tell(Displaced(self._expect(lambda _: None), age_s, self._age_s))
+
+    @property
+    def _age_s(self) -> float:
+        return self._network.clock() - self.dialled_s
 
     def _expect(self, callback: Callable[[Answer], None]) -> int:
         request_id = next(self._ids)
@@ -213,6 +219,8 @@ class NodeLink:
             self._taken_bytes = max(self._taken_bytes, answer.received)
             return None
         if isinstance(answer, Sightings):
+            late_s = lateness_s(answer.link_age_s, self._network.clock() - self._opened_s)
+            answer.servers = [(server, age_s + late_s) for server, age_s in answer.servers]
             self._owner.link_sighted(self, answer)
             return None
         batch = self._batches.get(answer.id)
@@ -247,6 +255,7 @@ class NodeLink:
         for attempt in self._attempts:
             attempt.abandon()
         self._attempts, self._link = [winner], link
+        self._opened_s = self._network.clock()
         while self._reports:
             self.report_server(*self._reports.pop(0))
         self._owner.link_opened(self)

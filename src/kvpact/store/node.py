@@ -131,7 +131,7 @@ class Node:
         servers = self._sightings.ages(address, clock_s)
         if changed:
             for session in [session for session in self.clients if address in session.watched]:
-                session.send(Sightings(0, address, servers))
+                session.send_sightings(Sightings(0, address, servers))
         return Sightings(request.id, address, servers)
 
     def displaced(self, age_s: float) -> None:

@@ -33,8 +33,10 @@ from kvpact.wire.store_messages import (
     Retire,
     Seen,
     Settle,
+    Sightings,
     Walk,
     Working,
+    lateness_s,
 )
 from kvpact.wire.transfer import DISCARD, ZERO_COPY_BYTES, Extents, Payload, pack_spans
 
@@ -89,6 +91,7 @@ class Session:
         self.use: Use | None = None
         self.watched: set[str] = set()  # addresses whose new servers it wants to hear of
         self._node = node
+        self._opened_s = node.clock()
         self._index = node.index
         self._unreleased: dict[int, _Unreleased] = {}
         self._unreleased_extents = 0
@@ -134,6 +137,10 @@ class Session:
         self._node.clients.remove(self)
         for request_id in list(self._unreleased):
             self._take_back(request_id)
+
+    def send_sightings(self, sightings: Sightings) -> None:
+        sightings.link_age_s = self._node.clock() - self._opened_s
+        self.send(sightings)
 
     def send(self, message: Struct, payload: Payload | None = None) -> None:
         self.link.send(_encode(message), payload)
@@ -199,9 +206,10 @@ class Session:
             case Seen():
                 if len(self.watched) < MAX_WATCHED_ADDRESSES:
                     self.watched.add(request.address)
-                self.send(node.seen(request))
+                request.age_s = self._age_on_arrival(request)
+                self.send_sightings(node.seen(request))
             case Displaced():
-                node.displaced(request.age_s)
+                node.displaced(self._age_on_arrival(request))
                 self.send(Answer(request.id))
             case Retire():
                 if not index.retire(request.generation):
@@ -212,6 +220,9 @@ class Session:
             case AskIdentities():
                 uses = [session.use for session in node.clients if session.use]
                 self.send(node.uses.report(request, index.published.holdings, uses, index.clock_s))
+
+    def _age_on_arrival(self, request: Seen | Displaced) -> float:
+        return request.age_s + lateness_s(request.link_age_s, self._index.clock_s - self._opened_s)
 
     def _ask(self, request: Get | Claim | Walk, patience_s: float) -> None:
         unfinished = self.waiting + len(self._unreleased)

@@ -11,6 +11,7 @@ PURPOSE = "store node"
 MAX_MESSAGE_BYTES = 64 << 10
 MAX_BATCH_BLOCKS = 256
 MAX_WALK_BLOCKS = MAX_BATCH_BLOCKS + 1  # a whole run, and the block that would follow it
+CLOCK_TOLERANCE = 1.05  # for the rates of two machines' clocks
 MAX_HOLD_TAGS = 1024
 MAX_DESCRIPTION_CHARACTERS = 1024
 MAX_LISTED_IDENTITIES = 32
@@ -174,6 +175,7 @@ class Seen(Tagged, tag=15):
     address: Address
     server: Id
     age_s: Age = 0.0
+    link_age_s: Age = 1e12  # as in `Displaced`
 
 
 class Sightings(Tagged, tag=16):
@@ -182,6 +184,7 @@ class Sightings(Tagged, tag=16):
     id: int
     address: Address
     servers: Annotated[list[tuple[Id, Age]], Meta(max_length=2)]
+    link_age_s: Age = 1e12  # as in `Displaced`
 
 
 class Displaced(Tagged, tag=17):
@@ -189,6 +192,13 @@ class Displaced(Tagged, tag=17):
 
     id: int
     age_s: Age
+    link_age_s: Age = 1e12  # of this link as the sender has it; see `lateness_s`
+
+
+def lateness_s(sent_link_age_s: float, own_link_age_s: float) -> float:
+    """For at least how long a message was held up. Its news is that much older than it says, and
+    taken at its word would cost newer blocks. The sender counts from no later than the receiver."""
+    return max(own_link_age_s - sent_link_age_s * CLOCK_TOLERANCE, 0.0)
 
 
 class Identify(Tagged, tag=18):
