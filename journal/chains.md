@@ -73,3 +73,7 @@ chat trace with each node capped at 6 MB/s, about a quarter used, so the links s
 
 128 is the shortest that keeps 93%, and costs 1.85 times the p99 of plain keys on capped links. So a run
 has at most 2 GiB, which is 128 blocks of 16 MiB. Smaller blocks take less of a link's time, and get 256.
+
+On an idle machine at 59acd2a, with links of 25 MB/s a tenth used, the reload p99 was 141 ms with plain
+keys, and 137, 122, 90 and 115 ms with runs of 256, 128, 64 and 16 (one run each). So the cost above
+appears only when links are busier, and by p99 alone 64 is best. It would keep 87% of agents' hits.
