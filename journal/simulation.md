@@ -156,6 +156,10 @@ blocks `stored` and 229 M `hit`. None gave a wrong byte, two verdicts or old wei
 | 63552 | A match took 2.07 s over repeated cuts between its ranks and the node |
 | 11238 | The audit's fault: a match stopped short while a later block of its chain had a write in doubt |
 
+The first three were then addressed by 7f9381d, d89d62d and 1077921, and the audit was corrected. The
+slow match was left. A change of the code changes what each seed does, so only a new run can show that
+they are gone.
+
 Statements reached by seeds 0 to 499 at 2e5c1f9, counting files that are never imported:
 
 | Package | Reached | Most of the rest |
