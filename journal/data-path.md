@@ -156,3 +156,29 @@ closer to bare sockets than short ones, and why a round trip saved is worth more
 | Plain frames sent by one `send`, with no transfer object (78341b6) | Kept; not measured by itself |
 | Long payloads of small slices sent straight from their memory (13f5f11) | Kept. Gathering and joining them, into fresh pages, had been 45% of a node's samples at 128 blocks of 4 KiB |
 | Framing and the loop in C | Not built. They are about a fifth of the interpreter's time, so at most 4% at 2 MiB and 15% at 4 KiB, where the gap to Valkey is over 2x |
+
+## Where it ended
+
+Commit c6d5419, on a quiet machine; docs/performance.md has the rates and ranges. 0.2.0 pays for a
+match before every operation, and 0.1.0 and the peers for none.
+
+| | Aim | 0.1.0 | 0.2.0 |
+|---|---|---|---|
+| 2 MiB, against bare sockets | 90% | 70% | 75%; 84% with 128-block operations |
+| 160 spans, against Valkey | 2x | 0.74x | 1.33x |
+| 64 KiB, against Valkey | 1.5x | 0.88x | 1.14x |
+| 4 KiB, against Valkey | 1x | 0.31x | 0.35x |
+| One node on 8 cores | 28 GB/s | 23.0 | 24.4; bare sockets gave 21.8 there |
+| 128 blocks of 4 KiB, against 0.1.0 | 2.5x | | 1.40x |
+| Reload p99, against Valkey's at its limit | Half | | 0.39; 0.63 if Valkey spreads its keys |
+
+Only the last aim was met. We had expected the checksum to be most of the gap at 2 MiB. It was a
+fifth of it, and the match's round took much of that back. The one node is held by the machine,
+as far as we can tell: twice the cores gave it 2-13% more, in single runs, and bare sockets did no better.
+
+At these depths up to 12% of kvpact's reloads missed at 2 MiB and with spans, where 0.1.0 and the
+peers hit all. Reloads ask for the newest third of the store, and a node promises only the newest
+tenth, so we suspect eviction, but have not confirmed it.
+
+What is left to try is fewer turns for each operation: a match's verdict that needs no round of its
+own, and verdicts that reach a node with the next request.
