@@ -12,6 +12,7 @@ import time
 
 import psutil
 import pytest
+from cluster import reserved_address
 
 from kvpact.crashpoints import EXECUTOR_POINTS, NODE_POINTS
 from kvpact.harness.cluster.process import is_running
@@ -77,6 +78,12 @@ def test_a_request_may_be_longer_than_an_operation(tmp_path):
     small = "--ranks 2 --store-nodes 2 --capacity 64MiB --slice-bytes 64"
     series = json.loads(kvpact(f"bench --json {small} --trace", tmp_path / "t").stdout)["series"]
     assert (sum(series["stored"]), sum(series["prefix_hits"])) == (4300, 4200)
+
+
+def test_a_store_that_is_not_there_is_named_in_one_line():
+    with reserved_address() as address:
+        (line,) = kvpact(f"bench {SMALL} --store {address}", expect=2).stderr.splitlines()
+    assert address in line and "refused" in line
 
 
 def test_check_fails_on_a_bad_history(story, tmp_path):

@@ -7,7 +7,7 @@ import signal
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -33,6 +33,7 @@ from kvpact.wire.query import node_stats
 START_DELAY_NS = 200_000_000  # for every rank to learn the origin before it has passed
 CLOSE_TIMEOUT_S = DRAIN_TIMEOUT_S + 20
 STORE_LINGER_S = 5.0  # a machine's nodes outlast the other machines' last operations
+NODES_STARTING_S = 3.0
 NODE_QUERY_TIMEOUT_S = 0.5
 MAX_SAMPLERS = 64  # threads; a silent node holds one until its timeout
 POLL_GAP_S = 0.05
@@ -57,6 +58,8 @@ def run(plan: Plan, say: Say, machine: str = "", log_path: Path | None = None) -
         if any(fault.action == "crash" for fault in plan.faults):
             crash_dir = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kvpact-")))
             context.environment["KVPACT_CRASH_DIR"] = str(crash_dir)
+        if isinstance(named := plan.named_store, FixedStore) and not plan.spread:
+            _require_a_node(named.nodes)
         _require_memory(plan, machine)  # before a port is reserved for each process
         with LocalStore(context) as store:
             layout = Layout(plan, machine, store)
@@ -83,6 +86,21 @@ def signals_as_interrupts() -> Iterator[None]:
     finally:
         for number, handler in zip(numbers, before, strict=True):
             signal.signal(number, handler)
+
+
+def _require_a_node(addresses: Sequence[str]) -> None:
+    """Or the ranks would wait for a minute. Nodes that are still starting get a moment."""
+    deadline_s = time.monotonic() + NODES_STARTING_S
+    while True:
+        for address in addresses:
+            try:
+                node_stats(address, timeout_s=NODE_QUERY_TIMEOUT_S)
+                return
+            except OSError as error:
+                cause = error
+        if time.monotonic() > deadline_s:
+            raise HarnessError(f"no node of --store answers: {cause}")
+        time.sleep(POLL_GAP_S)
 
 
 def _require_memory(plan: Plan, machine: str) -> None:

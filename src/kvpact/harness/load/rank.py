@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from kvpact import Executor, HostPool, Namespace
+from kvpact import Executor, HostPool, Namespace, ReplicaError
 from kvpact.harness.history.tables import Recorder
 from kvpact.harness.load.driver import Driver, generation_name
 from kvpact.harness.load.meter import Clock
@@ -79,7 +79,10 @@ def main() -> None:
             os.sched_setaffinity(0, {config.core})
         gc.freeze()
         if origin_ns is None:
-            executor.wait_ready(READY_TIMEOUT_S)
+            try:
+                executor.wait_ready(READY_TIMEOUT_S)
+            except (TimeoutError, ReplicaError) as error:
+                sys.exit(str(error))
             _announce(executor, {})
             origin_ns = int(sys.stdin.buffer.readline())
         clock = Clock(origin_ns)
