@@ -6,7 +6,9 @@ Faults less than GAP_S apart form one incident, which is followed for AFTER_S pa
 """
 
 import argparse
+import math
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -17,7 +19,9 @@ from kvpact.harness.history.file import History
 from kvpact.harness.history.outcomes import Array, Outcomes
 from kvpact.harness.history.tables import Rows, Table
 from kvpact.harness.plan import Fault
-from kvpact.harness.report.figures import Series, summarize
+from kvpact.harness.report.figures import summarize
+from kvpact.harness.report.prefixes import count_prefixes
+from kvpact.harness.report.waits import percentile, waits_ms
 
 GAP_S = 6.0
 AFTER_S = 10.0
@@ -37,28 +41,61 @@ def end_of(fault: Fault) -> float:
     return fault.at_s + (fault.for_s or 0)
 
 
-def describe(
-    outcomes: Outcomes, series: Series, begin_s: float, end_s: float, until_s: float
-) -> str:
-    """`Resumed` is when the last offload that was not stored whole was due."""
-    operations, seconds = outcomes.operations, slice(int(begin_s), int(until_s))
-    due_s = operations["due_us"] / 1e6
-    inside = (due_s >= begin_s) & (due_s < until_s)
-    offloads, reloads = (inside & (operations["kind"] == kind) for kind in (t.OFFLOAD, t.RELOAD))
-    good, size = outcomes.count(outcomes.blocks["verdict"] >= t.STORED), operations["size"]
-    shares = np.add(series.stored, series.hit)[seconds] / np.array(series.offered)[seconds]
-    waits_ms = (operations["last_report_us"] - operations["due_us"])[reloads] / 1000
-    resumed_s = due_s[offloads & (good < size)].max(initial=end_s) - end_s
-    memory = [
-        max(filter(None, mib[seconds]), default=0) for mib in (series.executor_mib, series.node_mib)
-    ]
-    return (
-        f"goodput {good[inside].sum() / (until_s - begin_s):,.0f}/s, "
-        f"worst second {shares.min():.1%}, "
-        f"stored {good[offloads].sum() / size[offloads].sum():.2%}, "
-        f"reload p99 {np.percentile(waits_ms, 99):.0f} ms, "
-        f"executor {memory[0]:.1f} MiB, node {memory[1]:.1f} MiB, resumed {resumed_s:.1f} s"
-    )
+class Stretch(NamedTuple):
+    """The figures of the work that was due in a stretch of the run."""
+
+    goodput_per_s: float
+    stored_ratio: float
+    hit_ratio: float  # prefix hits over the blocks that requests wanted
+    reload_p99_ms: float
+    last_loss_s: float  # when the last offload that was not stored whole was due
+
+    def beside(self, calm: "Stretch") -> str:
+        return (
+            f"goodput {self.goodput_per_s:,.0f}/s, stored {self.stored_ratio:.2%}, "
+            f"prefix hits {self.hit_ratio:.1%} ({self.hit_ratio / calm.hit_ratio:.1%} of calm), "
+            f"reload p99 {self.reload_p99_ms:.0f} ms "
+            f"({self.reload_p99_ms / calm.reload_p99_ms:.2f} times calm)"
+        )
+
+
+class Stretches:
+    def __init__(self, history: History, outcomes: Outcomes) -> None:
+        self._operations, self._prefixes = outcomes.operations, count_prefixes(outcomes)
+        self._good = outcomes.count(outcomes.blocks["verdict"] >= t.STORED)
+        self._waits_ms = waits_ms(history, outcomes)
+
+    def between(self, begin_s: float, end_s: float) -> Stretch:
+        def inside(due_us: Array) -> Array:
+            return (due_us >= begin_s * 1e6) & (due_us < end_s * 1e6)
+
+        good, size, due_us = self._good, self._operations["size"], self._operations["due_us"]
+        offloads, reloads = (
+            inside(due_us) & (self._operations["kind"] == kind) for kind in (t.OFFLOAD, t.RELOAD)
+        )
+        asked = inside(self._prefixes.due_us)
+        return Stretch(
+            good[offloads | reloads].sum() / (end_s - begin_s),
+            good[offloads].sum() / size[offloads].sum(),
+            self._prefixes.hits[asked].sum() / self._prefixes.wanted[asked].sum(),
+            percentile(self._waits_ms[reloads], 99) or math.nan,
+            due_us[offloads & (good < size)].max(initial=0) / 1e6,
+        )
+
+
+def print_incidents(history: History, outcomes: Outcomes) -> None:
+    plan, stretches = history.plan, Stretches(history, outcomes)
+    found = list(incidents(history.faults))
+    if not found:
+        return
+    calm = stretches.between(plan.warmup_s, found[0][1])
+    print(f"calm, before any fault\n  {calm.beside(calm)}")
+    print(f"from the first fault on\n  {stretches.between(found[0][1], plan.seconds).beside(calm)}")
+    next_begins_s = [begin_s for _, begin_s, _ in found[1:]] + [plan.seconds]
+    for (name, begin_s, end_s), next_s in zip(found, next_begins_s, strict=True):
+        stretch = stretches.between(begin_s, min(end_s + AFTER_S, next_s))
+        print(f"{name}, {begin_s:.1f} s to {end_s:.1f} s")
+        print(f"  {stretch.beside(calm)}, resumed {max(0, stretch.last_loss_s - end_s):.1f} s")
 
 
 def cores(rows: Rows, column: str, history: History) -> float:
@@ -90,8 +127,13 @@ def print_usage(history: History, outcomes: Outcomes) -> None:
         ("driver", "driver_cpu_ms", samples),
     ):
         print(f"  cores a {name}: {spread([cores(rows, column, history) for rows in tables], 3)}")
+    executors = history.rows(Table.SAMPLES)
+    executors = executors[executors["at_us"] >= history.plan.warmup_s * 1e6]
+    print(f"  MiB a node, beside its arena: {spread(history.nodes['kib'] / 1024)}")
+    print(f"  MiB an executor, beside its pool: {spread(executors['executor_kib'] / 1024, 1)}")
+    print(f"  nodes that an executor avoids: {spread(executors['sick_nodes'])}")
     print(f"  descriptors a node: {spread(history.nodes['fds'])}")
-    print(f"  descriptors an executor: {spread(history.rows(Table.SAMPLES)['executor_fds'])}")
+    print(f"  descriptors an executor: {spread(executors['executor_fds'])}")
     submits = history.rows(Table.SUBMIT_TIMES)
     print(f"  us in {submits['count'].sum():,} submits: ", end="")
     print(spread(np.repeat(submits["wall_us"], submits["count"])))
@@ -102,17 +144,13 @@ def main() -> None:
     add_history_arguments(parser)
     history = read_history(parser.parse_args())
     findings, outcomes = check_history(history, None)
-    report, plan = summarize(history, outcomes, findings), history.plan
+    report = summarize(history, outcomes, findings)
     print(*report.lines(), *findings.lines(), sep="\n")
     print(f"{findings.violations} violations, {history.missing_ranks} ranks missing")
+    goodput_per_s = report.stored_per_s + report.hit_per_s
+    print(f"goodput a node: {goodput_per_s / history.plan.store_nodes:,.0f} blocks/s")
     print_usage(history, outcomes)
-    found = list(incidents(history.faults))
-    calm_s = found[0][1] if found else plan.seconds
-    print(f"before any fault\n  {describe(outcomes, report.series, plan.warmup_s, calm_s, calm_s)}")
-    for name, begin_s, end_s in found:
-        until_s = min(end_s + AFTER_S, plan.seconds)
-        print(f"{name}, {begin_s:.1f} s to {end_s:.1f} s")
-        print(f"  {describe(outcomes, report.series, begin_s, end_s, until_s)}")
+    print_incidents(history, outcomes)
 
 
 if __name__ == "__main__":
