@@ -48,7 +48,6 @@ class Stretch(NamedTuple):
     stored_ratio: float
     hit_ratio: float  # prefix hits over the blocks that requests wanted
     reload_p99_ms: float
-    last_loss_s: float  # when the last offload that was not stored whole was due
 
     def beside(self, calm: "Stretch") -> str:
         return (
@@ -79,7 +78,6 @@ class Stretches:
             good[offloads].sum() / size[offloads].sum(),
             self._prefixes.hits[asked].sum() / self._prefixes.wanted[asked].sum(),
             percentile(self._waits_ms[reloads], 99) or math.nan,
-            due_us[offloads & (good < size)].max(initial=0) / 1e6,
         )
 
 
@@ -95,7 +93,7 @@ def print_incidents(history: History, outcomes: Outcomes) -> None:
     for (name, begin_s, end_s), next_s in zip(found, next_begins_s, strict=True):
         stretch = stretches.between(begin_s, min(end_s + AFTER_S, next_s))
         print(f"{name}, {begin_s:.1f} s to {end_s:.1f} s")
-        print(f"  {stretch.beside(calm)}, resumed {max(0, stretch.last_loss_s - end_s):.1f} s")
+        print(f"  {stretch.beside(calm)}")
 
 
 def cores(rows: Rows, column: str, history: History) -> float:
