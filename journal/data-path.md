@@ -177,8 +177,10 @@ fifth of it, and the match's round took much of that back. The one node is held 
 as far as we can tell: twice the cores gave it 2-13% more, in single runs, and bare sockets did no better.
 
 At these depths up to 12% of kvpact's reloads missed at 2 MiB and with spans, where 0.1.0 and the
-peers hit all. Reloads ask for the newest third of the store, and a node promises only the newest
-tenth, so we suspect eviction, but have not confirmed it.
+peers hit all. The driver picks among the chains behind its oldest open offload, so with a deep queue
+it reaches much further back than the third of the store that it means to. In one traced run the
+two missed reloads were `absent`, and over 60% of the capacity had been offered after each: ordinary
+eviction, far beyond the tenth that a node promises.
 
 What is left to try is fewer turns for each operation: a match's verdict that needs no round of its
 own, and verdicts that reach a node with the next request.
