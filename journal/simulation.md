@@ -157,8 +157,24 @@ blocks `stored` and 229 M `hit`. None gave a wrong byte, two verdicts or old wei
 | 11238 | The audit's fault: a match stopped short while a later block of its chain had a write in doubt |
 
 The first three were then addressed by 7f9381d, d89d62d and 1077921, and the audit was corrected. The
-slow match was left. A change of the code changes what each seed does, so only a new run can show that
-they are gone.
+slow match was left.
+
+Seeds 0 to 100,299 at c63a8be took 11 CPU-hours, with 551,920 faults. None gave a wrong answer or lost a
+block. Two failed the 2 s bound on completions, and both are open: 63552 again, and 27574, an offload that
+took 2.03 s.
+
+An independent review then found some of the checks looser than the promises. These are open too:
+
+| Check | What is too loose |
+|---|---|
+| A block lost to a failed rival (8d13469) | It is excused by one executor's death, even where survivors hold the verdict: 344 of 1,460 such cases in 800 seeds |
+| A write in doubt (2e5c1f9) | Late slices are excused for 10 s, not for the fault's length, and `may_be_whole` needs no wrong pairing |
+| A short match (b034bc4) | Any write without a verdict exempts it, also a later or unrelated one: 13% of matches |
+| Skipped calls without ids | After any fault, the workload avoids an equal call for the rest of the run |
+| The 2 s bound | It may start 1.1 s after the submit, where 1 s is right |
+
+The review also showed a breach in the node. One that is wholly filled by complete writes drops them after
+7 s without a verdict, to keep promise 6, where promise 2 allows 10 s. Sparing the newest tenth would keep both.
 
 Statements reached by seeds 0 to 499 at 2e5c1f9, counting files that are never imported:
 
