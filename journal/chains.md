@@ -77,3 +77,11 @@ has at most 2 GiB, which is 128 blocks of 16 MiB. Smaller blocks take less of a 
 On an idle machine at 59acd2a, with links of 25 MB/s a tenth used, the reload p99 was 141 ms with plain
 keys, and 137, 122, 90 and 115 ms with runs of 256, 128, 64 and 16 (one run each). So the cost above
 appears only when links are busier, and by p99 alone 64 is best. It would keep 87% of agents' hits.
+
+## A node that has just come back looks idle
+
+A new chain goes to the less loaded of two homes. `kvpact bench` under random faults once broke promise 6
+at c63a8be: a restarted node got 541 blocks where its share was 285. Our reading is that its load still
+counted the time it was away, so it won every comparison. Load is now ignored for 20 s after either home
+has had trouble. Six runs under random faults then kept the promise. The failure was rare before, so six
+runs are weak evidence.

@@ -231,6 +231,7 @@ class Operations:
             # The publisher may still owe such a node the verdict, and may yet die.
             if not troubled.keys().isdisjoint(task.nodes):
                 self._dispatcher.settle(task, verdict)
+        self._store.tick(now)
         for walk in list(self._walks.values()):
             walk.tick(now)
         self.gate.tick(now, starved)

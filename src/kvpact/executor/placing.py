@@ -64,6 +64,9 @@ class Store(Protocol):
 
     def usable(self, place: int) -> bool: ...
 
+    def steady(self, place: int) -> bool:
+        """Whether its node has had no trouble lately, so that its load is its usual one."""
+
     def unusable_entries(self, most: int) -> tuple[int, ...]:
         """The indexes into `owners` of nodes that take no work, or none if there are more."""
 
@@ -199,6 +202,9 @@ class Answers:
         (first, one), (second, two) = open_homes
         if one.remembered != two.remembered:
             return first if one.remembered else second
+        # A node that has been away looks idle, and must not be sent more than its share for that.
+        if not (self._store.steady(first.place) and self._store.steady(second.place)):
+            return first
         busier = one.load > BUSIER * two.load + QUIET_BLOCKS * self._block_bytes
         return second if busier else first
 

@@ -18,6 +18,7 @@ from kvpact.wire.store_messages import Offload, Reach
 
 NAME_BYTES = ID_BYTES - 4  # a placed block's id is its place and then its name
 SUM_STEP_BYTES = 4 << 20
+STEADY_AFTER_S = 20.0  # by then a node has stopped counting its absence in its load
 
 log = logging.getLogger("kvpact.identity")
 
@@ -129,6 +130,7 @@ class StoreView:
         self._indexed: Sequence[str] = ()  # the table that `_entries` was made from
         self._entries: dict[str, list[int]] = {}
         self._first_entries: list[int] = []
+        self._troubled_s: dict[str, float] = {}  # by node, when it last was
 
     @property
     def owners(self) -> Sequence[str]:
@@ -141,6 +143,16 @@ class StoreView:
 
     def usable(self, place: int) -> bool:
         return self._dispatcher.usable(place)
+
+    def steady(self, place: int) -> bool:
+        return self.owners[place % len(self.owners)] not in self._troubled_s
+
+    def tick(self, now: float) -> None:
+        for node, trouble in self._dispatcher.troubles().items():
+            if trouble.cause or trouble.share:  # and not merely being greeted
+                self._troubled_s[node] = now
+        for node in [n for n, at_s in self._troubled_s.items() if now - at_s > STEADY_AFTER_S]:
+            del self._troubled_s[node]
 
     def unusable_entries(self, most: int) -> tuple[int, ...]:
         sick = [node for node, trouble in self._dispatcher.troubles().items() if trouble.share < 1]
