@@ -70,7 +70,10 @@ class ValkeyBackend:
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
         for position in task.nodes[node]:
             code = verdict[min(position, len(verdict) - 1)]
-            if code != codes.HIT:
+            # A server answers with an error for a hash slot that has left it. The verdict would
+            # then be sent again, and keep the server sick for as long as it is owed.
+            moved = self.owners[hash_slot(task.blocks[position], task.placed)] != node
+            if code != codes.HIT and not moved:
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
         calls = [(step, keys_at(task, at), own_stamps(task, at)) for step, at in steps.items()]
         self._servers[node].links[0].add(WriteSteps(calls), done)

@@ -14,10 +14,7 @@ def block_keys(blocks: Iterable[bytes], placed: bool) -> list[bytes]:
     if not placed:
         return [b"kvpact:{%b}" % hexlify(block) for block in blocks]
     tags = _hash_tags()
-    return [
-        b"kvpact:{%b}%b" % (tags[int.from_bytes(block[:4], "little") % HASH_SLOTS], hexlify(block))
-        for block in blocks
-    ]
+    return [b"kvpact:{%b}%b" % (tags[hash_slot(block, placed)], hexlify(block)) for block in blocks]
 
 
 def write_key(block_key: bytes, stamp: int) -> bytes:
@@ -25,8 +22,10 @@ def write_key(block_key: bytes, stamp: int) -> bytes:
     return b"%b%016x" % (block_key, stamp)
 
 
-def hash_slot(block: bytes) -> int:
-    """Where a cluster keeps a plain block's keys."""
+def hash_slot(block: bytes, placed: bool = False) -> int:
+    """Where a cluster keeps a block's keys."""
+    if placed:
+        return int.from_bytes(block[:4], "little") % HASH_SLOTS
     return crc_hqx(hexlify(block), 0) % HASH_SLOTS
 
 
