@@ -63,3 +63,38 @@ been resting in step: goodput was 71% and 76%, so that was not why resting loses
 
 On a bursty trace (the chat trace at 22 times its speed, 8 replicas of 256 KiB slices on one 8 Gbit/s
 link) the link carried 0.91 of 1 GB/s, and offloads that were admitted waited 4 s at the 99th percentile.
+
+## Every drill at 0d36349
+
+One run each on an idle 32-core machine. Bold misses its limit.
+
+`kvpact drill full-link|starved-cores|slow-node --ranks 1|8|16`. 4 replicas, 4 nodes, 16-block chains, 30% reloads. The link and slow-node drills had 12 cores, the starved one the other 20, at the same time. Cells are 3x / 10x. No run broke a promise.
+
+| Full link: 2 Gbit/s tbf, 512 KiB blocks, 477 a second | 1 rank | 8 ranks | 16 ranks |
+|---|---|---|---|
+| Goodput, of capacity (90%) | 99 / 99% | 101 / 99% | 93 / 92% |
+| Prefix hits a second (no lower than 112-113 at 0.8x) | 242 / 219 | 226 / 231 | 219 / 265 |
+| Admitted reloads, p99 ms (limit: twice that at 0.8x) | **514 / 546** (363) | **738 / 630** (345) | **673 / 1,484** (586) |
+| The rest turned away, p99 ms | 2 / 3 | 62 / 69 | 65 / 161 |
+| Least replica, of the mean (80%) | 95 / 93% | 97 / 89% | 94 / 92% |
+| Normal again, s (2) | 0.2 / 0.2 | 0.1 / 0.6 | 0.0 / 0.9 |
+| Nodes seen sick; blocks lost as node_unhealthy; epochs broken (0) | 0; 0; 0 | 0; **800**; 0 | **1; 1,328**; 0 |
+
+| Starved: nodes and executors on 2 cores, 1 MiB blocks | 1 rank | 8 ranks | 16 ranks |
+|---|---|---|---|
+| Capacity (best goodput on a ladder of rates), blocks a second | 3,608 | 1,520 | 888 |
+| Goodput, of capacity (90%) | 110 / 101% | **79 / 68%** | **73 / 69%** |
+| Prefix hits a second (at 0.8x) | 1,353 / 1,301 (865) | 411 / 375 (367) | 261 / 263 (209) |
+| Admitted reloads, p99 ms (limit) | 47 / 52 (52) | **258 / 469** (235) | 891 / 963 (1,405) |
+| The rest turned away, p99 ms | 4 / 2 | 32 / 26 | 119 / 603 |
+| Least replica, of the mean (80%) | 99 / 94% | 93 / 97% | 87 / 84% |
+| Normal again, s (2) | **2.1** / 0.9 | 0.7 / 1.0 | **4.8** / 1.1 |
+| Nodes seen sick; blocks lost; epochs broken (0) | 0; 0; 0 | 0; 0; 0 | **1; 176; 1** |
+
+Offloads kept 36-73% of capacity. 99-100% of turned-away work had a retry_after_s (just under the drill's 99% for starved 16 ranks at 10x).
+
+| One node of 8 at 5 MB/s, against the same run with it stopped | 1 rank | 8 ranks | 16 ranks |
+|---|---|---|---|
+| Goodput a second (stopped: 708; the drill allows 5% less) | 697 | 694 | 701 |
+| Prefix hits a second (stopped) | 197 (202) | 210 (211) | 209 (210) |
+| Matches and reloads, p99 ms (stopped) | **555** (59) | **729** (185) | **605** (404) |
