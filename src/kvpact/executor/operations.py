@@ -224,14 +224,13 @@ class Operations:
 
     def tick(self, starved: bool) -> None:
         now = self._loop.now
-        troubled = None
+        troubled = self._dispatcher.troubles()
         while self._stored and now - self._stored[0][0] > REPUBLISH_S:
             _, task, verdict = self._stored.popleft()
-            troubled = self._dispatcher.troubles() if troubled is None else troubled
             # The publisher may still owe such a node the verdict, and may yet die.
             if not troubled.keys().isdisjoint(task.nodes):
                 self._dispatcher.settle(task, verdict)
-        self._store.tick(now)
+        self._store.tick(now, troubled)
         for walk in list(self._walks.values()):
             walk.tick(now)
         self.gate.tick(now, starved)

@@ -2,7 +2,7 @@
 
 import logging
 from array import array
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from hashlib import blake2b
 from itertools import accumulate, groupby, pairwise
 
@@ -12,6 +12,7 @@ from kvpact.chains import RUN
 from kvpact.executor.copier import CopyStep
 from kvpact.executor.dispatch import Dispatcher
 from kvpact.executor.layout import Layout
+from kvpact.executor.nodes import NodeTrouble
 from kvpact.identity import ID_BYTES, block_ids
 from kvpact.ipc.records import OFFLOAD, RELOAD, Config, Submit
 from kvpact.wire.store_messages import Offload, Reach
@@ -55,10 +56,7 @@ class Tasks:
             slots, pool, if_absent = array("I", call.slots), call.buffer, True
         else:
             size = NAME_BYTES if call.runs else ID_BYTES
-            blocks, runs = (
-                block_ids(scope, call.lengths, call.keys, size),
-                [],
-            )
+            blocks, runs = block_ids(scope, call.lengths, call.keys, size), []
             if call.runs:
                 blocks, runs = _placed(blocks, list(RUN.iter_unpack(call.runs)))
             slots, if_absent = array("I", call.slots), call.if_absent
@@ -147,8 +145,8 @@ class StoreView:
     def steady(self, place: int) -> bool:
         return self.owners[place % len(self.owners)] not in self._troubled_s
 
-    def tick(self, now: float) -> None:
-        for node, trouble in self._dispatcher.troubles().items():
+    def tick(self, now: float, troubled: Mapping[str, NodeTrouble]) -> None:
+        for node, trouble in troubled.items():
             if trouble.cause or trouble.share:  # and not merely being greeted
                 self._troubled_s[node] = now
         for node in [n for n, at_s in self._troubled_s.items() if now - at_s > STEADY_AFTER_S]:
