@@ -152,3 +152,12 @@ timeouts kept Valkey from filling.
 | 2 MiB | 1,209, 0.77 | 517, 1.46 |
 | 64 KiB | 16,087, 1.8 | 5,174, 5.3 |
 | 4 KiB | 35,685, 13 | 12,038, 38 |
+
+## A verdict owed for a hash slot that has moved
+
+Verdicts are sent again until a server acknowledges them. After a migration the old server answered one
+with "non local key", which broke the link; each new link resent it, so the server stayed sick for over
+10 s in `tests/valkey/test_setups.py`. The backend now leaves out blocks whose slot has another owner.
+Two options were not built: reading that error as an acknowledgement, which depends on its wording and
+would cover a whole call's other blocks, and sending the verdict to the new owner. So a write that moves
+between its put and its verdict gets no verdict.
