@@ -3,13 +3,16 @@
 A *run* is a stretch of one chain that lives on one node. A *place* is a 32-bit number that chooses
 a node: the entry `place % len(owners)` of the store's table of owners. A *placed key* is a block's
 hash with its run's place and its generation, so a key has exactly one home.
+
+Every writer starts a run at each multiple of the run length, counted from the chain's first block.
+Such a position is a *boundary*. A walk can begin at one, and needs nothing that comes before it.
 """
 
 import struct
 from collections.abc import Callable, Iterator, Sequence
 from hashlib import blake2b
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEY_BYTES
@@ -31,9 +34,9 @@ RUN = struct.Struct("<II")
 class Tail(Struct, array_like=True, gc=False):
     """Where the blocks that follow a chain go."""
 
-    place: int  # of the chain's last run
-    room: int  # blocks that may still join that run
-    run_blocks: int  # the length of each later run
+    place: int | None  # of the run that they join; None if they start one
+    offset: int  # blocks since the last boundary
+    run_blocks: int  # from one boundary to the next
     # Later runs avoid places whose remainder by `modulus` is listed: those nodes are sick.
     modulus: int = 1
     avoid: tuple[int, ...] = ()
@@ -45,22 +48,23 @@ class Tail(Struct, array_like=True, gc=False):
 
     def after(self, runs: Sequence[Run]) -> "Tail":
         """The tail once these runs, which were laid out from this one, have joined the chain."""
-        place, count = runs[-1]
-        room = self.room if self.room and len(runs) == 1 else self.run_blocks
-        return Tail(place, room - count, self.run_blocks, self.modulus, self.avoid)
+        offset = (self.offset + sum(count for _, count in runs)) % self.run_blocks
+        return structs.replace(self, place=runs[-1][0] if offset else None, offset=offset)
 
 
 class Cursor(Struct, array_like=True, gc=False):
-    """Where a chain ends, for a match that goes on from there."""
+    """Where a chain ends, for a match that goes on from there. That match walks the blocks since
+    the last boundary again, because other writers may have put them into other runs by then."""
 
-    last_hash: bytes
-    ends: list[Run]  # each run that may hold the last block, and its length up to there
+    hashes: tuple[bytes, ...]  # since the last boundary
     tail: Tail
 
     @classmethod
-    def at(cls, last_hash: bytes, tail: Tail) -> "Cursor":
-        """For a chain whose last block has just been given its place."""
-        return cls(last_hash, [(tail.place, tail.run_blocks - tail.room)], tail)
+    def at_end(cls, earlier: "Cursor | None", hashes: tuple[bytes, ...], tail: Tail) -> "Cursor":
+        """For a chain that `hashes` have continued, and that now has this tail."""
+        if earlier and len(hashes) < tail.offset:
+            hashes = earlier.hashes + hashes
+        return cls(hashes[len(hashes) - tail.offset :], tail)
 
 
 class Plan(Struct, array_like=True, gc=False):
@@ -68,7 +72,7 @@ class Plan(Struct, array_like=True, gc=False):
 
     hits: int
     runs: list[Run]  # they cover every block of the chain, in order
-    cursor: Cursor
+    tail: Tail
     all_answered: bool  # so the first block that missed is absent, and not just out of reach
 
 
@@ -91,14 +95,17 @@ def homes(head: bytes, owners: Sequence[object]) -> list[int]:
 def lay_out(
     hashes: Sequence[bytes], tail: Tail, owners: Sequence[object], usable: Callable[[int], bool]
 ) -> list[Run]:
-    """Runs for new blocks: first the tail's room, then full runs at a usable home. If neither
-    is, the blocks will fail, since no walk would find them elsewhere."""
-    start = min(tail.room, len(hashes))
-    runs = [(tail.place, start)] if start else []
-    for head in range(start, len(hashes), tail.run_blocks):
-        places = homes(hashes[head], owners)
-        place = next(filter(usable, places), places[0])
-        runs.append((place, min(tail.run_blocks, len(hashes) - head)))
+    """Runs for new blocks: the tail's up to the next boundary, then others at a usable home. If
+    neither is, the blocks will fail, since no walk would find them elsewhere."""
+    runs: list[Run] = []
+    head, place = 0, tail.place
+    while head < len(hashes):
+        if place is None:
+            places = homes(hashes[head], owners)
+            place = next(filter(usable, places), places[0])
+        count = min(tail.run_blocks - (tail.offset + head) % tail.run_blocks, len(hashes) - head)
+        runs.append((place, count))
+        head, place = head + count, None
     return runs
 
 

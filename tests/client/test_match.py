@@ -144,6 +144,25 @@ def test_the_whole_prefix_is_found_however_its_writers_raced(replica, seed):
         assert match(replica, hashes)[0].leading_hits == len(hashes)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_continued_match_finds_what_writers_stored_since_the_earlier_one(replica, seed):
+    """The earlier part is matched first. Others then store the chain piece by piece, and make it
+    fork between the pieces."""
+    rng = random.Random(seed)
+    for name in range(6):
+        hashes = chain(str(name), rng.choice((12, 60, 2 * MAX_RUN_BLOCKS + 30)))
+        split = rng.randrange(2, len(hashes))
+        earlier = match(replica, hashes[:split])
+        for length in sorted(rng.sample(range(1, len(hashes)), 3)):
+            serve(replica, hashes[:length])
+            for way in (b"one way", b"another")[: rng.choice((0, 2))]:
+                match(replica, [*hashes[:length], way])
+        done = serve(replica, hashes[: length + 1])
+        if rest := done.extend(hashes[length + 1 :]):
+            save(replica, rest)
+        assert match(replica, hashes[split:], after=earlier)[0].leading_hits == len(hashes) - split
+
+
 def test_new_chains_are_stored_whole_while_a_node_is_dead(cluster, replica):
     cluster.nodes[0].kill()
     eventually(lambda: all(0 in e.stats().nodes.values() for e in replica.ranks))
@@ -159,7 +178,7 @@ def test_a_run_is_placed_only_where_a_walk_will_ask(seed):
     for name in range(200):
         nodes, hashes = rng.randint(1, 6), chain(f"{seed} {name}", 30)
         sick = tuple(rng.sample(range(nodes), rng.randint(0, nodes)))
-        for index, (place, _) in enumerate(Tail(0, 0, 10, nodes, sick).runs(hashes)):
+        for index, (place, _) in enumerate(Tail(None, 0, 10, nodes, sick).runs(hashes)):
             asked = homes(hashes[10 * index], [f"node{n}" for n in range(nodes)])
             assert place in asked
             assert place % nodes not in sick or all(home % nodes in sick for home in asked)

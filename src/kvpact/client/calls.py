@@ -108,6 +108,7 @@ class OpenCalls:
         if handle is None:
             return False
         submission._handle, submission._packed_slots = handle, submit.slots
+        submission._after = submit.after
         self.undecided[handle] = submission
         self.open_matches += submit.kind == records.MATCH
         self.words[QUEUED + submit.kind] += len(submit.lengths)

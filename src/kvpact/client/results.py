@@ -116,7 +116,7 @@ class ChainEnd:
         if self._cursor is None or not hashes:
             return self._keys(hashes, []), self
         runs = self._cursor.tail.runs(hashes)
-        cursor = Cursor.at(hashes[-1], self._cursor.tail.after(runs))
+        cursor = Cursor.at_end(self._cursor, hashes, self._cursor.tail.after(runs))
         return self._keys(hashes, runs), ChainEnd(self.generation, cursor)
 
     @property
@@ -154,8 +154,10 @@ class Completion:
         """Where a match's chain ends, in a form that can be pickled."""
         if self.kind is not Kind.MATCH:
             raise TypeError(f"only a match has a chain, and this is of kind {self.kind}")
-        plan = self.submission._plan
-        return ChainEnd(self.generation, plan.cursor if plan else None)
+        match = self.submission
+        if match._plan is None:
+            return ChainEnd(self.generation, None)
+        return ChainEnd(self.generation, Cursor.at_end(match._after, match.keys, match._plan.tail))
 
     def extend(self, hashes: Iterable[bytes]) -> tuple[bytes, ...]:
         """Placed keys for blocks that follow a match's chain. Give them from the first that
@@ -212,6 +214,7 @@ class Submission:
     """One call. If it was refused, `pressure` says why and its result is all negative."""
 
     __slots__ = (
+        "_after",
         "_calls",
         "_codes",
         "_handle",
@@ -247,6 +250,7 @@ class Submission:
         self._packed_slots = b""
         self._operation: tuple[int, int, int] | None = None  # as `Named` gave it
         self._codes = b""  # one a block, once there is a verdict
+        self._after: Cursor | None = None  # the end of the chain that a match continues
         self._plan: Plan | None = None
         self._retry_after_s = 0.0
 

@@ -247,8 +247,9 @@ class Operations:
             return
         hashes, names = self._tasks.chain(submit)
         block_bytes, done = self._tasks.layout.block_bytes, partial(self._walked, handle)
+        after = submit.after.tail if submit.after else None
         walk = self._walks[handle] = Walk(
-            self._store, self._prompts, hashes, names, submit.after, block_bytes, done
+            self._store, self._prompts, hashes, names, after, block_bytes, done
         )
         walk.start()
 

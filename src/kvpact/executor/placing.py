@@ -11,12 +11,9 @@ from msgspec import Struct, msgpack
 from kvpact.chains import (
     MAX_RUN_BLOCKS,
     PLACES,
-    Cursor,
     Plan,
-    Run,
     Tail,
     candidates,
-    homes,
     lay_out,
 )
 from kvpact.wire.store_messages import Reach
@@ -32,7 +29,6 @@ MAX_STRIPES = 128
 STRIPE_BLOCKS = 4
 MIN_STRIPES = 16
 MAX_COPIES = 1024  # that one match asks for
-MAX_ENDS = 16
 MAX_AVOIDED = 8
 
 
@@ -79,9 +75,8 @@ class Store(Protocol):
 class Stretch:
     """What one place holds of the chain, from one position on."""
 
-    head: int  # -1 for the last block of the chain that this one continues
+    head: int
     place: int
-    before: int = 0  # blocks of the run that come before `head`
     reach: Reach | None = None  # None until the node answers, which it may never
 
     @property
@@ -109,8 +104,9 @@ class Answers:
     """The answers of one walk."""
 
     def __init__(
-        self, store: Store, hashes: list[bytes], after: Cursor | None, block_bytes: int
+        self, store: Store, hashes: list[bytes], after: Tail | None, block_bytes: int
     ) -> None:
+        self.start = after.offset if after else 0  # of the blocks that the match was given
         self.heads: dict[int, list[Stretch]] = {}  # by position; the first home comes first
         self.stripes: list[tuple[Stretch, int]] = []
         self._store = store
@@ -120,7 +116,7 @@ class Answers:
 
     def found(self) -> list[Stretch]:
         """The stretches that hold something, and that no miss comes before."""
-        found, end = [], 0
+        found, end = [], self.start
         for head in sorted(self.heads):
             if head > end:
                 break
@@ -140,58 +136,49 @@ class Answers:
         if not self._after and not any(stretch.reach for stretch in self.heads[0]):
             return None
         found, shared = self.found(), self.longest(lambda reach: reach.shared)
-        hits = max((stretch.end for stretch in found), default=0)
-        path = _path(found, hits, shared)
-        runs = [(stretch.place, end - max(stretch.head, 0)) for stretch, end in path]
+        end = max((stretch.end for stretch in found), default=0)
+        path = _path(found, end, shared)
+        hits = max(end, self.start)
+        places = [0] * hits  # the earlier match's blocks may leave gaps
+        for stretch, left in path:
+            places[stretch.head : left] = [stretch.place] * (left - stretch.head)
         copies: list[Copy] = []
         if shared:
-            places = [place for place, count in runs for _ in range(count)]
-            copies = self._missing_at_other_homes(path, shared)
-            copies += self._use_stripes(places)
-            runs = [(place, len(list(blocks))) for place, blocks in groupby(places)]
+            copies = self._missing_at_other_homes(path, shared) + self._use_stripes(places)
             if not any(stretch.reach and stretch.reach.copy for stretch in found):
                 copies = []
-        tail = self._tail(found, path, hits)
-        tail.modulus, tail.avoid = (
+        runs = [(place, len(list(blocks))) for place, blocks in groupby(places[self.start :])]
+        tail = Tail(
+            self._next_place(found, path, hits),
+            hits % self.run_blocks(),
+            self.run_blocks(),
             len(self._store.owners),
             self._store.unusable_entries(MAX_AVOIDED),
         )
-        new_runs = lay_out(self._hashes[hits:], tail, self._store.owners, self._store.usable)
-        tail = tail.after(new_runs) if new_runs else tail
-        cursor = Cursor(self._hashes[-1], self._ends(found, hits, new_runs, tail), tail)
+        if new_runs := lay_out(self._hashes[hits:], tail, self._store.owners, self._store.usable):
+            tail = tail.after(new_runs)
         answered = all(s.reach for head, asked in self.heads.items() if head <= hits for s in asked)
-        plan = Plan(hits, [run for run in runs + new_runs if run[1]], cursor, answered)
+        plan = Plan(hits - self.start, runs + new_runs, tail, answered)
         return MatchResult(plan, sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES])
 
-    def _ends(self, found: list[Stretch], hits: int, new_runs: list[Run], tail: Tail) -> list[Run]:
-        """The runs that hold the chain's last block, or may once racing writers have stored it."""
-        length = len(self._hashes)
-        ends = [(tail.place, tail.run_blocks - tail.room)] if new_runs else []
-        if new_runs:
-            for head in (length - new_runs[-1][1], hits):
-                places = homes(self._hashes[head], self._store.owners)
-                ends += [(place, length - head) for place in places]
-        last = [home for s in found if s.end == hits for home in (s, *self.heads[s.head])]
-        ends += [(s.place, s.before + length - s.head) for s in last]
-        return [end for end in dict.fromkeys(ends) if end[1] <= MAX_RUN_BLOCKS][:MAX_ENDS]
-
-    def _tail(self, found: list[Stretch], path: list[tuple[Stretch, int]], hits: int) -> Tail:
-        """Where the first block that is missing goes."""
-        place, room, run_blocks = 0, 0, self.run_blocks()
-        if path:
-            last = path[-1][0]
+    def _next_place(
+        self, found: list[Stretch], path: list[tuple[Stretch, int]], hits: int
+    ) -> int | None:
+        """Where the first block that is missing goes. It joins the run before it even on a node
+        that takes no offloads, since a run that began here might be missed."""
+        place = None
+        if path and path[-1][1] == hits:
             at_fork = any(s.reach and hits - s.head in s.reach.forks for s in found)
-            place, room = (
-                last.place,
-                0 if at_fork else run_blocks - last.before - (hits - last.head),
-            )
-        elif self._after:
-            place, room = self._after.tail.place, self._after.tail.room
-        if room > 0:  # even on a node that takes no offloads: a run that began here might be missed
-            return Tail(place, room, run_blocks)
-        if hits < len(self._hashes) and (home := self._new_home(self.heads[hits])):
-            return Tail(home.place, run_blocks, run_blocks)
-        return Tail(place, 0, run_blocks)
+            place = None if at_fork or hits % self.run_blocks() == 0 else path[-1][0].place
+        elif self._after:  # the earlier match's blocks have yet to be stored
+            place = self._after.place
+        if (
+            place is None
+            and hits < len(self._hashes)
+            and (home := self._new_home(self.heads[hits]))
+        ):
+            return home.place
+        return place
 
     def _new_home(self, stretches: list[Stretch]) -> Stretch | None:
         """The first home, unless there is a reason for the second. A chain that comes back to the
@@ -209,9 +196,9 @@ class Answers:
         return second if busier else first
 
     def run_blocks(self) -> int:
-        """The same for all writers of one chain, so that their runs end at the same blocks."""
+        """The same for all writers of one chain, so that they have the same boundaries."""
         if self._after:
-            return self._after.tail.run_blocks
+            return self._after.run_blocks
         capacities = [s.reach.capacity_bytes for s in self.heads[0] if s.reach]
         share = min(filter(None, capacities), default=MAX_RUN_BYTES * MIN_RUNS_A_NODE)
         fit = min(MAX_RUN_BYTES, share // MIN_RUNS_A_NODE) // self._block_bytes
@@ -222,7 +209,6 @@ class Answers:
         return [
             Copy(position, stretch.place, other.place)
             for stretch, end in path
-            if stretch.head >= 0
             for other in self.heads[stretch.head]
             if other.reach and self._store.usable(other.place)
             for position in range(other.end, min(end, shared))
@@ -249,6 +235,4 @@ def _path(found: list[Stretch], hits: int, shared: int) -> list[tuple[Stretch, i
         )
         path.append((stretch, end))
         end = stretch.head
-        if end <= 0:
-            break
     return path[::-1]

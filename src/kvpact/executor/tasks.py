@@ -38,12 +38,12 @@ class Tasks:
         self.layout, self._scopes = layout, {}
 
     def chain(self, match: Submit) -> tuple[list[bytes], list[bytes]]:
-        """A match's hashes, and their names followed by that of the block before them."""
+        """The hashes that a match walks, from a boundary on, and their blocks' names."""
         lengths, keys = match.lengths, match.keys
-        hashes = [keys[start:end] for start, end in pairwise(accumulate(lengths, initial=0))]
         if match.after:
-            last = match.after.last_hash
-            lengths, keys = lengths + bytes((len(last),)), keys + last
+            lengths = bytes(map(len, match.after.hashes)) + lengths
+            keys = b"".join(match.after.hashes) + keys
+        hashes = [keys[start:end] for start, end in pairwise(accumulate(lengths, initial=0))]
         return hashes, block_ids(self._scope(match.generation), lengths, keys, NAME_BYTES)
 
     def build(self, handle: int, call: Submit | CopyStep, name: bytes) -> tuple[Task, Step]:

@@ -1,8 +1,8 @@
 """One rank's search for a chain's stored prefix.
 
-Why it finds the whole prefix, however writers raced: a writer starts a run only where its chain
-begins, where the run before is full, or after a block that its node calls a fork point, and a
-block stays one while it is stored. The walk asks both homes for a head at every such position.
+Why it finds the whole prefix, however writers raced: a writer starts a run only at a boundary or
+after a block that its node calls a fork point, and a block stays one while it is stored. The walk
+begins at a boundary, and asks both homes for a head at every such position.
 
 A walk moves no slice and reserves nothing, so a wrong or stale answer costs a miss and no more.
 It may therefore also ask ahead, about heads that it only expects.
@@ -13,12 +13,12 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from kvpact.chains import MAX_RUN_BLOCKS, Cursor, homes
+from kvpact.chains import Tail, homes
 from kvpact.executor.placing import Answers, MatchResult, Store, Stretch, stripes
 from kvpact.wire.store_messages import MAX_WALK_BLOCKS, Reach
 
 SPARE_PATIENCE_S = 0.05  # for the answer about a copy of blocks that have been found already
-RUNS_AHEAD = 3  # after a full run, these many more are expected
+RUNS_AHEAD = 3  # after a run that reaches a boundary, these many more are expected
 MAX_PROMPTS = 256
 
 
@@ -42,18 +42,17 @@ class Walk:
         prompts: Prompts,
         hashes: list[bytes],
         names: list[bytes],
-        after: Cursor | None,
+        after: Tail | None,
         block_bytes: int,
         done: Callable[[MatchResult | None], None],
     ) -> None:
-        """`names` has each block's id less its place. With `after`, it ends with the name of the
-        block that comes before the chain, so that `names[-1]` is right."""
+        """`names` has each block's id less its place. With `after`, the first `after.offset`
+        blocks belong to the earlier match that this one continues."""
         self.over = False
         self._store = store
         self._prompts = prompts
         self._hashes = hashes
         self._names = names
-        self._after = after
         self._done = done
         self._answers = Answers(store, hashes, after, block_bytes)
         self._striped = 0  # the length of prefix that the stripes were asked about
@@ -64,13 +63,8 @@ class Walk:
     def start(self) -> None:
         hashes = self._hashes
         self._asking += 1
-        if self._after:
-            names = [self._names[-1], *self._names[: min(len(hashes), MAX_RUN_BLOCKS)]]
-            ends = [Stretch(-1, place, used - 1) for place, used in self._after.ends]
-            self._answers.heads[-1] = ends
-            for stretch in ends:
-                self._ask(stretch, names)
         self._ask_homes(0)
+        self._ask_homes(self._answers.start)
         prompt = self._prompts.get(hashes[0])
         if prompt and hashes[prompt.length - 1 : prompt.length] == [prompt.last_hash]:
             for head in prompt.heads:
@@ -123,7 +117,7 @@ class Walk:
             self._asking += 1
             for length in (*reach.forks, reach.held):
                 self._ask_homes(stretch.head + length)
-            if stretch.before + reach.held >= (run_blocks := self._answers.run_blocks()):
+            if stretch.end % (run_blocks := self._answers.run_blocks()) == 0:
                 for ahead in range(1, RUNS_AHEAD + 1):
                     self._ask_homes(stretch.end + ahead * run_blocks)
             self._asking -= 1
