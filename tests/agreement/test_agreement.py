@@ -371,7 +371,8 @@ def test_bursts_of_one_call_are_never_paired_askew_after_a_restart(seed):
             arrivals.append((max(last_s, now + rng.uniform(0, 0.005)), call, rank))
     pairer = Pairer(3, 1.0, lambda entry: None)
     for at_s, call, rank in sorted(arrivals):
-        pairer.take(rank, Offer(0, b"keys", call + 7 * (rank == 0), call, uneven=rank == 0), at_s)
+        missed = 7 * (rank == 0)
+        pairer.take(rank, Offer(0, b"keys", call + missed, missed, handle=call), at_s)
     paired = [pairing.handles for pairing in pairer.pairings if pairing.operation]
     assert len(paired) > 2000
     assert all(len(set(handles)) == 1 for handles in paired)

@@ -109,7 +109,9 @@ def test_a_peer_that_talks_nonsense_never_stops_an_executor(cluster, victim, rou
         roster=lambda: roster,
         operation=lambda: rng.choice([(0, op_id), (0, op_id), (7, 1), (5, rng.randrange(3))]),
         codes=lambda: bytes(rng.choices([2, 3, 4, 17], k=rng.randint(1, 3))),
-        offers=lambda: [Offer(rng.randrange(3), b"", rng.randrange(2), rng.choice([5, None]))],
+        offers=lambda: [
+            Offer(rng.randrange(3), b"", rng.randrange(2), handle=rng.choice([5, None]))
+        ],
         pairings=lambda: [Pairing((rng.choice([5, 7]), 1), [None, rng.randrange(1 << 14)])],
         seen=lambda: [op_id] * SERIES,
         floors=lambda: [0] * SERIES,

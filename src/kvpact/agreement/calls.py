@@ -6,6 +6,8 @@ it. After a yes vote only the log decides.
 
 from collections import OrderedDict
 
+from msgspec import structs
+
 from kvpact import codes
 from kvpact.agreement.messages import (
     KINDS,
@@ -56,7 +58,7 @@ class Calls:
         self.opened_s[handle] = now
         if isinstance(call, Offer):
             self._unpaired.add(handle)
-            self._offers.append(Offer(call.kind, call.keys, call.repeats, handle, call.uneven))
+            self._offers.append(structs.replace(call, handle=handle))
         else:
             self._start(handle, call)
 

@@ -57,8 +57,9 @@ class Offer(Plain):
     kind: int
     keys: bytes  # a digest of them, and of the call's label
     repeats: int  # how often the rank's scheduler has made this call before, refusals included
+    before_opening: int = 0  # those of them that came before the newest rank opened
+    rested: bool = False  # none of them came in the last few peer timeouts
     handle: int | None = None  # None if the rank refused the call
-    uneven: bool = False  # a rank opened after the count began, so the counts may differ for good
 
 
 class Pairing(Plain):

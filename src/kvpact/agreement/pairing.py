@@ -10,6 +10,7 @@ makes every such call, and a wrong pair could store slices of two writes as one 
   one of those may have skipped the earlier call and not be late for the later one.
 - Once a call has failed without some rank, or counts have differed, these keys are in doubt. Their
   calls then fail at once, which lets a late rank catch up, until the ranks are seen to be level.
+- A call that comes after a long rest has nothing to catch up with, so its counts alone decide.
 
 Doubt never touches calls with other keys or another label.
 """
@@ -111,7 +112,8 @@ class Pairer:
 
     def take(self, rank: int, offer: Offer, now: float) -> None:
         call = (offer.kind, offer.keys)
-        if call in self._doubts and self._still_in_doubt(call, rank, offer, now):
+        in_doubt = call in self._doubts and self._still_in_doubt(call, rank, offer, now)
+        if in_doubt and not offer.rested:
             handles = [offer.handle if r == rank else None for r in range(self._size)]
             self._fail(handles, codes.PEER_LATE)
             return
@@ -151,8 +153,13 @@ class Pairer:
         offers = [queue[0][0] for queue in line.queues]
         offsets = [offer.repeats - offers[0].repeats for offer in offers]
         if offsets != self._offsets_of(call):
-            self._doubt(call, line, now)
-            return
+            # Offsets that are known hold until the schedulers have forgotten the call.
+            known = call in self._offsets and any(offer.repeats for offer in offers)
+            if known or not _level_since_opening(offers):
+                self._doubt(call, line, now)
+                return
+            _remember(self._offsets, call, offsets)
+        self._doubts.pop(call, None)
         self.met_s = max(self.met_s, line.oldest_s)
         handles = [queue.popleft()[0].handle for queue in line.queues]
         if None in handles:
@@ -167,19 +174,8 @@ class Pairer:
             self._conclude_held(line, now)
 
     def _doubt(self, call: _Call, line: _Line, now: float) -> None:
-        uneven = any(offer.uneven for queue in line.queues for offer, _ in queue)
-        restarted = uneven and call not in self._offsets
-        doubt = _Doubt(
-            self._size,
-            self._peer_timeout_s,
-            self._offsets_of(call),
-            restarted,
-            reads=call[0] != OFFLOAD,
-        )
-        _remember(self._doubts, call, doubt)
-        for rank, queue in enumerate(line.queues):
-            if queue:
-                doubt.note(rank, queue[-1][0].repeats, queue[-1][1])
+        if call not in self._doubts:
+            _remember(self._doubts, call, self._new_doubt(call, line))
         while any(line.queues):
             handles = [queue.popleft()[0].handle if queue else None for queue in line.queues]
             self._fail(handles, codes.PEER_LATE)
@@ -187,6 +183,20 @@ class Pairer:
         # Those that are paired already would fail in the end, and may be holding others up.
         for operation in [op for op, (other, _) in self._undecided.items() if other == call]:
             self.conclude(Entry(operation, codes.whole(codes.PEER_SKIPPED)), now)
+
+    def _new_doubt(self, call: _Call, line: _Line) -> _Doubt:
+        uneven = any(offer.before_opening for queue in line.queues for offer, _ in queue)
+        doubt = _Doubt(
+            self._size,
+            self._peer_timeout_s,
+            self._offsets_of(call),
+            restarted=uneven and call not in self._offsets,
+            reads=call[0] != OFFLOAD,
+        )
+        for rank, queue in enumerate(line.queues):
+            if queue:
+                doubt.note(rank, queue[-1][0].repeats, queue[-1][1])
+        return doubt
 
     def _conclude_held(self, line: _Line, now: float) -> None:
         for entry in list(line.held.values()):
@@ -207,6 +217,13 @@ class Pairer:
     def _fail(self, handles: list[int | None], code: int) -> None:
         if any(handle is not None for handle in handles):
             self.pairings.append(Pairing(None, handles, code))
+
+
+def _level_since_opening(offers: list[Offer]) -> bool:
+    """Whether the counts differ only by calls that a restarted rank has missed. Without a rest, it
+    might yet be making one of those."""
+    since_opening = {offer.repeats - offer.before_opening for offer in offers}
+    return len(since_opening) == 1 and all(offer.rested for offer in offers)
 
 
 def _remember(memory: OrderedDict[_Call, _T], call: _Call, value: _T) -> None:

@@ -108,10 +108,7 @@ class Operations:
         if submit.kind == OFFLOAD:
             self._line.join(handle, has_id=submit.op_id is not None, placed=bool(submit.runs))
         if submit.op_id is None:
-            count, uneven = submit.repeats
-            self._member.open(
-                handle, Offer(submit.kind, keys, count, uneven=uneven), self._loop.now
-            )
+            self._member.open(handle, Offer(submit.kind, keys, *submit.repeats), self._loop.now)
             # A read harms nothing, so it overlaps with its pairing, unless it may be shed.
             may_begin = submit.kind != RELOAD or self.gate.is_open
             if submit.kind != OFFLOAD and may_begin and self._member.phase is Phase.RUNNING:

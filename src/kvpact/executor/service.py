@@ -280,8 +280,7 @@ class Service:
             case Refused(kind, int(op_id), by_all=True):
                 self.member.skip((kind, op_id))
             case Refused(kind, op_id):
-                count, uneven = request.repeats
-                offer = Offer(kind, request.pairing, count, uneven=uneven)
+                offer = Offer(kind, request.pairing, *request.repeats)
                 self.member.decline(offer if op_id is None else (kind, op_id))
             case Cancel():
                 for call in self.operations.open if request.handle is None else [request.handle]:

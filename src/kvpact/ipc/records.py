@@ -13,6 +13,9 @@ OFFLOAD, RELOAD, LOOKUP, MATCH = range(4)
 DOWN, INCOMPLETE, UNHEALTHY, READY = range(4)
 """The executor's state. Only READY takes work."""
 
+RepeatCount = tuple[int, int, bool]
+"""An `Offer`'s `repeats`, `before_opening` and `rested`."""
+
 
 def keys_digest(lengths: bytes, keys: bytes, runs: bytes, label: bytes = b"") -> bytes:
     sizes = len(lengths).to_bytes(2) + len(label).to_bytes(1)
@@ -26,7 +29,7 @@ class Record(Struct, array_like=True, gc=False, tag=True):
 class Submit(Record, tag=0):
     kind: int
     op_id: int | None
-    repeats: tuple[int, bool]  # without an id: as `client.repeats` has counted the call
+    repeats: RepeatCount  # without an id
     pairing: bytes  # without an id: the digest of its keys and label
     generation: bytes
     lengths: bytes  # of the plain keys or block hashes
@@ -40,7 +43,7 @@ class Submit(Record, tag=0):
 class Refused(Record, tag=1):
     kind: int
     op_id: int | None
-    repeats: tuple[int, bool]
+    repeats: RepeatCount
     pairing: bytes
     by_all: bool = False  # the peers are expected to refuse it too
 

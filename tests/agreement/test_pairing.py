@@ -1,0 +1,68 @@
+"""Calls without ids, from the schedulers' counts to the leader's pairs."""
+
+from random import Random
+
+import pytest
+
+from kvpact.agreement.messages import Offer
+from kvpact.agreement.pairing import Pairer
+from kvpact.client.repeats import Repeats
+
+RANKS = 3
+OPENED_S = 100.0  # the last rank restarts, and a new epoch begins
+
+
+def pairings(calls):
+    """`calls` has the time, number and rank of offloads of one key, and whether the leader hears
+    of each. Returns the numbers that were paired, and those that failed."""
+    counts = [Repeats(1.0) for _ in range(RANKS)]
+    pairer = Pairer(RANKS, 1.0, lambda entry: None)
+    for at_s, number, rank, heard in sorted(calls):
+        opened_s = OPENED_S if at_s > OPENED_S else 0
+        count = counts[rank].count(0, b"key", int(at_s * 1e9), int(opened_s * 1e9))
+        pairer.expire(at_s)
+        if heard and opened_s:
+            pairer.take(rank, Offer(0, b"key", *count, handle=number), at_s)
+    pairer.expire(at_s + 2)
+    paired = [pairing.handles for pairing in pairer.pairings if pairing.operation]
+    assert all(len(set(numbers)) == 1 for numbers in paired), paired
+    failed = {n for pairing in pairer.pairings if not pairing.operation for n in pairing.handles}
+    return {numbers[0] for numbers in paired}, failed - {None}
+
+
+def times(rng):
+    """Some calls just before the restart, and later ones at a pace of the seed's choosing."""
+    now, mean_gap_s = OPENED_S - rng.uniform(0.1, 4), rng.choice((0.3, 1, 3, 10))
+    while now < OPENED_S + 60:
+        if abs(now - OPENED_S) > 0.02:
+            yield now
+        now += 0.02 + rng.expovariate(1 / mean_gap_s)
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_offloads_are_paired_within_10_s_of_a_restart_however_rare_they_are(seed):
+    rng = Random(seed)
+    made_s = list(times(rng))
+    calls = [
+        (at_s + rng.uniform(0, 0.01), number, rank, True)
+        for number, at_s in enumerate(made_s)
+        for rank in range(RANKS if at_s > OPENED_S else RANKS - 1)
+    ]
+    paired, _ = pairings(calls)
+    assert paired >= {number for number, at_s in enumerate(made_s) if at_s > OPENED_S + 10}
+
+
+def test_a_call_that_the_leader_never_heard_of_costs_no_later_one():
+    calls = [(OPENED_S + 12 * n, n, rank, (n, rank) != (1, 2)) for n in (1, 2) for rank in range(3)]
+    assert pairings(calls) == ({2}, {1})
+
+
+@pytest.mark.parametrize("late_rank", range(RANKS))
+def test_a_rest_does_not_pair_a_rank_that_is_one_call_late(late_rank):
+    calls = [(OPENED_S - 1, 0, rank, True) for rank in range(RANKS - 1)]
+    calls += [
+        (OPENED_S + 5 * (number + (rank == late_rank)), number, rank, True)
+        for number in (1, 2)
+        for rank in range(RANKS)
+    ]
+    assert pairings(calls) == (set(), {1, 2})
