@@ -50,9 +50,8 @@ the 2 s rule above dropped complete writes.
 | **Executors hold their open offloads, and repeat a verdict until it is answered** | Chosen. Expiry is 15 s: a hold's gap, 10 s of broken link, and a redial |
 
 - **Two promises pull apart.** Keeping every complete write for 15 s broke recovery within 10 s on a
-  node that a dead replica had filled; the simulation found it within minutes. Such writes now go
-  after 7 s, but only once half of the node was written after them, when a published block could have
-  been evicted too.
+  node that a dead replica had filled; the simulation found it within minutes. Such writes may now be
+  evicted after 7 s, under the same floor as published ones ([simulation](simulation.md)).
 - **A frame can outlast the expiry.** Holds begin with the first answer, so 3 MB at 0.15 MB/s expired
   on its way in. Bytes that move now count as a hold.
 - **Overtaking a quiet rival was wrong once its write is complete.** On starved cores a verdict took

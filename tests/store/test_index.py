@@ -276,6 +276,59 @@ def test_a_node_full_of_writes_whose_replica_died_takes_offloads_within_10_s(off
     assert complete(index, BLOCKS[:1], now=8)[1] == bytes([codes.STORED])
 
 
+def filled_without_verdicts(rng, offloads):
+    """A node of 100 blocks, its blocks from the oldest, and the verdicts that it has not heard."""
+    index, runs = Index(100 * GRAIN_BYTES), [run_of(rng, 100 // offloads) for _ in range(offloads)]
+    verdicts = [complete(index, run) for run in runs]
+    return index, [block for run in runs for block in run], verdicts
+
+
+@pytest.mark.parametrize("offloads", [1, 2, 100])
+@pytest.mark.parametrize("new_blocks", [1, 9, 60, 100])
+def test_a_full_node_behind_a_broken_link_evicts_only_what_new_blocks_need(offloads, new_blocks):
+    rng = random.Random(0)
+    index, blocks, verdicts = filled_without_verdicts(rng, offloads)
+    assert complete(index, run_of(rng, new_blocks), now=8)[1] == bytes([codes.STORED]) * new_blocks
+    assert index.hold(verdicts[0][0], 9) == codes.ABSENT
+    for tag, verdict in verdicts:
+        index.settle(tag, verdict)
+    assert held(index, blocks) == [False] * new_blocks + [True] * (100 - new_blocks)
+    assert index.snapshot().evicted == index.snapshot().staged_writes == new_blocks
+
+
+@pytest.mark.parametrize("offloads", [1, 100])
+def test_a_node_full_of_writes_without_verdicts_spares_the_newest_tenth(offloads):
+    rng = random.Random(0)
+    index, blocks, verdicts = filled_without_verdicts(rng, offloads)
+    for number in range(200):  # of two ranks, of which one never sends: so nothing is written
+        offload = Offload(number.to_bytes(16), b"g" * 16, 1, 2, GRAIN_BYTES)
+        arrival = index.stage(index.begin(offload, 8), [0], run_of(rng, 1), 0, 8)
+        index.staged(arrival, array("Q", [0]))
+    for tag, verdict in verdicts:
+        index.settle(tag, verdict)
+    assert held(index, blocks) == [False] * 91 + [True] * 9  # the block that asks is the tenth
+
+
+def test_a_failed_rival_that_fills_the_node_leaves_the_stored_block_for_10_s():
+    rng, index = random.Random(0), Index(100 * GRAIN_BYTES)
+    store(index, BLOCKS[:1])
+    tag, _ = complete(index, run_of(rng, 98) + BLOCKS[:1])
+    assert complete(index, run_of(rng, 5), now=8)[1] == bytes([codes.STORED]) * 5
+    index.settle(tag, codes.whole(codes.CANCELLED))
+    assert held(index, BLOCKS[:1]) == [True]
+
+
+def test_the_incomplete_writes_of_a_silent_offload_give_way_before_its_complete_ones():
+    index, blocks = Index(100 * GRAIN_BYTES), run_of(random.Random(0), 100)
+    staging = index.begin(Offload(b"t" * 16, b"g" * 16, 100, 2, GRAIN_BYTES), 0)
+    for rank, count in enumerate((100, 1)):
+        arrival = index.stage(staging, list(range(count)), blocks[:count], rank, 0)
+        index.staged(arrival, array("Q", [0] * count))
+    assert complete(index, run_of(random.Random(1), 99), now=8)[1] == bytes([codes.STORED]) * 99
+    index.settle(b"t" * 16, bytes([codes.STORED] + [codes.INCOMPLETE_WRITE] * 99))
+    assert held(index, blocks[:1]) == [True]
+
+
 def test_blocks_written_before_another_server_answered_are_dropped_and_later_ones_kept():
     disk = Disk()
     index = disk.open(1 << 20)

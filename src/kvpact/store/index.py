@@ -6,7 +6,7 @@ publishing or expiring it drops them, and aborting it uncovers them. So a reader
 write that a later `stored` one replaced, even if that verdict never arrives.
 
 A complete write may have been agreed `stored`, so it is kept through EXPIRY_S of silence. Only on
-a node that is full of such writes are the oldest evicted sooner, as they would be if published.
+a node that is full of such writes are some evicted sooner, as `orphans.py` allows.
 Persistence shows a write exactly while that write is published and nothing hides it.
 
 Every call takes a batch of blocks. When they are all in the same state, which is the usual case,
@@ -16,7 +16,7 @@ it decides once for all of them.
 from array import array
 from collections import OrderedDict
 from collections.abc import Callable
-from itertools import compress, repeat
+from itertools import compress, repeat, takewhile
 from math import inf
 
 from msgspec import Struct
@@ -24,14 +24,15 @@ from msgspec import Struct
 from kvpact import codes
 from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.claims import Claims
+from kvpact.store.orphans import evictable
 from kvpact.store.published import Published, Stretch
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
-from kvpact.store.staging import NOT_SERVED, ORPHANED_S, Staging, Writes
+from kvpact.store.staging import NOT_SERVED, Staging, Writes
 from kvpact.wire.store_messages import NodeStats, Offload, Reach, first_stamp
 
 EXPIRY_S = 15.0  # outlasts the gap between two holds, a link broken for 10 s, and dialling again
 CROWDED_EXPIRY_S = 2.0  # for an offload with no complete write, when its space is needed
-CROWDED_SCAN_GAP_S = 0.1
+CROWDED_SCAN_GAP_S = 0.1  # after a search for room that found none
 MAX_TOMBSTONES = 1 << 16
 MAX_RETIRED = 1 << 16
 MAX_OPEN_POSITIONS = 1 << 19
@@ -120,7 +121,7 @@ class Index:
             return codes.ABSENT
         staging.heard_s = now
         self._stagings.move_to_end(tag)
-        return codes.STAGED
+        return codes.ABSENT if staging.any_evicted else codes.STAGED
 
     def progressed(self, tag: bytes, now: float) -> None:
         """More of the offload's bytes have come, so no rival should overtake it."""
@@ -225,7 +226,7 @@ class Index:
         stored, uncovered = [], []
         for writes in self._close(staging):
             if writes.order and all_stored and not writes.replaced:
-                self._end_doubt(writes, writes.ids)
+                self._end_doubt(writes, writes.ids, writes.ids)
                 stored.append(writes)
                 continue
             kept = [
@@ -236,7 +237,7 @@ class Index:
             self.stats.aborted += len(lost.ids) - len(writes.replaced)
             self._free(staging, lost)
             if writes.order:
-                self._end_doubt(writes, list(compress(writes.ids, kept)))
+                self._end_doubt(writes, writes.ids, list(compress(writes.ids, kept)))
                 uncovered += lost.ids
             if any(kept):
                 stored.append(staging.select(writes, kept))
@@ -322,7 +323,7 @@ class Index:
             count = next(at for at, position in enumerate(positions) if position in staging.writes)
         if count > 1 and min(len(set(blocks)), len(set(positions))) < len(blocks):
             count = 1
-        if not (count := self._make_room(count, footprint(origin.size), now)):
+        if not (count := self._make_room(staging, count, now)):
             return None
         starts, sums = self.arena.take(count, origin.size), array("Q", [0]) * (count * origin.ranks)
         tag = staging.offload.tag
@@ -334,38 +335,44 @@ class Index:
         self.stats.staged_bytes += count * origin.size
         return writes
 
-    def _make_room(self, count: int, block_bytes: int, now: float) -> int:
+    def _make_room(self, staging: Staging, count: int, now: float) -> int:
         """How many of the blocks now fit."""
-        arena, published = self.arena, self.published
+        arena, published, block_bytes = self.arena, self.published, footprint(staging.origin.size)
+        count = min(count, arena.capacity_bytes // block_bytes)
         if arena.free_bytes + published.policy.held_bytes < count * block_bytes:
-            self._clear_abandoned(count * block_bytes, now)
+            self._clear_silent(staging, count * block_bytes, now)
             count = min(count, (arena.free_bytes + published.policy.held_bytes) // block_bytes)
         while arena.free_bytes < (wanted := count * block_bytes):
-            if not (published.evict(wanted, self.clock_s) or self._clear_abandoned(wanted, now)):
+            if not (
+                published.evict(wanted, self.clock_s) or self._clear_silent(staging, wanted, now)
+            ):
                 break
         return min(count, arena.free_bytes // block_bytes)
 
-    def _clear_abandoned(self, wanted_bytes: int, now: float) -> bool:
-        """Nothing published can make room, so end silent offloads. True if any was."""
+    def _clear_silent(self, asking: Staging, wanted_bytes: int, now: float) -> bool:
+        """Nothing published can make room, so take it from silent offloads. True if any came."""
         if now - self._scanned_s < CROWDED_SCAN_GAP_S:
             return False
-        self._scanned_s, doomed, orphans = now, [], []
-        for staging in self._stagings.values():
-            if now - staging.heard_s < CROWDED_EXPIRY_S:
-                break
+        arena, stagings, before = self.arena, self._stagings.values(), self.arena.free_bytes
+        for staging in list(takewhile(lambda s: now - s.heard_s >= CROWDED_EXPIRY_S, stagings)):
             if not staging.any_complete:
-                doomed.append(staging)
-            elif now - staging.heard_s >= ORPHANED_S:
-                orphans.append(staging)
-        # With half of the node written after it, even a stored block may be evicted.
-        written_bytes = wanted_bytes
-        for orphan in sorted(orphans, key=lambda orphan: -orphan.progress_s):
-            written_bytes += len(orphan.writes) * footprint(orphan.origin.size)
-            if written_bytes > self.arena.capacity_bytes // 2:
-                doomed.append(orphan)
-        for staging in doomed:
-            self._abandon(staging)
-        return bool(doomed)
+                self._abandon(staging)
+        for staging, writes, count in evictable(stagings, asking, wanted_bytes, arena, now):
+            self._evict(staging, writes, count)
+        if arena.free_bytes == before:
+            self._scanned_s = now
+        return arena.free_bytes > before
+
+    def _evict(self, staging: Staging, writes: Writes, count: int) -> None:
+        """Drop the first `count` of these writes. The others can still be published."""
+        self._open_positions -= len(staging.answers) + count
+        gone = staging.evict(writes, count)
+        self._open_positions += len(staging.answers)
+        self._claims.release(staging, gone.ids)
+        self.stats.staged_writes -= count
+        self.stats.staged_bytes -= count * staging.origin.size
+        self.stats.evicted += self._give_up(staging, writes, gone)
+        writes.replaced = writes.replaced.difference(gone.ids)
 
     def _let_go(self, arrival: Arrival, at: int) -> Writes:
         writes = arrival.staging.writes[arrival.positions[at]]
@@ -393,10 +400,10 @@ class Index:
         self.published.hide(writes.ids)
         return codes.STORED
 
-    def _end_doubt(self, writes: Writes, winning: list[bytes]) -> None:
-        """These writes no longer hide anything. The `winning` ones replace all earlier writes."""
+    def _end_doubt(self, writes: Writes, ids: list[bytes], winning: list[bytes]) -> None:
+        """The writes of `ids` hide nothing any more. The `winning` ones replace earlier writes."""
         in_doubt, beaten = self._in_doubt, dict[Writes, list[bytes]]()
-        ids = [b for b in writes.ids if b not in writes.replaced] if writes.replaced else writes.ids
+        ids = [b for b in ids if b not in writes.replaced] if writes.replaced else ids
         all_rivals = list(map(in_doubt.pop, ids))
         if sum(map(len, all_rivals)) == len(ids):
             return
@@ -413,15 +420,19 @@ class Index:
             rival.replaced = rival.replaced.union(blocks)
 
     def _abandon(self, staging: Staging) -> None:
-        """No verdict came. It may have been `stored`, so what its writes hid must go too."""
         self._bury(staging.offload.tag)
         for writes in self._close(staging):
-            if writes.order:
-                winning = [block for block in writes.ids if block not in writes.replaced]
-                self._end_doubt(writes, winning)
-                self.published.drop(winning)
-            self.stats.expired += len(writes.ids) - len(writes.replaced)
-            self._free(staging, writes)
+            self.stats.expired += self._give_up(staging, writes, writes)
+
+    def _give_up(self, staging: Staging, writes: Writes, part: Writes) -> int:
+        """No verdict came for this part of the writes. It may have been `stored`, so what they hid
+        must go too. Returns how many were not yet replaced."""
+        winning = [block for block in part.ids if block not in writes.replaced]
+        if writes.order:
+            self._end_doubt(writes, winning, winning)
+            self.published.drop(winning)
+        self._free(staging, part)
+        return len(winning)
 
     def _close(self, staging: Staging) -> list[Writes]:
         """Its writes, the last to become complete first, since an offload may repeat a block."""

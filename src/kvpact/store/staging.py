@@ -53,6 +53,7 @@ class Staging(Struct, eq=False, gc=False):
     declines: bool = False  # some answer is not STAGED
     claimed: list[bytes] = field(default_factory=list)
     any_complete: bool = False  # so the verdict may be `stored`
+    any_evicted: bool = False
     closed: bool = False
 
     def answer(self, positions: list[int], code: int) -> None:
@@ -99,6 +100,17 @@ class Staging(Struct, eq=False, gc=False):
         head.starts, head.sums = head.starts[:at], head.sums[:sums_at]
         self.writes.update(dict.fromkeys(tail.positions, tail))
         return tail
+
+    def evict(self, writes: Writes, count: int) -> Writes:
+        """Take the first `count` out of these writes, and return them."""
+        gone = self.select(writes, [at < count for at in range(len(writes.ids))])
+        writes.positions, writes.ids = writes.positions[count:], writes.ids[count:]
+        writes.starts, writes.sums = writes.starts[count:], writes.sums[len(gone.sums) :]
+        for position in gone.positions:
+            del self.writes[position]
+        self.answer(gone.positions, codes.STORE_FULL)
+        self.any_evicted = True
+        return gone
 
     def select(self, writes: Writes, chosen: list[bool]) -> Writes:
         ranks = self.origin.ranks
