@@ -3,12 +3,15 @@
 import subprocess
 import sys
 import time
+from functools import partial
 
 import pytest
 from cluster import agreed, eventually
 from proxy import DOWN, Proxy
 
-from kvpact import HostPool, Reason, Span, Verdict
+from kvpact import HostPool, Reason, Span, Verdict, codes
+from kvpact.backends.valkey.keys import write_key
+from kvpact.backends.valkey.library import FUNCTION
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS = [b"key %d" % n for n in range(8)]
@@ -96,15 +99,62 @@ def test_if_absent_sends_a_raced_prefix_once(cluster, start):
     assert set(offload(rivals[0], "late", if_absent=True).verdicts) == {Verdict.HIT}
 
 
-def test_if_absent_overtakes_a_run_of_rivals_that_never_finish(cluster, start):
+@pytest.mark.parametrize("placed", [False, True])
+def test_a_writer_that_was_overtaken_ends_as_hit_and_replaces_nothing(cluster, start, placed):
+    store = start()
+    slow, quick = (cluster.replica(ranks=2, store=store.url, peer_timeout_s=20) for _ in "ab")
+    keys = slow.run("match", KEYS).keys if placed else KEYS
+    slow.fill(0, "slow")
+    quick.fill(0, "quick")
+    call = next(slow.ids), keys, [0] * len(keys)
+    first = slow.ranks[0].offload(*call, if_absent=True)
+    eventually(store.held)
+    assert set(quick.run("offload", *call[1:], if_absent=True).verdicts) == {Verdict.STORED}
+    done = agreed([first, slow.ranks[1].offload(*call, if_absent=True)])
+    assert set(done.verdicts) == {Verdict.HIT}
+    assert all(slow.run("reload", keys, range(8, 16)).ok)
+    assert all(slow.holds(slot, "quick") for slot in range(8, 16))
+
+
+def test_a_complete_write_is_not_overtaken_while_its_verdict_is_awaited(cluster, start):
+    """The ranks are one shard, so the first sends all and the second only votes."""
+    store = start()
+    slow = cluster.replica(ranks=2, store=store.url, shard=0, peer_timeout_s=20)
+    rival = cluster.replica(ranks=2, store=store.url, shard=0)
+    call = next(slow.ids), [b"a"], [0]
+    first = slow.ranks[0].offload(*call, if_absent=True)
+    eventually(lambda: any(key.endswith(b"}") for _, key in store.held()))
+    assert rival.run("offload", [b"a"], [0], if_absent=True).reasons == (Reason.RIVAL_WRITE,)
+    done = agreed([first, slow.ranks[1].offload(*call, if_absent=True)])
+    assert done.verdicts == (Verdict.STORED,)
+    assert rival.run("offload", [b"a"], [0], if_absent=True).verdicts == (Verdict.HIT,)
+
+
+def test_a_write_whose_replica_died_keeps_nobody_out_for_long(cluster, start):
     store = start()
     replica = cluster.replica(store=store.url)
     offload(replica, "for its name", [b"a"])
     assert replica.run("lookup", [b"a"]).ok == (True,)
     ((server, key),) = store.held()
     server.ask("DEL", key)
-    server.ask("SET", key + b"?", "a claim that is always fresh")
-    assert offload(replica, "mine", [b"a"], if_absent=True).verdicts == (Verdict.STORED,)
+    server.ask("HSET", write_key(key, 1), "slice", "bytes")
+    assert server.ask("FCALL", FUNCTION, 0, "put", key, f"{1:016x}", 1, "g")[0] == codes.STORED
+    again = partial(offload, replica, "mine", [b"a"], if_absent=True)
+    eventually(lambda: again().verdicts == (Verdict.STORED,), 10)
+
+
+def test_if_absent_does_not_wait_for_its_own_repeated_key(cluster, start):
+    replica = cluster.replica(store=start().url)
+    assert all(offload(replica, "twice", [b"same", b"same"], if_absent=True).ok)
+
+
+def test_a_block_is_evictable_but_does_not_expire(cluster, start):
+    store = start()
+    replica = cluster.replica(store=store.url)
+    offload(replica, "kept", [b"a"])
+    assert replica.run("lookup", [b"a"]).ok == (True,)
+    ((server, key),) = store.held()
+    assert server.ask("TTL", key) > 9 * 365 * 86400
 
 
 @pytest.mark.parametrize("field", ["b01", "t01"])

@@ -101,6 +101,23 @@ def test_without_evictions_the_latest_stored_write_hits_once_verdicts_are_in(sta
         assert model.script("get") == ((codes.HIT, latest) if latest else (codes.ABSENT, 0))
 
 
+def test_any_number_of_failed_rivals_leaves_the_stored_write(start):
+    model = Model(start()[0], 0, evictions=0)
+
+    def put(stamp):
+        for rank in range(RANKS):
+            model.ask("HSET", write_key(model.key, stamp), rank, stamp)
+        return model.script("put", stamp)[0]
+
+    put(1)
+    model.script("publish", 1)
+    rivals = [n << 32 for n in range(1, 300)]
+    assert [put(stamp) for stamp in rivals][:200] == [codes.STORED] * 200
+    for stamp in rivals:
+        model.script("abort", stamp)
+    assert model.script("get") == (codes.HIT, 1)
+
+
 def test_blocks_that_the_first_release_stored_stay_readable_until_the_era_ends(start):
     """It ran a script, and named the era after the replication id."""
     server, key = start()[0], b"kvpact:{%b}" % (b"ab" * 16)

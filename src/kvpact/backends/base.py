@@ -79,6 +79,7 @@ class Task(Struct, eq=False, gc=False):
     identity: Identify | None = None  # for the node's report of what it holds
     map_version: int = 0
     started_s: float = 0.0
+    if_absent: bool = False  # its slices follow a claim
     patient: bool = True  # still willing to wait for rivals' verdicts
     cancelled: bool = False
     batches: "dict[Batch, None]" = field(default_factory=dict)  # that the task still waits for

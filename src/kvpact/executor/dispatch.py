@@ -134,7 +134,7 @@ class Dispatcher:
     def start(self, task: Task, step: Step) -> None:
         """Ends in `on_done`, with a code for each block, once nothing touches the task's slots."""
         task.pool, task.identity = task.pool or self._pool, self._identity
-        task.started_s = self._loop.now
+        task.started_s, task.if_absent = self._loop.now, step is CLAIM
         unrouted = Batch(task, "", step, ())  # stands for the task's batches until it has them
         task.batches[unrouted] = None
         if task.offload and not task.placed:

@@ -5,35 +5,15 @@
 -- verdicts, which hide the published one. So evicting any one key loses a whole write, or a write
 -- together with the note that hid it, and never uncovers anything.
 
--- As in codes.py.
-local STAGED, STORED, HIT, ABSENT, RIVAL_WRITE = '\1', '\2', '\3', '\4', '\5'
-
 local STAGING_LIFE_S = '60' -- since the last slice or hold
-local BLOCK_LIFE_S = '86400' -- gives the volatile-* policies something to evict
-local RIVAL_WAIT_MS = 1000 -- after which nobody waits for a claim's or a write's verdict
-local MAX_IN_DOUBT = 16
-
-local TIME = 13 -- characters
-local ENTRY = STAMP + TIME
-local NO_STAMP = string.rep('0', STAMP)
+local CLAIM_LIFE_S = '5'
+local BLOCK_LIFE_S = '315360000' -- ten years; the volatile-* policies evict only what expires
+local RIVAL_WAIT_MS = 1000 -- after which no reader waits for a write's verdict
+local MAX_IN_DOUBT = 256
+local VERDICT_LOST_MS = 15000 -- of silence, as for a node
 
 -- The setup is checked on first use in each call. Most calls only count slices, and need no check.
 local checked = false
-
--- A table that keeps at least its `size` most recently set entries, and at most twice as many.
-local function bounded_table(size)
-  local newer, older, count = {}, {}, 0
-  return {
-    get = function(key) return newer[key] or older[key] end,
-    set = function(key, value)
-      if not newer[key] then
-        if count == size then newer, older, count = {}, newer, 0 end
-        count = count + 1
-      end
-      newer[key] = value
-    end,
-  }
-end
 
 local written_ms = bounded_table(4096) -- when each generation was last written, for `kvpact retire`
 
@@ -87,12 +67,17 @@ function steps.get(block)
 end
 
 -- After a rank has set its slice. The generation is one field more, so only one rank completes.
+-- An `if_absent` write is judged again here, since its claim may have been overtaken.
 function steps.put(block, stamp, arguments)
   local write = block .. stamp
   call('EXPIRE', write, STAGING_LIFE_S)
   if call('HLEN', write) ~= tonumber(arguments[4]) then return STAGED end
   local published, in_doubt = load(block)
+  local code = arguments[6] == 'if_absent' and objection(stamp, published, in_doubt)
+  if code == HIT then call('DEL', write) end
+  if code then return code end
   if #in_doubt >= MAX_IN_DOUBT * ENTRY then
+    if age_ms(heard_ms, sub(in_doubt, 1, ENTRY)) < VERDICT_LOST_MS then return GIVE_UP end
     published, in_doubt = NO_STAMP, sub(in_doubt, ENTRY + 1)
   end
   save(block, published, in_doubt .. stamp .. string.format('%013d', now_ms))
@@ -103,18 +88,19 @@ end
 
 -- Answered once for each write, so that all ranks hear the same. Were the answer evicted, they
 -- might not, and would then agree on `failed`.
-function steps.claim(block, stamp, arguments)
+function steps.claim(block, stamp)
   local note = block .. stamp .. '?'
   local present = call('GET', note)
   if not present then
     local published, in_doubt = load(block)
-    present = in_doubt == '' and published or NO_STAMP
-    if present == NO_STAMP then
-      if arguments[4] == 'wait' and (awaited(in_doubt) or call('GET', block .. '?')) then
-        return RIVAL_WRITE
-      end
-      call('SET', block .. '?', stamp, 'PX', RIVAL_WAIT_MS)
+    local code = objection(stamp, published, in_doubt)
+    if code and code ~= HIT then return code end
+    if not code then
+      if yields_to(call('GET', block .. '?'), stamp) then return RIVAL_WRITE end
+      call('SET', block .. '?', stamp, 'EX', CLAIM_LIFE_S)
+      progress_ms.set(offload_of(stamp), now_ms)
     end
+    present = code and published or NO_STAMP
     call('SET', note, present, 'EX', STAGING_LIFE_S)
   end
   return present == NO_STAMP and STAGED or HIT, present
@@ -173,3 +159,12 @@ local function for_each_block(arguments)
 end
 
 for name in pairs(steps) do requests[name] = for_each_block end
+
+-- These steps show that their offload is alive. A call's stamps are all of one offload.
+for name, shows in pairs({claim = {heard_ms}, hold = {heard_ms}, put = {heard_ms, progress_ms}}) do
+  requests[name] = function(arguments)
+    read_clock()
+    for _, times in ipairs(shows) do times.set(offload_of(arguments[3]) or 0, now_ms) end
+    return for_each_block(arguments)
+  end
+end

@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 from functools import lru_cache
 
 from kvpact import codes
-from kvpact.backends.base import Batch, Step, Task, salts
+from kvpact.backends.base import MAX_CLAIM_ATTEMPTS, Batch, Step, Task, salts
 from kvpact.backends.valkey.keys import block_keys, retirement, write_key
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Slices
@@ -20,7 +20,7 @@ from kvpact.backends.valkey.stream import Stream, command
 from kvpact.wire.store_messages import Reach, first_stamp
 
 PATIENCE_S = 0.2  # for a rival's verdict; less than the executor's timeout
-PATIENT_CLAIMS = 2  # then it overtakes, or a run of rivals could hold it up without end
+GIVE_UP = 255  # the library's code for a rival that is not worth waiting for
 ANSWER_BYTES = 17  # a code, and a stamp in hex
 
 
@@ -108,10 +108,15 @@ class BatchJob(Job):
         return _list_retirement(self._task.offload.generation)
 
     def _done_waiting(self) -> bool:
+        out_of_time = time.monotonic() >= self._patient_until_s
+        if GIVE_UP in self.codes:  # but its verdict may be on its way, so this job waits its time
+            self.codes = self.codes.replace(codes.whole(GIVE_UP), codes.whole(codes.RIVAL_WRITE))
+            if out_of_time:
+                self.batch.attempts = MAX_CLAIM_ATTEMPTS
         if codes.RIVAL_WRITE not in self.codes or self._task.cancelled:
             return True
         self._open = [i for i in self._open if self.codes[i] == codes.RIVAL_WRITE]
-        return time.monotonic() >= self._patient_until_s
+        return out_of_time
 
 
 class Lookup(BatchJob):
@@ -126,14 +131,13 @@ class Lookup(BatchJob):
 class Claim(BatchJob):
     def send(self, stream: Stream) -> None:
         positions, keys = self._asked()
-        manner = b"wait" if self.batch.attempts < PATIENT_CLAIMS else b"overtake"
-        claim = _for_each_block(b"claim", keys, own_stamps(self._task, positions), manner)
+        claim = _for_each_block(b"claim", keys, own_stamps(self._task, positions))
         stream.send([claim, self._ask_retirement()])
 
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)
         self._read_retirement(stream)
-        return self._done_waiting()
+        return self._done_waiting() or codes.STAGED in self.codes  # others may wait for those
 
 
 class Get(BatchJob):
@@ -158,39 +162,45 @@ class Get(BatchJob):
 
 
 class Put(BatchJob):
+    """The slices are sent once. If a rival's verdict is awaited, only the question is repeated."""
+
+    _sent = False
+
     def send(self, stream: Stream) -> None:
         task = self._task
         assert task.offload
-        # The lock is kept, since the kernel may read the slots until the server has answered.
-        self._begun = self._slots_lock.acquire(blocking=False)
-        if not self._begun:
-            return
         positions, keys = self._asked()
         stamps = own_stamps(task, positions)
-        salted = salts(task, positions, stamps)
-        for position, key, stamp, salt in zip(positions, keys, stamps, salted, strict=True):
-            self._slices.write(stream, write_key(key, stamp), task.slots[position], stamp, salt)
-        fields, generation = b"%d" % (FIELDS_A_SLICE * task.offload.ranks), task.offload.generation
-        stream.send(
-            [_for_each_block(b"put", keys, stamps, fields, generation), self._ask_retirement()]
-        )
+        # The lock is kept, since the kernel may read the slots until the server has answered.
+        self._sending = not self._sent and self._slots_lock.acquire(blocking=False)
+        if self._sending:
+            self._sent, salted = True, salts(task, positions, stamps)
+            for position, key, stamp, salt in zip(positions, keys, stamps, salted, strict=True):
+                self._slices.write(stream, write_key(key, stamp), task.slots[position], stamp, salt)
+        if self._sent:
+            fields = b"%d" % (FIELDS_A_SLICE * task.offload.ranks)
+            manner = b"if_absent" if task.if_absent else b"replace"
+            put = _for_each_block(b"put", keys, stamps, fields, task.offload.generation, manner)
+            stream.send([put, self._ask_retirement()])
 
     def receive(self, stream: Stream) -> bool:
-        if not self._begun:
+        if not self._sent:
             self.codes[:] = codes.whole(codes.CANCELLED) * len(self.codes)
             return True
         full = []
-        for i in self._open:
-            line = stream.line()
-            if line.startswith(b"-OOM"):
-                full.append(i)
-            elif not line.startswith(b":"):
-                raise stream.unexpected(line)
+        if self._sending:
+            for i in self._open:
+                line = stream.line()
+                if line.startswith(b"-OOM"):
+                    full.append(i)
+                elif not line.startswith(b":"):
+                    raise stream.unexpected(line)
+            self._patient_until_s = time.monotonic() + PATIENCE_S * self._task.patient
         self._read_answer(stream)
         for i in full:
             self.codes[i] = codes.STORE_FULL
         self._read_retirement(stream)
-        return True
+        return self._done_waiting()
 
 
 class Walk(BatchJob):
