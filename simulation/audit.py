@@ -7,28 +7,24 @@ from math import inf
 from kvpact import Kind, Reason, Verdict
 from kvpact.chains import hash_of, is_placed
 from simulation.checks import Violation
+from simulation.excuses import AFTERMATH_S, Excuses
 from simulation.history import Write
 
-VERDICT_PATIENCE_S = 10.0  # a fault this long may keep a verdict from its node
-FLOOR_SHARE = 0.1  # of a node's capacity, that is written after a block before it may be evicted
-VERDICT_TRIP_S = 0.1  # from the last report to the node, when no fault has struck
 IN_STEP_S = 0.5  # ranks this close together cannot be late for each other
-AFTERMATH_S = 10.0  # of a fault, in which a node may count as sick
 
 
 class Audit:
     def __init__(self, history, setup, calm_from_s):
         """From `calm_from_s` all had healed."""
         self._history = history
-        self._setup = setup
-        self._long_fault = history.longest_fault_s >= VERDICT_PATIENCE_S
+        self._deliveries = history.deliveries
+        self._excuses = Excuses(history, setup)
         self._calm_from_s = calm_from_s
-        self._offloads = [o for o in history.operations if o.kind is Kind.OFFLOAD and o.calls]
-        self._has_chains = any(operation.chain for operation in self._offloads)
         self._writes = defaultdict(list)  # by plain key or by hash, in the order meant
-        for operation in self._offloads:
-            for position, key in enumerate(operation.keys):
-                self._writes[hash_of(key)].append(Write(operation, position))
+        for operation in history.operations:
+            if operation.kind is Kind.OFFLOAD and operation.calls:
+                for position, key in enumerate(operation.keys):
+                    self._writes[hash_of(key)].append(Write(operation, position))
 
     def run(self):
         self._check_hits_were_stored()
@@ -89,14 +85,10 @@ class Audit:
             elif reason is Reason.OVERLOADED:
                 break
             elif verdict is Verdict.MISS and (
-                reason is Reason.ABSENT or self._undisturbed(operation, key)
+                reason is Reason.ABSENT or self._undisturbed(operation)
             ):
                 self._check_may_be_gone(operation, key, reason)
-            elif (
-                verdict is Verdict.STORED
-                and operation.if_absent
-                and self._undisturbed(operation, key)
-            ):
+            elif verdict is Verdict.STORED and operation.if_absent and self._undisturbed(operation):
                 self._check_may_be_gone(operation, key, "absent for an offload")
 
     def _check_present(self, operation, key):
@@ -111,9 +103,13 @@ class Audit:
             raise Violation("one write", f"{operation} hit {key}, which was never stored")
 
     def _check_may_be_gone(self, reader, key, reason):
-        began_s, ended_s = reader.began_s, reader.first.ended_s
+        excuses, ended_s = self._excuses, reader.first.ended_s
         for write in self._stored(_generation(reader), key):
-            if write.operation.first.ended_s < began_s and not self._excused(write, key, ended_s):
+            if write.operation.first.ended_s < reader.began_s and not any(
+                excuses.lost(whole, key, ended_s)
+                or (reason is not Reason.ABSENT and excuses.hidden(whole, reader))
+                for whole in self._deliveries.of(write)
+            ):
                 detail = f"{write} is {reason} at {ended_s:.4f} s, in {reader}"
                 raise Violation("saved means readable", detail)
         self._history.counts["misses judged"] += 1
@@ -126,9 +122,6 @@ class Audit:
             return
         if match.basis and not (match.basis.ok and match.basis.first.completion.end.placed):
             return
-        # A node's answer waits for a write in doubt anywhere in the chain, and the walk may not.
-        if any(orphaned(w.operation) for block in match.chain for w in self._writes[block]):
-            return
         self._history.counts["matches judged"] += 1
         missed = start + done.leading_hits
         for write in self._writes[match.chain[missed]]:
@@ -139,52 +132,30 @@ class Audit:
                 and known_s < first.began_s
                 and _generation(offload) == done.generation
             ):
-                writes = [w for block in match.chain[: missed + 1] for w in self._writes[block]]
-                until_s = match.first.ended_s
-                if not any(self._excused(w, w.key, until_s) for w in writes):
+                if not any(self._may_stop(match, block) for block in match.chain[: missed + 1]):
                     detail = f"{match} finds {missed} blocks, though {offload} made them {length}"
                     raise Violation("saved means readable", detail)
+                self._history.counts["short matches excused"] += 1
+                return
 
-    def _excused(self, write, key, until_s):
-        """Whether the contract lets the store lose this write by then."""
-        history, from_s = self._history, write.operation.began_s
-        return (
-            hash_of(key) in history.corrupted
-            or self._long_fault
-            or any(
-                down_s < until_s and from_s < up_s and self._dies_with_node(key, down_s, up_s)
-                for down_s, up_s in history.node_deaths
-            )
-            or any(
-                orphaned(rival.operation) and rival.operation.began_s < until_s
-                for rival in self._writes[hash_of(key)]
-                if rival.operation.ended_s + AFTERMATH_S > from_s  # its slices may come late
-            )
-            or self._may_be_evicted(write, until_s)
-        )
-
-    def _dies_with_node(self, key, down_s, up_s):
-        """A data directory keeps a block unless a write of it may have lacked its verdict."""
-        if not self._setup.durable or is_placed(key):  # the executors' copies are unseen
-            return True
-        faults = [span for span in self._history.disturbances if span[0] < down_s]
+    def _may_stop(self, match, block):
+        """Whether a stored write of this block, or an executor's copy of one, may be out of reach.
+        A walk finds a block only by way of those before it, so their loss counts too."""
+        excuses, generation = self._excuses, _generation(match)
+        stored = [
+            whole
+            for write in self._writes[block]
+            if write.verdict is None or write.stored
+            if any(call.generation == generation for call in write.operation.calls.values())
+            for whole in self._deliveries.of(write)
+        ]
+        if stored:
+            wholes = self._deliveries.at_any_place(stored[0])
+            stored += [whole for whole in wholes if not whole.delivery.shipment.operations]
         return any(
-            offload.began_s < up_s
-            and (
-                offload.ended_s + VERDICT_TRIP_S > down_s
-                or any(from_s < offload.ended_s + VERDICT_TRIP_S for from_s, _ in faults)
-            )
-            for offload, _ in self._writes[key]
+            excuses.lost(whole, block, match.first.ended_s) or excuses.hidden(whole, match)
+            for whole in stored
         )
-
-    def _may_be_evicted(self, write, until_s):
-        """Counts all that was offered, on any node and whatever became of it."""
-        from_s = write.operation.began_s
-        if not self._history.evicted or self._has_chains:  # the executors' copies are unseen
-            return self._history.evicted
-        offered = [o for o in self._offloads if o.began_s < until_s]
-        blocks_since = sum(len(o.keys) for o in offered if o.ended_s > from_s) - 1
-        return blocks_since >= FLOOR_SHARE * self._setup.capacity_blocks
 
     def _stored(self, generation, key):
         return [
@@ -193,44 +164,22 @@ class Audit:
             if write.stored and write.key == key and _generation(write.operation) == generation
         ]
 
-    def _undisturbed(self, reader, key):
-        """Whether nothing but a lost block can explain a miss."""
+    def _undisturbed(self, reader):
+        """Whether nothing but what became of the block can explain a miss."""
         calls = reader.calls.values()
         return (
             self._calm(reader)
             and reader.joined_s - reader.began_s < IN_STEP_S
             and reader.op_id is not None
             and not any(call.cancelled for call in calls)
-            and not any(
-                rival.operation.may_be_whole
-                and rival.operation is not reader
-                and rival.operation.began_s < reader.first.ended_s
-                and rival.operation.ended_s > reader.began_s
-                and not (rival.stored and rival.operation.first.ended_s < reader.began_s)
-                for rival in self._writes[hash_of(key)]
-            )
         )
 
     def _calm(self, operation):
         began_s, ended_s = operation.began_s, operation.first.ended_s
         return began_s >= self._calm_from_s or not any(
-            from_s < ended_s and began_s < to_s + AFTERMATH_S
-            for from_s, to_s in self._history.disturbances
+            fault.from_s < ended_s and began_s < fault.to_s + AFTERMATH_S
+            for fault in self._history.faults
         )
-
-
-def orphaned(offload):
-    """Whether the write may be whole on its node, while no executor that had its verdict lived."""
-    witnesses = [
-        bool(call.executor.survived and call.completion and not call.completion.undecided)
-        for call in offload.calls.values()
-        if call.accepted
-    ]
-    # A rank that shares its shard may fail a call before it has learned the name of the write.
-    unaware = offload.replica.world.setup.ranks_a_shard > 1 and not (
-        offload.first and any(offload.first.ok)
-    )
-    return offload.may_be_whole and not (all(witnesses) if unaware else any(witnesses))
 
 
 def _stored_prefix(operation):

@@ -5,13 +5,14 @@ from typing import get_args
 from kvpact import crashpoints
 from kvpact.agreement.messages import SealMessage
 from kvpact.chains import hash_of
-from kvpact.wire.store_messages import PURPOSE, Settle
+from kvpact.wire.store_messages import PURPOSE
+from simulation.deliveries import SETTLE_TAG
+from simulation.history import Fault
 
 DURATIONS_S = (0.01, 0.1, 0.4, 0.8, 1.05, 1.3, 2.0, 3.5)
 RESTART_DELAYS_S = (0.001, 0.02, 0.2, 1.2, 3.0)
 LONG_S = (9.5, 14.0, 17.0)  # just under the promised 10 s, and around a write's expiry
 SEAL_TAGS = {kind.__struct_config__.tag for kind in get_args(SealMessage)}
-SETTLE_TAG = Settle.__struct_config__.tag
 
 
 class Faults:
@@ -40,7 +41,6 @@ class Faults:
     def strike(self, kind, rank, seconds):
         self._clock.note("FAULT", kind, rank.name, f"{seconds:.3f} s")
         self._world.history.counts["faults"] += 1
-        self._mark([], 0)
         getattr(self, kind)(rank, seconds)
 
     def disarm(self):
@@ -50,7 +50,7 @@ class Faults:
 
     def pause(self, rank, seconds):
         rank.executor.pause(seconds)
-        self._mark([rank], seconds)
+        self._mark([rank], seconds, [rank])
 
     def partition(self, rank, seconds):
         ranks = rank.replica.ranks
@@ -62,7 +62,7 @@ class Faults:
                     self._network.cut(inside.name, outside.name, seconds)
                 if inward and outside not in minority:
                     self._network.cut(outside.name, inside.name, seconds)
-        self._mark(minority, seconds)
+        self._mark(ranks, seconds, minority)
 
     def long_partition(self, rank, seconds):
         self.partition(rank, self._long(seconds))
@@ -70,26 +70,24 @@ class Faults:
     def cut_one_path(self, rank, seconds):
         other = self._rng.choice(rank.replica.ranks)
         self._network.cut(*self._rng.sample((rank.name, other.name), 2), seconds)
-        self._mark([rank], seconds)
+        self._mark([rank, other], seconds, [rank])
 
     def lose_packets(self, rank, seconds):
         self._network.lose(rank.name, seconds)
-        self._mark([rank], seconds + 1.4)
+        self._mark([rank], seconds + 1.4, [rank])
 
     def slow_down(self, rank, seconds):
         delay_s = self._rng.choice((0.05, 0.2, 0.45, 0.8))
         self._network.slow(rank.name, seconds, delay_s)
-        self._mark([rank], seconds + delay_s)
+        self._mark([rank], seconds + delay_s, [rank])
 
     def reset_link(self, rank, seconds):
         if links := list(rank.executor.links):
-            self._rng.choice(links).reset()
-            self._mark([], 0.3)
+            self._reset(self._rng.choice(links))
 
     def reset_peer_link(self, rank, seconds):
         if links := [link for link in rank.executor.links if link.purpose != PURPOSE]:
-            self._rng.choice(links).reset()
-            self._mark([], 0.3)
+            self._reset(self._rng.choice(links))
 
     def crash_rank(self, rank, seconds):
         self._doom_executor(rank, self._kill_rank)
@@ -113,7 +111,7 @@ class Faults:
         """An orderly restart."""
         if rank.up:
             rank.soon(self._clock.now, rank.restart, seconds)
-            self._mark([rank], seconds + 3.5)
+            self._mark([rank], seconds + 3.5, [rank], orderly=True)
 
     def leave_behind(self, rank, seconds):
         """A bare majority gets the next verdicts, and then suffers."""
@@ -121,33 +119,35 @@ class Faults:
         behind = self._rng.sample(followers, (len(ranks) - 1) // 2)
         for follower in behind:
             self._network.cut(leader.name, follower.name, seconds)
-        self._mark(behind, seconds)
+        self._mark([leader, *behind], seconds, behind)
         for other in ranks:
             if other not in behind and self._clock.chance(min(0.8, 2.5 / len(ranks))):
                 self._clock.after(self._rng.uniform(0, 0.05), self._ambush, other, seconds)
 
     def pause_node(self, rank, seconds):
-        self._rng.choice(self._world.nodes).process.pause(seconds)
-        self._mark([], seconds)
+        node = self._rng.choice(self._world.nodes)
+        node.process.pause(seconds)
+        self._mark([node], seconds)
 
     def restart_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)
 
         def kill():
-            history, now = self._world.history, self._clock.now
+            history = self._world.history
             self._clock.note("FAULT", node.name, f"dies for {seconds:.3f} s")
-            history.evicted |= bool(node.stats().evicted)
+            if node.stats().evicted:
+                history.evicting_hosts.add(node.name)
+            history.deliveries.node_dies(node.process)
             node.crash()
             self._clock.after(seconds, node.start)
-            history.node_deaths.append((now, now + seconds))
-            self._mark([], seconds)
+            self._mark([node], seconds)
 
         self._doom(node.process, crashpoints.NODE_POINTS, kill)
 
     def cut_from_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)
         self._network.cut(*self._rng.sample((rank.name, node.name), 2), seconds)
-        self._mark([], seconds)
+        self._mark([rank, node], seconds)
 
     def long_node_pause(self, rank, seconds):
         self.pause_node(rank, self._long(seconds))
@@ -157,7 +157,7 @@ class Faults:
         if links := [link for link in rank.executor.links if link.purpose == PURPOSE]:
             link = self._rng.choice(links)
             self._rng.choice((link, link, link.other)).stall(seconds)
-            self._mark([], seconds)
+            self._mark(self._ends(link), seconds)
 
     def throttle_node(self, rank, seconds):
         node, blocks_per_s = self._rng.choice(self._world.nodes), self._rng.choice((2, 10, 100))
@@ -165,15 +165,14 @@ class Faults:
         self._clock.after(seconds, self._network.unthrottle, node.name)
         checks = self._world.checks
         checks.throttled_until_s = max(checks.throttled_until_s, self._clock.now + seconds)
-        self._mark([], seconds)
+        self._mark([node], seconds)
 
     def corrupt_slice(self, rank, seconds):
         self._corruptions += 1
 
     def reset_at_verdict(self, rank, seconds):
         def strike(link, sender):
-            link.reset()
-            self._mark([], 0.3)
+            self._reset(link)
 
         self._verdict_ambushes += [strike] * self._rng.choice((1, 3))
 
@@ -182,7 +181,7 @@ class Faults:
             cut_s = self._long(seconds) if self._clock.chance(0.3) else seconds
             for rank in sender.replica.ranks:
                 self._network.cut(rank.name, link.other.process.host, cut_s)
-            self._mark([], cut_s)
+                self._mark([rank, self._ends(link)[1]], cut_s)
 
         self._verdict_ambushes.append(strike)
 
@@ -190,16 +189,15 @@ class Faults:
         """The rank that tells the node dies, or its whole replica does, before the node hears."""
 
         def strike(link, sender):
-            link.reset()
+            self._reset(link)
             for victim in sender.replica.ranks if self._clock.chance(0.3) else [sender]:
                 self._clock.after(0, self._ambush_with, ["crash_now"], victim, seconds)
-            self._mark([], 0.3)
 
         self._verdict_ambushes.append(strike)
 
     def _spy(self, link, frame):
         """Strike at moments that a fault at a random time would seldom hit."""
-        tag = frame.message[1]  # a message is an array that begins with its tag
+        tag = frame.tag
         if link.purpose != PURPOSE:
             if self._seal_ambushes and tag in SEAL_TAGS and self._clock.chance(0.2):
                 self._seal_ambushes -= 1
@@ -207,20 +205,20 @@ class Faults:
                 self._clock.after(0, self._ambush, victim, self._rng.choice(DURATIONS_S))
         elif self._corruptions and frame.sums:
             self._corruptions -= 1
-            self._corrupt(frame)
+            self._corrupt(link, frame)
         elif self._verdict_ambushes and tag == SETTLE_TAG and self._clock.chance(0.5):
             strike = self._verdict_ambushes.pop()
             self._clock.note("FAULT", "strikes as", link.process.host, "sends a verdict")
             strike(link, link.process.rank)
 
-    def _corrupt(self, frame):
+    def _corrupt(self, link, frame):
         frame.take_slices()
         if write := self._world.history.write_in(frame.data):
             self._clock.note("FAULT", "damages", write)
             self._world.history.corrupted.add(hash_of(write.key))
             data = frame.data = bytearray(frame.data)
             data[self._rng.randrange(frame.slice_bytes)] ^= 1
-            self._mark([], 0)
+            self._mark(self._ends(link), 0)
 
     def _long(self, seconds):
         return self._rng.choice(LONG_S) if self._may_last_long else seconds
@@ -251,22 +249,31 @@ class Faults:
         self._clock.note("FAULT", rank.name, f"dies for {delay_s} s")
         if rank.up:
             rank.crash(delay_s, silent=self._clock.chance(0.3))
-            self._mark([rank], delay_s)
+            self._mark([rank], delay_s, [rank])
 
     def _kill_executor(self, rank):
         self._clock.note("FAULT", rank.name, "loses its executor")
         rank.keeper.lose_executor(self._rng.uniform(0.001, 0.1))
-        self._mark([], 0.1)
+        self._mark([rank], 0.1)
 
     def _kill_keeper(self, rank):
         self._clock.note("FAULT", rank.name, "loses its executor and keeper")
         rank.keeper.kill()
-        self._mark([], 1.5)
+        self._mark([rank], 1.5)
 
-    def _mark(self, impaired, seconds):
+    def _reset(self, link):
+        link.reset()
+        self._mark(self._ends(link), 0.3)
+
+    def _ends(self, link):
+        hosts = {host.name: host for host in (*self._world.ranks, *self._world.nodes)}
+        return hosts[link.process.host], hosts[link.other.process.host]
+
+    def _mark(self, hosts, seconds, impaired=(), orderly=False):
+        """The `impaired` ranks may not reach their peers."""
         checks, history, now = self._world.checks, self._world.history, self._clock.now
         checks.last_fault_s = now
-        history.disturbances.append((now, now + seconds))
+        history.faults.append(Fault({host.name for host in hosts}, now, now + seconds, orderly))
         self.end_s = max(self.end_s, now + seconds)
         for rank in impaired:
             checks.impaired_until_s[rank] = max(checks.impaired_until_s[rank], now + seconds)

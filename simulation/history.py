@@ -48,15 +48,6 @@ class Operation:
         return len(calls) == self.replica.size and all(call.accepted for call in calls)
 
     @property
-    def may_be_whole(self):
-        """Whether a node may get every slice: some rank of every shard took the call, or it has no
-        id and may have been paired with another until the leader saw the mistake."""
-        shards = {call.rank.shard for call in self.calls.values() if call.accepted}
-        return len(shards) >= (
-            1 if self.op_id is None else len(self.replica.world.setup.slice_sizes)
-        )
-
-    @property
     def began_s(self):
         return min((call.submitted_s for call in self.calls.values()), default=inf)
 
@@ -129,25 +120,23 @@ class Write(NamedTuple):
         return f"write {self.operation.number}.{self.position}"
 
 
+class Fault(NamedTuple):
+    hosts: set[str]  # one that suffers, or several that cannot reach each other
+    from_s: float
+    to_s: float
+    orderly: bool = False  # a rank closes
+
+
 class History:
-    def __init__(self):
+    def __init__(self, deliveries):
+        self.deliveries = deliveries
         self.operations = []
         self.counts = Counter()
         self.longest_wait_s = 0.0
         self.hits = {}  # the write that a reload got, by operation and position
-        self.node_deaths = []  # when a node was down, from and to
         self.corrupted = set()  # keys with a slice that was damaged on its way
-        self.disturbances = []  # when a fault was in effect, from and to
-        self.evicted = False  # some node has evicted a block
-
-    @property
-    def longest_fault_s(self):
-        """Faults that overlap count as one."""
-        longest_s = start_s = end_s = 0.0
-        for from_s, to_s in self.disturbances:
-            start_s, end_s = from_s if from_s > end_s else start_s, max(end_s, to_s)
-            longest_s = max(longest_s, end_s - start_s)
-        return longest_s
+        self.faults = []
+        self.evicting_hosts = set()  # nodes that have evicted a block
 
     def new(self, replica, kind, op_id, keys, if_absent=False):
         number = len(self.operations)

@@ -19,14 +19,16 @@ from simulation.checks import Violation
 PREFIX_BYTES = 12
 WINDOW_BYTES = 1 << 20  # that the kernels hold for a process that does not read
 SPLIT_CHANCE = 0.3  # that slices arrive in two parts even on a fast path
+FIXED_ARRAY = 9  # in MessagePack, the upper half of a short array's first byte
 
 _NO_SUMS = array("Q")
 
 
 class Frame:
-    __slots__ = ("data", "end", "message", "payload", "slice_bytes", "slices_at", "sums")
+    __slots__ = ("data", "end", "message", "payload", "sent_s", "slice_bytes", "slices_at", "sums")
 
-    def __init__(self, start, message, payload):
+    def __init__(self, start, message, payload, sent_s):
+        self.sent_s = sent_s
         self.message = bytes(message)
         self.payload = payload  # until its slices have been copied
         self.sums, self.slice_bytes, self.data = _NO_SUMS, 0, b""
@@ -34,6 +36,11 @@ class Frame:
             self.sums, self.slice_bytes = payload.sums, payload.slice_bytes
         self.slices_at = start + PREFIX_BYTES + len(message) + 8 * len(self.sums)
         self.end = self.slices_at + self.slice_bytes * len(self.sums)
+
+    @property
+    def tag(self):
+        """A message is an array that begins with its tag. A greeting is none."""
+        return self.message[1] if self.message and self.message[0] >> 4 == FIXED_ARRAY else None
 
     def take_sums(self):
         if self.payload and self.sums is self.payload.sums:
@@ -97,11 +104,12 @@ class Link:
             return
         if self.written == self._flushed:
             self.process.before_sleep.append(self.flush)
-        frame = Frame(self.written, message, payload)
+        frame = Frame(self.written, message, payload, self._clock.now)
         if payload and payload.slice_bytes < ZERO_COPY_BYTES:
             frame.take_slices()
         self._frames.append(frame)
         self.written = frame.end
+        self._network.tap.sent(self, frame)
         if spy := self._network.spy:
             spy(self, frame)
 
@@ -214,6 +222,8 @@ class Link:
             self._clock.note(self.process.host, "<-", source, _describe(frame.message), slices)
         frame.take_sums()
         self.process.frames_read += 1
+        self.process.heard_s[self.other.process.host] = frame.sent_s
+        self._network.tap.read(self, frame)
         message = memoryview(frame.message)
         try:
             payload = self.handler.on_frame(message, frame.sums, frame.slice_bytes)

@@ -64,13 +64,14 @@ class Pipe:
 
 
 class Network:
-    def __init__(self, clock, delay_s, backs_off=True):
+    def __init__(self, clock, tap, delay_s, backs_off=True):
         """With `backs_off`, a sender tries a cut path again at gaps that double, as TCP does."""
         self.clock = clock
         self.delay_s = delay_s
         self.listeners = {}  # by host
         self.uptimes_s = defaultdict(lambda: clock.rng.uniform(10, 1000))  # no two clocks agree
         self.spy = None  # is shown each link and frame as it is sent
+        self.tap = tap  # is told of each frame as it is sent, and as it is read
         self._backs_off = backs_off
         self._cut_until_s = defaultdict(float)
         self._lossy_until_s = defaultdict(float)

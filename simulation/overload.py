@@ -12,9 +12,9 @@ from random import Random
 from statistics import mean
 
 from kvpact import Kind
-from simulation.audit import Audit
 from simulation.chains import Chains, Conversations
 from simulation.clock import Clock
+from simulation.history import Fault
 from simulation.world import Setup, running
 
 BLOCK_BYTES = 128 << 10  # whatever the count of ranks
@@ -81,9 +81,8 @@ class _Load:
         """Let all end, and judge the promises."""
         world = self._world
         self._clock.run(self._clock.now + 3)
-        world.history.evicted = any(node.stats().evicted for node in world.nodes)
-        world.history.disturbances.append((0, self._clock.now))
-        Audit(world.history, world.setup, self._clock.now).run()
+        world.history.faults.append(Fault({"the load"}, 0, self._clock.now))
+        world.audit(self._clock.now)
 
     def measure(self, start_s, end_s):
         calls = [o.calls[0] for o in self._world.history.operations if 0 in o.calls]

@@ -44,6 +44,9 @@ class Process:
         self.now = 0.0
         self.before_sleep = []
         self.alive = True
+        self.died_s = inf
+        self.turned_s = -inf  # when it last read its input
+        self.heard_s = {}  # by host, when the last frame that it has read from there was sent
         self.paused_until_s = 0.0
         self.links = {}  # the open ones, as an ordered set
         self.doom = None  # where to die (a crash point or a count of calls), and who kills
@@ -80,7 +83,7 @@ class Process:
 
     def kill(self, silent_s=0.0):
         """Peers notice after `silent_s`. What is still on its way may be lost."""
-        self.alive = False
+        self.alive, self.died_s = False, min(self.died_s, self.clock.now)
         for link in list(self.links):
             link.shut(lossy=self.clock.chance(0.5), silent_s=silent_s)
 
@@ -107,7 +110,7 @@ class Process:
             clock.at(self.paused_until_s, self._wake)
             return
         self.now += min(clock.now - self._woke_s, MAX_STEP_S)
-        self._woke_s = clock.now
+        self._woke_s = self.turned_s = clock.now
         sleep_s = self._run_doomed() if self.doom else self._run()
         if self.alive:
             self._sleepless = 0 if sleep_s > MIN_SLEEP_S else self._sleepless + 1

@@ -1,6 +1,6 @@
 """A scheduler on each rank, which knows kvpact only through its public API."""
 
-from collections import deque
+from collections import defaultdict, deque
 from itertools import count
 from resource import RUSAGE_THREAD, getrusage
 
@@ -33,6 +33,7 @@ class Replica:
         self.unsettled = False  # a rank has restarted or switched since all opened
         self.ids = count(1)
         self.used_names = set()  # under which a call was made while all held the same weights
+        self.knowers = defaultdict(dict)  # for each offload, when each executor had its verdict
         self.addresses = [address_of(f"{name}-{index}") for index in range(self.size)]
         self.ranks = [Rank(self, index) for index in range(self.size)]
 

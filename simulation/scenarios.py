@@ -3,7 +3,6 @@
 from kvpact import Kind
 from kvpact.chains import is_placed
 from kvpact.store.index import EXPIRY_S
-from simulation.audit import Audit, orphaned
 from simulation.chains import Chains, Conversations
 from simulation.checks import PEER_TIMEOUT_S
 from simulation.clock import Clock
@@ -197,14 +196,13 @@ def _conclude(world, chains=()):
         rank.executor.survived = True
     _read_back(world)
     _match_again(world, chains)
-    offloads = [o for o in history.operations if o.kind is Kind.OFFLOAD]
-    if any(map(orphaned, offloads)) or history.longest_fault_s > RECOVERY_BOUND_S:
+    if history.deliveries.lack_verdicts():
         clock.run(clock.now + EXPIRY_S + SWEEP_S)  # what an expired write hid must stay hidden
         _read_back(world)
+        _match_again(world, chains)
     _fail_a_rival(world)
     _check_at_rest(world)
-    history.evicted |= any(node.stats().evicted for node in world.nodes)
-    Audit(history, setup, calm_from_s).run()
+    world.audit(calm_from_s)
     world.checks.check_waiting()
     history.counts[f"runs with {setup.ranks} ranks"] += 1
     return history

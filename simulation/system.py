@@ -1,15 +1,17 @@
 """A rank's machine: its clock and bells, and the shipped executor as a simulated process."""
 
+from functools import partial
 from math import inf
 
 from greenlet import getcurrent
 from msgspec import msgpack
 
+from kvpact import codes
 from kvpact.agreement.messages import Phase
 from kvpact.client.process import REVIVE_GAP_S
 from kvpact.executor.service import Service
 from kvpact.ipc.channel import Channel, channel_bytes
-from kvpact.ipc.records import Config
+from kvpact.ipc.records import OFFLOAD, Config
 from simulation.network import Endpoint, Listener
 from simulation.process import Process, Region, new_region
 
@@ -141,13 +143,15 @@ class Keeper:
 
 
 class ExecutorProcess(Process):
-    """Also the one place that looks inside the executor, at the state of its agreement."""
+    """Also the one place that looks inside the executor, at the state of its agreement, and
+    at which offloads it has known the verdict of."""
 
     def __init__(self, keeper, start_after_s):
         system = keeper.system
         super().__init__(system.network.clock, system.rank.name)
         self.system, self.rank = system, system.rank
         self.survived = False  # until all had healed
+        self._closed = False
         self._keeper = keeper
         self._service = self._member = None
         self.pause(start_after_s)
@@ -169,6 +173,20 @@ class ExecutorProcess(Process):
     def at_rest(self):
         return self._member.idle and not self.log_entries
 
+    @property
+    def killed(self):
+        return not (self.survived or self._closed)
+
+    def offload_tagged(self, tag):
+        """For an offload that it is sending: those who learn its verdict, and the call if the
+        scheduler made one."""
+        for handle, operation in self._service.operations.open.items():
+            if (task := operation.task) and task.offload and task.offload.tag == tag:
+                calls = self.rank.calls.values() if handle >= 0 else ()
+                call = next((call for call in calls if call.slots == list(task.slots)), None)
+                return self._knowers(operation), call
+        raise AssertionError("slices are sent for an offload that is over")
+
     def turn(self):
         sleep_s, member, rank = self._service.turn(), self._member, self.rank
         rank.in_epoch = member.phase is not Phase.SETTLED
@@ -176,6 +194,7 @@ class ExecutorProcess(Process):
             rank.rosters.append(member.roster)
         if sleep_s is None:
             self.flush()
+            self._closed = True
             self._keeper.kill()
         return sleep_s
 
@@ -187,4 +206,18 @@ class ExecutorProcess(Process):
         self._service = Service(
             network, channel, config, keeper.region, keeper.listener, now_ns, new_region
         )
-        self._member = self._service.member
+        self._member, operations = self._service.member, self._service.operations
+        operations.decide = partial(self._decide, operations.decide)
+
+    def _decide(self, decide, verdict):
+        operation = self._service.operations.open[verdict.handle]
+        if operation.call.kind == OFFLOAD and verdict.codes[0] != codes.UNDECIDED:
+            self._knowers(operation).setdefault(self, self.clock.now)
+        decide(verdict)
+
+    def _knowers(self, operation):
+        """A call without an id that failed before it was paired names no write."""
+        call, op_id = operation.call, operation.id
+        if call.op_id is not None:
+            op_id = (type(call), call.op_id)
+        return self.rank.replica.knowers[operation.epoch, op_id, operation.digest]

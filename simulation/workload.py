@@ -5,7 +5,6 @@ from itertools import count
 from math import inf
 
 from kvpact import Kind
-from simulation.process import WAKE_S
 
 KINDS = (*[Kind.OFFLOAD] * 3, *[Kind.RELOAD] * 3, Kind.LOOKUP)
 SLIPS = ("skip", "refuse", "other keys", "cancel", "cancel", "late")
@@ -122,12 +121,18 @@ class Traffic:
         alike = self._alike[operation.kind, operation.keys, operation.label]
         alike = alike[: alike.index(operation) + 1]
         *earlier, _ = alike
-        now, world = self._clock.now, self._world
+        now = self._clock.now
         made = [rank.has_made(other) for other in earlier]
         if all(made) or all(other.ended_s <= now for other in earlier):
             return False
         witnesses = [peer for peer in self._replica.ranks if all(map(peer.has_made, alike))]
         if not any(made[made.index(False) :]):
             return not witnesses  # their votes are still to come, and follow their calls
-        known_s = -inf if world.history.disturbances else now - world.setup.delay_s - 2 * WAKE_S
-        return not any(operation.calls[peer.index].submitted_s < known_s for peer in witnesses)
+        return not any(self._leader_has_heard(operation.calls[peer.index]) for peer in witnesses)
+
+    def _leader_has_heard(self, call):
+        """An executor passes a call on in its next turn, and links keep their order."""
+        leader = self._replica.ranks[0].executor
+        if call.executor is leader:
+            return leader.turned_s > call.submitted_s
+        return leader.heard_s.get(call.rank.name, -inf) > call.submitted_s

@@ -8,7 +8,9 @@ from unittest.mock import patch
 
 from kvpact import Kind
 from kvpact.store.arena import footprint
+from simulation.audit import Audit
 from simulation.checks import Checks
+from simulation.deliveries import Deliveries
 from simulation.history import History
 from simulation.network import Network
 from simulation.node import NodeHost
@@ -59,9 +61,9 @@ class World:
     def __init__(self, clock, setup):
         self.clock = clock
         self.setup = setup
-        self.history = History()
+        self.history = History(Deliveries(clock))
         self.checks = Checks(clock, self.history)
-        self.network = Network(clock, setup.delay_s, setup.backs_off)
+        self.network = Network(clock, self.history.deliveries, setup.delay_s, setup.backs_off)
         self.capacity_bytes = setup.capacity_blocks * setup.block_bytes
         self.nodes = [
             NodeHost(self.network, f"node{i}", self.capacity_bytes, setup.durable)
@@ -140,6 +142,11 @@ class World:
     def finish(self, operation):
         while operation.ended_s > self.clock.now:
             self.clock.step()
+
+    def audit(self, calm_from_s):
+        """From `calm_from_s` all had healed."""
+        self.history.evicting_hosts |= {node.name for node in self.nodes if node.stats().evicted}
+        Audit(self.history, self.setup, calm_from_s).run()
 
     def _watch(self):
         for replica in self.replicas:

@@ -1,0 +1,125 @@
+"""What the nodes were sent, as seen on their links: which write became complete where, and when
+its verdict followed. A miss is excused only by what happened to that block on that node."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from math import inf
+
+from msgspec import msgpack
+
+from kvpact import codes
+from kvpact.wire.store_messages import PURPOSE, Answer, Put, Settle
+
+PUT_TAG, SETTLE_TAG, ANSWER_TAG = (kind.__struct_config__.tag for kind in (Put, Settle, Answer))
+PLACE_BYTES = 4  # the rest of a block's id is the same at every place
+
+
+@dataclass(eq=False)
+class Shipment:
+    """One offload as the executors name it. It may be a wrong pair of calls, or their own copy."""
+
+    replica: object
+    knowers: dict  # the executors that had its name and its verdict, and since when
+    operations: list = field(default_factory=list)  # whose slices were sent under that name
+
+
+@dataclass(eq=False)
+class Delivery:
+    """The part of a shipment that reached one run of one node."""
+
+    shipment: Shipment
+    node: object  # the process
+    began_s: float = inf
+    verdict_s: float = inf
+    shards: dict = field(default_factory=lambda: defaultdict(set))  # that were sent, by position
+
+
+@dataclass(eq=False)
+class Whole:
+    """A write of which a node has had every slice."""
+
+    delivery: Delivery
+    position: int
+    block: bytes
+    since_s: float
+
+
+class Deliveries:
+    def __init__(self, clock):
+        self._clock = clock
+        self._shipments = {}  # by tag
+        self._deliveries = defaultdict(dict)  # by node's host, and then by its process and tag
+        self._unanswered = {}  # puts, by the node's link and their id
+        self._wholes = defaultdict(list)  # by id less its place, in the order they became whole
+        self._by_write = defaultdict(list)  # by operation and position
+
+    def sent(self, link, frame):
+        if link.purpose != PURPOSE:
+            return
+        if frame.sums and frame.tag == PUT_TAG:
+            tag, sender = msgpack.decode(frame.message, type=Put).offload.tag, link.process
+            knowers, call = sender.offload_tagged(tag)
+            shipment = self._shipments.setdefault(tag, Shipment(sender.rank.replica, knowers))
+            if call and call.operation not in shipment.operations:
+                shipment.operations.append(call.operation)
+        elif frame.tag == ANSWER_TAG and self._unanswered:
+            answer = msgpack.decode(frame.message, type=Answer)
+            if put := self._unanswered.pop((link, answer.id), None):
+                self._add(link.process, put, [code == codes.STORED for code in answer.codes])
+
+    def read(self, link, frame):
+        if link.purpose != PURPOSE:
+            return
+        if frame.sums and frame.tag == PUT_TAG:
+            put = msgpack.decode(frame.message, type=Put)
+            self._unanswered[link, put.id] = put
+            delivery = self._delivery(link.process, put.offload.tag)
+            delivery.began_s = min(delivery.began_s, self._clock.now)
+            for position in put.positions:
+                delivery.shards[position].add(put.part.rank)
+        elif frame.tag == SETTLE_TAG:
+            tag = msgpack.decode(frame.message, type=Settle).tag
+            if tag in self._shipments:
+                delivery = self._delivery(link.process, tag)
+                delivery.verdict_s = min(delivery.verdict_s, self._clock.now)
+
+    def node_dies(self, node):
+        """It may have made a write complete, and not lived to say so."""
+        for (link, _), put in self._unanswered.items():
+            if link.process is node and not link.closed:
+                shards = self._delivery(node, put.offload.tag).shards
+                self._add(node, put, [len(shards[p]) == put.offload.ranks for p in put.positions])
+
+    def of(self, write):
+        return self._by_write[write]
+
+    def at_any_place(self, whole):
+        return self._wholes[whole.block[PLACE_BYTES:]]
+
+    def from_then_on(self, whole):
+        """This write, and those of its block that became whole on its node after it."""
+        wholes, host = self.at_any_place(whole), whole.delivery.node.host
+        later = wholes[wholes.index(whole) :]
+        return [w for w in later if w.block == whole.block and w.delivery.node.host == host]
+
+    def on_host(self, host):
+        return self._deliveries[host].values()
+
+    def lack_verdicts(self):
+        wholes = (whole for same in self._wholes.values() for whole in same)
+        return any(w.delivery.node.alive and w.delivery.verdict_s == inf for w in wholes)
+
+    def _delivery(self, node, tag):
+        deliveries = self._deliveries[node.host]
+        if (node, tag) not in deliveries:
+            deliveries[node, tag] = Delivery(self._shipments[tag], node)
+        return deliveries[node, tag]
+
+    def _add(self, node, put, complete):
+        delivery = self._delivery(node, put.offload.tag)
+        for position, block, is_complete in zip(put.positions, put.blocks, complete, strict=True):
+            if is_complete:
+                whole = Whole(delivery, position, block, self._clock.now)
+                self._wholes[block[PLACE_BYTES:]].append(whole)
+                for operation in delivery.shipment.operations:
+                    self._by_write[operation, position].append(whole)

@@ -1,0 +1,100 @@
+"""Why promise 2 may let one write miss. Each reason names the write, the node and the fault."""
+
+from math import inf
+
+from kvpact.chains import hash_of
+from simulation.history import Write
+
+VERDICT_PATIENCE_S = 10.0  # a fault this long may keep a verdict from its node
+FLOOR_SHARE = 0.1  # of a node's capacity, that is written after a block before it may be evicted
+AFTERMATH_S = 10.0  # of a fault, in which a node may count as sick
+
+
+class Excuses:
+    def __init__(self, history, setup):
+        self._history = history
+        self._deliveries = history.deliveries
+        self._setup = setup
+
+    def lost(self, whole, key, until_s):
+        """Whether the store may have lost this write by then."""
+        rivals = self._deliveries.from_then_on(whole)
+        return whole.since_s < until_s and (
+            hash_of(key) in self._history.corrupted
+            or any(self._expired(rival, until_s) for rival in rivals)
+            or self._died_with_node(whole, rivals, until_s)
+            or self._evicted(whole, until_s)
+        )
+
+    def hidden(self, whole, reader):
+        """Whether this write, or a later one of its block, may have lacked its verdict while the
+        reader asked: because it was still in progress, or because of a fault."""
+        return any(
+            rival.since_s < reader.first.ended_s
+            and min(rival.delivery.verdict_s, rival.delivery.node.died_s) > reader.began_s
+            and reader not in rival.delivery.shipment.operations
+            and (_in_progress(rival, reader.began_s) or self._verdict_withheld(rival))
+            for rival in self._deliveries.from_then_on(whole)
+        )
+
+    def _expired(self, whole, until_s):
+        delivery = whole.delivery
+        waited_s = min(delivery.verdict_s, delivery.node.died_s, until_s) - whole.since_s
+        return waited_s >= VERDICT_PATIENCE_S and self._verdict_withheld(whole)
+
+    def _verdict_withheld(self, whole):
+        """Whether a fault stopped every executor that could have told the node."""
+        knowers = whole.delivery.shipment.knowers
+        return all(self._stopped(each, known_s, whole) for each, known_s in knowers.items())
+
+    def _stopped(self, executor, known_s, whole):
+        delivery = whole.delivery
+        path = {executor.host, delivery.node.host}
+        faults = [fault for fault in self._history.faults if fault.hosts <= path]
+        if executor.killed:
+            return True
+        if not executor.survived:  # it closed, and so had one chance only
+            from_s, to_s = whole.since_s - AFTERMATH_S, executor.died_s
+            return any(f.from_s < to_s and from_s < f.to_s and not f.orderly for f in faults)
+        peers = {rank.name for rank in delivery.shipment.replica.ranks}
+        spans = [(fault.from_s, min(fault.to_s, delivery.verdict_s)) for fault in faults]
+        spans += [
+            (f.from_s, min(f.to_s, known_s)) for f in self._history.faults if f.hosts <= peers
+        ]
+        return _covered_s(spans, whole.since_s) >= VERDICT_PATIENCE_S
+
+    def _died_with_node(self, whole, rivals, until_s):
+        """A data directory keeps a block unless a write of it lacked its verdict."""
+        if not self._setup.durable:
+            return whole.delivery.node.died_s < until_s
+        deliveries = (rival.delivery for rival in rivals)
+        return any(d.node.died_s < until_s and d.node.died_s <= d.verdict_s for d in deliveries)
+
+    def _evicted(self, whole, until_s):
+        """Counts all that its node was sent, or told to publish, from its first slice on."""
+        host, from_s = whole.delivery.node.host, whole.delivery.began_s
+        blocks = sum(
+            len(delivery.shards)
+            for delivery in self._deliveries.on_host(host)
+            if delivery.began_s < until_s and min(delivery.verdict_s, delivery.node.died_s) > from_s
+        )
+        floor = FLOOR_SHARE * self._setup.capacity_blocks
+        return host in self._history.evicting_hosts and blocks - 1 >= floor
+
+
+def _in_progress(whole, at_s):
+    """Whether some executor had yet to learn its verdict, and no rank had reported it stored."""
+    shipment = whole.delivery.shipment
+    return max(shipment.knowers.values(), default=-inf) > at_s and not any(
+        Write(operation, whole.position).stored and operation.first.ended_s < at_s
+        for operation in shipment.operations
+    )
+
+
+def _covered_s(spans, from_s):
+    """How much of the time after `from_s` lies in some span."""
+    total_s = 0.0
+    for start_s, end_s in sorted(spans):
+        total_s += max(end_s - max(start_s, from_s), 0)
+        from_s = max(from_s, end_s)
+    return total_s
