@@ -8,7 +8,6 @@ from kvpact.chains import hash_of
 
 COMPLETION_BOUND_S = 2.0
 PEER_TIMEOUT_S = 1.0
-NOTICE_S = 0.1  # for the leader to hear of a call, and to see that its time is up
 MAX_LOG_ENTRIES = 500
 MIN_CALLS_TO_JUDGE_WAITING = 10
 
@@ -34,7 +33,7 @@ def _due_s(call):
     """From when a call is timed. A peer that is late, but not too late, is a fault that ends when
     it makes the call."""
     made_s = (other.submitted_s for other in call.operation.calls.values())
-    return max(at_s for at_s in made_s if at_s <= call.submitted_s + PEER_TIMEOUT_S + NOTICE_S)
+    return max(at_s for at_s in made_s if at_s <= call.submitted_s + PEER_TIMEOUT_S)
 
 
 class Checks:
@@ -44,7 +43,7 @@ class Checks:
         self.throttled_until_s = 0.0  # bytes may take their time
         self._clock = clock
         self._history = history
-        self._able_since_s = {}
+        self._able_since_s = defaultdict(lambda: inf)  # by rank: to talk with a majority
         self._calls = defaultdict(lambda: [0, 0])  # by name: made, and those that gave up the core
 
     def fail(self, promise, detail):
@@ -61,6 +60,7 @@ class Checks:
         self._clock.note(call.rank.name, "reports", operation.number, done)
         if len(verdicts) != len(operation.keys) or done.op_id != operation.op_id:
             self.fail("one outcome", f"{done} does not fit {operation}")
+        self._time(call, call.rank.results_s)  # the scheduler's own delay does not count
         if Verdict.UNDECIDED in verdicts:
             counts["undecided"] += 1
             self._check_undecided(call)
@@ -144,20 +144,33 @@ class Checks:
     def watch(self, replica):
         """Time the open calls of each rank that can talk with a majority, and bound the logs."""
         now = self._clock.now
-        well = {rank for rank in replica.ranks if now > self.impaired_until_s[rank]}
         for rank in replica.ranks:
-            able = rank in well and rank.serving
-            if able and rank.executor.log_entries >= MAX_LOG_ENTRIES:
+            since_s = self._reaches_majority_s(rank)
+            if since_s > now:
+                self._able_since_s[rank] = inf
+                continue
+            if rank.executor.log_entries >= MAX_LOG_ENTRIES:
                 self.fail("bounded state", f"{rank.name} has {rank.executor.log_entries} entries")
-            if able and rank.in_epoch:
-                able = len(well & replica.survivors(rank.rosters[-1])) >= majority(replica.size)
-            since_s = min(now, self._able_since_s.get(rank, inf)) if able else inf
-            self._able_since_s[rank] = since_s
-            if able and (call := next(iter(rank.calls.values()), None)):
-                start_s = max(since_s, self.last_fault_s, self.throttled_until_s, _due_s(call))
-                self._time(call, now - start_s)
+            if self._able_since_s[rank] == inf:
+                self._able_since_s[rank] = since_s
+            if call := next(iter(rank.calls.values()), None):  # the others are timed as they end
+                self._time(call, now)
 
-    def _time(self, call, waited_s):
+    def _reaches_majority_s(self, rank):
+        """From when the rank can talk with a majority of its epoch, or has ended that epoch."""
+        if not rank.serving:
+            return inf
+        since_s = max(self.impaired_until_s[rank], rank.executor.started_s)
+        if not rank.in_epoch:
+            return max(since_s, rank.executor.left_epoch_s)
+        survivors = rank.replica.survivors(rank.rosters[-1])
+        well_s = sorted(self.impaired_until_s[survivor] for survivor in survivors)
+        needed = majority(rank.replica.size)
+        return max(since_s, well_s[needed - 1]) if len(well_s) >= needed else inf
+
+    def _time(self, call, until_s):
+        fault_s = max(self._able_since_s[call.rank], self.last_fault_s, self.throttled_until_s)
+        waited_s = until_s - max(fault_s, _due_s(call))
         self._history.longest_wait_s = max(self._history.longest_wait_s, waited_s)
         if waited_s > COMPLETION_BOUND_S:
-            self.fail("completion", f"{call.rank.name} waits {waited_s:.2f} s for {call}")
+            self.fail("completion", f"{call.rank.name} waits {waited_s:.3f} s for {call}")

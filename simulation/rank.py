@@ -57,6 +57,7 @@ class Rank:
         self._poll_lag_s = world.clock.rng.choice(world.setup.poll_lags_s)
         self._script = deque()  # when, what and with which arguments
         self._latest_weights = 0
+        self.results_s = 0.0  # when its executor last said that it has some
         self._boot()
 
     @property
@@ -155,6 +156,7 @@ class Rank:
             self._leave(0)
 
     def on_results(self):
+        self.results_s = self._clock.now
         if not self._poll_due:
             self._poll_due = True
             self._clock.after(self._clock.rng.random() * self._poll_lag_s, self._poll)

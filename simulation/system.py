@@ -151,6 +151,7 @@ class ExecutorProcess(Process):
         super().__init__(system.network.clock, system.rank.name)
         self.system, self.rank = system, system.rank
         self.survived = False  # until all had healed
+        self.started_s = self.left_epoch_s = 0.0
         self._closed = False
         self._keeper = keeper
         self._service = self._member = None
@@ -189,6 +190,8 @@ class ExecutorProcess(Process):
 
     def turn(self):
         sleep_s, member, rank = self._service.turn(), self._member, self.rank
+        if rank.in_epoch and member.phase is Phase.SETTLED:
+            self.left_epoch_s = self.clock.now
         rank.in_epoch = member.phase is not Phase.SETTLED
         if rank.in_epoch and member.roster not in rank.rosters[-1:]:
             rank.rosters.append(member.roster)
@@ -200,6 +203,7 @@ class ExecutorProcess(Process):
 
     def _start(self):
         keeper, channel = self._keeper, self._keeper.channel
+        self.started_s = self.clock.now
         config = msgpack.decode(channel.config.get(), type=Config)
         network = Endpoint(self.system.network, self)
         now_ns = self.system.now_ns
