@@ -59,12 +59,13 @@ def session_of(index):
 
 def frames_of_a_request(blocks, slice_bytes, reload=True):
     place, positions = os.urandom(4), list(range(blocks))
-    ids = [place + os.urandom(12) for _ in positions]
+    ids = b"".join(place + os.urandom(12) for _ in positions)
+    packed = array("H", positions).tobytes()
     offload = Offload(os.urandom(16), b"g" * 16, blocks, RANKS, RANKS * slice_bytes)
     parts = [Part(rank, rank * slice_bytes, slice_bytes) for rank in range(RANKS)]
     requests = [
         Walk(1, 0, ids),
-        *[Put(1, 0, offload, part, positions, ids, if_absent=True) for part in parts],
+        *[Put(1, 0, offload, part, packed, ids, if_absent=True) for part in parts],
         Settle(offload.tag, bytes([codes.STORED]) * blocks, 1),
         *[Get(1, 0, part, ids, True, not part.rank) for part in parts if reload],
     ]

@@ -98,7 +98,7 @@ class RawClient(RawLink):
     def put(self, block, data, ranks=1, generation=GENERATION):
         """Stage rank 0's slice, and return the offload's tag."""
         offload = Offload(os.urandom(16), generation, 1, ranks, ranks * len(data))
-        self.ask(Put(1, 0, offload, Part(0, 0, len(data)), [0], [block]), [data])
+        self.ask(Put(1, 0, offload, Part(0, 0, len(data)), bytes(2), block), [data])
         return offload.tag
 
     def settle(self, tag, code=codes.STORED):
@@ -111,5 +111,5 @@ class RawClient(RawLink):
         self.settle(tag)
 
     def get(self, block, size):
-        self.ask(Get(1, 0, Part(0, 0, size), [block], False, counts=True))
+        self.ask(Get(1, 0, Part(0, 0, size), block, False, counts=True))
         return self.slices[0] if self.slices else None

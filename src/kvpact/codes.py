@@ -29,7 +29,7 @@ OVERLOADED: Final = 20  # the leader shed the operation before its bytes moved
 
 
 def any_yes(codes: bytes | bytearray) -> bool:
-    return min(codes) <= HIT
+    return codes[0] <= HIT or min(codes) <= HIT
 
 
 def whole(code: int) -> bytes:

@@ -57,16 +57,9 @@ def generation_id(name: str) -> bytes:
     return digest("generation", name)
 
 
-def block_ids(scope: bytes, lengths: bytes, keys: bytes, size: int = ID_BYTES) -> list[bytes]:
-    """What the store calls each key's block. `scope` is a digest of the whole identity. A placed
-    block's id is its place followed by a shorter one of these."""
-    fresh, ids, start = blake2b(scope, digest_size=size).copy, [], 0
-    for length in lengths:
-        state = fresh()
-        state.update(keys[start : start + length])
-        ids.append(state.digest())
-        start += length
-    return ids
+def split_ids(packed: bytes) -> list[bytes]:
+    """Ids that lie end to end, one by one."""
+    return list(struct.unpack(f"{ID_BYTES}s" * (len(packed) // ID_BYTES), packed))
 
 
 @dataclass(frozen=True)

@@ -130,7 +130,8 @@ class Rank:
         blocks = keys or [next(self._names).to_bytes(16) for _ in range(count)]
         offload = Offload(bytes(16), bytes(16), count, 1, 1) if step in (PUT, CLAIM) else None
         zeroes, unhealthy = array("Q", bytes(8 * count)), bytearray([codes.NODE_UNHEALTHY]) * count
-        task = Task(0, Part(0, 0, 1), blocks, zeroes, range(count), offload, unhealthy, zeroes[:])
+        ids = b"".join(block.ljust(16) for block in blocks)
+        task = Task(0, Part(0, 0, 1), ids, zeroes, range(count), offload, unhealthy, zeroes[:])
         task.runs = [(place, stops[n], stops[n + 1]) for n, (place, _) in enumerate(runs)]
         task.placed = placed
         self.dispatcher.start(task, step)

@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import time
+from array import array
 
 import psutil
 import pytest
@@ -62,8 +63,8 @@ def nonsense_frame(requests):
     if isinstance(request, Put) and rng.random() < 0.95:
         size, count = rng.choice([1, 700, 40_000]), rng.randint(1, 3)
         request.part.slice_bytes, slices = size, [bytes(size)] * count
-        request.positions = [rng.choice([0, 1, 2, 4095]) for _ in range(count)]
-        request.blocks = [bytes([rng.randrange(6)]) * 16 for _ in range(count)]
+        request.positions = array("H", rng.choices([0, 1, 2, 4095], k=count)).tobytes()
+        request.blocks = b"".join(bytes([rng.randrange(6)]) * 16 for _ in range(count))
         request.offload.block_bytes = rng.choice([size, size, 2 * size, 1 << 32])
     message = msgpack.encode(request)
     data = encode_frame(mangle(rng, message) if rng.random() < 0.03 else message, slices)
@@ -84,8 +85,8 @@ def test_requests_that_mean_nothing(cluster, seed):
         offset=lambda: 0,
         map_version=lambda: 0,
         codes=lambda: bytes([codes.STORED] * 3),
-        blocks=lambda: [bytes([rng.randrange(6)]) * 16],
-        positions=lambda: [rng.randrange(3)],
+        blocks=lambda: bytes([rng.randrange(6)]) * 16,
+        positions=lambda: array("H", [rng.randrange(3)]).tobytes(),
     )
     for _ in range(400):
         tags[:], generations[:] = ([rng.randbytes(16) for _ in range(2)] for _ in range(2))
@@ -103,6 +104,17 @@ def test_requests_that_mean_nothing(cluster, seed):
     assert min(stats.published, stats.aborted, stats.slices_out) > 10, stats
     eventually(lambda: node.stats().staged_writes == 0)
     assert serves(node, 200 << 10)  # no byte has leaked
+
+
+@pytest.mark.parametrize(
+    ("positions", "blocks"),
+    [(bytes(2), A + b"x"), (b"", A), (bytes(3), A), (bytes(4), A), (b"\1\1", A)],
+)
+def test_packed_lists_that_do_not_match_close_only_their_link(cluster, positions, blocks):
+    node, offload = cluster.node("1MiB"), Offload(bytes(16), b"g" * 16, 2, 1, 1)
+    with RawClient(node.address) as client, pytest.raises(ConnectionError):
+        client.ask(Put(1, 0, offload, Part(0, 0, 1), positions, blocks), [b"x"])
+    assert serves(node)
 
 
 @pytest.mark.parametrize("proven", [False, True])
@@ -124,7 +136,7 @@ def test_clients_that_never_read_share_one_bound(cluster, clients, requests):
     with RawClient(node.address) as reader, contextlib.ExitStack() as stack:
         reader.store(A, bytes(30_000))
         before = peak_bytes(node)
-        get = encode_frame(Get(1, 0, Part(0, 0, 30_000), [A] * 250, False))
+        get = encode_frame(Get(1, 0, Part(0, 0, 30_000), A * 250, False))
         for _ in range(clients):
             stack.enter_context(RawClient(node.address)).sock.sendall(get * requests)
             assert reader.get(A, 30_000)
@@ -167,7 +179,7 @@ def test_a_shortage_of_descriptors_costs_only_the_clients_that_do_not_fit(cluste
 
 def half_a_put(client, size):
     offload = Offload(os.urandom(16), b"g" * 16, 1, 1, size)
-    frame = encode_frame(Put(1, 0, offload, Part(0, 0, size), [0], [A]), [bytes(size)])
+    frame = encode_frame(Put(1, 0, offload, Part(0, 0, size), bytes(2), A), [bytes(size)])
     client.sock.sendall(frame[: size // 2])
 
 

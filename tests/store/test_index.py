@@ -113,7 +113,9 @@ class Traffic:
                 continue
             blocks = [writer.blocks[at] if self.rng.random() < 0.99 else NOT_SERVED for at in batch]
             arrival = index.stage(staging, batch, blocks, rank, self.now, writer.if_absent)
-            for at, *answer in zip(batch, arrival.outcome, arrival.stamps, strict=False):
+            for at, *answer in zip(
+                batch, arrival.outcome, array("Q", arrival.stamps), strict=False
+            ):
                 if answer[0] <= codes.HIT:
                     assert writer.told.setdefault(at, answer) == answer
             writer.in_flight.append(arrival)

@@ -75,7 +75,7 @@ def test_news_of_another_server_that_was_held_up_costs_no_newer_block(cluster):
 
 def test_a_node_says_that_it_works_while_a_frame_arrives_slowly(cluster):
     offload = Offload(os.urandom(16), GENERATION, 1, 1, 3000)
-    frame = encode_frame(Put(7, 0, offload, Part(0, 0, 3000), [0], [A]), [bytes(3000)])
+    frame = encode_frame(Put(7, 0, offload, Part(0, 0, 3000), bytes(2), A), [bytes(3000)])
     with RawClient(cluster.node("1MiB").address) as client:
         client.send(Identify(b"i" * 16, GENERATION, ""))
         client.sock.sendall(frame[:1000])

@@ -8,7 +8,6 @@ A node has two lanes: one for the slices of offloads, and one for all else. A ba
 them a link each or let them share one.
 """
 
-import sys
 from array import array
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -18,6 +17,8 @@ from typing import Protocol, TypeVar
 
 from msgspec import Struct, field
 
+from kvpact.backends._blocks import mix_salts
+from kvpact.identity import ID_BYTES, split_ids
 from kvpact.memory import Region
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import Identify, Offload, Part, Reach
@@ -64,7 +65,7 @@ class Task(Struct, eq=False, gc=False):
 
     handle: int
     part: Part
-    blocks: list[bytes]
+    packed_ids: bytes  # of its blocks, end to end
     hashes: "array[int]"  # the first 64 bits of each block's id
     slots: Sequence[int]
     offload: Offload | None
@@ -87,6 +88,21 @@ class Task(Struct, eq=False, gc=False):
     nodes: dict[str, Sequence[int]] = field(default_factory=dict)  # an offload's positions on each
     held_s: dict[str, float] = field(default_factory=dict)  # see `executor.holds`
 
+    _blocks: list[bytes] | None = None
+
+    @property
+    def blocks(self) -> list[bytes]:
+        """The ids one by one, which costs an object for each."""
+        self._blocks = self._blocks or split_ids(self.packed_ids)
+        return self._blocks
+
+    def ids_at(self, positions: Sequence[int]) -> bytes:
+        """End to end."""
+        first, last = positions[0], positions[-1]
+        if last - first + 1 == len(positions):
+            return self.packed_ids[first * ID_BYTES : (last + 1) * ID_BYTES]
+        return b"".join(pick(self.blocks, positions))
+
 
 class Batch(Struct, eq=False, gc=False):
     task: Task
@@ -106,21 +122,14 @@ def pick(values: Sequence[T], positions: Sequence[int]) -> Sequence[T]:
     return picked
 
 
-def salts(task: Task, positions: Sequence[int], stamps: Sequence[int]) -> "array[int]":
-    """What is mixed into each checksum, so that the bytes of another block, write or rank fail.
-
-    Each is the XOR of the block's hash, the write's stamp and the rank. Three long integers carry
-    all of a batch's at once.
-    """
-    count = len(positions)
-    if not count:
-        return array("Q")
-    mixed = (
-        int.from_bytes(array("Q", pick(task.hashes, positions)))
-        ^ int.from_bytes(array("Q", stamps))
-        ^ int.from_bytes((task.part.rank << 32).to_bytes(8, sys.byteorder) * count)
-    )
-    return array("Q", mixed.to_bytes(8 * count))
+def salts(
+    task: Task, positions: Sequence[int], stamps: Sequence[int], first_stamp: int = 0
+) -> "array[int]":
+    """What is mixed into each checksum, so that the bytes of another block, write or rank fail:
+    the block's hash, the rank, and the write's stamp, which is counted from `first_stamp`."""
+    mixed = array("Q", pick(task.hashes, positions) if positions else ())
+    mix_salts(mixed, array("Q", stamps), first_stamp, task.part.rank)
+    return mixed
 
 
 class Listener(Protocol):

@@ -23,6 +23,7 @@ from kvpact.backends.base import (
     pick,
     salts,
 )
+from kvpact.sizes import MAX_KEYS
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
     MAX_HOLD_TAGS,
@@ -55,6 +56,8 @@ PING_ID = 0
 SEEN_ID = 1  # the answer names the address, and one that comes unasked has the id 0
 SECOND_DIAL_S = 0.1  # TCP itself waits a whole second before it repeats a lost first packet
 
+# A stretch of these is copied in one step, where a range would make an object for each number.
+_NUMBERS, _SHORT_NUMBERS = array("Q", range(MAX_KEYS)), array("H", range(MAX_KEYS))
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Answer | Reach | Working | Sightings).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
@@ -149,7 +152,7 @@ class NodeLink:
         if task.identity is not self._identity and task.identity:
             self._identity = task.identity
             self._tell(task.identity)
-        blocks, version = list(pick(task.blocks, positions)), task.map_version
+        blocks, version = task.ids_at(positions), task.map_version
         if step is GET:
             self._tell(Get(request_id, version, task.part, blocks, task.patient, task.counts))
         elif step is WALK:
@@ -157,12 +160,12 @@ class NodeLink:
         elif task.offload is None:
             self._tell(Get(request_id, version, None, blocks, task.patient))
         elif step is CLAIM:
-            self._tell(Claim(request_id, version, task.offload, list(positions), blocks))
+            self._tell(Claim(request_id, version, task.offload, _packed(positions), blocks))
         else:
             assert self._link and task.pool
-            stamps = list(map(first_stamp(task.offload.tag).__add__, positions))
-            payload = task.pool.payload(pick(task.slots, positions), salts(task, positions, stamps))
-            where = task.offload, task.part, list(positions), blocks
+            sums = salts(task, positions, pick(_NUMBERS, positions), first_stamp(task.offload.tag))
+            payload = task.pool.payload(pick(task.slots, positions), sums)
+            where = task.offload, task.part, _packed(positions), blocks
             self._link.send(_encode(Put(request_id, version, *where, step is OFFER)), payload)
             self._put_ends[request_id] = self._link.written
 
@@ -264,7 +267,9 @@ class NodeLink:
         self._owner.link_failed(self, refusal)
 
     def _finish(self, answer: Answer) -> None:
-        self._listener.finished(self._batches.pop(answer.id), answer.codes, answer.stamps)
+        self._listener.finished(
+            self._batches.pop(answer.id), answer.codes, array("Q", answer.stamps)
+        )
 
     # The slices of a reload.
 
@@ -301,7 +306,7 @@ class NodeLink:
         whole: bool,
     ) -> None:
         """With each slice's checksum mixed into it again, a sum is its writer's salt."""
-        stamps = pick(answer.stamps, hits)
+        stamps = pick(array("Q", answer.stamps), hits)
         if whole and sums != (expected := salts(task, positions, stamps)):
             marked = bytearray(answer.codes)
             for n, index in enumerate(hits):
@@ -330,10 +335,14 @@ _ALLOWED = {
 }
 
 
+def _packed(positions: Sequence[int]) -> bytes:
+    return array("H", pick(_SHORT_NUMBERS, positions)).tobytes()
+
+
 def _fits(batch: Batch, answer: Answer) -> bool:
     return (
         len(answer.codes) == len(batch.positions)
-        and len(answer.stamps) == (0 if batch.step is PUT else len(batch.positions))
+        and len(answer.stamps) == (0 if batch.step is PUT else 8 * len(batch.positions))
         and not answer.codes.strip(_ALLOWED[batch.step])
     )
 

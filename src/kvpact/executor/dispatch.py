@@ -179,7 +179,8 @@ class Dispatcher:
         node = self._home(place, offload=False)
         if node is None:
             return done(None)
-        task = Task(0, _NO_PART, blocks, array("Q"), (), None, bytearray(), array("Q"), placed=True)
+        ids = b"".join(blocks)
+        task = Task(0, _NO_PART, ids, array("Q"), (), None, bytearray(), array("Q"), placed=True)
         task.runs, task.map_version = [(place, 0, len(blocks))], self.backend.version
         task.identity = self._identity
         batch = Batch(task, node, WALK, range(len(blocks)))
@@ -196,7 +197,9 @@ class Dispatcher:
         _put_at(task.codes, batch.positions, block_codes)
         if step is not PUT and step is not LOOKUP:
             _put_at(task.stamps, batch.positions, array("Q", stamps))
-        if (step is PUT or step is OFFER) and min(block_codes) <= codes.STORED:
+        if (step is PUT or step is OFFER) and (
+            codes.STAGED in block_codes or codes.STORED in block_codes
+        ):
             self._holds.staged(task, batch.node, self._loop.now)
         if step is CLAIM or step is OFFER:
             self._after_claim(batch, block_codes)
@@ -288,7 +291,7 @@ class Dispatcher:
         later: bool = False,
     ) -> None:
         # A lane cuts slices into batches when it sends them, by its speed then.
-        size = len(task.blocks) if step is GET or step is PUT else MAX_BATCH_BLOCKS
+        size = len(task.codes) if step is GET or step is PUT else MAX_BATCH_BLOCKS
         for start in range(0, len(positions), size):
             batch = Batch(task, node, step, positions[start : start + size], attempts)
             task.batches[batch] = None
@@ -310,7 +313,7 @@ class Dispatcher:
     def _worth_offering(self, task: Task) -> bool:
         """A match has just found placed blocks absent, so unless replicas are racing for them,
         their claim is won. It can then go with the slices, which saves a round trip."""
-        small = task.placed and len(task.blocks) <= self._offer_blocks
+        small = task.placed and len(task.codes) <= self._offer_blocks
         return small and self.backend.offers and self._claims_won >= WINS_BEFORE_OFFERS
 
     def _after_claim(self, batch: Batch, block_codes: bytes) -> None:

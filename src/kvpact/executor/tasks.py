@@ -1,23 +1,25 @@
 """Turns a call into what the store understands: block ids, runs and the name of its write."""
 
 import logging
+import struct
 from array import array
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from hashlib import blake2b
 from itertools import accumulate, groupby, pairwise
 
 from kvpact import codes
-from kvpact.backends.base import Run, Slots, Step, Task
+from kvpact.backends._blocks import block_ids
+from kvpact.backends.base import CLAIM, GET, LOOKUP, PUT, Slots, Step, Task
 from kvpact.chains import RUN
 from kvpact.executor.copier import CopyStep
 from kvpact.executor.dispatch import Dispatcher
 from kvpact.executor.layout import Layout
 from kvpact.executor.nodes import NodeTrouble
-from kvpact.identity import ID_BYTES, block_ids
+from kvpact.identity import ID_BYTES
 from kvpact.ipc.records import OFFLOAD, RELOAD, Config, Submit
 from kvpact.wire.store_messages import Offload, Reach
 
-NAME_BYTES = ID_BYTES - 4  # a placed block's id is its place and then its name
+_NAME_IN_ID = f"4x{ID_BYTES - 4}s"  # a placed block's id is its place and then its name
 SUM_STEP_BYTES = 4 << 20
 STEADY_AFTER_S = 20.0  # by then a node has stopped counting its absence in its load
 
@@ -44,7 +46,8 @@ class Tasks:
             lengths = bytes(map(len, match.after.hashes)) + lengths
             keys = b"".join(match.after.hashes) + keys
         hashes = [keys[start:end] for start, end in pairwise(accumulate(lengths, initial=0))]
-        return hashes, block_ids(self._scope(match.generation), lengths, keys, NAME_BYTES)
+        ids = block_ids(self._scope(match.generation), lengths, keys, RUN.pack(0, len(lengths)))
+        return hashes, list(struct.unpack(_NAME_IN_ID * len(lengths), ids))
 
     def build(self, handle: int, call: Submit | CopyStep, name: bytes) -> tuple[Task, Step]:
         """`name` is the same on all ranks, and belongs to no other operation."""
@@ -52,28 +55,30 @@ class Tasks:
         slots: Sequence[int]
         if isinstance(call, CopyStep):
             stretches = [(place, len(list(same))) for place, same in groupby(call.places)]
-            blocks, runs = _placed(call.names, stretches)
+            places = [place.to_bytes(4, "little") for place in call.places]
+            ids = b"".join(map(bytes.__add__, places, call.names))
             slots, pool, if_absent = array("I", call.slots), call.buffer, True
         else:
-            size = NAME_BYTES if call.runs else ID_BYTES
-            blocks, runs = block_ids(scope, call.lengths, call.keys, size), []
-            if call.runs:
-                blocks, runs = _placed(blocks, list(RUN.iter_unpack(call.runs)))
+            stretches = list(RUN.iter_unpack(call.runs))
+            ids = block_ids(scope, call.lengths, call.keys, call.runs)
             slots, if_absent = array("I", call.slots), call.if_absent
-        offload, step, count = None, Step.GET if call.kind == RELOAD else Step.LOOKUP, len(blocks)
+        runs, start, count = [], 0, len(ids) // ID_BYTES
+        for place, length in stretches:
+            runs.append((place, start, start := start + length))
+        offload, step = None, GET if call.kind == RELOAD else LOOKUP
         if call.kind == OFFLOAD:
             tag = blake2b(name, digest_size=ID_BYTES).digest()
             offload = Offload(tag, call.generation, count, len(layout.sizes), layout.block_bytes)
-            step = Step.CLAIM if if_absent else Step.PUT
+            step = CLAIM if if_absent else PUT
         task = Task(
             handle,
             layout.part,
-            blocks,
-            hashes=array("Q", b"".join(blocks))[::2],
+            ids,
+            hashes=array("Q", ids)[::2],
             slots=slots,
             offload=offload,
             codes=bytearray(codes.whole(codes.NODE_UNHEALTHY) * count),
-            stamps=array("Q", bytes(8 * count) if step in (Step.GET, Step.CLAIM) else b""),
+            stamps=array("Q", bytes(8 * count) if step is GET or step is CLAIM else b""),
             runs=runs,
             placed=bool(runs),
             pool=pool,
@@ -96,16 +101,6 @@ class Tasks:
             if not self.layout.rank:
                 log.info("blocks have identity %s: %s, store %.300s", scope.hex(), parts, key[1])
         return self._scopes[key]
-
-
-def _placed(names: list[bytes], stretches: list[tuple[int, int]]) -> tuple[list[bytes], list[Run]]:
-    blocks: list[bytes] = []
-    runs = []
-    for place, count in stretches:
-        start, prefix = len(blocks), place.to_bytes(4, "little")
-        blocks += [prefix + name for name in names[start : start + count]]
-        runs.append((place, start, start + count))
-    return blocks, runs
 
 
 def checksums(pool: Slots, slots: Sequence[int], sums: "array[int]") -> Iterator[None]:

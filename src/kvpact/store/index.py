@@ -53,7 +53,7 @@ class Arrival(Struct, gc=False):
     rank: int
     positions: list[int]
     outcome: bytearray  # STAGED for each slice that has room
-    stamps: list[int]  # as from `claim`, for an `if_absent` offload
+    stamps: bytes  # as from `claim`, for an `if_absent` offload
     starts: Numbers  # of the blocks whose slices have room
 
 
@@ -130,16 +130,16 @@ class Index:
 
     def claim(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
-    ) -> tuple[bytes, list[int]]:
-        """Which `if_absent` writes are needed, and the stamps of the blocks that are here."""
+    ) -> tuple[bytes, bytes]:
+        """Which `if_absent` writes are needed, and the packed stamps of blocks that are here."""
         self._open_positions -= len(staging.answers)
         outcome, present = self._claims.decide(staging, positions, blocks, now)
         self._open_positions += len(staging.answers)
         if present:
             self.published.touch(present, self.clock_s)
         if staging.stamps:
-            return outcome, list(map(staging.stamps.get, positions, repeat(0)))
-        return outcome, [0] * len(positions)
+            return outcome, array("Q", map(staging.stamps.get, positions, repeat(0))).tobytes()
+        return outcome, bytes(8 * len(positions))
 
     def stage(
         self,
@@ -152,7 +152,7 @@ class Index:
     ) -> Arrival:
         """Find room for one rank's slices. It is held until `staged` or `broken_off`."""
         staging.progress_s, bit = now, 1 << rank
-        stamps = [0] * len(positions) if if_absent else []
+        stamps = bytes(8 * len(positions) * if_absent)
         writes = staging.writes.get(positions[0])
         if writes and not writes.begun & bit and writes.is_batch(positions, blocks):
             writes.begun |= bit  # as for all ranks but the first, most of the time

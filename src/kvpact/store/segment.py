@@ -4,7 +4,6 @@ Blocks that arrive together are mostly read, and evicted, together. So the node 
 all of them, and splits them only where something sets them apart.
 """
 
-import struct
 from array import array
 from collections.abc import Sequence
 from itertools import compress
@@ -14,15 +13,13 @@ from typing import NamedTuple, Protocol
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from kvpact.identity import ID_BYTES
+from kvpact.identity import ID_BYTES, split_ids
 from kvpact.sizes import Extent
 from kvpact.store.arena import Numbers, footprint
 from kvpact.store.forks import Branches
 
 MAX_SEGMENT_BLOCKS = 256
 NO_IDENTITY = bytes(ID_BYTES)
-
-_ID = struct.Struct(f"{ID_BYTES}s")
 
 
 class Origin(NamedTuple):
@@ -64,7 +61,7 @@ class Segment(Struct, eq=False, gc=False):
 
     @property
     def ids(self) -> list[bytes]:
-        return [block for (block,) in _ID.iter_unpack(self.packed_ids)]
+        return split_ids(self.packed_ids)
 
     @property
     def first_id(self) -> bytes:

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 from msgspec import Struct, msgpack
 
 from kvpact import codes, crashpoints
+from kvpact.identity import ID_BYTES, split_ids
 from kvpact.store.arena import Numbers
 from kvpact.store.identities import Use
 from kvpact.store.index import Arrival
@@ -52,6 +53,7 @@ MIN_PROGRESS_BYTES = 1 << 20  # in STALL_S, while one answer keeps blocks from b
 EXTENT_COST_BYTES = 128  # of the node's own memory, for each extent of an unreleased answer
 WAITER_COST_BYTES = 32 << 10
 MAX_UNCOUNTED_BYTES = 256 << 10  # copies count as backlog only once they are flushed
+RECENT_BATCHES = 64
 
 _decode = msgpack.Decoder(Request).decode
 _encode = msgpack.Encoder().encode
@@ -61,6 +63,27 @@ _encode = msgpack.Encoder().encode
 def _spans(offset: int, slice_bytes: int) -> bytes:
     """The arena as a pool with a slot at every byte, which leaves the arithmetic to the pump."""
     return pack_spans([(offset, slice_bytes, 1)])
+
+
+@lru_cache(RECENT_BATCHES)
+def _ids(packed: bytes) -> list[bytes]:
+    """Every rank sends the same batch, so they share one list, which nothing may change."""
+    if len(packed) % ID_BYTES:
+        raise ProtocolError("a block's id is cut short")
+    return split_ids(packed)
+
+
+@lru_cache(RECENT_BATCHES)
+def _positions(packed: bytes, blocks: int, offload_blocks: int) -> list[int]:
+    """Shared likewise."""
+    if len(packed) != 2 * blocks or max(positions := array("H", packed).tolist()) >= offload_blocks:
+        raise ProtocolError("positions that do not match their blocks")
+    return positions
+
+
+def _batch(request: Put | Claim) -> tuple[list[int], list[bytes]]:
+    blocks = _ids(request.blocks)
+    return _positions(request.positions, len(blocks), request.offload.count), blocks
 
 
 @dataclass(slots=True, eq=False)
@@ -189,7 +212,8 @@ class Session:
         if isinstance(request, Claim):
             return self._claim(request, may_wait)
         node = self._node
-        reach = self._index.walk(node.names(request.blocks), order, may_wait, node.loop.now)
+        names = node.names(_ids(request.blocks))
+        reach = self._index.walk(names, order, may_wait, node.loop.now)
         if reach:
             reach.id, reach.load = request.id, node.load
             reach.capacity_bytes = self._index.stats.capacity_bytes
@@ -239,11 +263,6 @@ class Session:
         # A node restarted without its `--join` holds no lease, so it must not serve that store.
         if (request.map_version > 0) != self._node.in_map:
             raise ProtocolError("one side uses a map in etcd, and the other a fixed list")
-        if isinstance(request, (Put, Claim)) and (
-            len(request.positions) != len(request.blocks)
-            or max(request.positions) >= request.offload.count
-        ):
-            raise ProtocolError("positions that do not match their blocks")
         if self.use:
             self.use.used_s = self._index.clock_s
 
@@ -259,20 +278,22 @@ class Session:
         return [NOT_SERVED] * len(blocks) if self._node.stopping else self._node.names(blocks)
 
     def _claim(self, claim: Claim, may_wait: bool) -> bool:
-        staging, count = self._begin(claim), len(claim.blocks)
+        positions, blocks = _batch(claim)
+        staging, count = self._begin(claim), len(blocks)
         if isinstance(staging, int):
-            outcome, stamps, final = bytes([staging]) * count, [0] * count, False
+            outcome, stamps, final = bytes([staging]) * count, bytes(8 * count), False
         else:
-            names, now = self._names_to_write(claim.blocks), self._node.loop.now
-            outcome, stamps = self._index.claim(staging, claim.positions, names, now)
-            final = codes.RIVAL_WRITE in outcome and staging.answers.keys() >= {*claim.positions}
+            names, now = self._names_to_write(blocks), self._node.loop.now
+            outcome, stamps = self._index.claim(staging, positions, names, now)
+            final = codes.RIVAL_WRITE in outcome and staging.answers.keys() >= {*positions}
         if may_wait and codes.RIVAL_WRITE in outcome and codes.STAGED not in outcome and not final:
             return False
         self.send(Answer(claim.id, outcome, stamps, final))
         return True
 
     def _put(self, put: Put, sums: Numbers, slice_bytes: int) -> Payload:
-        node, index, part, count = self._node, self._index, put.part, len(put.blocks)
+        positions, blocks = _batch(put)
+        node, index, part, count = self._node, self._index, put.part, len(blocks)
         if not (
             count == len(sums)
             and part.slice_bytes == slice_bytes
@@ -283,11 +304,11 @@ class Session:
         self._check(put)
         staging, answer, arrival = self._begin(put), Answer(put.id), None
         if isinstance(staging, int):
-            answer.codes, answer.stamps = bytes([staging]) * count, [0] * count * put.if_absent
+            answer.codes, answer.stamps = bytes([staging]) * count, bytes(8 * count * put.if_absent)
             extents: Extents = [(DISCARD, slice_bytes)] * count
         else:
-            names, now = self._names_to_write(put.blocks), node.loop.now
-            arrival = index.stage(staging, put.positions, names, part.rank, now, put.if_absent)
+            names, now = self._names_to_write(blocks), node.loop.now
+            arrival = index.stage(staging, positions, names, part.rank, now, put.if_absent)
             answer.stamps = arrival.stamps
             extents = self._targets(arrival, part)
         node.receiving[self], self._arriving_tag = node.loop.now, put.offload.tag
@@ -333,11 +354,11 @@ class Session:
     # Reloads
 
     def _get(self, get: Get, order: int, may_wait: bool) -> bool:
-        index, part, names = self._index, get.part, self._node.names(get.blocks)
+        index, part, names = self._index, get.part, self._node.names(_ids(get.blocks))
         outcome, stretches = index.find(names, order)
         if may_wait and codes.RIVAL_WRITE in outcome:
             return False
-        stamps = [0] * len(outcome)
+        stamps = array("Q", bytes(8 * len(outcome)))
         for at, segment, start, stop in stretches:
             stamps[at : at + stop - start] = segment.stamps[start:stop]
         payload = self._slices(get.id, part, stretches) if part and stretches else None
@@ -345,7 +366,7 @@ class Session:
             hits = outcome.count(codes.HIT)
             index.stats.hits += hits
             index.stats.misses += len(outcome) - hits
-        self.send(Answer(get.id, outcome, stamps), payload)
+        self.send(Answer(get.id, outcome, stamps.tobytes()), payload)
         if part and stretches and get.counts:
             index.published.touch(names, index.clock_s)  # last, since it may evict
         return True

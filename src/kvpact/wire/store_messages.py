@@ -17,9 +17,10 @@ MAX_DESCRIPTION_CHARACTERS = 1024
 MAX_LISTED_IDENTITIES = 32
 
 Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
-Blocks = Annotated[list[Id], Meta(min_length=1, max_length=MAX_BATCH_BLOCKS)]
-Positions = list[Annotated[int, Meta(ge=0, lt=MAX_KEYS)]]
-Stamps = list[Annotated[int, Meta(ge=0, le=2**63 - 1)]]
+# What a message has for each block is packed end to end, so that no side makes an object for each.
+Blocks = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_BATCH_BLOCKS * ID_BYTES)]
+Positions = Annotated[bytes, Meta(max_length=MAX_BATCH_BLOCKS * 2)]  # array("H")
+Stamps = bytes  # array("Q")
 Address = Annotated[str, Meta(max_length=300)]
 Age = Annotated[float, Meta(ge=0, le=1e12)]  # seconds; no two machines' clocks are compared
 
@@ -144,7 +145,7 @@ class Walk(Tagged, tag=12):
 
     id: int
     map_version: int
-    blocks: Annotated[list[Id], Meta(min_length=1, max_length=MAX_WALK_BLOCKS)]
+    blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_WALK_BLOCKS * ID_BYTES)]
 
 
 class Reach(Tagged, tag=13):
@@ -236,7 +237,7 @@ class Identities(Tagged, tag=20):
 class Answer(Tagged, tag=10):
     id: int
     codes: bytes = b""
-    stamps: Stamps = []
+    stamps: Stamps = b""
     final: bool = False  # of a claim: asking again would not change a RIVAL_WRITE
 
 
