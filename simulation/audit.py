@@ -115,21 +115,19 @@ class Audit:
         self._history.counts["misses judged"] += 1
 
     def _check_whole_prefix(self, match):
-        """A match finds all that an earlier offload made part of a stored prefix."""
-        done, first = match.first.completion, match.basis or match
-        start = len(match.chain) - len(match.keys)
-        if not (self._calm(match) and self._calm(first) and done.end.placed):
+        """A match finds all that an earlier offload made part of a stored prefix, also
+        if it continues a match that found less."""
+        done, start = match.first.completion, len(match.chain) - len(match.keys)
+        if not (self._calm(match) and done.end.placed):
             return
-        if match.basis and not (match.basis.ok and match.basis.first.completion.end.placed):
-            return
-        self._history.counts["matches judged"] += 1
+        self._history.counts["continued matches judged" if start else "matches judged"] += 1
         missed = start + done.leading_hits
         for write in self._writes[match.chain[missed]]:
             offload = write.operation
             length, known_s = _stored_prefix(offload)
             if (
                 length > missed
-                and known_s < first.began_s
+                and known_s < match.began_s
                 and _generation(offload) == done.generation
             ):
                 if not any(self._may_stop(match, block) for block in match.chain[: missed + 1]):

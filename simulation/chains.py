@@ -43,6 +43,7 @@ class Conversations(Traffic):
         self.rivals = []  # of other replicas, which may be asked for the same chain at once
         self._chains = chains
         self._labels = count() if self._clock.draw("labels", (False, True)) else repeat(None)
+        self._split_share = self._clock.draw("split_share", (0, 0.2, 0.8))
 
     def call(self):
         chain = self._chains.draw()
@@ -50,49 +51,58 @@ class Conversations(Traffic):
             own = chain + self._chains.fresh(0, 2) * (source is not self)
             answer = self._chains.fresh(1, 12) if self._clock.chance(0.3) else ()
             self._chains.asked.append(own + answer)
-            split = self._rng.randint(1, len(own)) if self._clock.chance(0.2) else None
-            source.serve(own, answer, split)
+            source.serve(own, answer)
 
-    def serve(self, chain, answer=(), split=None):
-        """`answer` is offloaded after the chain. With `split` the chain is matched in two parts."""
-        label = next(self._labels)
+    def serve(self, chain, answer):
+        """The chain may come in parts. A later one is matched after those before it, or placed
+        without a match, as the answer always is."""
+        rng, label = self._rng, next(self._labels)
+        cuts = rng.randint(1, 3) if self._clock.chance(self._split_share) else 0
+        first, *ends = sorted({len(chain), *(rng.randint(1, len(chain)) for _ in range(cuts))})
+        parts = {end: self._clock.chance(0.7) for end in ends}
+        if answer:
+            parts[len(chain + answer)] = False
         op_id = None if self._clock.chance(self._without_id) else next(self._replica.ids)
-        match = self.new(Kind.MATCH, op_id, chain[:split], label=label)
-        match.chain = chain[:split]
-        self.spread(
-            match, _Request(self, chain, answer, label).matched, slips=("skip", "cancel", "late")
-        )
+        match = self.new(Kind.MATCH, op_id, chain[:first], label=label)
+        match.chain = match.keys
+        request = _Request(self, chain + answer, parts, rng.choice((0, 0, 0.02, 0.1)), label)
+        self.spread(match, request.matched, slips=("skip", "cancel", "late"))
 
 
 class _Request:
     """The calls that follow a match. The first rank to come to one makes it an operation."""
 
-    def __init__(self, source, chain, answer, label):
+    def __init__(self, source, chain, parts, pause_s, label):
         self._label = label
         self._source = source
         self._chain = chain
-        self._answer = answer  # blocks that are computed later, and placed by `extend`
+        self._parts = parts  # by where each later part ends: whether it is matched
+        self._pause_s = pause_s  # before such a part, in which racing writers get ahead
         self._operations = {}
 
     def matched(self, call):
         done, basis = call.completion, call.operation
-        chain, hits = basis.chain, done.leading_hits
+        start, hits, end = len(basis.chain), done.leading_hits, done.end
         if hits:
             self._follow(call, Kind.RELOAD, done.keys[:hits])
         if hits < len(done.keys):
-            basis = self._follow(call, Kind.OFFLOAD, done.keys[hits:], chain, basis)
-        if rest := self._chain[len(chain) :]:
-            self._follow(call, Kind.MATCH, rest, self._chain, call.operation, after=done)
-        elif self._answer:
-            keys = done.extend(self._answer)
-            self._follow(call, Kind.OFFLOAD, keys, chain + self._answer, basis)
+            basis = self._follow(call, Kind.OFFLOAD, done.keys[hits:], start, basis)
+        for stop, is_matched in self._parts.items():
+            if stop <= start:
+                continue
+            hashes = self._chain[start:stop]
+            if is_matched:
+                self._follow(call, Kind.MATCH, hashes, stop, basis, self._pause_s, after=end)
+                return
+            keys, end = end.grow(hashes)
+            basis, start = self._follow(call, Kind.OFFLOAD, keys, stop, basis, self._pause_s), stop
 
-    def _follow(self, call, kind, keys, chain=(), basis=None, after=None):
+    def _follow(self, call, kind, keys, length=0, basis=None, pause_s=0, after=None):
         if (kind, keys) not in self._operations:
             operation = self._source.new(kind, None, keys, kind is Kind.OFFLOAD, self._label)
-            operation.chain, operation.basis = chain, basis
+            operation.chain, operation.basis = self._chain[:length], basis
             self._operations[kind, keys] = operation
-        operation = self._operations[kind, keys]
+        operation, slips = self._operations[kind, keys], ("skip", "refuse", "cancel")
         then = self.matched if kind is Kind.MATCH else None
-        self._source.assign(call.rank, operation, ("skip", "refuse", "cancel"), then, after)
+        self._source.assign(call.rank, operation, slips, then, after, pause_s)
         return operation

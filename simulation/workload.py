@@ -65,11 +65,11 @@ class Traffic:
         for rank in self._replica.ranks:
             self.assign(rank, operation, slips or self._slips, then)
 
-    def assign(self, rank, operation, slips, then=None, after=None):
+    def assign(self, rank, operation, slips, then=None, after=None, pause_s=0):
         """Have the rank make the call in its own time, or slip. `then` is given the ended call."""
         slip = self._rng.choice(slips) if self._clock.chance(self._mischief) else ""
         skew_s = LATE_S if slip == "late" else self._skew_s
-        when_s = self._clock.now + self._rng.random() * skew_s
+        when_s = self._clock.now + pause_s + self._rng.random() * skew_s
         rank.soon(when_s, self._make, rank, operation, slip, then, after)
         if slip == "other keys":
             self._stray(rank, operation, when_s)
