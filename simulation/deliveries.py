@@ -1,6 +1,7 @@
 """What the nodes were sent, as seen on their links: which write became complete where, and when
 its verdict followed. A miss is excused only by what happened to that block on that node."""
 
+from array import array
 from collections import defaultdict
 from dataclasses import dataclass, field
 from math import inf
@@ -8,6 +9,7 @@ from math import inf
 from msgspec import msgpack
 
 from kvpact import codes
+from kvpact.identity import ID_BYTES
 from kvpact.wire.store_messages import PURPOSE, Answer, Put, Settle
 
 PUT_TAG, SETTLE_TAG, ANSWER_TAG = (kind.__struct_config__.tag for kind in (Put, Settle, Answer))
@@ -75,7 +77,7 @@ class Deliveries:
             self._unanswered[link, put.id] = put
             delivery = self._delivery(link.process, put.offload.tag)
             delivery.began_s = min(delivery.began_s, self._clock.now)
-            for position in put.positions:
+            for position in _positions(put):
                 delivery.shards[position].add(put.part.rank)
         elif frame.tag == SETTLE_TAG:
             tag = msgpack.decode(frame.message, type=Settle).tag
@@ -88,7 +90,8 @@ class Deliveries:
         for (link, _), put in self._unanswered.items():
             if link.process is node and not link.closed:
                 shards = self._delivery(node, put.offload.tag).shards
-                self._add(node, put, [len(shards[p]) == put.offload.ranks for p in put.positions])
+                ranks = put.offload.ranks
+                self._add(node, put, [len(shards[at]) == ranks for at in _positions(put)])
 
     def of(self, write):
         return self._by_write[write]
@@ -117,9 +120,14 @@ class Deliveries:
 
     def _add(self, node, put, complete):
         delivery = self._delivery(node, put.offload.tag)
-        for position, block, is_complete in zip(put.positions, put.blocks, complete, strict=True):
-            if is_complete:
+        for index, position in enumerate(_positions(put)):
+            if complete[index]:
+                block = put.blocks[index * ID_BYTES : (index + 1) * ID_BYTES]
                 whole = Whole(delivery, position, block, self._clock.now)
                 self._wholes[block[PLACE_BYTES:]].append(whole)
                 for operation in delivery.shipment.operations:
                     self._by_write[operation, position].append(whole)
+
+
+def _positions(put):
+    return array("H", put.positions)
