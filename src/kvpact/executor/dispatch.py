@@ -6,7 +6,7 @@ offload through its claim. `Nodes` queues, sends and times out the batches.
 
 from array import array
 from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from itertools import compress
 
@@ -28,6 +28,7 @@ from kvpact.backends.base import (
 from kvpact.executor.holds import Holds
 from kvpact.executor.nodes import Nodes, NodeTrouble
 from kvpact.executor.offload_order import OffloadOrder
+from kvpact.executor.stalls import STILL_S, grace_s
 from kvpact.health.tracker import Healed, Trouble, View, admits
 from kvpact.stores.opener import open_backend
 from kvpact.wire.links import Network
@@ -40,9 +41,7 @@ from kvpact.wire.store_messages import (
 )
 
 RIVAL_PATIENCE_S = 1.5  # from an offload's start; one rival after another could hold it for ever
-CANCEL_GRACE_S = 0.5  # for a batch that is half-way through a link
 STALLED_S = 0.05
-STALLED_OFFLOAD_S = 0.2  # a node tells of slices that are still arriving only ten times a second
 REVIEW_S = 0.25  # between looks at all open offloads
 OFFER_BYTES = 1 << 20  # more than this takes longer to send than a claim does to answer
 WINS_BEFORE_OFFERS = 32  # so at most one offload in 33 sends slices that are not wanted
@@ -120,10 +119,6 @@ class Dispatcher:
             self._review_s = now + REVIEW_S
             for node, tasks in self._holds.due(now).items():
                 self._nodes.hold(node, tasks, partial(self._holds.answered, node, tasks, now))
-            for task in self._order.stuck(now):
-                if task.batches:
-                    task.codes[:] = codes.whole(codes.RIVAL_WRITE) * len(task.codes)
-                    self.cancel(task)
 
     # A task's life.
 
@@ -148,20 +143,32 @@ class Dispatcher:
         if self.backend.owners:
             task.nodes = self._group(task, shares={})
 
-    def cancel(self, task: Task) -> None:
+    def cancel(self, task: Task, age_s: float = 0.0) -> None:
         """Hasten `on_done`. The blocks that have no answer yet fail, and no node is blamed."""
         task.cancelled = True
         task.unclaimed.clear()
         for batch in list(task.batches):
-            if self._nodes.withdraw(batch, CANCEL_GRACE_S):
+            if not batch.node:  # it has been waiting for an earlier offload of one of its keys
+                task.codes[:] = codes.whole(codes.RIVAL_WRITE) * len(task.codes)
+            if self._nodes.withdraw(batch, grace_s(age_s)):
                 self.lost(batch)
 
     def stalled(self, task: Task) -> bool:
         """Whether all that is left of the task waits on nodes that have lately sent nothing."""
         in_use = self._nodes.in_use
-        since_s = self._loop.now - (STALLED_OFFLOAD_S if task.offload else STALLED_S)
+        since_s = self._loop.now - (STILL_S if task.offload else STALLED_S)
         states = [in_use.get(batch.node) for batch in task.batches if batch not in task.unclaimed]
         return bool(states) and all(s and s.waiting and s.heard_s < since_s for s in states)
+
+    def standing_still(self, tasks: Iterable[Task]) -> list[Task]:
+        """Those whose lanes have all stopped moving, or that wait for an offload which has."""
+        still = [task for task in tasks if self._is_still(task)]
+        return still + self._order.held_up(self._is_still)
+
+    def _is_still(self, task: Task) -> bool:
+        sent = [batch for batch in task.batches if batch.node and batch not in task.unclaimed]
+        since_s = self._loop.now - STILL_S
+        return bool(sent) and all(self._nodes.moved_s(batch) < since_s for batch in sent)
 
     def settle(self, task: Task, verdict: bytes) -> None:
         """Give an offload's verdict to its nodes, now or once they can be reached."""

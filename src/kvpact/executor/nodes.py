@@ -128,6 +128,12 @@ class Nodes:
             queue.pop(batch, None)
         return True
 
+    def moved_s(self, batch: Batch) -> float:
+        """When the batch, or those ahead of it, last got any further."""
+        state = self.in_use[batch.node]
+        lane = state.writes if batch.step is PUT or batch.step is OFFER else state.reads
+        return lane.moved_s if lane.flying else batch.queued_s
+
     def settle(self, node: str, task: Task, verdict: bytes) -> None:
         """The verdict is sent again on each new link, until the node acknowledges it.
 

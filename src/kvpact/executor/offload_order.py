@@ -16,9 +16,6 @@ from msgspec import Struct, field
 
 from kvpact.backends.base import Task
 
-# Ranks that submit two such offloads in opposite orders would wait for each other for ever.
-VERDICT_PATIENCE_S = 5.0
-
 
 class _Turn(Struct, eq=False):
     task: Task
@@ -26,7 +23,7 @@ class _Turn(Struct, eq=False):
     earlier: int = 0  # turns that share a block with it and have not left
     later: "list[_Turn]" = field(default_factory=list)  # those that count it in their `earlier`
     decided: bool = False  # it leaves once it is decided and nothing is earlier
-    idle_s: float | None = None  # since when it has held others up with nothing left to send
+    idle: bool = False  # at the last look it held others up with nothing left to send
 
 
 class OffloadOrder:
@@ -57,21 +54,16 @@ class OffloadOrder:
                 if len(self._free) == 1:  # or else a caller further up is at work on them
                     self._advance()
 
-    def stuck(self, now: float) -> list[Task]:
-        """The offloads that have waited too long for a verdict that depends on other ranks."""
-        stuck = []
+    def held_up(self, is_still: Callable[[Task], bool]) -> list[Task]:
+        """The offloads that wait for one that does not move, or whose verdict has not come since
+        the last call. Ranks that submit two in opposite orders would wait so for ever."""
+        unvisited = []
         for turn in self._followed:
-            if turn.earlier or turn.task.batches:
-                continue
-            if turn.idle_s is None:
-                turn.idle_s = now
-            elif now - turn.idle_s > VERDICT_PATIENCE_S:
-                stuck += self._waiting_for(turn)
-        return stuck
-
-    def _waiting_for(self, turn: _Turn) -> list[Task]:
+            if not turn.earlier:
+                if turn.idle or is_still(turn.task):
+                    unvisited += turn.later
+                turn.idle = not turn.task.batches
         found: dict[_Turn, None] = {}
-        unvisited = list(turn.later)
         while unvisited:
             if (later := unvisited.pop()) not in found:
                 found[later] = None

@@ -23,6 +23,7 @@ from kvpact.executor.gate import Gate, GateNews
 from kvpact.executor.layout import Layout
 from kvpact.executor.offload_line import OffloadLine
 from kvpact.executor.placing import MatchResult, decode_match_result
+from kvpact.executor.stalls import Stalls
 from kvpact.executor.tasks import StoreView, Tasks, checksums
 from kvpact.executor.walk import Prompts, Walk
 from kvpact.ipc.records import (
@@ -50,6 +51,7 @@ class _Operation(Struct, gc=False):
     call: Submit | CopyStep
     digest: bytes  # of all that the ranks' calls must have in common
     epoch: int
+    taken_s: float
     id: Operation = _UNPAIRED
     begun: bool = False  # its I/O, which for a read may begin before it has its id
     vote: Vote | None = None  # that waits for the id
@@ -89,6 +91,7 @@ class Operations:
         self._store = StoreView(dispatcher)
         self._tasks = Tasks(config, dispatcher, generation_name)
         self._line = OffloadLine(self._enter_gate)
+        self._stalls = Stalls(config.peer_timeout_s)
         self._copier = Copier(new_buffer, self._take_copy)
         self._copy_handles = itertools.count(-1, -1)
         self._prompts: Prompts = OrderedDict()
@@ -103,7 +106,8 @@ class Operations:
     def take(self, handle: int, submit: Submit) -> None:
         keys = submit.pairing or keys_digest(submit.lengths, submit.keys, submit.runs)
         call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after)
-        self.open[handle] = _Operation(submit, xxh3_128_digest(_encode(call)), self._member.epoch)
+        digest = xxh3_128_digest(_encode(call))
+        self.open[handle] = _Operation(submit, digest, self._member.epoch, self._loop.now)
         self.taken_bytes += len(submit.slots) // 4 * self._pool.slice_bytes
         if submit.kind == OFFLOAD:
             self._line.join(handle, has_id=submit.op_id is not None, placed=bool(submit.runs))
@@ -189,7 +193,7 @@ class Operations:
         if walk := self._walks.pop(verdict.handle, None):
             walk.over = True
         if operation.task and operation.moving:
-            self._dispatcher.cancel(operation.task)
+            self._dispatcher.cancel(operation.task, self._loop.now - operation.taken_s)
         else:
             self._finish(operation, verdict)
 
@@ -231,11 +235,25 @@ class Operations:
         for walk in list(self._walks.values()):
             walk.tick(now)
         self.gate.tick(now, starved)
+        if self._stalls.due(now):
+            self._end_stalls(now)
+
+    def _end_stalls(self, now: float) -> None:
+        operations = self.open
+        still = [handle for handle, operation in operations.items() if not operation.begun]
+        tasks = (op.task for op in operations.values() if op.task and op.moving and not op.verdict)
+        still += [task.handle for task in self._dispatcher.standing_still(tasks)]
+        for handle in self._stalls.review(still, now):
+            operation = operations.get(handle)
+            if operation and operation.task and operation.moving:
+                self._dispatcher.cancel(operation.task, now - operation.taken_s)
+            elif operation and not operation.begun:
+                self._member.cancel(handle, codes.PEER_LATE)
 
     def _take_copy(self, step: CopyStep) -> None:
         handle = next(self._copy_handles)
         digest = xxh3_128_digest(_encode((step.kind, step.generation, step.places, step.names)))
-        self.open[handle] = _Operation(step, digest, self._member.epoch)
+        self.open[handle] = _Operation(step, digest, self._member.epoch, self._loop.now)
         self._member.open(handle, (COPY_SERIES, step.op_id), self._loop.now)
 
     def _walk(self, handle: int, submit: Submit) -> None:

@@ -11,10 +11,12 @@ It may therefore also ask ahead, about heads that it only expects.
 from collections import OrderedDict
 from collections.abc import Callable
 from functools import partial
+from math import inf
 from typing import NamedTuple
 
 from kvpact.chains import Tail, homes
 from kvpact.executor.placing import Answers, MatchResult, Store, Stretch, stripes
+from kvpact.health.patience import LONGEST_TIMEOUT_S
 from kvpact.wire.store_messages import MAX_WALK_BLOCKS, Reach
 
 SPARE_PATIENCE_S = 0.05  # for the answer about a copy of blocks that have been found already
@@ -58,6 +60,7 @@ class Walk:
         self._striped = 0  # the length of prefix that the stripes were asked about
         self._unanswered: dict[Stretch, bool] = {}  # and whether it is a stripe
         self._asking = 0  # above 0 while questions are being put, since some are answered at once
+        self._began_s = inf  # its first tick
         self._spare_s: float | None = None  # since when only copies are waited for
 
     def start(self) -> None:
@@ -74,8 +77,12 @@ class Walk:
         self._advance()
 
     def tick(self, now: float) -> None:
-        """A hot prefix has other copies, so it need not wait for a node that has gone quiet."""
-        if not all(stripe or self._is_spare(s) for s, stripe in self._unanswered.items()):
+        """A walk may meet one silent node after another, and waits for them all only as long as
+        for one. A hot prefix has other copies, so it hardly waits at all."""
+        self._began_s = min(self._began_s, now)
+        if now - self._began_s >= LONGEST_TIMEOUT_S:
+            self._finish()
+        elif not all(stripe or self._is_spare(s) for s, stripe in self._unanswered.items()):
             self._spare_s = None
         elif self._spare_s is None:
             self._spare_s = now
@@ -131,9 +138,12 @@ class Walk:
             self._ask_stripes(viral)
             self._asking -= 1
         if not self._unanswered:
-            self.over = True
-            self._remember_prompt()
-            self._done(self._answers.conclude())
+            self._finish()
+
+    def _finish(self) -> None:
+        self.over = True
+        self._remember_prompt()
+        self._done(self._answers.conclude())
 
     def _remember_prompt(self) -> None:
         first, shared = self._hashes[0], self._answers.longest(lambda reach: reach.shared)

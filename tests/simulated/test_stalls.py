@@ -1,0 +1,54 @@
+"""Waits that come one after another end within the promised 2 s. The world's checks time them."""
+
+from collections import OrderedDict
+from types import SimpleNamespace
+
+import pytest
+
+from kvpact import Kind
+from kvpact.executor.stalls import REVIEW_S, Stalls
+from kvpact.executor.walk import Walk
+from kvpact.wire.store_messages import Reach
+from simulation.clock import Clock
+from simulation.world import Setup, running
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_ranks_that_offload_one_key_in_opposite_orders_do_not_wait_for_each_other(seed):
+    with running(Clock(seed), Setup(ranks=2)) as world:
+        world.wait_healthy()
+        [replica] = world.replicas
+        with_id = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), (b"key",))
+        without = world.history.new(replica, Kind.OFFLOAD, None, (b"key",))
+        for rank, order in zip(replica.ranks, (1, -1), strict=True):
+            for operation in (with_id, without)[::order]:
+                rank.submit(operation)
+        world.finish(with_id), world.finish(without)
+        assert world.run(replica, Kind.OFFLOAD, (b"key",)).ok
+
+
+def test_a_walk_ends_with_what_it_has_found_however_many_nodes_are_silent():
+    questions, results = [], []
+    store = SimpleNamespace(
+        owners=["a", "b"],
+        usable=lambda place: True,
+        unusable_entries=lambda most: (),
+        walk=lambda place, blocks, done: questions.append(done),
+    )
+    hashes = [b"%d" % n for n in range(9)]
+    walk = Walk(store, OrderedDict(), hashes, hashes, None, 1, results.append)
+    walk.start()
+    walk.tick(0)
+    questions[0](Reach(0, 4, []))
+    walk.tick(1.4)
+    assert not results
+    walk.tick(1.5)
+    assert [(result.plan.hits, result.plan.all_answered) for result in results] == [(4, False)]
+
+
+@pytest.mark.parametrize(("still_of_ten", "ends"), [(10, True), (9, True), (5, False)])
+def test_only_an_operation_that_mostly_stands_still_is_ended(still_of_ten, ends):
+    stalls = Stalls(peer_timeout_s=1.0)
+    reviews = range(1, 18 if ends else 1000)
+    ended = [stalls.review([7] * (n % 10 < still_of_ten), n * REVIEW_S) for n in reviews]
+    assert ([7] in ended) == ends
