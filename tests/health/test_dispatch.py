@@ -270,10 +270,12 @@ def test_offloads_of_placed_keys_do_not_wait_for_each_others_verdicts():
     assert all(task in rank.done_s for task in both)
 
 
-def test_an_offload_does_not_wait_for_ever_for_an_earlier_ones_verdict():
+def test_an_offload_that_waits_for_an_earlier_ones_verdict_stands_still():
     rank = Rank(1)
     first, second = (rank.start(PUT, (0, 1), keys=[b"key"]) for _ in range(2))
-    rank.run(6)
+    rank.run(0.1)
+    assert [rank.dispatcher.standing_still([second]) for _ in range(2)] == [[], [second]]
+    rank.dispatcher.cancel(second)
     assert rank.succeeded(first) and list(second.codes) == [codes.RIVAL_WRITE]
 
 

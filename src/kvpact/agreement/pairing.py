@@ -10,7 +10,7 @@ makes every such call, and a wrong pair could store slices of two writes as one 
   one of those may have skipped the earlier call and not be late for the later one.
 - Once a call has failed without some rank, or counts have differed, these keys are in doubt. Their
   calls then fail at once, which lets a late rank catch up, until the ranks are seen to be level.
-- A call that comes after a long rest has nothing to catch up with, so its counts alone decide.
+- A new call that comes after a long rest has nothing to catch up with, so its counts alone decide.
 
 Doubt never touches calls with other keys or another label.
 """
@@ -68,12 +68,16 @@ class _Doubt:
         self._restarted = restarted
         self._reads = reads
         self._last: dict[int, tuple[int, float]] = {}  # since the last pause: count, and when
+        self._furthest = -1  # the most that any rank had made since the last opening
         self._evidence = 0
         self._met = False  # in a pause that showed these offsets
         self._since_s = 0.0  # of the first such pause
 
-    def note(self, rank: int, repeats: int, now: float) -> None:
-        self._last[rank] = (repeats, now)
+    def note(self, rank: int, offer: Offer, now: float) -> bool:
+        """Whether the rank is the first to make this call."""
+        self._last[rank] = (offer.repeats, now)
+        furthest, self._furthest = self._furthest, max(self._furthest, _since_opening(offer))
+        return self._furthest > furthest
 
     def ends(self, met_s: float, now: float) -> bool:
         """Whether the pause before a call that has come now settles it. `met_s` is when the latest
@@ -112,8 +116,7 @@ class Pairer:
 
     def take(self, rank: int, offer: Offer, now: float) -> None:
         call = (offer.kind, offer.keys)
-        in_doubt = call in self._doubts and self._still_in_doubt(call, rank, offer, now)
-        if in_doubt and not offer.rested:
+        if call in self._doubts and self._fails_in_doubt(call, rank, offer, now):
             handles = [offer.handle if r == rank else None for r in range(self._size)]
             self._fail(handles, codes.PEER_LATE)
             return
@@ -195,18 +198,18 @@ class Pairer:
         )
         for rank, queue in enumerate(line.queues):
             if queue:
-                doubt.note(rank, queue[-1][0].repeats, queue[-1][1])
+                doubt.note(rank, *queue[-1])
         return doubt
 
     def _conclude_held(self, line: _Line, now: float) -> None:
         for entry in list(line.held.values()):
             self.conclude(entry, now)
 
-    def _still_in_doubt(self, call: _Call, rank: int, offer: Offer, now: float) -> bool:
+    def _fails_in_doubt(self, call: _Call, rank: int, offer: Offer, now: float) -> bool:
         doubt = self._doubts[call]
         if not doubt.ends(self.met_s, now):
-            doubt.note(rank, offer.repeats, now)
-            return True
+            is_new = doubt.note(rank, offer, now) or call in self.waiting
+            return not (is_new and offer.rested)
         del self._doubts[call]
         _remember(self._offsets, call, doubt.offsets)
         return False
@@ -222,8 +225,11 @@ class Pairer:
 def _level_since_opening(offers: list[Offer]) -> bool:
     """Whether the counts differ only by calls that a restarted rank has missed. Without a rest, it
     might yet be making one of those."""
-    since_opening = {offer.repeats - offer.before_opening for offer in offers}
-    return len(since_opening) == 1 and all(offer.rested for offer in offers)
+    return len(set(map(_since_opening, offers))) == 1 and all(offer.rested for offer in offers)
+
+
+def _since_opening(offer: Offer) -> int:
+    return offer.repeats - offer.before_opening
 
 
 def _remember(memory: OrderedDict[_Call, _T], call: _Call, value: _T) -> None:
