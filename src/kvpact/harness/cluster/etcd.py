@@ -1,6 +1,7 @@
 """The etcd of a local store whose nodes keep a map."""
 
 import contextlib
+import shutil
 import socket
 import sys
 import tempfile
@@ -12,7 +13,6 @@ from typing import TYPE_CHECKING
 from kvpact.harness.cluster.process import START_TIMEOUT_S, Context, Process, reserve_port
 from kvpact.harness.cluster.relay import Relay
 from kvpact.harness.errors import HarnessError
-from kvpact.membership.local import member_arguments
 from kvpact.membership.location import parse_location
 from kvpact.wire.address import split_address
 
@@ -41,11 +41,14 @@ class LocalEtcd:
         if not here:
             return
         folder = folder or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kvpact-")))
-        arguments = member_arguments(addresses, peers, folder)
+        if shutil.which("etcd") is None:
+            raise ValueError("etcd is not on PATH; on Debian or Ubuntu: apt install etcd-server")
         for index in here:
             _require_free(addresses[index])
-            command = [sys.executable, "-m", "kvpact.membership.local", *arguments[index]]
-            self.members[index] = Process(f"etcd member {index}", command, context)
+            command = _command(index, addresses[index], peers, folder)
+            member = self.members[index] = Process(f"etcd member {index}", command, context)
+            # etcd reads ETCD_* variables as flags, and those are meant for some other cluster.
+            member.env = {k: v for k, v in member.env.items() if not k.startswith("ETCD_")}
 
     def url_behind_relay(self, group: str, index: int) -> str:
         """The same store, by a path of this node's or replica's own that can be cut."""
@@ -70,6 +73,23 @@ class LocalEtcd:
                 return self.admin().wait_even(nodes, timeout_s=0)
             time.sleep(POLL_GAP_S)
         raise HarnessError(f"the store did not form in etcd:\n{self._context.log_tail()}")
+
+
+def _command(index: int, address: str, peers: Sequence[str], folder: Path) -> list[str]:
+    cluster = ",".join(f"m{number}=http://{peer}" for number, peer in enumerate(peers))
+    return [
+        *(sys.executable, "-m", "kvpact.harness.cluster.server", "etcd"),
+        f"--name=m{index}",
+        f"--data-dir={folder / f'etcd-{index}'}",
+        f"--listen-client-urls=http://{address}",
+        f"--advertise-client-urls=http://{address}",
+        f"--listen-peer-urls=http://{peers[index]}",
+        f"--initial-advertise-peer-urls=http://{peers[index]}",
+        f"--initial-cluster={cluster}",
+        "--pre-vote",
+        "--logger=zap",
+        "--log-level=error",
+    ]
 
 
 def _require_free(address: str) -> None:

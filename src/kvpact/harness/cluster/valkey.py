@@ -45,7 +45,7 @@ class Servers:
                 "cluster-require-full-coverage": "no",
             }
         words = [word for name, value in settings.items() for word in (f"--{name}", str(value))]
-        return [sys.executable, "-m", "kvpact.harness.cluster.valkey_server", self._binary, *words]
+        return [sys.executable, "-m", "kvpact.harness.cluster.server", self._binary, *words]
 
     def _cluster_state(self, own: int) -> str:
         count, lines = len(self._addresses), []

@@ -1,4 +1,4 @@
-"""Run with a server's command line, it becomes the server, and ends with its parent."""
+"""Run with the command line of etcd or Valkey, it becomes that server, and ends with its parent."""
 
 import ctypes
 import os
@@ -9,4 +9,5 @@ PR_SET_PDEATHSIG = 1
 
 if __name__ == "__main__":
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    print(f"starting {sys.argv[1]}", flush=True)  # fails if the parent has already ended
     os.execvp(sys.argv[1], sys.argv[1:])
