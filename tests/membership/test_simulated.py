@@ -52,6 +52,27 @@ def test_a_store_of_the_first_release_keeps_its_blocks_when_its_nodes_restart_sl
     assert world.snapshot().map.era and world.everywhere(world.read)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_a_read_from_before_a_restore_is_not_believed(seed):
+    """A node joins after the backup, and its reads go on showing the etcd that was lost."""
+    world = World(seed)
+    try:
+        world.clock.run(3)
+        world.traffic(40, writes=True)
+        backup = world.etcd.backup()
+        world.join()
+        world.clock.run(15)
+        newcomer = world.nodes[-1]
+        assert newcomer.address in world.snapshot().map.nodes
+        newcomer.stale, newcomer.stale_until_s = world.etcd.backup(), 25
+        world.restore(backup, 0)
+        world.clock.run(60)
+        assert world.everywhere(world.write)
+    finally:
+        for node in world.nodes:
+            node.end()
+
+
 def around(owner, name, wrapper):
     """`wrapper` is given the real function, and then its arguments."""
     real = getattr(owner, name)
@@ -74,6 +95,10 @@ def lease_counted_from_the_reply():
 
 def lease_rests_on_a_plain_read():
     return patch.object(Etcd, "_current_revision", lambda me: me._transact({}).header)
+
+
+def any_read_is_believed():
+    return patch.object(Etcd, "_is_current", lambda *_: True)
 
 
 def etcds_lease_is_trusted():
@@ -163,6 +188,7 @@ def slow(*case):
         (lease_never_checked, storm, "one owner"),
         slow(lease_counted_from_the_reply, storm, "one owner"),
         slow(lease_rests_on_a_plain_read, storm, "one owner"),
+        slow(any_read_is_believed, storm, "one owner"),
         (etcds_lease_is_trusted, storm, "one owner"),
         slow(eviction_ignores_a_revival, storm, "one owner"),
         (handover_does_not_wait, storm, "one owner"),

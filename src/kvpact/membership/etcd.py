@@ -3,7 +3,7 @@
 Before 3.4.42, 3.5.28 and 3.6.9, a read that etcd calls linearizable can be stale after a member
 was paused (etcd-io/etcd#20418). A transaction that may write goes through the Raft log instead,
 and is right on every version. So a snapshot starts with one that deletes a key which never exists.
-That changes nothing and tells the true revision, and a read is believed only if it has caught up.
+That changes nothing and tells the true revision, and a read is believed only if it agrees.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -48,7 +48,7 @@ class Etcd:
             last, bulk = None, {}
         if not (last and last[:2] == (current, node)):
             header, snapshot, bulk = self._read(node, bulk)
-            if header.cluster_id != current.cluster_id or header.revision < current.revision:
+            if not self._is_current(header, current):
                 raise EtcdError("etcd answered with old keys")
             last = header, node, snapshot
         self._last, self._bulk, self._heard_s = last, bulk, self._clock()
@@ -87,6 +87,13 @@ class Etcd:
     def _current_revision(self) -> Header:
         nothing = {"request_delete_range": {"key": self._key(NEVER)}}
         return self._transact({"success": [nothing]}).header
+
+    def _is_current(self, read: Header, before: Header) -> bool:
+        """A read that is ahead of the log may follow a new write, or come from a member that a
+        restore left behind. Only the log can tell which."""
+        after = self._current_revision() if read.revision > before.revision else before
+        same_etcd = before.cluster_id == read.cluster_id == after.cluster_id
+        return same_etcd and before.revision <= read.revision <= after.revision
 
     def _read(self, node: str | None, bulk: Entries) -> tuple[Header, Snapshot, Entries]:
         small = [self._get(key, limit) for key, limit in registry.small_keys(node)]
