@@ -178,7 +178,7 @@ def nuisance(world):
 def _require_fair_shares(world):
     snapshot = world.snapshot()
     wanted = sorted({node.address for node in world.living()} - snapshot.unwanted)
-    if not is_even(snapshot.map, snapshot.capacities(wanted)):
+    if not (snapshot.map and is_even(snapshot.map, snapshot.capacities(wanted))):
         raise Violation("recovery", "the living nodes have no fair shares")
 
 
