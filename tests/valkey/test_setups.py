@@ -153,24 +153,27 @@ def test_losing_the_library_costs_the_blocks_and_no_more(cluster, start):
     write(replica, "after")
 
 
-def test_a_slot_that_migrates_is_refused_meanwhile_and_followed_after(cluster, start):
+def test_a_slot_that_migrates_misses_meanwhile_and_is_followed_after(cluster, start):
     store = start(2)
     replica = cluster.replica(store=store.url)
     write(replica, "before")
     source, target, slot = place(store)
     target.ask("CLUSTER", "SETSLOT", slot, "IMPORTING", name(source))
     source.ask("CLUSTER", "SETSLOT", slot, "MIGRATING", name(target))
-    assert "migrating" in refusal(cluster, store.url)
+    assert not read(replica, "before")
+    assert replica.run("offload", [b"a"], [0]).ok == (False,)
     source.ask("MIGRATE", target.host, target.port, store.held()[0][1], 0, 5000)
     assert not read(replica, "before")
     for server in (target, source):
         server.ask("CLUSTER", "SETSLOT", slot, "NODE", name(target))
-    assert settled_read(replica) == "absent"
+    assert settled_read(replica) is None
+    assert replica.holds(1, "before")
     write(replica, "after")
-    assert place(store)[0] is target
+    assert {server.address for server, _ in store.held()} == {target.address}
 
 
-def test_an_atomic_migration_stops_its_source_until_it_has_succeeded(cluster, start):
+@pytest.mark.parametrize("cancelled", [False, True])
+def test_an_atomic_migration_stops_its_slot_and_if_it_fails_its_source(cluster, start, cancelled):
     store = start(2)
     replica = cluster.replica(store=store.url)
     write(replica, "before")
@@ -179,7 +182,11 @@ def test_an_atomic_migration_stops_its_source_until_it_has_succeeded(cluster, st
     target.pause()
     source.ask(*order)
     assert not read(replica, "before")
-    assert "let the migration finish" in refusal(cluster, f"valkey://{source.address}")
+    if cancelled:
+        source.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
+        assert not read(replica, "before")
+        assert "restart it" in refusal(cluster, f"valkey://{source.address}")
+        return
     target.resume()
     eventually(lambda: b"success" in source.ask("CLUSTER", "GETSLOTMIGRATIONS")[0])
     write(replica, "after")

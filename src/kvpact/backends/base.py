@@ -142,8 +142,8 @@ class Listener(Protocol):
     def finished(self, batch: Batch, block_codes: bytes, stamps: Sequence[int]) -> None:
         """One code for each position, and for CLAIM, OFFER and GET one stamp."""
 
-    def reached(self, batch: Batch, reach: Reach) -> None:
-        """The end of a WALK."""
+    def reached(self, batch: Batch, reach: Reach | None) -> None:
+        """The end of a WALK. None if the node cannot say."""
 
     def nodes_changed(self) -> None: ...
 

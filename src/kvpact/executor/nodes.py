@@ -45,7 +45,7 @@ class Owner(Protocol):
 
     def finished(self, batch: Batch, block_codes: bytes, stamps: Sequence[int]) -> None: ...
 
-    def reached(self, batch: Batch, reach: Reach) -> None: ...
+    def reached(self, batch: Batch, reach: Reach | None) -> None: ...
 
     def lost(self, batch: Batch) -> None:
         """It will get no answer in time, and touches no slot any more."""
@@ -232,7 +232,7 @@ class Nodes:
         self._owner.finished(batch, block_codes, stamps)
         self._feed(state)
 
-    def reached(self, batch: Batch, reach: Reach) -> None:
+    def reached(self, batch: Batch, reach: Reach | None) -> None:
         state, now = self.in_use[batch.node], self._loop.now
         self._watch.heard(state, now)
         state.reads.finished(batch, 0, now)

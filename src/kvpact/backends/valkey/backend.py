@@ -1,27 +1,35 @@
 """One Valkey server or a cluster, behind the backend interface."""
 
 import logging
-import random
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from functools import cache, partial
 
 from kvpact import codes
 from kvpact.backends.base import Batch, Context, Step, Task
-from kvpact.backends.valkey.jobs import JOBS, BatchJob, Check, Walk, WriteSteps, keys_at, own_stamps
-from kvpact.backends.valkey.keys import hash_slot
+from kvpact.backends.valkey.courier import Courier, Verdict
+from kvpact.backends.valkey.jobs import (
+    JOBS,
+    MOVED,
+    BatchJob,
+    Check,
+    Walk,
+    WriteSteps,
+    keys_at,
+    own_stamps,
+)
+from kvpact.backends.valkey.keys import hash_slot, key_slot
 from kvpact.backends.valkey.link import Link, start_thread
 from kvpact.backends.valkey.location import Location
-from kvpact.backends.valkey.server import Server, ServerError, Setup
+from kvpact.backends.valkey.server import ServerError, Setup
 from kvpact.backends.valkey.slices import Slices
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import Visit, Visits
 from kvpact.wire.loop import Loop
 
 SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
-TOPOLOGY_GAP_S = (1.0, 3.0)
+DRAINED_S = 20.0
 
 log = logging.getLogger(__name__)
 
@@ -40,6 +48,8 @@ class ValkeyBackend:
         self._servers: dict[str, _ServerLinks] = {}
         self._slices = cache(Slices)  # by pool and rank
         self._visits = Visits(context.notes)
+        self._served_s: dict[str, float] = {}  # by server, when it last had hash slots
+        self._courier = Courier(location, context.network.loop, self._worth_asking, self._adopt)
 
     def places(self, task: Task) -> Sequence[int]:
         if len(self.nodes) == 1:
@@ -70,13 +80,27 @@ class ValkeyBackend:
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
         for position in task.nodes[node]:
             code = verdict[min(position, len(verdict) - 1)]
-            # A server answers with an error for a hash slot that has left it. The verdict would
-            # then be sent again, and keep the server sick for as long as it is owed.
-            moved = self.owners[hash_slot(task.blocks[position], task.placed)] != node
-            if code != codes.HIT and not moved:
+            if code != codes.HIT:
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
         calls = [(step, keys_at(task, at), own_stamps(task, at)) for step, at in steps.items()]
-        self._servers[node].links[0].add(WriteSteps(calls), done)
+        server, job = self._servers[node], WriteSteps(calls)
+
+        def answered() -> None:
+            late = [
+                Verdict(step, key, key_slot(key), stamp, node)
+                for (step, keys, stamps), answer in zip(calls, job.codes, strict=True)
+                if MOVED in answer
+                for key, stamp, code in zip(keys, stamps, answer, strict=True)
+                if code == MOVED
+            ]
+            if not late:
+                return done()
+            self._courier.redirected(node)
+            self._courier.forward(
+                late, lambda: done() if self._servers.get(node) is server else None
+            )
+
+        server.links[0].add(job, answered)
 
     def hold(self, node: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         calls = []
@@ -85,7 +109,7 @@ class ValkeyBackend:
             calls.append((b"hold", keys_at(task, staged), own_stamps(task, staged)))
         job = WriteSteps(calls)
         self._servers[node].links[0].add(
-            job, lambda: done([codes.ABSENT not in answer for answer in job.codes])
+            job, lambda: done([max(answer, default=0) <= codes.STAGED for answer in job.codes])
         )
 
     def progress(self, node: str, writes: bool) -> int:
@@ -132,6 +156,8 @@ class ValkeyBackend:
     def _finish(self, server: "_ServerLinks", job: BatchJob) -> None:
         batch = job.batch
         del server.jobs[batch]
+        if MOVED in job.codes or (isinstance(job, Walk) and not job.reach):
+            self._courier.redirected(batch.node)
         if isinstance(job, Walk):
             return self.context.listener.reached(batch, job.reach)
         if codes.CHECKSUM in job.codes:
@@ -154,22 +180,32 @@ class ValkeyBackend:
             log.warning("Valkey at %s %s", node, setup.advice)
 
     def _adopt(self, topology: Topology) -> None:
-        if topology.unassigned or (self._topology and topology.ranges == self._topology.ranges):
+        if topology.unassigned:
             return
         if self._topology is None and topology.clustered:
-            start_thread(self._watch_topology)
-        self._topology, self.owners, self.nodes = topology, topology.owners(), topology.servers
-        self._visits.follow(topology)
-        self.context.listener.nodes_changed()
+            start_thread(partial(self._courier.run, topology))
+        moved = self._topology is None or topology.ranges != self._topology.ranges
+        now = time.monotonic()
+        if moved:
+            self._served_s |= dict.fromkeys(self._topology.servers if self._topology else (), now)
+            self._topology, self.owners = topology, topology.owners()
+            self._visits.follow(topology)
+        # A server that has given its last slots away still says where their verdicts are to go.
+        self._served_s = {
+            node: at_s
+            for node, at_s in self._served_s.items()
+            if now - at_s < DRAINED_S and node in self._answering()
+        }
+        nodes = sorted({*topology.servers, *self._served_s})
+        if moved or nodes != self.nodes:
+            self.nodes = nodes
+            self.context.listener.nodes_changed()
 
-    def _watch_topology(self) -> None:
-        """A server that is gone or has moved cannot say so itself."""
-        while True:
-            time.sleep(random.uniform(*TOPOLOGY_GAP_S))
-            answering = [node for node, server in list(self._servers.items()) if server.visit]
-            address = random.choice(answering or [*self.nodes, *self.location.seeds])
-            with suppress(ServerError), Server(self.location, address) as asked:
-                self.context.network.loop.call_from_thread(partial(self._adopt, asked.topology()))
+    def _answering(self) -> list[str]:
+        return [node for node, server in list(self._servers.items()) if server.visit]
+
+    def _worth_asking(self) -> list[str]:
+        return self._answering() or [*self.nodes, *self.location.seeds]
 
 
 class _ServerLinks:

@@ -15,6 +15,11 @@ local VERDICT_LOST_MS = 15000 -- of silence, as for a node
 -- The setup is checked on first use in each call. Most calls only count slices, and need no check.
 local checked = false
 
+local function check_once()
+  if not checked then check_setup() end
+  checked = true
+end
+
 local written_ms = bounded_table(4096) -- when each generation was last written, for `kvpact retire`
 
 -- How many milliseconds ago generation `arguments[2]` was last written, or -1.
@@ -29,21 +34,18 @@ local function awaited(in_doubt)
 end
 
 -- The published write's stamp, and the stamps and times of the writes in doubt, oldest first.
-local function parse_state(state)
-  if not state or sub(state, 1, STAMP) ~= era then return NO_STAMP, '' end
+local function parse_state(block, state)
+  if not find(eras_of(block), sub(state or NO_STAMP, 1, STAMP), 1, true) then return NO_STAMP, '' end
   return sub(state, STAMP + 1, 2 * STAMP), sub(state, 2 * STAMP + 1)
 end
 
-local function load(block)
-  if not checked then
-    check_setup()
-    checked = true
-  end
-  return parse_state(call('HGET', block, 'state'))
+local function read_state(block)
+  check_once()
+  return parse_state(block, call('HGET', block, 'state'))
 end
 
 local function save(block, published, in_doubt)
-  if call('HSET', block, 'state', era .. published .. in_doubt) == 1 then
+  if call('HSET', block, 'state', sub(eras_of(block), 1, STAMP) .. published .. in_doubt) == 1 then
     call('EXPIRE', block, BLOCK_LIFE_S)
   end
 end
@@ -57,6 +59,46 @@ end
 -- Each step takes one block's key, a write's stamp and the call's arguments. It returns a code
 -- (STAGED if none) and perhaps a stamp.
 local steps = {}
+
+function steps.publish(block, stamp)
+  local write = block .. stamp
+  local published, in_doubt = read_state(block)
+  local at = position_in(in_doubt, stamp)
+  if not at then -- published before, replaced, or of another era
+    call('DEL', write)
+  elseif call('HEXISTS', write, 'generation') == 1 then
+    local ways = published ~= NO_STAMP and call('HGET', block, 'ways') -- see walk.lua
+    if ways then call('HSET', write, 'ways', ways) end
+    call('RENAME', write, block)
+    save(block, stamp, sub(in_doubt, at + ENTRY))
+  else -- evicted, but it replaces the earlier writes all the same
+    call('DEL', write, block)
+    if at + ENTRY < #in_doubt then save(block, NO_STAMP, sub(in_doubt, at + ENTRY)) end
+  end
+end
+
+function steps.abort(block, stamp)
+  call('DEL', block .. stamp)
+  if call('GET', block .. '?') == stamp then call('DEL', block .. '?') end
+  local published, in_doubt = read_state(block)
+  local at = position_in(in_doubt, stamp)
+  if at then save(block, published, sub(in_doubt, 1, at - 1) .. sub(in_doubt, at + ENTRY)) end
+end
+
+-- The block's state, after any verdicts that `remit` has left for it.
+local function load(block)
+  local published, in_doubt = read_state(block)
+  if in_doubt == '' or eras_of(block) == era then return published, in_doubt end
+  for at = 1, #in_doubt, ENTRY do
+    local stamp = sub(in_doubt, at, at + STAMP - 1)
+    local verdict = call('GET', block .. stamp .. '!')
+    if verdict then
+      steps[verdict](block, stamp)
+      call('DEL', block .. stamp .. '!')
+    end
+  end
+  return read_state(block)
+end
 
 function steps.get(block)
   local published, in_doubt = load(block)
@@ -113,35 +155,32 @@ function steps.hold(block, stamp)
   if claimed + staged == 0 then return ABSENT end
 end
 
-function steps.publish(block, stamp)
-  local write = block .. stamp
-  local published, in_doubt = load(block)
-  local at = position_in(in_doubt, stamp)
-  if not at then -- published before, replaced, or of another era
-    call('DEL', write)
-  elseif call('HEXISTS', write, 'generation') == 1 then
-    local ways = published ~= NO_STAMP and call('HGET', block, 'ways') -- see walk.lua
-    if ways then call('HSET', write, 'ways', ways) end
-    call('RENAME', write, block)
-    save(block, stamp, sub(in_doubt, at + ENTRY))
-  else -- evicted, but it replaces the earlier writes all the same
-    call('DEL', write, block)
-    if at + ENTRY < #in_doubt then save(block, NO_STAMP, sub(in_doubt, at + ENTRY)) end
+-- A verdict for a slot that has moved, or is moving. The write and its block may be on different
+-- servers for now, so the verdict is left for `load` to find once they are together.
+function steps.remit(block, stamp, arguments)
+  local write, verdict = block .. stamp, arguments[4]
+  check_once()
+  if not is_elsewhere(block) then -- so all its keys are here, though perhaps not yet their bequest
+    local awaits = find(call('HGET', block, 'state') or '', stamp, 2 * STAMP + 1, true)
+    if not awaits then
+      call('DEL', write)
+      return
+    end
   end
-end
-
-function steps.abort(block, stamp)
-  call('DEL', block .. stamp)
-  if call('GET', block .. '?') == stamp then call('DEL', block .. '?') end
-  local published, in_doubt = load(block)
-  local at = position_in(in_doubt, stamp)
-  if at then save(block, published, sub(in_doubt, 1, at - 1) .. sub(in_doubt, at + ENTRY)) end
+  if verdict == 'publish' then call('EXPIRE', write, BLOCK_LIFE_S) end
+  call('SET', write .. '!', verdict, 'EX', BLOCK_LIFE_S)
 end
 
 -- The write failed its checksum.
 function steps.drop(block, stamp)
   local published, in_doubt = load(block)
   if published == stamp then save(block, NO_STAMP, in_doubt) end
+end
+
+-- After a `pcall` on the block's keys has failed, for which only a move is an excuse.
+local function excuse(block, failure)
+  if not is_elsewhere(block) then check_setup(true) end -- gossip leaves no other sign
+  if not is_elsewhere(block) then error(type(failure) == 'table' and failure or {err = failure}) end
 end
 
 -- The arguments are the step's name, the blocks' keys with spaces between, and their writes' stamps
@@ -152,7 +191,12 @@ local function for_each_block(arguments)
   checked = false
   for block in string.gmatch(keys, '%S+') do
     i = i + 1
-    local code, stamp = step(block, sub(stamps, (i - 1) * STAMP + 1, i * STAMP), arguments)
+    local own = sub(stamps, (i - 1) * STAMP + 1, i * STAMP)
+    local done, code, stamp = pcall(step, block, own, arguments)
+    if not done then
+      excuse(block, code)
+      code = MOVED
+    end
     codes[i], found[i] = code or STAGED, stamp or NO_STAMP
   end
   return table.concat(codes) .. table.concat(found)

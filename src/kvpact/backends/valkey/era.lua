@@ -2,8 +2,8 @@
 --
 -- A block's state names the era in which it was written, and state of another era counts as none.
 -- So ending the era empties the server as far as kvpact is concerned, at once and for every reader.
--- It ends at a restart, at a promotion, on being given hash slots, and when an executor reports
--- that another server has answered in this one's place.
+-- It ends at a restart, at a promotion, when hash slots are assigned by hand, and when an executor
+-- reports that another server has answered in this one's place.
 --
 -- The era lives in this library's variables, since Valkey could evict a key. Losing the variables
 -- starts a new era, which is safe.
@@ -16,7 +16,7 @@ local era -- nil once it has ended, until the next call starts another
 local era_began_ms
 local now_ms -- as of the last `read_clock`
 
-local seen_replid, seen_slots -- what the last check found
+local seen_replid -- what the last check found
 local replicating = false -- true from the first sign of a replica until its backlog is gone
 local past_replications = 0 -- the commands that are known to have left no replica behind
 
@@ -31,7 +31,8 @@ local function read_clock()
 end
 
 local function count_calls(used, command)
-  return tonumber(match(used, 'cmdstat_' .. command .. ':calls=(%d+)') or 0)
+  local _, at = find(used, '_' .. command .. ':calls=', 1, true)
+  return at and tonumber(match(used, '^%d+', at + 1)) or 0
 end
 
 -- The backlog outlasts a replica's link, so a primary that is cut off still knows of it. But a
@@ -62,52 +63,32 @@ local function check_replication(info)
   end
 end
 
--- Text that changes whenever the server is given hash slots.
-local function slot_history()
-  local jobs = redis.pcall('CLUSTER', 'GETSLOTMIGRATIONS')
-  -- Before Valkey 9 there is neither the command nor such a migration.
-  if jobs.err and not find(string.lower(jobs.err), 'unknown', 1, true) then error(jobs) end
-  for _, job in ipairs(jobs) do
-    local fields = {}
-    for i = 1, #job, 2 do fields[job[i]] = job[i + 1] end
-    if fields.operation == 'EXPORT' and fields.state ~= 'success' then
-      refuse('it is handing hash slots over, or failed to, so two servers may serve one block; '
-        .. 'let the migration finish, or restart this server if it failed or was cancelled')
-    end
-  end
-  local info = call('CLUSTER', 'INFO')
-  if not find(info, 'cluster_state:ok', 1, true) then
-    error({err = 'ERR the cluster is starting, or is down as this server sees it'})
-  end
-  -- Slots that are added by hand change no epoch, and keys outlive the deletion of their slot.
-  local used = call('INFO', 'commandstats')
-  return match(info, 'cluster_my_epoch:(%d+)')
-    .. ' ' .. (match(used, '|addslots:calls=(%d+)') or '')
-    .. ' ' .. (match(used, '|addslotsrange:calls=(%d+)') or '')
-end
+local follow_slots, forget_slots -- see slots.lua
+local slot_history = ''
 
 -- kvpact 0.1 ran a script, which named the era after the replication id and the slots alone. The
 -- first function call on a server that has run scripts carries that era on, and its blocks with it.
-local inherits = (function(used)
-  return count_calls(used, 'evalsha') > 0 and count_calls(used, 'fcall') == 0
+local inherits, unused = (function(used)
+  local scripts, calls = count_calls(used, 'evalsha'), count_calls(used, 'fcall')
+  return scripts > 0 and calls == 0, scripts + calls == 0
 end)(call('INFO', 'commandstats'))
 
 local function begin_era(clock)
-  local name = seen_replid .. seen_slots
+  local name = seen_replid .. slot_history
   era_began_ms = 0
   if not inherits then
     name, era_began_ms = table.concat({name, clock[1], clock[2]}, ' '), now_ms
   end
-  era, inherits = sub(redis.sha1hex(name), 1, STAMP), false
+  forget_slots(unused and past_replications == 0)
+  era, inherits, unused = sub(redis.sha1hex(name), 1, STAMP), false, false
 end
 
 -- Raises if the server is unsafe. Otherwise `era` and `now_ms` are up to date afterwards.
-local function check_setup()
+local function check_setup(look_anyway)
   local info = call('INFO', 'replication', 'cluster')
   check_replication(info)
-  local slots = find(info, 'cluster_enabled:1', 1, true) and slot_history() or ''
-  if slots ~= seen_slots then era, seen_slots = nil, slots end
   local clock = read_clock()
+  if find(info, 'cluster_enabled:1', 1, true) then follow_slots(look_anyway) end
   if not era then begin_era(clock) end
 end
 

@@ -16,10 +16,11 @@ from kvpact.backends.base import MAX_CLAIM_ATTEMPTS, Batch, Step, Task, salts
 from kvpact.backends.valkey.keys import block_keys, retirement, write_key
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Slices
-from kvpact.backends.valkey.stream import Stream, command
+from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
 from kvpact.wire.store_messages import Reach, first_stamp
 
 PATIENCE_S = 0.2  # for a rival's verdict; less than the executor's timeout
+MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way
 GIVE_UP = 255  # the library's code for a rival that is not worth waiting for
 ANSWER_BYTES = 17  # a code, and a stamp in hex
 
@@ -150,15 +151,23 @@ class Get(BatchJob):
         positions, slots = [self.batch.positions[i] for i in self._open], self._task.slots
         salted = salts(self._task, positions, [self.stamps[i] for i in self._open])
         for i, position, salt in zip(self._open, positions, salted, strict=True):
-            if self.codes[i] != codes.HIT:
-                stream.skip_reply()
-            elif self._slots_lock.acquire(blocking=False):
-                self.codes[i] = self._slices.read(stream, slots[position], self.stamps[i], salt)
-                self._slots_lock.release()
-            else:
-                self.codes[i] = codes.CANCELLED
-                stream.skip_reply()
+            try:
+                self._read_slice(stream, i, slots[position], salt)
+            except RedirectError:
+                self.codes[i] = MOVED
         return self._done_waiting()
+
+    def _read_slice(self, stream: Stream, i: int, slot: int, salt: int) -> None:
+        if self.codes[i] != codes.HIT:
+            stream.skip_reply()
+        elif self._slots_lock.acquire(blocking=False):
+            try:
+                self.codes[i] = self._slices.read(stream, slot, self.stamps[i], salt)
+            finally:
+                self._slots_lock.release()
+        else:
+            self.codes[i] = codes.CANCELLED
+            stream.skip_reply()
 
 
 class Put(BatchJob):
@@ -187,24 +196,26 @@ class Put(BatchJob):
         if not self._sent:
             self.codes[:] = codes.whole(codes.CANCELLED) * len(self.codes)
             return True
-        full = []
+        refused = {}
         if self._sending:
             for i in self._open:
                 line = stream.line()
                 if line.startswith(b"-OOM"):
-                    full.append(i)
+                    refused[i] = codes.STORE_FULL
+                elif line.startswith(REDIRECTS):
+                    refused[i] = MOVED
                 elif not line.startswith(b":"):
                     raise stream.unexpected(line)
             self._patient_until_s = time.monotonic() + PATIENCE_S * self._task.patient
         self._read_answer(stream)
-        for i in full:
-            self.codes[i] = codes.STORE_FULL
+        for i, code in refused.items():
+            self.codes[i] = code
         self._read_retirement(stream)
         return self._done_waiting()
 
 
 class Walk(BatchJob):
-    reach: Reach
+    reach: Reach | None = None  # none if the hash slot is elsewhere
 
     def send(self, stream: Stream) -> None:
         keys = b" ".join(block_keys(self._task.blocks, placed=True))
@@ -213,7 +224,7 @@ class Walk(BatchJob):
 
     def receive(self, stream: Stream) -> bool:
         numbers = [stream.number(b":") for _ in range(stream.number(b"*"))]
-        if numbers:
+        if len(numbers) > 1:
             held, shared, viral, copy, load, capacity_bytes, *forks = numbers
             self.reach = Reach(0, held, forks, shared, viral, bool(copy), load, capacity_bytes)
         return bool(numbers)

@@ -29,6 +29,10 @@ def hash_slot(block: bytes, placed: bool = False) -> int:
     return crc_hqx(hexlify(block), 0) % HASH_SLOTS
 
 
+def key_slot(key: bytes) -> int:
+    return crc_hqx(key[key.index(b"{") + 1 : key.index(b"}")], 0) % HASH_SLOTS
+
+
 def retirement(generation: bytes) -> bytes:
     """The function library whose presence retires a generation. A key could be evicted."""
     return b"kvpact_retired_" + hexlify(generation)

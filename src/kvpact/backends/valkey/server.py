@@ -4,6 +4,7 @@ import os
 import re
 import socket
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -139,11 +140,8 @@ class Server:
         topology = self.topology()
         self.load_library()
         self.call("check")
-        if topology.migrating:
-            raise ServerError(
-                "it is migrating a hash slot; let that finish, or run valkey-cli --cluster fix",
-                final=True,
-            )
+        if topology.clustered:
+            self.carry_bequests(topology, WITNESS_TIMEOUT_S)
         process = about["run_id"]
         return Setup(
             topology, process, self._eviction_advice(), self._ask_witnesses(topology, process)
@@ -160,6 +158,23 @@ class Server:
             except ServerError as error:
                 if "already exists" not in str(error):  # another executor was quicker
                     raise
+
+    def carry_bequests(self, topology: Topology, timeout_s: float = TIMEOUT_S) -> None:
+        """Tell the heirs of the hash slots that have left which blocks count. See `slots.lua`."""
+        asked_s, taken = time.monotonic(), []
+        by_address = defaultdict(list)
+        for number, heir, *terms in self.call("bequests"):
+            if address := topology.addresses.get(heir.decode()):
+                by_address[address].append((number, heir, *terms))
+        for address, bequests in by_address.items():
+            with suppress(ServerError), Server(self._location, address, timeout_s) as other:
+                other.load_library()
+                for number, heir, age_ms, names, slots in bequests:
+                    age_ms += int((time.monotonic() - asked_s) * 1000)
+                    if other.call("inherit", heir, age_ms, names, slots):
+                        taken.append(number)
+        if taken:
+            self.call("bequests", *taken)
 
     def _ask_witnesses(self, topology: Topology, process: str) -> float | None:
         """Tell the next servers of the cluster who answers here, and hear who did before."""

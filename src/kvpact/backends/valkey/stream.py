@@ -12,12 +12,17 @@ from kvpact.wire.address import tune
 READ_BUFFER_BYTES = 64 << 10
 CHUNK_BYTES = 1 << 20  # of what is copied before it is sent, or read to be thrown away
 MAX_LINE_BYTES = 1024
+REDIRECTS = (b"-MOVED ", b"-ASK ")
 
 Buffer = bytes | memoryview
 
 
 def command(*words: bytes) -> bytes:
     return b"*%d\r\n" % len(words) + b"".join([b"$%d\r\n%b\r\n" % (len(w), w) for w in words])
+
+
+class RedirectError(ServerError):
+    """The key's hash slot is elsewhere. The reply has been read in full, so the link can go on."""
 
 
 class Stream:
@@ -104,4 +109,6 @@ class Stream:
 
     @staticmethod
     def unexpected(line: bytes) -> ServerError:
+        if line.startswith(REDIRECTS):
+            return RedirectError("a hash slot has moved")
         return error_from_reply(line.decode(errors="replace").strip("-\r\n"))

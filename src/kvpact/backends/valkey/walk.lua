@@ -62,17 +62,13 @@ local function measure_load()
   capacity_bytes, load_ms = tonumber(match(info, '\nmaxmemory:(%d+)')), now_ms
 end
 
--- `arguments[2]` is the chain's keys. With 'wait' after it, a walk that comes to a block whose
--- verdict is awaited counts for nothing and answers an empty list. Otherwise the answer is held,
--- shared, viral, copy, load and capacity, and then the fork points, as `Reach` describes them.
-function requests.walk(arguments)
-  check_setup()
-  local blocks, forks, held, last_ways = {}, {}, 0, FORK
-  for block in string.gmatch(arguments[2], '%S+') do blocks[#blocks + 1] = block end
+local function walk(blocks, waits)
+  local forks, held, last_ways = {}, 0, FORK
   for _, block in ipairs(blocks) do
     local fields = call('HMGET', block, 'state', 'ways') -- which also counts as a use, for the LRU
-    local published, in_doubt = parse_state(fields[1])
-    if arguments[3] == 'wait' and awaited(in_doubt) then return {} end
+    local published, in_doubt = parse_state(block, fields[1])
+    if in_doubt ~= '' then published, in_doubt = load(block) end
+    if waits and awaited(in_doubt) then return {} end
     if published == NO_STAMP or in_doubt ~= '' then break end
     held, last_ways = held + 1, fields[2] or '0'
     if last_ways == FORK then forks[#forks + 1] = held end
@@ -95,4 +91,19 @@ function requests.walk(arguments)
   end
   measure_load()
   return {held, shared, viral, copy, load_bytes, capacity_bytes, unpack(forks)}
+end
+
+-- `arguments[2]` is the chain's keys. With 'wait' after it, a walk that comes to a block whose
+-- verdict is awaited counts for nothing and answers an empty list. Otherwise the answer is held,
+-- shared, viral, copy, load and capacity, and then the fork points, as `Reach` describes them. It is
+-- a lone 0 if the chain's slot is elsewhere.
+function requests.walk(arguments)
+  check_setup()
+  checked = true
+  local blocks = {}
+  for block in string.gmatch(arguments[2], '%S+') do blocks[#blocks + 1] = block end
+  local done, answer = pcall(walk, blocks, arguments[3] == 'wait')
+  if done then return answer end
+  excuse(blocks[1], answer)
+  return {0}
 end

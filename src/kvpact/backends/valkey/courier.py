@@ -1,0 +1,129 @@
+"""Follows a cluster's hash slots as they move, on a thread that no operation waits for.
+
+Servers cannot tell each other anything of kvpact's. So the courier takes a server's bequests to
+its heirs, and each verdict that came too late for its server to wherever its hash slot has gone.
+"""
+
+import random
+import threading
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+
+from kvpact.backends.valkey.jobs import MOVED
+from kvpact.backends.valkey.library import FUNCTION
+from kvpact.backends.valkey.location import Location
+from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.topology import Topology
+from kvpact.wire.links import EventLoop
+
+TOPOLOGY_GAP_S = (1.0, 3.0)
+ERRAND_GAP_S = 0.05  # a hash slot that is half migrated redirects every request
+FORWARD_LIFE_S = 60.0  # by then the staged write has expired
+HOPS = 2  # in a round: the server that was told, and the one that it names
+
+
+@dataclass
+class Verdict:
+    step: bytes  # publish or abort
+    key: bytes
+    slot: int
+    stamp: int
+    address: str | None  # where to try next; None once it has arrived
+
+
+@dataclass
+class _Parcel:
+    verdicts: list[Verdict]
+    done: Callable[[], None]
+    until_s: float
+
+
+class Courier:
+    def __init__(
+        self,
+        location: Location,
+        loop: EventLoop,
+        servers: Callable[[], Sequence[str]],
+        adopt: Callable[[Topology], None],
+    ) -> None:
+        """`servers` gives those that are worth asking. `adopt` is called on the loop's thread."""
+        self._location, self._call_loop = location, loop.call_from_thread
+        self._servers, self._adopt = servers, adopt
+        self._woken = threading.Event()
+        self._redirecting: deque[str] = deque(maxlen=1)
+        self._parcels: deque[_Parcel] = deque()
+
+    def redirected(self, address: str) -> None:
+        """The server has turned a block away, so it knows more than this executor."""
+        self._redirecting.append(address)
+        self._woken.set()
+
+    def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None:
+        """`done` is called on the loop's thread once all have arrived."""
+        self._parcels.append(_Parcel(verdicts, done, time.monotonic() + FORWARD_LIFE_S))
+        self._woken.set()
+
+    def run(self, known: Topology) -> None:
+        """A server that is gone or has moved cannot say so itself, so this also asks unbidden."""
+        while True:
+            if not self._parcels:
+                self._woken.wait(random.uniform(*TOPOLOGY_GAP_S))
+            self._woken.clear()
+            self._deliver()
+            with suppress(ServerError):
+                told = self._redirecting
+                known = self._follow(told.pop() if told else random.choice(self._servers()), known)
+            time.sleep(ERRAND_GAP_S)
+
+    def _follow(self, address: str, known: Topology) -> Topology:
+        """Bequests go first, so that this executor finds the blocks where it next looks."""
+        with Server(self._location, address) as asked:
+            topology = asked.topology()
+            with suppress(ServerError):
+                asked.carry_bequests(topology)
+        for name, other in topology.addresses.items():
+            if other != address and known.slots.get(name, 0) & ~topology.slots[name]:
+                with suppress(ServerError), Server(self._location, other, 0.5) as giver:
+                    giver.carry_bequests(topology)
+        self._call_loop(partial(self._adopt, topology))
+        return topology
+
+    def _deliver(self) -> None:
+        parcels = [self._parcels.popleft() for _ in range(len(self._parcels))]
+        for _ in range(HOPS):
+            by_address = defaultdict(list)
+            for parcel in parcels:
+                for verdict in parcel.verdicts:
+                    if verdict.address:
+                        by_address[verdict.address].append(verdict)
+            for address, verdicts in by_address.items():
+                with suppress(ServerError), Server(self._location, address) as server:
+                    _remit(server, verdicts)
+        for parcel in parcels:
+            if not any(verdict.address for verdict in parcel.verdicts):
+                self._call_loop(parcel.done)
+            elif time.monotonic() < parcel.until_s:
+                self._parcels.append(parcel)
+
+
+def _remit(server: Server, verdicts: list[Verdict]) -> None:
+    """ASKING lets a server take the verdict for a hash slot that it is still importing."""
+    server.load_library()
+    moved = []
+    for step in {verdict.step for verdict in verdicts}:
+        some = [verdict for verdict in verdicts if verdict.step == step]
+        keys, stamps = b" ".join(v.key for v in some), b"".join(b"%016x" % v.stamp for v in some)
+        remit = ("FCALL", FUNCTION, 0, "remit", keys, stamps, step)
+        for verdict, code in zip(some, server.ask_all([("ASKING",), remit])[1], strict=False):
+            if code == MOVED:
+                moved.append(verdict)
+            else:
+                verdict.address = None
+    if moved:
+        topology = server.topology()
+        for verdict in moved:
+            verdict.address = topology.destination(verdict.slot) or server.address
