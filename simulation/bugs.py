@@ -20,6 +20,7 @@ from kvpact.agreement.pairing import Pairer
 from kvpact.agreement.seal import Seal
 from kvpact.client.generations import Generations
 from kvpact.client.repeats import Repeats
+from kvpact.executor.dispatch import Dispatcher
 from kvpact.executor.holds import Holds
 from kvpact.executor.nodes import Nodes
 from kvpact.executor.offload_order import OffloadOrder
@@ -31,6 +32,7 @@ from kvpact.executor.watch import Watch
 from kvpact.ipc.records import Inherited, Named
 from kvpact.store import eviction
 from kvpact.store.index import Index
+from kvpact.wire.store_messages import Reach
 
 
 def _edit(owner, name, old, new):
@@ -134,6 +136,27 @@ def skipped_call_raises_no_doubt():
     return patch.object(Pairer, "conclude", lambda pairer, entry, now: pairer._append(entry))
 
 
+@contextmanager
+def doubt_is_forgotten_after_a_fault():
+    """In a later epoch, a verdict that waits for level counts goes out with the next pair."""
+
+    def join(method, own, roster, now):
+        later = bool(own.roster)
+        method(own, roster, now)
+        if own._leader:
+            own._leader._pairer.forgetful = later
+
+    def release(pair, pairer, call, line, now):
+        while line.held and pairer.forgetful:
+            operation, entry = line.held.popitem()
+            del pairer._undecided[operation]
+            pairer._append(entry)
+        pair(pairer, call, line, now)
+
+    with _wrap(Member, "_join", join), _wrap(Pairer, "_pair", release):
+        yield
+
+
 def ids_repeat_across_epochs():
     def forget_epoch(deliver, link, result):
         if isinstance(result, Named | Inherited):
@@ -187,6 +210,16 @@ def nobody_republishes():
     return _disable(Operations, "republish")
 
 
+def only_the_sender_aborts():
+    """Of ranks that share a shard, those that sent no slices keep a failure to themselves."""
+
+    def reticent(settle, dispatcher, task, verdict):
+        if task.identity or codes.any_yes(verdict):
+            settle(dispatcher, task, verdict)
+
+    return _wrap(Dispatcher, "settle", reticent)
+
+
 def stalled_link_goes_unnoticed():
     def blind(examine, *args):
         finding = examine(*args)
@@ -202,6 +235,11 @@ def reloads_have_no_priority():
 
 def walk_ignores_forks():
     return _edit(Walk, "_answered", "(*reach.forks, reach.held)", "(reach.held,)")
+
+
+def continued_walk_ignores_earlier_forks():
+    forks = "(*[f for f in reach.forks if stretch.head + f >= self._answers.start], reach.held)"
+    return _edit(Walk, "_answered", "(*reach.forks, reach.held)", forks)
 
 
 # The node.
@@ -224,6 +262,28 @@ def expiry_uncovers_old_write():
         index.settle(staging.offload.tag, codes.whole(codes.CANCELLED))
 
     return patch.object(Index, "_abandon", abort)
+
+
+def expiry_drops_later_writes():
+    return _edit(Index, "_give_up", "published.drop(winning)", "published.drop(part.ids)")
+
+
+def incomplete_write_drops_the_stored_one():
+    def careless(give_up, index, staging, writes, part):
+        index.published.drop([] if writes.order else part.ids)
+        return give_up(index, staging, writes, part)
+
+    return _wrap(Index, "_give_up", careless)
+
+
+def later_doubt_hides_a_prefix():
+    """A node says that it has nothing of a chain if it has given up waiting for a later block."""
+
+    def timid(walk, index, blocks, order, may_wait, now):
+        reach = walk(index, blocks, order, may_wait, now)
+        return reach if may_wait or not reach.held else Reach(0, 0)
+
+    return _wrap(Index, "walk", timid)
 
 
 def eviction_has_no_floor():

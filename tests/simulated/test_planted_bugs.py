@@ -35,6 +35,19 @@ def under(*faults, **given):
     return SMALL_RACE | {"faults": faults} | given
 
 
+SHARED_SHARD = under("crash_at_verdict", "crash_executor", ranks_a_shard=3, mischief=0.3, keys=8)
+RACING_CHAINS = {
+    "scenario": conversations,
+    "ranks": 1,
+    "replicas": 3,
+    "capacity": 4000,
+    "nodes": 2,
+    "mischief": 0,
+    "fault_clusters": 0,
+    "switching": 0,
+    "slice_sizes": (24,),
+    "delay_s": 0.02,
+}
 CASES = {
     bugs.report_before_majority: ("one outcome", SEALS | FAR | {"faults": ["partition"]}),
     bugs.takeover_drops_accepted: ("one outcome", SEALS),
@@ -69,16 +82,25 @@ CASES = {
         under("stall_link", slice_sizes=LARGE, ranks=1, longest_gap_s=0.1, fault_clusters=1),
     ),
     bugs.eviction_has_no_floor: ("saved means readable", {"scenario": full, "ranks": 1}),
-    bugs.walk_ignores_forks: (
+    bugs.walk_ignores_forks: ("saved means readable", RACING_CHAINS),
+    bugs.continued_walk_ignores_earlier_forks: (
         "saved means readable",
-        {"scenario": conversations, "ranks": 1, "replicas": 3, "capacity": 4000, "nodes": 2}
-        | {
-            "mischief": 0,
-            "fault_clusters": 0,
-            "switching": 0,
-            "slice_sizes": (24,),
-            "delay_s": 0.02,
-        },
+        RACING_CHAINS | {"split_share": 0.8},
+    ),
+    bugs.later_doubt_hides_a_prefix: (
+        "saved means readable",
+        RACING_CHAINS | {"faults": ["crash_at_verdict"], "fault_clusters": 2},
+    ),
+    bugs.only_the_sender_aborts: ("saved means readable", SHARED_SHARD),
+    bugs.expiry_drops_later_writes: ("saved means readable", under("crash_at_verdict", replicas=2)),
+    bugs.incomplete_write_drops_the_stored_one: (
+        "saved means readable",
+        under("crash_executor", without_id=1, keys=8, replicas=2, skew_s=0.01),
+    ),
+    bugs.doubt_is_forgotten_after_a_fault: (
+        "one outcome",
+        under("reset_peer_link", without_id=1, mischief=0.3, slips=["skip"], keys=1, own_keys=0)
+        | {"fault_clusters": 1},
     ),
     bugs.served_before_publish: ("one write", CALM | {"mischief": 0.3, "replicas": 2}),
     bugs.expiry_uncovers_old_write: ("one write", under("crash_at_verdict", keys=8, replicas=2)),
