@@ -237,6 +237,10 @@ def walk_ignores_forks():
     return _edit(Walk, "_answered", "(*reach.forks, reach.held)", "(reach.held,)")
 
 
+def walk_leaves_a_home_that_awaits_a_verdict():
+    return _disable(Nodes, "defers")
+
+
 def continued_walk_ignores_earlier_forks():
     forks = "(*[f for f in reach.forks if stretch.head + f >= self._answers.start], reach.held)"
     return _edit(Walk, "_answered", "(*reach.forks, reach.held)", forks)

@@ -48,6 +48,7 @@ RACING_CHAINS = {
     "slice_sizes": (24,),
     "delay_s": 0.02,
 }
+CHAINS_IN_DOUBT = RACING_CHAINS | {"faults": ["crash_at_verdict"], "fault_clusters": 2}
 CASES = {
     bugs.report_before_majority: ("one outcome", SEALS | FAR | {"faults": ["partition"]}),
     bugs.takeover_drops_accepted: ("one outcome", SEALS),
@@ -87,15 +88,13 @@ CASES = {
         "saved means readable",
         RACING_CHAINS | {"split_share": 0.8},
     ),
-    bugs.later_doubt_hides_a_prefix: (
-        "saved means readable",
-        RACING_CHAINS | {"faults": ["crash_at_verdict"], "fault_clusters": 2},
-    ),
+    bugs.later_doubt_hides_a_prefix: ("saved means readable", CHAINS_IN_DOUBT),
+    bugs.walk_leaves_a_home_that_awaits_a_verdict: ("saved means readable", CHAINS_IN_DOUBT),
     bugs.only_the_sender_aborts: ("saved means readable", SHARED_SHARD),
     bugs.expiry_drops_later_writes: ("saved means readable", under("crash_at_verdict", replicas=2)),
     bugs.incomplete_write_drops_the_stored_one: (
         "saved means readable",
-        under("crash_executor", without_id=1, keys=8, replicas=2, skew_s=0.01),
+        under("crash_now", without_id=1, keys=8, own_keys=0, replicas=2, skew_s=0.01, delay_s=0.02),
     ),
     bugs.doubt_is_forgotten_after_a_fault: (
         "one outcome",

@@ -31,6 +31,7 @@ from kvpact.wire.store_messages import (
     PURPOSE,
     Answer,
     Claim,
+    Deferred,
     Displaced,
     Drop,
     Get,
@@ -59,7 +60,7 @@ SECOND_DIAL_S = 0.1  # TCP itself waits a whole second before it repeats a lost 
 # A stretch of these is copied in one step, where a range would make an object for each number.
 _NUMBERS, _SHORT_NUMBERS = array("Q", range(MAX_KEYS)), array("H", range(MAX_KEYS))
 _encode = msgpack.Encoder().encode
-_decode = msgpack.Decoder(Answer | Reach | Working | Sightings).decode
+_decode = msgpack.Decoder(Answer | Reach | Deferred | Working | Sightings).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
 
 
@@ -236,6 +237,8 @@ class NodeLink:
             self._finish(answer)
         elif batch and isinstance(answer, Reach) and _reach_fits(batch, answer):
             self._listener.reached(self._batches.pop(answer.id), answer)
+        elif batch and isinstance(answer, Deferred):
+            batch.deferred = True
         elif answer.id == PING_ID:
             self._owner.link_pinged(self)
         elif isinstance(answer, Answer) and (callback := self._callbacks.pop(answer.id, None)):

@@ -109,6 +109,11 @@ class Dispatcher:
         """Whether an offload to the place would be sent now."""
         return self._home(place, offload=True) is not None
 
+    def defers(self, place: int) -> bool:
+        """Whether the place's node is being dialled, or has put off a walk for a verdict."""
+        node = self._home(place, offload=False)
+        return node is not None and self._nodes.defers(node)
+
     def see(self, view: View) -> None:
         self._nodes.see(view)
 

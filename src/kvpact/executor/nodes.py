@@ -128,6 +128,12 @@ class Nodes:
             queue.pop(batch, None)
         return True
 
+    def defers(self, node: str) -> bool:
+        """Whether its walks are late for a reason that says nothing against the node."""
+        if (state := self.in_use.get(node)) is None:
+            return False
+        return not state.linked or any(batch.deferred for batch in state.reads.flying)
+
     def moved_s(self, batch: Batch) -> float:
         """When the batch, or those ahead of it, last got any further."""
         state = self.in_use[batch.node]

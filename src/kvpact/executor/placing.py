@@ -60,6 +60,9 @@ class Store(Protocol):
 
     def usable(self, place: int) -> bool: ...
 
+    def defers(self, place: int) -> bool:
+        """Whether its node is late with a walk, and yet not known to be slow."""
+
     def steady(self, place: int) -> bool:
         """Whether its node has had no trouble lately, so that its load is its usual one."""
 

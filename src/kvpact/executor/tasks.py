@@ -137,6 +137,9 @@ class StoreView:
     def usable(self, place: int) -> bool:
         return self._dispatcher.usable(place)
 
+    def defers(self, place: int) -> bool:
+        return self._dispatcher.defers(place)
+
     def steady(self, place: int) -> bool:
         return self.owners[place % len(self.owners)] not in self._troubled_s
 

@@ -92,8 +92,11 @@ class Walk:
             self._advance()
 
     def _is_spare(self, stretch: Stretch) -> bool:
+        """A home may hold more of the chain than the shared prefix, so only a node's own fault is
+        a reason to do without it."""
         held = any(other.end > other.head for other in self._answers.heads[stretch.head])
-        return held and stretch.head < self._answers.longest(lambda reach: reach.shared)
+        shared = self._answers.longest(lambda reach: reach.shared)
+        return held and stretch.head < shared and not self._store.defers(stretch.place)
 
     def _ask_homes(self, head: int) -> None:
         heads = self._answers.heads

@@ -21,6 +21,7 @@ from kvpact.wire.store_messages import (
     AskIdentities,
     AskStats,
     Claim,
+    Deferred,
     Displaced,
     Drop,
     Get,
@@ -257,6 +258,8 @@ class Session:
         if not self.answer(request, order, patience_s > 0):
             self.waiting += 1
             node.waiters.append(Waiter(self, request, order, node.loop.now + patience_s))
+            if isinstance(request, Walk):
+                self.send(Deferred(request.id))
             node.clients.charge(self)
 
     def _check(self, request: Put | Claim | Get | Walk) -> None:

@@ -168,6 +168,12 @@ class Working(Tagged, tag=14):
     received: int  # bytes, on this link
 
 
+class Deferred(Tagged, tag=21):
+    """The `Reach` will follow once a verdict has come, so the walker must not go on without it."""
+
+    id: int
+
+
 class Seen(Tagged, tag=15):
     """To a neighbour in a fixed list: `server` answered at `address`. It replies with `Sightings`,
     and sends them again with id 0 whenever another server appears there."""

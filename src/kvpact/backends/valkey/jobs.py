@@ -227,6 +227,7 @@ class Walk(BatchJob):
         if len(numbers) > 1:
             held, shared, viral, copy, load, capacity_bytes, *forks = numbers
             self.reach = Reach(0, held, forks, shared, viral, bool(copy), load, capacity_bytes)
+        self.batch.deferred = not numbers
         return bool(numbers)
 
 
