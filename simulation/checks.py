@@ -154,15 +154,16 @@ class Checks:
             if self._able_since_s[rank] == inf:
                 self._able_since_s[rank] = since_s
             if call := next(iter(rank.calls.values()), None):  # the others are timed as they end
-                self._time(call, now)
+                self._time(call, now - rank.poll_lag_s)
 
     def _reaches_majority_s(self, rank):
         """From when the rank can talk with a majority of its epoch, or has ended that epoch."""
         if not rank.serving:
             return inf
-        since_s = max(self.impaired_until_s[rank], rank.executor.started_s)
+        executor = rank.executor
+        since_s = max(self.impaired_until_s[rank], executor.started_s, executor.left_epoch_s)
         if not rank.in_epoch:
-            return max(since_s, rank.executor.left_epoch_s)
+            return since_s
         survivors = rank.replica.survivors(rank.rosters[-1])
         well_s = sorted(self.impaired_until_s[survivor] for survivor in survivors)
         needed = majority(rank.replica.size)

@@ -54,7 +54,7 @@ class Rank:
         self.shard = replica.world.setup.shard_of(index)
         self._world = world = replica.world
         self._clock, self._checks, self._setup = world.clock, world.checks, world.setup
-        self._poll_lag_s = world.clock.rng.choice(world.setup.poll_lags_s)
+        self.poll_lag_s = world.clock.rng.choice(world.setup.poll_lags_s)
         self._script = deque()  # when, what and with which arguments
         self._latest_weights = 0
         self.results_s = 0.0  # when its executor last said that it has some
@@ -159,7 +159,7 @@ class Rank:
         self.results_s = self._clock.now
         if not self._poll_due:
             self._poll_due = True
-            self._clock.after(self._clock.rng.random() * self._poll_lag_s, self._poll)
+            self._clock.after(self._clock.rng.random() * self.poll_lag_s, self._poll)
 
     def _boot(self):
         """Start with no memory, and with the latest weights."""
