@@ -197,6 +197,12 @@ def test_a_shared_prompt_survives_any_one_node_and_is_read_from_all(cluster, rep
         read = [node.stats().slices_out - n for node, n in zip(cluster.nodes, before, strict=True)]
         return read == [2 * 24 // 4] * 4
 
+    def nodes_named():
+        done = match(replica, prompt + chain(str(next(chats)), 2))[0]
+        return len({key.removesuffix(hash_of(key)) for key in done.keys[:24]})
+
+    eventually(read_from_all)
+    eventually(lambda: [nodes_named() for _ in range(8)] == [1] * 8)  # while nobody reloads it
     eventually(read_from_all)
     for node in cluster.nodes:
         node.pause()

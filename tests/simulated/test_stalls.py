@@ -1,11 +1,11 @@
 """Waits that come one after another end within the promised 2 s. The world's checks time them."""
 
-from collections import OrderedDict
 from types import SimpleNamespace
 
 import pytest
 
 from kvpact import Kind
+from kvpact.executor.prompts import Prompts
 from kvpact.executor.stalls import REVIEW_S, Stalls
 from kvpact.executor.walk import Walk
 from kvpact.wire.store_messages import Reach
@@ -33,10 +33,10 @@ def test_a_walk_ends_with_what_it_has_found_however_many_nodes_are_silent():
         owners=["a", "b"],
         usable=lambda place: True,
         unusable_entries=lambda most: (),
-        walk=lambda place, blocks, done: questions.append(done),
+        walk=lambda place, ids, done: questions.append(done),
     )
     hashes = [b"%d" % n for n in range(9)]
-    walk = Walk(store, OrderedDict(), hashes, hashes, None, 1, results.append)
+    walk = Walk(store, Prompts(), hashes, hashes, None, 1, results.append)
     walk.start()
     walk.tick(0)
     questions[0](Reach(0, 4, []))

@@ -30,6 +30,7 @@ from kvpact.executor.nodes import Nodes, NodeTrouble
 from kvpact.executor.offload_order import OffloadOrder
 from kvpact.executor.stalls import STILL_S, grace_s
 from kvpact.health.tracker import Healed, Trouble, View, admits
+from kvpact.identity import ID_BYTES
 from kvpact.stores.opener import open_backend
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import (
@@ -186,16 +187,16 @@ class Dispatcher:
             self._holds.tasks.pop(task, None)
             self._order.decided(task)
 
-    def walk(self, place: int, blocks: list[bytes], done: Callable[[Reach | None], None]) -> None:
+    def walk(self, place: int, ids: bytes, done: Callable[[Reach | None], None]) -> None:
         """Ask the place's node how far the chain goes there. None means that it cannot say."""
         node = self._home(place, offload=False)
         if node is None:
             return done(None)
-        ids = b"".join(blocks)
+        count = len(ids) // ID_BYTES
         task = Task(0, _NO_PART, ids, array("Q"), (), None, bytearray(), array("Q"), placed=True)
-        task.runs, task.map_version = [(place, 0, len(blocks))], self.backend.version
+        task.runs, task.map_version = [(place, 0, count)], self.backend.version
         task.identity = self._identity
-        batch = Batch(task, node, WALK, range(len(blocks)))
+        batch = Batch(task, node, WALK, range(count))
         task.batches[batch] = None
         self._walks[batch] = done
         self._nodes.submit(batch)

@@ -23,9 +23,10 @@ from kvpact.executor.gate import Gate, GateNews
 from kvpact.executor.layout import Layout
 from kvpact.executor.offload_line import OffloadLine
 from kvpact.executor.placing import MatchResult, decode_match_result
+from kvpact.executor.prompts import Prompts
 from kvpact.executor.stalls import Stalls
 from kvpact.executor.tasks import StoreView, Tasks, checksums
-from kvpact.executor.walk import Prompts, Walk
+from kvpact.executor.walk import Walk
 from kvpact.ipc.records import (
     MATCH,
     OFFLOAD,
@@ -94,7 +95,7 @@ class Operations:
         self._stalls = Stalls(config.peer_timeout_s)
         self._copier = Copier(new_buffer, self._take_copy)
         self._copy_handles = itertools.count(-1, -1)
-        self._prompts: Prompts = OrderedDict()
+        self._prompts = Prompts()
         self._walks: dict[int, Walk] = {}
         self._summing: OrderedDict[int, Iterator[None]] = OrderedDict()
         self._stored: deque[tuple[float, Task, bytes]] = deque()  # lately, and published by another
@@ -111,6 +112,8 @@ class Operations:
         self.taken_bytes += len(submit.slots) // 4 * self._pool.slice_bytes
         if submit.kind == OFFLOAD:
             self._line.join(handle, has_id=submit.op_id is not None, placed=bool(submit.runs))
+        elif submit.kind == RELOAD and submit.runs:
+            self._prompts.reloaded(submit.keys[: submit.lengths[0]])
         if submit.op_id is None:
             self._member.open(handle, Offer(submit.kind, keys, *submit.repeats), self._loop.now)
             # A read harms nothing, so it overlaps with its pairing, unless it may be shed.

@@ -69,9 +69,7 @@ class Store(Protocol):
     def unusable_entries(self, most: int) -> tuple[int, ...]:
         """The indexes into `owners` of nodes that take no work, or none if there are more."""
 
-    def walk(
-        self, place: int, blocks: list[bytes], done: Callable[[Reach | None], None]
-    ) -> None: ...
+    def walk(self, place: int, ids: bytes, done: Callable[[Reach | None], None]) -> None: ...
 
 
 @dataclass(slots=True, eq=False)

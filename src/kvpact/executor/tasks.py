@@ -160,8 +160,8 @@ class StoreView:
             return ()
         return tuple(entry for entries in lists for entry in entries)
 
-    def walk(self, place: int, blocks: list[bytes], done: Callable[[Reach | None], None]) -> None:
-        self._dispatcher.walk(place, blocks, done)
+    def walk(self, place: int, ids: bytes, done: Callable[[Reach | None], None]) -> None:
+        self._dispatcher.walk(place, ids, done)
 
     def _index(self) -> None:
         if self.owners is not self._indexed:

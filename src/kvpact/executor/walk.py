@@ -8,33 +8,18 @@ A walk moves no slice and reserves nothing, so a wrong or stale answer costs a m
 It may therefore also ask ahead, about heads that it only expects.
 """
 
-from collections import OrderedDict
 from collections.abc import Callable
 from functools import partial
 from math import inf
-from typing import NamedTuple
 
 from kvpact.chains import Tail, homes
 from kvpact.executor.placing import Answers, MatchResult, Store, Stretch, stripes
+from kvpact.executor.prompts import Prompt, Prompts
 from kvpact.health.patience import LONGEST_TIMEOUT_S
 from kvpact.wire.store_messages import MAX_WALK_BLOCKS, Reach
 
 SPARE_PATIENCE_S = 0.05  # for the answer about a copy of blocks that have been found already
 RUNS_AHEAD = 3  # after a run that reaches a boundary, these many more are expected
-MAX_PROMPTS = 256
-
-
-class Prompt(NamedTuple):
-    """A shared prefix, as the last walk through it found it."""
-
-    length: int
-    last_hash: bytes
-    heads: list[int]
-    viral: int
-
-
-Prompts = OrderedDict[bytes, Prompt]
-"""By the hash of the first block, the most recently seen last."""
 
 
 class Walk:
@@ -57,6 +42,7 @@ class Walk:
         self._names = names
         self._done = done
         self._answers = Answers(store, hashes, after, block_bytes)
+        self._uses_stripes = prompts.is_read(hashes[0])
         self._striped = 0  # the length of prefix that the stripes were asked about
         self._unanswered: dict[Stretch, bool] = {}  # and whether it is a stripe
         self._asking = 0  # above 0 while questions are being put, since some are answered at once
@@ -64,15 +50,13 @@ class Walk:
         self._spare_s: float | None = None  # since when only copies are waited for
 
     def start(self) -> None:
-        hashes = self._hashes
         self._asking += 1
         self._ask_homes(0)
         self._ask_homes(self._answers.start)
-        prompt = self._prompts.get(hashes[0])
-        if prompt and hashes[prompt.length - 1 : prompt.length] == [prompt.last_hash]:
+        if prompt := self._prompts.find(self._hashes):
             for head in prompt.heads:
                 self._ask_homes(head)
-            self._ask_stripes(prompt.viral)
+            self._ask_stripes(prompt.viral if self._uses_stripes else 0)
         self._asking -= 1
         self._advance()
 
@@ -116,8 +100,7 @@ class Walk:
     def _ask(self, stretch: Stretch, names: list[bytes], stripe: bool = False) -> None:
         self._unanswered[stretch] = stripe
         place = stretch.place.to_bytes(4, "little")
-        blocks = [place + name for name in names]
-        self._store.walk(stretch.place, blocks, partial(self._answered, stretch))
+        self._store.walk(stretch.place, place + place.join(names), partial(self._answered, stretch))
 
     def _answered(self, stretch: Stretch, reach: Reach | None) -> None:
         if self.over or stretch not in self._unanswered:
@@ -136,7 +119,8 @@ class Walk:
     def _advance(self) -> None:
         if self._asking or self._unanswered or self.over:
             return
-        if (viral := self._answers.longest(lambda reach: reach.viral)) != self._striped:
+        viral = self._answers.longest(lambda reach: reach.viral) if self._uses_stripes else 0
+        if viral != self._striped:
             self._asking += 1
             self._ask_stripes(viral)
             self._asking -= 1
@@ -149,12 +133,7 @@ class Walk:
         self._done(self._answers.conclude())
 
     def _remember_prompt(self) -> None:
-        first, shared = self._hashes[0], self._answers.longest(lambda reach: reach.shared)
-        if shared:
+        if shared := self._answers.longest(lambda reach: reach.shared):
             heads = [stretch.head for stretch in self._answers.found() if 0 < stretch.head < shared]
-            self._prompts.pop(first, None)
-            self._prompts[first] = Prompt(
-                shared, self._hashes[shared - 1], [*heads, shared], self._striped
-            )
-            if len(self._prompts) > MAX_PROMPTS:
-                self._prompts.popitem(last=False)
+            prompt = Prompt(shared, self._hashes[shared - 1], [*heads, shared], self._striped)
+            self._prompts.walked(self._hashes[0], prompt)
