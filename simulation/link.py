@@ -13,7 +13,6 @@ from msgspec import msgpack
 
 from kvpact.wire._pump import gather, scatter
 from kvpact.wire.links import ProtocolError
-from kvpact.wire.transfer import ZERO_COPY_BYTES
 from simulation.checks import Violation
 
 PREFIX_BYTES = 12
@@ -105,7 +104,7 @@ class Link:
         if self.written == self._flushed:
             self.process.before_sleep.append(self.flush)
         frame = Frame(self.written, message, payload, self._clock.now)
-        if payload and payload.slice_bytes < ZERO_COPY_BYTES:
+        if payload and not payload.lent:
             frame.take_slices()
         self._frames.append(frame)
         self.written = frame.end

@@ -51,7 +51,7 @@ from kvpact.wire.store_messages import (
     first_stamp,
     lateness_s,
 )
-from kvpact.wire.transfer import DISCARD, ZERO_COPY_BYTES, Payload
+from kvpact.wire.transfer import DISCARD, ZERO_COPY_BYTES, Payload, is_lent
 
 PING_ID = 0
 SEEN_ID = 1  # the answer names the address, and one that comes unasked has the id 0
@@ -138,7 +138,7 @@ class NodeLink:
 
     def abandon(self, batch: Batch) -> bool:
         if batch.step is PUT or batch.step is OFFER:
-            return self._slice_bytes < ZERO_COPY_BYTES  # or else the kernel reads the slots
+            return not is_lent(self._slice_bytes, len(batch.positions))
         if batch is self._receiving:
             return False
         if batch.step is GET:

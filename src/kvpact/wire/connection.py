@@ -33,7 +33,8 @@ MAX_QUEUED_TRANSFERS = 1024
 FLUSH_BYTES = 256 << 10
 WORKER_BYTES = 512 << 10
 READ_BYTES = 120 << 10  # malloc maps and unmaps anything from 128 KiB
-HEAD_READ_BYTES = 2 << 10  # after a large payload, so that the next is not read through the buffer
+# After a large payload, so that the next is not read through the buffer. It holds any batch's head.
+HEAD_READ_BYTES = 8 << 10
 
 _SEND_FLAGS = int(socket.MSG_NOSIGNAL)
 _NO_SUMS = array("Q")
@@ -42,6 +43,12 @@ _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 def frame(message: bytes) -> bytes:
     return PREFIX.pack(len(message), 0, 0) + message
+
+
+def _for_worker(payload: Payload) -> bool:
+    """Batches of small slices are short, and moving one costs less than handing it over."""
+    slice_bytes = payload.slice_bytes
+    return slice_bytes >= ZERO_COPY_BYTES and slice_bytes * len(payload.sums) >= WORKER_BYTES
 
 
 def _cause(error: OSError) -> str:
@@ -103,8 +110,8 @@ class Connection:
         return self.received + min(taken, up_to)
 
     def send(self, message: bytes, payload: Payload | None = None) -> None:
-        """Queue a frame. Slices under ZERO_COPY_BYTES are copied now; larger ones are read until
-        the other side has them or the connection is closed."""
+        """Queue a frame. Slices that are `lent` are read until the other side has them or the
+        connection is closed. Others are copied now."""
         if self.closed:
             return
         if not self._unsent:
@@ -116,7 +123,7 @@ class Connection:
         sums, slice_bytes = payload.sums, payload.slice_bytes
         size = len(sums) * slice_bytes
         self.written += PREFIX_BYTES + len(message) + 8 * len(sums) + size
-        copied = slice_bytes < ZERO_COPY_BYTES
+        copied = not payload.lent
         sums_follow = bool(payload.checksummed) and not copied
         if copied and payload.checksummed:
             payload.mix_checksums()
@@ -133,7 +140,7 @@ class Connection:
         if copied:
             self._send_copy(head, payload, size)
         else:
-            self._start_sending(payload.lending(self._fd, head), len(head), size)
+            self._start_sending(payload.lending(self._fd, head), len(head), _for_worker(payload))
 
     def _send_copy(self, head: bytes, payload: Payload, size: int) -> None:
         """The kernel copies what it has room for, and we copy only the rest."""
@@ -149,7 +156,7 @@ class Connection:
             self._send_rest(body, max(0, transfer.moved - len(head)))
 
     def _send_rest(self, data: bytes, start: int) -> None:
-        self._start_sending(sending_bytes(self._fd, memoryview(data)[start:]), len(data), 0)
+        self._start_sending(sending_bytes(self._fd, memoryview(data)[start:]), len(data), False)
 
     def flush(self) -> None:
         if self.closed:
@@ -185,11 +192,11 @@ class Connection:
             receiving[1].arrived(False)
         self.handler.on_close(cause)
 
-    def _start_sending(self, transfer: Transfer, copied_bytes: int, size: int) -> None:
+    def _start_sending(self, transfer: Transfer, copied_bytes: int, for_worker: bool) -> None:
         """Never closes the connection: a failure waits in line for `_check_sending`."""
         if self._with_workers:
             self._reap()
-        outcome = None if self._with_workers or size >= WORKER_BYTES else transfer.step()
+        outcome = None if self._with_workers or for_worker else transfer.step()
         if outcome == 0:
             self._sent += transfer.moved
             return
@@ -299,7 +306,7 @@ class Connection:
         self._received -= len(data)
         transfer = payload.receiving(self._fd, sums_follow, len(data))
         self._receiving = (transfer, payload)
-        if size < WORKER_BYTES or payload.slice_bytes < ZERO_COPY_BYTES:
+        if not _for_worker(payload):
             self._after_receiving(transfer.step())
             return
         # epoll reports a hang-up whatever the mask, and the loop then closes the connection.

@@ -13,6 +13,7 @@ from kvpact.wire._pump import Transfer, mix_checksums
 DISCARD = -1
 """The offset of bytes that are read and thrown away."""
 ZERO_COPY_BYTES = 32 << 10
+LONG_OFFLOAD_BYTES = 256 << 10
 _NO_MEMORY = memoryview(bytearray())
 _NO_SUMS = array("Q")
 
@@ -23,6 +24,13 @@ Extents = list[Extent] | tuple[bytes, Sequence[int]]
 def pack_spans(spans: Iterable[tuple[int, int, int]]) -> bytes:
     """Each span is an offset, a length, and the stride from one slot to the next."""
     return array("q", chain.from_iterable(spans)).tobytes()
+
+
+def is_lent(slice_bytes: int, offloaded: int) -> bool:
+    """Whether slices are read until the other side has them, and not copied when they are sent.
+    An offload's answer says when that is. A node would have to be told, which small slices are
+    not worth, so it gives 0 for the number `offloaded`."""
+    return slice_bytes >= ZERO_COPY_BYTES or slice_bytes * offloaded >= LONG_OFFLOAD_BYTES
 
 
 class Payload(Struct, gc=False):
@@ -39,6 +47,11 @@ class Payload(Struct, gc=False):
     sums: "array[int]"
     checksummed: int = False
     arrived: Callable[[bool], None] | None = None  # told whether all of it came
+
+    @property
+    def lent(self) -> bool:
+        """For a sender. Only an offload's takes checksums."""
+        return is_lent(self.slice_bytes, len(self.sums) if self.checksummed else 0)
 
     def mix_checksums(self) -> None:
         mix_checksums(self.region.view, self.extents, self.slice_bytes, self.sums)

@@ -109,11 +109,12 @@ void mixer_close(Mixer *mixer) {
     free(mixer->partial);
 }
 
-/* The processor prefetches only within a page, so a short extent would wait for memory. */
-static void prefetch(const Extents *extents, Py_ssize_t index) {
-    if (index >= extents->count) return;
-    Extent extent = extents->items[index];
-    for (int64_t at = 0; at < Py_MIN(extent.length, PREFETCH_BYTES); at += CACHE_LINE_BYTES)
+/* The processor prefetches only within a page, so a short extent or slice would wait for memory. */
+static void prefetch(const Extents *extents, const Cursor *next) {
+    if (next->index >= extents->count) return;
+    Extent extent = extents->items[next->index];
+    int64_t end = Py_MIN(extent.length, next->within + PREFETCH_BYTES);
+    for (int64_t at = next->within; at < end; at += CACHE_LINE_BYTES)
         __builtin_prefetch((char *)extents->memory.buf + extent.offset + at, 0, 2);
 }
 
@@ -128,8 +129,8 @@ void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end) {
         int64_t rest_of_slice = slice_bytes - cursor->passed % slice_bytes;
         int64_t count = Py_MIN(extent.length - cursor->within, end - cursor->passed);
         count = Py_MIN(count, rest_of_slice);
-        if (!cursor->within) prefetch(extents, cursor->index + 1);
         cursor_advance(cursor, extents, count);
+        prefetch(extents, cursor);
         if (count < slice_bytes) checksum_add(mixer->partial, data, count);
         if (count == rest_of_slice) {
             uint64_t sum;
