@@ -109,14 +109,6 @@ def lay_out(
     return runs
 
 
-def placed_keys(generation: bytes, runs: Sequence[Run], hashes: Sequence[bytes]) -> list[bytes]:
-    keys: list[bytes] = []
-    for place, count in runs:
-        prefix = MARK + generation + place.to_bytes(4, "little")
-        keys += [prefix + block for block in hashes[len(keys) : len(keys) + count]]
-    return keys
-
-
 def is_placed(key: bytes) -> bool:
     return MAX_KEY_BYTES < len(key) <= 2 * MAX_KEY_BYTES and key.startswith(MARK)
 

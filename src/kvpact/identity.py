@@ -5,6 +5,7 @@ import operator
 import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from hashlib import blake2b
 
 ID_BYTES = 16
@@ -53,6 +54,7 @@ def block_hashes(
     return hashes
 
 
+@lru_cache(16)
 def generation_id(name: str) -> bytes:
     return digest("generation", name)
 

@@ -10,8 +10,8 @@ import numpy
 import pytest
 
 from kvpact import HostPool, Namespace, Span, derive_key
-from kvpact.chains import RUN, hash_of, placed_keys
-from kvpact.client.arguments import checked_keys, checked_slots
+from kvpact.chains import RUN, hash_of
+from kvpact.client.arguments import checked_keys, checked_slots, placed_keys
 from kvpact.client.slots import SlotClaims
 from kvpact.ipc.ring import Ring
 from kvpact.linux import memfd_create
@@ -113,7 +113,7 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
     cuts = sorted({0, len(keys), *rng.choices(range(len(keys)), k=3)})
     runs = [(rng.getrandbits(32), end - start) for start, end in pairwise(cuts)]
     generation = rng.randbytes(16)
-    placed = placed_keys(generation, runs, keys)
+    placed = placed_keys(generation, runs, tuple(keys))
     packed_runs = b"".join(RUN.pack(*run) for run in runs)
     assert checked_keys(map(kind, placed)) == (
         tuple(placed),

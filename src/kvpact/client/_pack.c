@@ -57,6 +57,26 @@ static PyObject *pack_keys(PyObject *module, PyObject *args) {
     return Py_BuildValue("NNN", lengths, joined, runs);
 }
 
+static PyObject *prefix_keys(PyObject *module, PyObject *args) {
+    PyObject *hashes, *keys;
+    const char *prefix;
+    Py_ssize_t prefix_bytes, size;
+    if (!PyArg_ParseTuple(args, "y#O!", &prefix, &prefix_bytes, &PyTuple_Type, &hashes)) return NULL;
+    Py_ssize_t count = PyTuple_Size(hashes);
+    if (!(keys = PyTuple_New(count))) return NULL;
+    for (Py_ssize_t i = 0; i < count; i++) {
+        char *data;
+        PyObject *key = NULL;
+        if (!PyBytes_AsStringAndSize(PyTuple_GetItem(hashes, i), &data, &size))
+            key = PyBytes_FromStringAndSize(NULL, prefix_bytes + size);
+        if (!key) return Py_DECREF(keys), NULL;
+        char *to = PyBytes_AsString(key);
+        memcpy(to, prefix, prefix_bytes), memcpy(to + prefix_bytes, data, size);
+        PyTuple_SetItem(keys, i, key);
+    }
+    return keys;
+}
+
 static PyObject *pack_slots(PyObject *module, PyObject *args) {
     PyObject *slots, *packed;
     unsigned int limit;
@@ -96,7 +116,7 @@ static PyObject *count_users(PyObject *module, PyObject *args) {
 
 static PyMethodDef functions[] = {
     {"pack_keys", pack_keys, METH_VARARGS}, {"pack_slots", pack_slots, METH_VARARGS},
-    {"count_users", count_users, METH_VARARGS}, {0}};
+    {"prefix_keys", prefix_keys, METH_VARARGS}, {"count_users", count_users, METH_VARARGS}, {0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvpact.client._pack", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__pack(void) { return PyModule_Create(&definition); }

@@ -7,6 +7,9 @@ def pack_keys(
     start with that and a place, which are left out of the first two. None unless every key is
     `bytes` with 1 to `longest` bytes beyond those."""
 
+def prefix_keys(prefix: bytes, hashes: tuple[bytes, ...], /) -> tuple[bytes, ...]:
+    """`prefix + hash` for each."""
+
 def pack_slots(slots: tuple[object, ...], limit: int, /) -> bytes | None:
     """Four bytes a slot. None unless every slot is an `int` below `limit`."""
 

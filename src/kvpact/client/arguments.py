@@ -2,11 +2,11 @@
 
 import operator
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from kvpact.chains import MARK, hash_of, is_placed
-from kvpact.client._pack import pack_keys, pack_slots
+from kvpact.chains import MARK, Run, hash_of, is_placed
+from kvpact.client._pack import pack_keys, pack_slots, prefix_keys
 from kvpact.identity import ID_BYTES, digest
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
@@ -57,6 +57,19 @@ def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
         if any(map(is_placed, hashes)):
             raise ValueError(PLACED_HASH)
     return hashes
+
+
+def placed_keys(
+    generation: bytes, runs: Sequence[Run], hashes: tuple[bytes, ...]
+) -> tuple[bytes, ...]:
+    """The reverse of what `checked_keys` does to them."""
+    keys: list[bytes] = []
+    for place, count in runs:
+        prefix = MARK + generation + place.to_bytes(4, "little")
+        if count == len(hashes):
+            return prefix_keys(prefix, hashes)
+        keys += prefix_keys(prefix, hashes[len(keys) : len(keys) + count])
+    return tuple(keys)
 
 
 def _pack(keys: tuple[bytes, ...]) -> Keys | None:

@@ -3,11 +3,12 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import StrEnum, auto
+from functools import lru_cache
 from typing import TYPE_CHECKING, NoReturn
 
 from kvpact import codes
-from kvpact.chains import NO_GENERATION, Cursor, Plan, Run, placed_keys
-from kvpact.client.arguments import checked_hashes
+from kvpact.chains import NO_GENERATION, Cursor, Plan, Run
+from kvpact.client.arguments import checked_hashes, placed_keys
 from kvpact.identity import generation_id
 
 if TYPE_CHECKING:
@@ -94,6 +95,12 @@ VERDICTS = {
 _OK = [code in (codes.STORED, codes.HIT) for code in _CODES]
 
 
+@lru_cache(16)
+def _ok(block_codes: bytes) -> PerBlock:
+    """Most operations end as a recent one did."""
+    return PerBlock(map(_OK.__getitem__, block_codes))
+
+
 @dataclass(frozen=True, slots=True)
 class ChainEnd:
     """All that is needed to place the blocks that follow a matched chain, in any process."""
@@ -124,7 +131,7 @@ class ChainEnd:
         return generation_id(self.generation) if self.placed else NO_GENERATION
 
     def _keys(self, hashes: tuple[bytes, ...], runs: list[Run]) -> tuple[bytes, ...]:
-        return tuple(placed_keys(self._generation_id, runs or [(0, len(hashes))], hashes))
+        return placed_keys(self._generation_id, runs or [(0, len(hashes))], hashes)
 
 
 class Completion:
@@ -146,7 +153,11 @@ class Completion:
         """The keys that were submitted. For a match, a placed key for each hash."""
         if self._keys is None:
             hashes, plan = self.submission.keys, self.submission._plan
-            self._keys = self.end._keys(hashes, plan.runs if plan else [])
+            self._keys = (
+                placed_keys(generation_id(self.generation), plan.runs, hashes)
+                if plan
+                else self.end.extend(hashes)
+            )
         return self._keys
 
     @property
@@ -181,7 +192,7 @@ class Completion:
 
     @property
     def ok(self) -> PerBlock:
-        return PerBlock(map(_OK.__getitem__, self._codes))
+        return _ok(self._codes)
 
     @property
     def reasons(self) -> tuple[Reason | None, ...]:

@@ -1,16 +1,11 @@
 """Doorbells between processes and threads. Ringing one never waits."""
 
-import ctypes
 import os
 import select
-import struct
 from collections.abc import Iterable
 from typing import Protocol
 
-# Called with the GIL held: giving it up could cost the scheduler a 5 ms wait to get it back.
-_libc = ctypes.PyDLL(None)
-_ONE = struct.pack("Q", 1)
-_SCRATCH = ctypes.create_string_buffer(8)
+from kvpact.ipc._ring import clear_bell, ring_bell
 
 
 class Bell(Protocol):
@@ -27,10 +22,10 @@ class EventBell:
         self._fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC) if fd is None else fd
 
     def ring(self) -> None:
-        _libc.write(self._fd, _ONE, 8)
+        ring_bell(self._fd)
 
     def clear(self) -> None:
-        _libc.read(self._fd, _SCRATCH, 8)
+        clear_bell(self._fd)
 
     def close(self) -> None:
         os.close(self._fd)
