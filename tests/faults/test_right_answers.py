@@ -208,6 +208,32 @@ def test_a_transfer_that_was_given_up_touches_no_reused_slot(cluster, kind):
     assert replica.holds(2, "refilled")
 
 
+@pytest.mark.parametrize("blocks", [8, 200])  # a short batch is copied, and a long one lent
+@pytest.mark.parametrize("step", [1, 2])
+def test_small_slices_that_were_given_up_are_never_served(cluster, blocks, step):
+    proxy = cluster.enter_context(Proxy(cluster.node().address))
+    replica = cluster.replica(1, 3 * blocks, 4096, store=proxy.address)
+    keys = [b"%d" % n for n in range(blocks)]
+    sources, targets = range(0, step * blocks, step), range(2 * blocks, 3 * blocks)
+
+    def fill(name):
+        for slot in sources:
+            replica.fill(slot, f"{name} {slot}")
+
+    fill("stored")
+    assert all(replica.run("offload", keys, sources).ok)
+    fill("late")
+    proxy.hold(UP, after_bytes=10_000)
+    late = replica.ranks[0].offload(None, keys, sources)
+    eventually(lambda: proxy.held_bytes)
+    late.cancel()
+    assert not any(late.result(20).ok)
+    fill("refilled")
+    proxy.release()
+    eventually(lambda: all(replica.run("reload", keys, targets).ok))
+    assert all(map(replica.holds, targets, [f"stored {slot}" for slot in sources]))
+
+
 def test_a_damaged_block_is_dropped_and_can_be_stored_again(cluster, tmp_path):
     durable_node(cluster, tmp_path)
     replica = cluster.replica(2)
