@@ -7,8 +7,8 @@ Three ways were found to be served a replaced write while every lease rule held.
 1. **Stale reads.** The lease was a linearizable read. etcd's
    [issue 20418](https://github.com/etcd-io/etcd/issues/20418) shows such reads returning old data after a
    member was paused, and [its fix](https://github.com/etcd-io/etcd/pull/21399) stops reusing one
-   ReadIndex request in retries. Debian's 3.4.23 is older than that. We did not reproduce the race in
-   etcd; the simulation's etcd answers plain reads from the past, and the old lease then gives two owners.
+   ReadIndex request in retries. Debian's 3.4.23 is older than that, and has the bug (see below).
+   When the simulation's etcd answers plain reads from the past, the old lease gives two owners.
 2. **A restored backup.** A node is drained or evicted, its blocks are written anew elsewhere, etcd is put
    back, and the node restarts with its data directory. It finds itself the owner.
 3. **Another store's node** takes over a dead member's address, and a rank with an old map uses it.
@@ -26,6 +26,50 @@ On 3.4.23, a transaction that only reads left `raftIndex` at 4. One with that de
 left the revision at 1. A test keeps checking this. The reply gives the true revision, and a read
 that is behind it is an error. The price is one Raft entry a round: a slow disk under etcd now delays
 leases, where before it only delayed changes.
+
+### The bug, reproduced
+
+A follower whose read waits 0.5 s sends the same ReadIndex request again. If the repeat, and the answer to
+the heartbeat for the first, reach a leader that was deposed while paused, it takes that old answer for a
+quorum. It then serves every read that was queued before. `experiments/etcd_stale_read.py` arranges this
+on three members, by pausing the leader and holding back messages between them.
+
+| etcd | Faults | Plain read | Transaction that only reads | kvpact's snapshot |
+|---|---|---|---|---|
+| 3.4.23 | Pause, held messages | **10 of 10 stale** | **10 of 10 stale** | 0 stale, 10 errors |
+| 3.4.23 | Pause only | 0 of 20 stale | 0 of 20 stale | 0 of 20 stale |
+| 3.4.16, which never repeats the request | Pause, held messages | 0 stale, 10 errors | 0 stale, 10 errors | 0 stale, 10 errors |
+
+An error is a refusal, or no answer within 1 s; a node then asks another member. etcd's other fix,
+[21375](https://github.com/etcd-io/etcd/pull/21375), is to the same read path, which writes do not take.
+
+All 33 tests that need etcd pass on 3.4.23 (Debian 12) and 3.4.16 (the newest that we found on conda-forge).
+Neither source had 3.5 or 3.6, so those are untested, and CI has no stage for them.
+
+### Every read
+
+| Read | If it is stale |
+|---|---|
+| A node's lease, map, retired generations and restore detection | They are one snapshot, which fails unless its revision agrees with the log |
+| An operator's command | The same snapshot |
+| An executor's map and watch | It asks the wrong node, which checks each block against its own lease: a miss or a failed offload |
+| A keepalive, which etcd answers outside the log | The node's key expires, which only starts the count to its eviction |
+
+`tests/membership/test_stale_reads.py` puts real nodes and executors behind a proxy that answers all of
+these from the past. Each of its tests fails when the check that it covers is taken out.
+
+We had assumed that a stale read has a lower revision. One from a member that a restore left behind, still
+reachable through the same load balancer, has a higher one, and was believed. In the simulation that gave
+a range two owners in 58 of 60 seeds. We have not provoked it on a real etcd.
+
+| Option | Two owners, of 60 | Verdict |
+|---|---|---|
+| A node registers again when the log's revision falls | 0 | Free, but blind once the restored etcd has passed what the node last saw |
+| **If a read is ahead of the log, ask the log again** | 0 | Chosen. Blind only while the restored etcd is at the very revision that was read |
+
+It costs nothing at rest. While 100 nodes start together it takes 1.26 to 1.38 Raft entries a snapshot
+instead of 1. They had fair shares after 2.6, 3.4 and 3.5 s, against 2.8, 2.6 and 2.8 s before, with the
+nodes as threads and three members on two cores of a busy machine.
 
 ## Restores
 
