@@ -2,7 +2,6 @@
 
 import os
 import socket
-import struct
 import threading
 import time
 import traceback
@@ -15,6 +14,7 @@ from typing import Protocol
 
 from kvpact.backends.valkey.jobs import Check, Job
 from kvpact.backends.valkey.location import Location
+from kvpact.backends.valkey.progress import Progress
 from kvpact.backends.valkey.server import Server, ServerError, Setup
 from kvpact.backends.valkey.stream import Stream
 from kvpact.wire.loop import Loop
@@ -22,7 +22,6 @@ from kvpact.wire.loop import Loop
 FIRST_WAIT_S = 0.001  # before asking again for a block that awaits a verdict
 LONGEST_WAIT_S = 0.016
 MAX_WAITING_TURNS = 4096  # of the loop; batches have windows and a timeout, but verdicts do not
-TCP_INFO_BYTES = struct.Struct("120xQQ")  # tcpi_bytes_acked and tcpi_bytes_received
 REPORT_BYTES = 1 << 20  # waking the loop costs more than reading a little further
 
 
@@ -49,6 +48,8 @@ def start_thread(work: Callable[[], None]) -> None:
 
 
 class Link:
+    _progress: Progress  # once it has opened
+
     def __init__(self, location: Location, address: str, loop: Loop, owner: Owner) -> None:
         self._loop, self._owner = loop, owner
         self._jobs: SimpleQueue[list[Job]] = SimpleQueue()
@@ -61,10 +62,7 @@ class Link:
 
     @property
     def moved(self) -> int:
-        """Bytes received or acknowledged. A paused server's kernel takes one round at most."""
-        assert self._sock
-        info = self._sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_BYTES.size)
-        return sum(TCP_INFO_BYTES.unpack(info))
+        return self._progress.count()
 
     def add(self, job: Job, then: Callable[[], None] = lambda: None) -> None:
         """`then` is called on the loop's thread once the job is done."""
@@ -114,6 +112,7 @@ class Link:
                 self._found()
                 setup = server.prepare()
                 self._sock = server.sock.dup()  # `close` must not meet a reused descriptor
+                self._progress = Progress(self._sock)
                 self._report(self._watch, partial(self._owner.opened, setup))
                 self._serve(Stream(server.sock))
         except OSError as error:
