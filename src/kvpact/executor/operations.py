@@ -16,7 +16,7 @@ from kvpact import codes, crashpoints
 from kvpact.agreement import messages
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, Decided, Offer, Operation, Phase, Started, Vote
-from kvpact.backends.base import Slots, Task
+from kvpact.backends.base import Slots, Step, Task
 from kvpact.executor.copier import Copier, CopyStep
 from kvpact.executor.dispatch import Dispatcher
 from kvpact.executor.gate import Gate, GateNews
@@ -195,6 +195,8 @@ class Operations:
         self._summing.pop(verdict.handle, None)
         if walk := self._walks.pop(verdict.handle, None):
             walk.over = True
+        if not operation.begun and verdict.codes[0] != codes.OVERLOADED:
+            self._follow_unbegun(verdict.handle, operation)
         if operation.task and operation.moving:
             self._dispatcher.cancel(operation.task, self._loop.now - operation.taken_s)
         else:
@@ -286,8 +288,7 @@ class Operations:
         if operation.begun:
             return
         operation.begun = True
-        name = _encode((operation.epoch, operation.id, operation.digest))
-        task, step = self._tasks.build(handle, operation.call, name)
+        task, step = self._build(handle, operation)
         operation.task, layout = task, self._tasks.layout
         if task.offload and layout.shared:
             # Plain keys keep to one sender, so that their offloads stay in order.
@@ -304,6 +305,21 @@ class Operations:
                 return
         operation.moving = True
         self._dispatcher.start(task, step)
+
+    def _follow_unbegun(self, handle: int, operation: _Operation) -> None:
+        """Where ranks share a shard, an offload that failed before it began here may be complete
+        on its nodes. It hides the stored write until it is aborted, and its sender may be gone."""
+        call = operation.call
+        if call.kind == OFFLOAD and self._tasks.layout.shared:
+            if isinstance(call, Submit) and call.op_id is not None:
+                operation.id = (OFFLOAD, call.op_id)
+            if operation.id != _UNPAIRED:
+                operation.task, _ = self._build(handle, operation)
+                self._dispatcher.follow(operation.task)
+
+    def _build(self, handle: int, operation: _Operation) -> tuple[Task, Step]:
+        name = _encode((operation.epoch, operation.id, operation.digest))
+        return self._tasks.build(handle, operation.call, name)
 
     def _vote(self, operation: _Operation, task: Task) -> None:
         crashpoints.reach("transferred")
