@@ -215,7 +215,10 @@ class ExecutorProcess(Process):
 
     def _decide(self, decide, verdict):
         operation = self._service.operations.open[verdict.handle]
-        if operation.call.kind == OFFLOAD and verdict.codes[0] != codes.UNDECIDED:
+        # A successor that fails a call left in the ring was never in the epoch, and so cannot tell
+        # which nodes the write went to.
+        in_epoch = any(incarnation == self.incarnation for incarnation, _ in self._member.roster)
+        if in_epoch and operation.call.kind == OFFLOAD and verdict.codes[0] != codes.UNDECIDED:
             self._knowers(operation).setdefault(self, self.clock.now)
         decide(verdict)
 
