@@ -31,8 +31,9 @@ def majority(size):
 
 def _due_s(call):
     """From when a call is timed. A peer that is late, but not too late, is a fault that ends when
-    it makes the call."""
-    made_s = (other.submitted_s for other in call.operation.calls.values())
+    it makes the call, with whatever keys."""
+    same_id = call.operation.same_id or [call.operation]
+    made_s = (other.submitted_s for operation in same_id for other in operation.calls.values())
     return max(at_s for at_s in made_s if at_s <= call.submitted_s + PEER_TIMEOUT_S)
 
 

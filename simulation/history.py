@@ -38,6 +38,7 @@ class Operation:
     chain: tuple[bytes, ...] = ()
     basis: "Operation | None" = None
     calls: dict[int, "Call"] = field(default_factory=dict)  # by rank
+    same_id: list["Operation"] = field(default_factory=list)  # if ranks strayed: all, and itself
     passed: int = 0  # ranks that have made or skipped it
     first: "Call | None" = None  # to report a verdict
 

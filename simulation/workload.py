@@ -78,8 +78,11 @@ class Traffic:
         keys = self._some_keys(meant.kind)
         if keys != meant.keys:
             if (meant, keys) not in self._strays:
-                self._strays[meant, keys] = self.new(meant.kind, meant.op_id, keys, meant.if_absent)
-                self._strays[meant, keys].passed = self._replica.size
+                stray = self.new(meant.kind, meant.op_id, keys, meant.if_absent)
+                self._strays[meant, keys], stray.passed = stray, self._replica.size
+                if meant.op_id is not None:
+                    stray.same_id = meant.same_id = meant.same_id or [meant]
+                    meant.same_id.append(stray)
             stray = self._strays[meant, keys]
             stray.passed -= 1
             rank.soon(when_s, self._make, rank, stray, "")
