@@ -1,6 +1,8 @@
 """One rank's process: follows the replica's schedule through a system's client."""
 
 import time
+from array import array
+from binascii import hexlify
 from collections import deque
 from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
@@ -33,6 +35,14 @@ class Report:
     wrong: int = 0
     compared: int = 0
     driver_cpu_s: float = 0.0
+
+
+def _keys(replica: int, blocks: range) -> list[bytes]:
+    """32 hex digits each, made at once: one by one they were half of the driver's own time."""
+    numbers = array("Q", [replica << 32, 0]) * len(blocks)
+    numbers[1::2] = array("Q", blocks)
+    numbers.byteswap()
+    return hexlify(numbers, b" ", 16).split()
 
 
 class Rank:
@@ -100,7 +110,7 @@ class Rank:
             self._slices.stamp(blocks, slots)
         else:
             self._slices.clear(slots)
-        keys = [b"%08x%024x" % (self._replica, block) for block in blocks]
+        keys = _keys(self._replica, blocks)
         operation = Operation(self._index, kind, blocks, keys, slots, start_s)
         self._open[self._index] = operation
 
