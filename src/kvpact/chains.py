@@ -11,6 +11,7 @@ Such a position is a *boundary*. A walk can begin at one, and needs nothing that
 import struct
 from collections.abc import Callable, Iterator, Sequence
 from hashlib import blake2b
+from typing import TypeVar
 
 from msgspec import Struct, structs
 
@@ -29,6 +30,8 @@ NO_GENERATION = bytes(ID_BYTES)
 Run = tuple[int, int]
 """A place and a count of blocks."""
 RUN = struct.Struct("<II")
+
+_Node = TypeVar("_Node")
 
 
 class Tail(Struct, array_like=True, gc=False):
@@ -76,6 +79,10 @@ class Plan(Struct, array_like=True, gc=False):
     all_answered: bool  # so the first block that missed is absent, and not just out of reach
 
 
+def owner(owners: Sequence[_Node], place: int) -> _Node:
+    return owners[place % len(owners)]
+
+
 def candidates(head: bytes) -> Iterator[int]:
     """The places that a run may have, in order of preference, given its first block's hash."""
     return iter(struct.unpack("<16I", blake2b(head, person=b"kvpact places").digest()))
@@ -85,9 +92,8 @@ def homes(head: bytes, owners: Sequence[object]) -> list[int]:
     """A run's two possible places, on different nodes. One, if the store has a single node."""
     places = candidates(head)
     first = next(places)
-    node = owners[first % len(owners)]
     for place in places:
-        if owners[place % len(owners)] != node:
+        if owner(owners, place) != owner(owners, first):
             return [first, place]
     return [first]
 

@@ -25,6 +25,7 @@ from kvpact.backends.base import (
     Step,
     Task,
 )
+from kvpact.chains import owner
 from kvpact.executor.holds import Holds
 from kvpact.executor.nodes import Nodes, NodeTrouble
 from kvpact.executor.offload_order import OffloadOrder
@@ -248,7 +249,7 @@ class Dispatcher:
     def _home(self, place: int, offload: bool) -> str | None:
         if not (owners := self.backend.owners):
             return None
-        node = owners[place % len(owners)]
+        node = owner(owners, place)
         shares = self._nodes.shares.get(node)
         return node if shares is None or admits(shares[offload], place) else None
 
@@ -282,7 +283,7 @@ class Dispatcher:
                 if positions:
                     groups[node] = positions
         for place, start, stop in task.runs:
-            node = owners[place % count]
+            node = owner(owners, place)
             if (share := shares.get(node)) and not admits(share[offload], place):
                 continue
             earlier = groups.get(node)

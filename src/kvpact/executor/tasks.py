@@ -10,7 +10,7 @@ from itertools import accumulate, groupby, pairwise
 from kvpact import codes
 from kvpact.backends._blocks import block_ids
 from kvpact.backends.base import CLAIM, GET, LOOKUP, PUT, Slots, Step, Task
-from kvpact.chains import RUN
+from kvpact.chains import RUN, owner
 from kvpact.executor.copier import CopyStep
 from kvpact.executor.dispatch import Dispatcher
 from kvpact.executor.layout import Layout
@@ -141,7 +141,7 @@ class StoreView:
         return self._dispatcher.defers(place)
 
     def steady(self, place: int) -> bool:
-        return self.owners[place % len(self.owners)] not in self._troubled_s
+        return owner(self.owners, place) not in self._troubled_s
 
     def tick(self, now: float, troubled: Mapping[str, NodeTrouble]) -> None:
         for node, trouble in troubled.items():
