@@ -22,8 +22,14 @@ Two shortcuts broke this, and `kvpact check` and the simulation caught both. Wit
 we took a third place, and with the run's node recovering we began a new run. Either way blocks were
 `stored` where no walk looked. They now fail.
 
-`match(after=)` cannot walk the earlier part again. It asks every run that held the last block or that a
-racer could have chosen, up to 16. A racer that forked inside the earlier part's misses is not found.
+`match(after=)` has only the later part of a chain.
+
+| Option | |
+|---|---|
+| Ask up to 16 runs that held the last block, or that a racer could have chosen (5e6a024) | Misses a racer that forked inside the earlier part's misses: 4 of 42,037 on real processes, with no fault |
+| Carry the whole chain, and walk it again | A chain in parts costs the square of its length |
+| Ask both homes of each of the last 256 blocks | Every node, for every match |
+| **End every run at a multiple of the run length, and carry the hashes since the last** | All writers meet again there, so nothing before it matters. The first run after a fork is shorter, so a conversation has half a run more |
 
 ## What each part costs
 

@@ -34,6 +34,15 @@ simulation showed that ranks then report different verdicts, which a lock-step s
 survive. It also showed that an offload with an id overtook an earlier one without, and that a wrong
 pair made two ranks order their offloads differently and wait 5 s for each other.
 
+**Rare calls.** Ending a doubt took two or three pauses, however long each was, so a key that is offloaded
+every 5 s failed 11 to 13 s after all had healed.
+
+| Option | |
+|---|---|
+| Each scheduler starts its count again after a long pause | A pause near the limit resets one rank and not another. And a rank one call late is then paired. Dropped on paper |
+| After a pause of three peer timeouts, any call is paired by its count (fb9afc6) | A rank's first call has no earlier one, so a blocking caller that had skipped never caught up. An existing test showed it |
+| **The same, for a call that no rank has made yet.** After a restart, counts are compared from the opening | 200 seeded restarts at gaps of 0.3 to 10 s: none askew, and no failure after 10 s |
+
 **What no design can close.** Rank 1 skips a call and makes an equal one, while rank 0 still waits in
 the first. Every message is then the same as in a correct run. A restarted rank that stays exactly one equal
 call behind is the same: its count has no fixed start, so only timing says which calls go together.
@@ -56,6 +65,8 @@ The question was when a token is spent.
 | An operation succeeds | With the store down nothing is spent, so one rank's switch alone makes a name for mixed weights |
 | **Any rank makes a call under the name, even a refused one** | Open, switch, offload on every rank, with one rank 50 ms behind: the quick rank spends its token on a name with the slow rank's first. Work is then refused until the quick rank switches again |
 | The same, unless some rank says that it left the name without a call (23900ae) | Mends that, but the slow rank may as well be a quick one that is an update ahead. 7 of 100,000 seeds stored mixed weights, so it was taken out |
+
+The third row is the contract's rule, and so is its price: a rank that has made a call must switch again.
 
 A switch returns once every peer has its token. Without that, the first call after the last switch
 could fix a name from an outdated list.
