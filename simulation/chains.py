@@ -51,13 +51,13 @@ class Conversations(Traffic):
             own = chain + self._chains.fresh(0, 2) * (source is not self)
             answer = self._chains.fresh(1, 12) if self._clock.chance(0.3) else ()
             self._chains.asked.append(own + answer)
-            source.serve(own, answer)
+            source.serve(own, answer, self._split_share)
 
-    def serve(self, chain, answer):
+    def serve(self, chain, answer=(), split_share=0):
         """The chain may come in parts. A later one is matched after those before it, or placed
         without a match, as the answer always is."""
         rng, label = self._rng, next(self._labels)
-        cuts = rng.randint(1, 3) if self._clock.chance(self._split_share) else 0
+        cuts = rng.randint(1, 3) if self._clock.chance(split_share) else 0
         first, *ends = sorted({len(chain), *(rng.randint(1, len(chain)) for _ in range(cuts))})
         parts = {end: self._clock.chance(0.7) for end in ends}
         if answer:
