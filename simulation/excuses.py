@@ -2,6 +2,7 @@
 
 from math import inf
 
+from kvpact import Verdict
 from kvpact.chains import hash_of
 from simulation.history import Write
 
@@ -20,8 +21,7 @@ class Excuses:
         """Whether the store may have lost this write by then."""
         rivals = self._deliveries.from_then_on(whole)
         return whole.since_s < until_s and (
-            hash_of(key) in self._history.corrupted
-            or any(self._expired(rival, until_s) for rival in rivals)
+            any(self._damaged(rival, key) or self._expired(rival, until_s) for rival in rivals)
             or self._died_with_node(whole, rivals, until_s)
             or self._evicted(whole, until_s)
         )
@@ -36,6 +36,14 @@ class Excuses:
             and (_in_progress(rival, reader.began_s) or self._verdict_withheld(rival))
             for rival in self._deliveries.from_then_on(whole)
         )
+
+    def _damaged(self, whole, key):
+        """An executor's copy has the bytes of whichever write of the key it read."""
+        damaged = self._history.corrupted
+        if operations := whole.delivery.shipment.operations:
+            writes = (Write(operation, whole.position) for operation in operations)
+            return any(write in damaged and write.verdict is not Verdict.FAILED for write in writes)
+        return any(hash_of(write.key) == hash_of(key) for write in damaged)
 
     def _expired(self, whole, until_s):
         delivery = whole.delivery

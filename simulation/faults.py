@@ -4,7 +4,6 @@ from typing import get_args
 
 from kvpact import crashpoints
 from kvpact.agreement.messages import SealMessage
-from kvpact.chains import hash_of
 from kvpact.wire.store_messages import PURPOSE
 from simulation.deliveries import SETTLE_TAG
 from simulation.history import Fault
@@ -215,7 +214,7 @@ class Faults:
         frame.take_slices()
         if write := self._world.history.write_in(frame.data):
             self._clock.note("FAULT", "damages", write)
-            self._world.history.corrupted.add(hash_of(write.key))
+            self._world.history.corrupted.add(write)
             data = frame.data = bytearray(frame.data)
             data[self._rng.randrange(frame.slice_bytes)] ^= 1
             self._mark(self._ends(link), 0)
