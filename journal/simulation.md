@@ -33,23 +33,22 @@ A seed went from 43 ms to between 0.25 and 0.4 s of CPU. Three choices made the 
 ## Judging from outside
 
 The workload makes one `Operation` for each call that it means, and the checks compare ranks by
-that, never by what the leader paired. They read completions, slots and the nodes' statistics. The
-one look inside is at `Member`: its roster, to know whether `undecided` is allowed, and its log's
-length.
+that, never by what the leader paired. They read completions, slots, the nodes' statistics and the
+frames on the links. The one look inside is at the executor: its roster, to know whether `undecided`
+is allowed, its log's length, and when it had each offload's verdict.
 
 - **Which write is later.** The old check asked the node. Now a block's writes must have some order
   that agrees with time, with each replica's order of submission, and with every hit. A cycle is a
   violation. The node's order could not see an offload that overtook an earlier one.
 - **When a miss is allowed.** Each `absent`, and each miss in calm, needs an excuse from the
-  promise: a node's death, a damaged slice, faults that last 10 s, a write whose every executor
-  died, or an eviction after a tenth of the capacity. The old check read one block after healing.
+  promise: see [below](#excuses). The first check read one block after healing.
 - **Blocking.** A wall-clock limit on a submit is flaky on a busy machine. The kernel counts a
   thread's voluntary context switches, and preemption is not one. A call that mostly blocks fails.
 - **Completion.** A call is timed from the last fault, or from its last peer's call if that came in
   time. Timed from its own submit alone, a late peer followed by a stray call added up to 2.02 s.
 - **What cannot be told.** A rank skips a call without an id, and makes the next one with the same
-  keys before any peer does. The workload then has it skip that one too. The same holds for one
-  network delay after a peer's call, since the leader cannot know of it yet.
+  keys before any peer does. The workload then has it skip that one too. The same holds after a
+  peer's call until the leader has read a frame that the peer sent later.
 
 ## What it found
 
@@ -100,6 +99,58 @@ node if the seal could not end.
   taught the node to keep new blocks. The floor matters only once it has learnt not to.
 - With only the silence timeout taken out, 1 seed in about 300 fails, because the bound on slow
   operations covers for it. The planted bug takes out both.
+
+## Excuses
+
+A review of c63a8be found five checks looser than the promises. Each guessed from the workload's calls
+what a node might have been sent, and a guess must be generous or it raises false alarms. So the
+simulation now reads the nodes' links: which write became complete where, and when its verdict came.
+Hooks in the index would have been shorter, but would trust the code that they judge.
+
+A stored write may miss only if, on its own node:
+
+- it, or a later complete write of its block, had no verdict for 10 s, and every executor that had
+  that verdict was killed, or was kept from the node by 10 s of faults;
+- such a write was still in progress, or its verdict withheld so. This excuses no `absent`;
+- the node died, and with a data directory only while such a write lacked its verdict;
+- the node evicts, and was sent a tenth of its capacity since; or
+- one of its slices was damaged.
+
+A match may stop short only if that holds for the block that missed or for one before it. An executor
+has a write's verdict only if it was in the write's epoch and knew the write's name. A rank that was
+refused, or failed a call without an id before its pairing, does not.
+
+Each new check was run beside the old one, with a bug planted in the same system:
+
+| The old check | Planted bug | Seeds caught, old and new |
+|---|---|---|
+| Any death among ranks that share a shard excused a loss | Only the sender aborts | 0 and 6 of 200 |
+| Slices might come 10 s late | An expiry drops later writes | 0 and 46 of 200 |
+| Any call without an id might be whole | An incomplete write drops the stored one | 0 and 4 of 200 |
+| Any write in doubt in its chain exempted a match | A later doubt hides a prefix | 0 and 38 of 64 |
+| After any fault, the workload avoided an equal call for good | Doubt is forgotten after a fault | 0 and 6 of 200 |
+| A continued match was judged only after one that hit throughout | It ignores earlier forks | 2 and 33 of 64 |
+| The 2 s began up to 1.1 s after the submit, and were sampled every 0.1 s | Completions held back by hand until 0.01 s too late | 0 and 3 of 3 |
+
+The stricter checks and the review found three faults in the system:
+
+- **A walk left a home that was only waiting.** After 50 ms it went on without the second home of a
+  shared prefix, which may hold the rest of the chain. That home was waiting for the verdict on a
+  later block: 2 of 3,000 seeds, and 22 of 240 aimed ones. Seed 11238 had shown the like, and the audit
+  was wrongly blamed. Always waiting would make every match behind a hot prompt wait out a pause. So a
+  node says that it defers a walk, and only one that is silent on an open link is left out.
+- **Ranks that share a shard did not abort an offload that they had not begun.** If its sender died,
+  the stored write under it was lost. No seed of 1,800 aimed ones showed it; a run built by hand does.
+- **A node full of writes without verdicts dropped whole offloads after 7 s**, to keep promise 6,
+  where promise 2 allows a link to be broken for 10 s. Waiting 10 s would break promise 6. Sparing the
+  newest tenth is not enough alone: one offload may be the whole node, so it must be cut; a new one of
+  over nine tenths would not fit, so it counts as written after them, as in ordinary eviction; and
+  dropping the other nine tenths for one block would still be a loss to the link. The node now evicts
+  what the new write needs, incomplete writes and then the oldest first.
+
+Three failures were the new checks' own. They timed a rank from before its epoch had ended, though it
+had no majority until then. They expected an abort from a successor that was never in the write's
+epoch. And they did not see a late peer's call under the same id if its keys differed.
 
 ## Planted bugs
 
@@ -156,25 +207,12 @@ blocks `stored` and 229 M `hit`. None gave a wrong byte, two verdicts or old wei
 | 63552 | A match took 2.07 s over repeated cuts between its ranks and the node |
 | 11238 | The audit's fault: a match stopped short while a later block of its chain had a write in doubt |
 
-The first three were then addressed by 7f9381d, d89d62d and 1077921, and the audit was corrected. The
+The first three were then addressed by 7f9381d, d89d62d and 1077921, and the audit was loosened. The
 slow match was left.
 
 Seeds 0 to 100,299 at c63a8be took 11 CPU-hours, with 551,920 faults. None gave a wrong answer or lost a
 block. Two failed the 2 s bound on completions, and both are open: 63552 again, and 27574, an offload that
 took 2.03 s.
-
-An independent review then found some of the checks looser than the promises. These are open too:
-
-| Check | What is too loose |
-|---|---|
-| A block lost to a failed rival (8d13469) | It is excused by one executor's death, even where survivors hold the verdict: 344 of 1,460 such cases in 800 seeds |
-| A write in doubt (2e5c1f9) | Late slices are excused for 10 s, not for the fault's length, and `may_be_whole` needs no wrong pairing |
-| A short match (b034bc4) | Any write without a verdict exempts it, also a later or unrelated one: 13% of matches |
-| Skipped calls without ids | After any fault, the workload avoids an equal call for the rest of the run |
-| The 2 s bound | It may start 1.1 s after the submit, where 1 s is right |
-
-The review also showed a breach in the node. One that is wholly filled by complete writes drops them after
-7 s without a verdict, to keep promise 6, where promise 2 allows 10 s. Sparing the newest tenth would keep both.
 
 Statements reached by seeds 0 to 499 at 2e5c1f9, counting files that are never imported:
 
