@@ -72,6 +72,8 @@ tick of our own, a lane that lags but moves. Timeouts themselves do not count.
 | Every rank pinged after 0.1 s of silence, and again each 0.2 s | In the flapping simulation, 1.25 to 1.3 times the usual requests during a pause | Ping only when nothing else was sent for 0.15 s: 1.07 |
 | A cancelled batch had 0.75 s before its link was closed | Full link, 8 ranks: 880 and 432 blocks lost. In the second run 38 of 43 closings were for shed offloads, and took admitted ones with them | Close only a link that carries nothing else, and count lag as a reason for patience (5c9df72): 144 |
 | Bytes that the node's kernel had taken counted as progress | On a busy machine a match waited 2.0 s for a paused node. Our reading: a later put restarted a timeout that was already at its longest | Only the node's own word counts, and the timeout is at most 0.75 s while other nodes answer on time (7ce5fc6) |
+| A node that had been quiet for 0.2 s was left to the timeout, and not judged slow | 16 ranks on a node at a tenth of its load: a sign of life every 0.5 s was too rare to be timed, and too frequent to time out. Operations waited over 4 s | A span in which a late sign of life came is timed |
+| The sleep of a rank that had just become idle counted as running late | The same drill: the rank judged nobody for 2 s after each lull | Only a tick that was due can be late. With both changes, 6 of 6 seeds of that drill pass |
 
 The wrong guess was that timeouts would be the main loss on a full link. Once the leader shed whole
 operations, it was our own cancelling.

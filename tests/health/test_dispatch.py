@@ -5,9 +5,10 @@ import sys
 from random import Random
 
 import pytest
-from health.stand_in import Rank
+from health.stand_in import STEP_S, Rank
 
 from kvpact import codes
+from kvpact.agreement.member import HEARTBEAT_S
 from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT
 from kvpact.executor.nodes import IDLE_LINK_S
 
@@ -158,6 +159,18 @@ def test_silences_that_ended_well_make_a_rank_more_patient_but_not_for_long():
     assert survives(0.4) and survives(1.2) and not survives(1.6)
     rank.run(20)
     assert not survives(0.6)
+
+
+def test_an_idle_ranks_sleep_does_not_count_as_running_late():
+    rank = Rank(1)
+    rank.start(GET, (0, 1))
+    while not rank.dispatcher.idle:
+        rank.run(STEP_S)
+    rank.loop.now += HEARTBEAT_S
+    rank.nodes["n0"].paused = True
+    task = rank.start(GET, (0, 1))
+    rank.run(0.55)
+    assert task in rank.done_s
 
 
 def test_a_rank_is_less_patient_while_its_other_nodes_answer_on_time():

@@ -178,7 +178,7 @@ class Nodes:
     def tick(self) -> None:
         now = self._loop.now
         self.backend.tick()
-        self._watch.tick(now, bool(self._watched))
+        self._watch.tick(now)
         for state in list(self._watched.values()):
             while state.owed and now > next(iter(state.owed.values()))[1]:
                 state.owed.popitem(last=False)
@@ -188,6 +188,8 @@ class Nodes:
                 self._probe(state)
             elif state.node not in self.shares:
                 del self._watched[state.node]
+        if self.idle:
+            self._watch.rest()
         if now >= self._sweep_s and len(self.members) > SMALL_STORE_NODES:
             self._sweep_s = now + min(IDLE_LINK_S, GREETED_LINK_S) / 4
             for node, state in list(self.in_use.items()):

@@ -84,12 +84,16 @@ class Watch:
         self._heard_s = -inf  # from any node; for one that is about to time out, from another
         self._late_s = -inf  # when this process last ran late
 
-    def tick(self, now: float, busy: bool) -> None:
+    def tick(self, now: float) -> None:
         if now - self._busy_tick_s > LATE_S:  # this process is short of CPU, and so may nodes be
             self._patience.note(now - self._busy_tick_s - LATE_S, now)
             self._late_s = now
-        self._busy_tick_s = now if busy else inf
+        self._busy_tick_s = now
         self._timeout_s = self._patience.timeout_s(now, now - self._heard_s < CALM_S / 2)
+
+    def rest(self) -> None:
+        """Nothing is left to watch, so the next tick may take its time."""
+        self._busy_tick_s = inf
 
     def heard(self, state: NodeState, now: float) -> None:
         delay_s = now - state.heard_s - PING_AFTER_S  # until then it may have had nothing to say
@@ -139,7 +143,9 @@ class Watch:
             return ""
         progress = self._backend.progress(state.node, lane.writes)
         lane.timed = (now, progress)
-        if began_s == -inf or now - state.heard_s > PING_AFTER_S + LATE_S:  # silent, rather
+        # A node that has stopped is left to the timeout. One that trickles never reaches that.
+        stopped = now - state.heard_s > PING_AFTER_S + LATE_S and state.late_s <= began_s
+        if began_s == -inf or stopped:
             return ""
         rate, usual = (progress - count) / (now - began_s), self._usual_rate(state, lane, now)
         lane.rate, lane.measured_s, state.late_s = rate, now, now
