@@ -2,7 +2,7 @@
 
 from random import Random
 
-from cluster import agreed
+from cluster import agreed, eventually
 
 from kvpact.executor.dispatch import WINS_BEFORE_OFFERS
 
@@ -17,6 +17,20 @@ def test_replicas_that_race_to_offload_one_prefix_move_it_about_once(cluster):
         races = [r.submit("offload", keys, range(blocks), if_absent=True) for r in replicas]
         assert all(all(agreed(race).ok) for race in races)
     assert 1 <= sum(node.stats().slices_in for node in nodes) / (rounds * blocks) <= 1.1
+
+
+def test_after_a_writer_was_overtaken_a_reload_gets_the_last_write_that_was_stored(cluster):
+    node = cluster.node()
+    slow, quick = (cluster.replica(ranks=2, peer_timeout_s=20) for _ in range(2))
+    slow.fill(0, "slow")
+    quick.fill(0, "quick")
+    call = next(slow.ids), slow.run("match", [b"a"]).keys, [0]
+    first = slow.ranks[0].offload(*call)
+    eventually(lambda: node.stats().slices_in)
+    assert quick.run("offload", *call[1:]).verdicts == ("stored",)
+    (verdict,) = agreed([first, slow.ranks[1].offload(*call)]).verdicts
+    assert quick.run("reload", call[1], [1]).ok == (True,)
+    assert quick.holds(1, "slow" if verdict == "stored" else "quick")
 
 
 def test_an_offload_that_carries_its_claim_replaces_nothing(cluster):

@@ -141,6 +141,9 @@ def test_a_write_whose_replica_died_keeps_nobody_out_for_long(cluster, start):
     assert server.ask("FCALL", FUNCTION, 0, "put", key, f"{1:016x}", 1, "g")[0] == codes.STORED
     again = partial(offload, replica, "mine", [b"a"], if_absent=True)
     eventually(lambda: again().verdicts == (Verdict.STORED,), 10)
+    server.ask("FCALL", FUNCTION, 0, "publish", key, f"{1:016x}")  # its verdict, after all
+    assert replica.run("reload", [b"a"], [1]).ok == (True,)
+    assert replica.holds(1, ("mine", 0))
 
 
 def test_if_absent_does_not_wait_for_its_own_repeated_key(cluster, start):

@@ -138,6 +138,32 @@ def test_a_verdict_reaches_a_slot_that_is_half_migrated(cluster, start, block_mo
     assert_reloads(cluster, store, b"l")
 
 
+def test_a_verdict_waits_for_the_migration_if_its_user_may_not_ask(cluster, start):
+    store = start(2)
+    replica, move, decide = undecided_rewrite(cluster, store)
+    move.target.ask("ACL", "SETUSER", "default", "-asking")
+    move.begin()
+    move.carry()
+    decide(True)
+    eventually(lambda: move.target.ask("ACL", "LOG"))
+    move.finish()
+    eventually(lambda: replica.run("lookup", [b"a"]).ok == (True,), 10)
+    assert_reloads(cluster, store, b"l")
+
+
+def test_a_verdict_goes_along_with_an_atomic_migration(cluster, start):
+    store = start(2)
+    replica, move, decide = undecided_rewrite(cluster, store)
+    move.target.ask("CLIENT", "PAUSE", 30_000, "WRITE")
+    move.order()
+    decide(True)
+    replica.close()
+    assert not move.target.ask("DBSIZE")
+    move.target.ask("CLIENT", "UNPAUSE")
+    move.wait()
+    assert_reloads(cluster, store, b"l")
+
+
 def test_a_verdict_follows_the_last_slots_of_a_server(cluster, start):
     store = start(2, "--cluster-allow-replica-migration", "no")
     replica, move, decide = undecided_rewrite(cluster, store)

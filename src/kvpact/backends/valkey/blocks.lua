@@ -35,7 +35,8 @@ end
 
 -- The published write's stamp, and the stamps and times of the writes in doubt, oldest first.
 local function parse_state(block, state)
-  if not find(eras_of(block), sub(state or NO_STAMP, 1, STAMP), 1, true) then return NO_STAMP, '' end
+  local names = eras_of(block)
+  if not state or not find(names, sub(state, 1, STAMP), 1, true) then return NO_STAMP, '' end
   return sub(state, STAMP + 1, 2 * STAMP), sub(state, 2 * STAMP + 1)
 end
 
@@ -140,7 +141,6 @@ function steps.claim(block, stamp)
     if not code then
       if yields_to(call('GET', block .. '?'), stamp) then return RIVAL_WRITE end
       call('SET', block .. '?', stamp, 'EX', CLAIM_LIFE_S)
-      progress_ms.set(offload_of(stamp), now_ms)
     end
     present = code and published or NO_STAMP
     call('SET', note, present, 'EX', STAGING_LIFE_S)
@@ -160,15 +160,14 @@ end
 function steps.remit(block, stamp, arguments)
   local write, verdict = block .. stamp, arguments[4]
   check_once()
-  if not is_elsewhere(block) then -- so all its keys are here, though perhaps not yet their bequest
-    local awaits = find(call('HGET', block, 'state') or '', stamp, 2 * STAMP + 1, true)
-    if not awaits then
-      call('DEL', write)
-      return
-    end
-  end
   if verdict == 'publish' then call('EXPIRE', write, BLOCK_LIFE_S) end
-  call('SET', write .. '!', verdict, 'EX', BLOCK_LIFE_S)
+  local state = call('HGET', block, 'state')
+  local may_yet_come = not state and owners[slot_of(block)] ~= myself
+  if may_yet_come or find(state or '', stamp, 2 * STAMP + 1, true) then
+    call('SET', write .. '!', verdict, 'EX', BLOCK_LIFE_S)
+  else
+    call('DEL', write)
+  end
 end
 
 -- The write failed its checksum.
@@ -195,7 +194,9 @@ local function for_each_block(arguments)
     local done, code, stamp = pcall(step, block, own, arguments)
     if not done then
       excuse(block, code)
-      code = MOVED
+      local is_verdict = step == steps.publish or step == steps.abort
+      local left_here = is_verdict and pcall(steps.remit, block, own, {[4] = arguments[1]})
+      code = not left_here and MOVED -- an atomic migration takes along what is left here
     end
     codes[i], found[i] = code or STAGED, stamp or NO_STAMP
   end
@@ -205,10 +206,14 @@ end
 for name in pairs(steps) do requests[name] = for_each_block end
 
 -- These steps show that their offload is alive. A call's stamps are all of one offload.
-for name, shows in pairs({claim = {heard_ms}, hold = {heard_ms}, put = {heard_ms, progress_ms}}) do
+for _, name in ipairs({'claim', 'put', 'hold'}) do
   requests[name] = function(arguments)
+    local offload = offload_of(arguments[3]) or 0
     read_clock()
-    for _, times in ipairs(shows) do times.set(offload_of(arguments[3]) or 0, now_ms) end
-    return for_each_block(arguments)
+    heard_ms.set(offload, now_ms)
+    local answer = for_each_block(arguments)
+    local progressed = name == 'put' or (name == 'claim' and find(answer, STAGED, 1, true))
+    if progressed then progress_ms.set(offload, now_ms) end
+    return answer
   end
 end

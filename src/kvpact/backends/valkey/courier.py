@@ -14,15 +14,15 @@ from dataclasses import dataclass
 from functools import partial
 
 from kvpact.backends.valkey.jobs import MOVED
-from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.location import Location
 from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.backends.valkey.topology import Topology
 from kvpact.wire.links import EventLoop
 
 TOPOLOGY_GAP_S = (1.0, 3.0)
-ERRAND_GAP_S = 0.05  # a hash slot that is half migrated redirects every request
+ERRAND_GAP_S = 0.05
 FORWARD_LIFE_S = 60.0  # by then the staged write has expired
+GIVER_TIMEOUT_S = 0.5  # a server may have lost its slots by dying
 HOPS = 2  # in a round: the server that was told, and the one that it names
 
 
@@ -69,14 +69,21 @@ class Courier:
 
     def run(self, known: Topology) -> None:
         """A server that is gone or has moved cannot say so itself, so this also asks unbidden."""
+        gap_s, asked_s = ERRAND_GAP_S, 0.0
         while True:
-            if not self._parcels:
+            told = self._redirecting
+            if not (self._parcels or told):
                 self._woken.wait(random.uniform(*TOPOLOGY_GAP_S))
             self._woken.clear()
             self._deliver()
-            with suppress(ServerError):
-                told = self._redirecting
-                known = self._follow(told.pop() if told else random.choice(self._servers()), known)
+            if time.monotonic() >= asked_s + gap_s:
+                before, asked_s = known, time.monotonic()
+                with suppress(ServerError):
+                    address = told.pop() if told else random.choice(self._servers())
+                    known = self._follow(address, known)
+                # A slot that is on its way turns blocks away for as long as that takes.
+                moved = known.ranges != before.ranges
+                gap_s = ERRAND_GAP_S if moved else min(2 * gap_s, TOPOLOGY_GAP_S[0] / 2)
             time.sleep(ERRAND_GAP_S)
 
     def _follow(self, address: str, known: Topology) -> Topology:
@@ -87,7 +94,7 @@ class Courier:
                 asked.carry_bequests(topology)
         for name, other in topology.addresses.items():
             if other != address and known.slots.get(name, 0) & ~topology.slots[name]:
-                with suppress(ServerError), Server(self._location, other, 0.5) as giver:
+                with suppress(ServerError), Server(self._location, other, GIVER_TIMEOUT_S) as giver:
                     giver.carry_bequests(topology)
         self._call_loop(partial(self._adopt, topology))
         return topology
@@ -111,14 +118,16 @@ class Courier:
 
 
 def _remit(server: Server, verdicts: list[Verdict]) -> None:
-    """ASKING lets a server take the verdict for a hash slot that it is still importing."""
     server.load_library()
     moved = []
     for step in {verdict.step for verdict in verdicts}:
         some = [verdict for verdict in verdicts if verdict.step == step]
         keys, stamps = b" ".join(v.key for v in some), b"".join(b"%016x" % v.stamp for v in some)
-        remit = ("FCALL", FUNCTION, 0, "remit", keys, stamps, step)
-        for verdict, code in zip(some, server.ask_all([("ASKING",), remit])[1], strict=False):
+        # This lets a server take it while it is still importing the slot. For a user that may not
+        # ask, the verdict goes to and fro until the migration has ended.
+        with suppress(ServerError):
+            server.ask("ASKING")
+        for verdict, code in zip(some, server.call("remit", keys, stamps, step), strict=False):
             if code == MOVED:
                 moved.append(verdict)
             else:

@@ -17,6 +17,7 @@ local lost_ms, bequests -- by slot; by number
 local whole_since_ms -- this server has missed nothing since then
 local keys_strayed -- old copies of some blocks may lie on another server
 local serial = 0
+local any_moves = false -- until then, no block's slot need be worked out
 
 local CRC = {}
 for byte = 0, 255 do
@@ -33,9 +34,9 @@ local function slot_of(block)
   return crc % 16384
 end
 
--- The eras that count for a block. Raises while its slot is leaving, since it is then in two places.
+-- The eras that count for a block. Raises while its slot is leaving, and so is in two places.
 local function eras_of(block)
-  if not next(eras) and not next(leaving) then return era end
+  if not any_moves then return era end
   local slot = slot_of(block)
   if leaving[slot] then error({err = 'ERR the hash slot is leaving'}) end
   return eras[slot] or era
@@ -87,7 +88,7 @@ local function read_layout(exports)
   local lost, gained, orders, was_leaving = {}, false, 0, leaving
   local nodes = call('CLUSTER', 'NODES')
   myself, leaving = match(nodes, '(%x+) %S+ myself'), {}
-  local function leaves(slot) leaving[slot] = was_leaving[slot] or checked_ms end
+  local function leaves(slot) leaving[slot], any_moves = was_leaving[slot] or checked_ms, true end
   for name, ranges in string.gmatch(nodes, '(%x+) [^\n]* %a*connected([^\n]*)') do
     each_range(ranges, function(first, last)
       for slot = first, last do
@@ -111,7 +112,7 @@ local function read_layout(exports)
 end
 
 -- `lost` has when each slot was last served here, or false if its migration was abandoned. Either
--- way its keys may change elsewhere, so none of them counts here again unless it is bequeathed back.
+-- way its keys may change elsewhere, so none counts here again unless it is bequeathed back.
 local function bequeath(lost)
   serial = serial + 1
   local fresh, alike = sub(redis.sha1hex(era .. serial), 1, STAMP), {}
@@ -126,7 +127,7 @@ local function bequeath(lost)
       end
       table.insert(alike[kind], slot)
     end
-    eras[slot], lost_ms[slot] = fresh, now_ms
+    eras[slot], lost_ms[slot], any_moves = fresh, now_ms, true
   end
 end
 
@@ -207,7 +208,7 @@ function requests.inherit(arguments)
     local own = eras[slot] or era
     if (lost_ms[slot] or 0) > since_ms or find(own, sub(names, 1, STAMP), 1, true) then return end
     if owners[slot] == myself then
-      eras[slot] = sub(own .. ' ' .. names, 1, MAX_ERAS * (STAMP + 1) - 1)
+      eras[slot], any_moves = sub(own .. ' ' .. names, 1, MAX_ERAS * (STAMP + 1) - 1), true
     else
       taken = 0
     end

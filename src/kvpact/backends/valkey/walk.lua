@@ -95,8 +95,8 @@ end
 
 -- `arguments[2]` is the chain's keys. With 'wait' after it, a walk that comes to a block whose
 -- verdict is awaited counts for nothing and answers an empty list. Otherwise the answer is held,
--- shared, viral, copy, load and capacity, and then the fork points, as `Reach` describes them. It is
--- a lone 0 if the chain's slot is elsewhere.
+-- shared, viral, copy, load and capacity, and then the fork points, as `Reach` describes them. It
+-- is a lone 0 if the chain's slot is elsewhere.
 function requests.walk(arguments)
   check_setup()
   checked = true
