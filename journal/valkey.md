@@ -153,11 +153,84 @@ timeouts kept Valkey from filling.
 | 64 KiB | 16,087, 1.8 | 5,174, 5.3 |
 | 4 KiB | 35,685, 13 | 12,038, 38 |
 
-## A verdict owed for a hash slot that has moved
+## Racing `if_absent` writers
 
-Verdicts are sent again until a server acknowledges them. After a migration the old server answered one
-with "non local key", which broke the link; each new link resent it, so the server stayed sick for over
-10 s in `tests/valkey/test_setups.py`. The backend now leaves out blocks whose slot has another owner.
-Two options were not built: reading that error as an acknowledgement, which depends on its wording and
-would cover a whole call's other blocks, and sending the verdict to the new owner. So a write that moves
-between its put and its verdict gets no verdict.
+An outside check saw two racing offloads of the same placed keys both end as `stored`. A claim was
+overtaken after 0.4 s even if the rival's write was complete, and the overtaken writer could still
+complete. Revoking the loser's claim is not enough, since a claim is a key and can be evicted. So a
+write is judged again at the moment that it completes, from the block's own state: it ends as `hit`,
+waits for the rival's verdict, or fails. The waits are the native node's (`rivals.lua`).
+
+Both can still be `stored` if the first verdict takes over 7 s, after which a write counts as orphaned.
+Waiting longer would break promise 6. Writes are ordered by completion, so the late verdict finds its
+write replaced and changes nothing.
+
+## Hash slots that move
+
+A write whose slot moved between its put and its verdict was lost although it was `stored`. Sending
+the verdict to the new owner does not help by itself: the block's state names the old server's era,
+and the new server ended its own era on being given the slot, which lost all its other blocks too.
+
+| Option | Outcome |
+|---|---|
+| Accept any era in an imported slot | Revives what the source had loaded from an old file. Not built |
+| A key in each slot that names its era, and migrates with it | Only the source knows whether that key still counted. Not built |
+| Carry over only the writes whose verdicts are owed | Needs the same record for each slot, and saves less. Not built |
+| **The source bequeaths the eras that counted in the slot, and executors carry that to the heir** | Without the bequest the slot starts empty, so every failure is a miss |
+
+The heir takes a bequest only if it has missed nothing since the source last served the slot. A slot
+that leaves gets a fresh era, so old keys that come back stay dead. A migration that is abandoned leaves
+copies behind, and the library runs only when called, so it may not see that. It compares the server's
+count of `SETSLOT` calls with the layout, and bequeaths nothing more if `MIGRATE` ran and they do not
+add up. Each of these three guards has a test that fails without it. The count can be fooled only if,
+between two calls on the source, one migration is abandoned and others finish without the source being
+told.
+
+In a half-migrated slot a write and its block can be on different servers, so no script can publish
+it. Retrying until the migration ends would lose the verdict if the executor closed first. It is left
+as a key on the new owner instead, and the next reader of the block applies it.
+
+A redirect used to break the link, and a migrating server was refused whole. Now only that slot's
+blocks fail. `valkey-cli --cluster reshard` of up to 1,500 slots from two servers to a third kept 2,000
+of 2,000 blocks, key by key and atomically, idle and under rewrites (*once* each).
+
+The library's time for a block's whole life (two ranks claim, put and get; a walk and a publish) went
+from 56 to 60 us on one server and from 97 to 99 in a cluster, and to 105 once a slot has moved, since
+Lua then works out each key's slot. These are medians of 300 alternating rounds. Whole runs, three of
+each on three busy cores, could not tell the two apart:
+
+| Blocks/s | Before | After |
+|---|---|---|
+| One server, 4 KiB | 8,000, 5,359, 5,365 | 9,051, 4,693, 4,636 |
+| Three servers, 4 KiB | 3,770, 3,531, 4,287 | 3,627, 4,486, 3,062 |
+| One server, 2 MiB | 228, 306, 257 | 250, 291, 319 |
+
+## What is left of the weaker promise 2
+
+Closed: moved and given slots; the day's expiry, which is now ten years, as the `volatile-*` policies
+need some; and the seventeenth rival, which displaced the stored write.
+
+| Still a miss | Why |
+|---|---|
+| A restart with persistence | Nothing in a file says that no write came after it, and a server cannot tell which file it was given |
+| Lost functions | The era lives there because a key could be evicted |
+| Slots added or deleted by hand | Keys outlive `DELSLOTS`, and the command counts do not say which slot it was |
+| A slot on its way, or just gone | Its keys are on two servers, and a batch belongs to one. The first redirect has the executor read the topology |
+| Eviction of a new block | Valkey chooses the victim. Keeping a floor would mean running eviction in Lua, against `maxmemory` |
+
+## A paused server that seemed to make progress
+
+An outside check saw completions of up to 2.43 s. The suspects were the topology, loading the library
+and redirects; the first runs on a thread that nothing waits for, and the second lies inside one timeout.
+The cause was counting acknowledged bytes as progress. On loopback the window grows to 33 MB, and a
+paused server's kernel filled it at 2 MB for each delayed acknowledgement, for up to 0.8 s. That put
+off the timeout, and as a "harmless delay" also raised it to 1.5 s.
+
+| What counts | An offload of 32 MiB to a paused server, 16 runs |
+|---|---|
+| Acknowledged bytes | 1.05 to 2.31 s |
+| The same, less a trickle after a full window | 0.67 to 1.80 s |
+| **How far the window's end moves** | 0.51 to 0.85 s |
+
+The second was a wrong guess: the late trickle is real, but the slow filling before it costs more.
+Counting only replies to pings was not tried, since small slices share one link with them.
