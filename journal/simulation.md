@@ -132,7 +132,7 @@ Each new check was run beside the old one, with a bug planted in the same system
 | A continued match was judged only after one that hit throughout | It ignores earlier forks | 2 and 33 of 64 |
 | The 2 s began up to 1.1 s after the submit, and were sampled every 0.1 s | Completions held back by hand until 0.01 s too late | 0 and 3 of 3 |
 
-The stricter checks and the review found three faults in the system:
+The stricter checks and the review found four faults in the system:
 
 - **A walk left a home that was only waiting.** After 50 ms it went on without the second home of a
   shared prefix, which may hold the rest of the chain. That home was waiting for the verdict on a
@@ -141,6 +141,11 @@ The stricter checks and the review found three faults in the system:
   node says that it defers a walk, and only one that is silent on an open link is left out.
 - **Ranks that share a shard did not abort an offload that they had not begun.** If its sender died,
   the stored write under it was lost. No seed of 1,800 aimed ones showed it; a run built by hand does.
+- **A rank that was 1.00 to 1.05 s late was let in**, since the leader hears of calls a tick or a
+  message after they are made. It could then wait 1 s itself, so its peers waited over 2 s: 5 of 3,000
+  aimed seeds. No timer can be exact, and an earlier one would fail ranks that are in time. So an
+  operation for which a rank seems over 0.9 s late must end within 1.8 s. That costs a long operation
+  whose rank was only just in time.
 - **A node full of writes without verdicts dropped whole offloads after 7 s**, to keep promise 6,
   where promise 2 allows a link to be broken for 10 s. Waiting 10 s would break promise 6. Sparing the
   newest tenth is not enough alone: one offload may be the whole node, so it must be cut; a new one of

@@ -52,3 +52,20 @@ def test_only_an_operation_that_mostly_stands_still_is_ended(still_of_ten, ends)
     reviews = range(1, 18 if ends else 1000)
     ended = [stalls.review([7] * (n % 10 < still_of_ten), n * REVIEW_S) for n in reviews]
     assert ([7] in ended) == ends
+
+
+@pytest.mark.parametrize("late_s", [0.5, 0.85, 1.001, 1.01, 1.02, 1.04])
+@pytest.mark.parametrize("early", [0, 1])
+def test_a_late_rank_that_then_waits_itself_does_not_hold_its_peer_past_2_s(late_s, early):
+    clock = Clock(0)
+    with running(clock, Setup(ranks=2)) as world:
+        world.wait_healthy()
+        [replica] = world.replicas
+        offload = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), (b"key",))
+        unpaired = world.history.new(replica, Kind.OFFLOAD, None, (b"another",))
+        replica.ranks[early].submit(offload)
+        clock.run(clock.now + late_s)
+        for operation in (unpaired, offload):
+            replica.ranks[1 - early].submit(operation)
+        world.finish(offload)
+        assert offload.ok == (late_s < 1)

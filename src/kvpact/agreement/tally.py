@@ -6,6 +6,8 @@ entry an operation can get is its first.
 
 from collections import deque
 from dataclasses import dataclass, field
+from itertools import takewhile
+from operator import lt
 
 from kvpact import codes
 from kvpact.agreement.messages import (
@@ -17,6 +19,11 @@ from kvpact.agreement.messages import (
     Operation,
     Vote,
 )
+
+# The leader hears of calls a little after they are made, so a rank that seems just in time may be
+# too late. It is let in, but its own waits must not take its peers past the promised 2 s.
+BORDERLINE_SHARE = 0.9  # of the peer timeout
+BORDERLINE_GRACE_S = 0.8  # after that timeout
 
 _UNPROVEN = bytes.maketrans(codes.whole(codes.STAGED), codes.whole(codes.INCOMPLETE_WRITE))
 
@@ -67,6 +74,8 @@ class Tally:
         # For each series, the highest id that any rank had taken: lately, and a peer timeout ago.
         self._furthest: deque[tuple[float, list[int]]] = deque()
         self._overdue = [NO_ID] * SERIES
+        # A deadline, and for each series the ids that it is for: above the first, up to the second.
+        self._borderline: deque[tuple[float, list[int], list[int]]] = deque()
 
     def add(self, rank: int, vote: Vote, now: float) -> Entry | None:
         if not codes.any_yes(vote.codes):
@@ -95,6 +104,7 @@ class Tally:
         furthest = [max(ids) for ids in zip(*self.seen, strict=True)]
         if furthest != (self._furthest[-1][1] if self._furthest else self._overdue):
             self._furthest.append((now, furthest))
+        self._note_borderline(now)
         while self._furthest and now - self._furthest[0][0] > self._peer_timeout_s:
             self._overdue = self._furthest.popleft()[1]
         entries = [
@@ -104,7 +114,21 @@ class Tally:
         ]
         for entry in entries:
             del self.open[entry.operation]
+        while self._borderline and now >= self._borderline[0][0]:
+            _, lows, highs = self._borderline.popleft()
+            for operation in [(s, i) for s, i in self.open if lows[s] < i <= highs[s]]:
+                del self.open[operation]
+                entries.append(Entry(operation, codes.whole(codes.PEER_LATE)))
         return entries
+
+    def _note_borderline(self, now: float) -> None:
+        since_s = now - BORDERLINE_SHARE * self._peer_timeout_s
+        if old := list(takewhile(lambda entry: entry[0] < since_s, self._furthest)):
+            taken_s, highs = old[-1]
+            lows = [min(ids) for ids in zip(*self.seen, strict=True)]
+            if any(map(lt, lows, highs)):
+                deadline_s = taken_s + self._peer_timeout_s + BORDERLINE_GRACE_S
+                self._borderline.append((deadline_s, lows, highs))
 
     def _obstacle(self, operation: Operation, count: _Count, now: float) -> int:
         series, op_id = operation
