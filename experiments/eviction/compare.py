@@ -31,6 +31,9 @@ VARIANTS = {
     "kvpact": {"TIERS": eviction.TIERS},
     "no floor": {"FLOOR_SHARE": 0},
     "no guess": {"PRIOR_TURNOVERS": 0},
+    "no depth": {"DEPTHS": 1},
+    "short memory": {"GHOST_TURNOVERS": 7},
+    "all returns alike": {"_PROMPT_STEPS": eviction.HORIZON_TURNOVERS * 1000},
     "rising worth": {"_worths": rivals.rising_worths},
 }
 SPLIT = 10  # the trace's blocks have 512 tokens
@@ -44,16 +47,18 @@ CHAT = [
     (31, 1, 8, plain_hits),
 ]
 FLEET = [(31, 6, 48, placed_hits), (31, 12, 48, placed_hits)]
-# Blocks of capacity, nodes, and keys.
+# Blocks of capacity, nodes, keys, and the parts into which each block is split.
 OTHERS = [
-    (blocks, nodes, hits)
-    for hits in (placed_hits, plain_hits)
+    (blocks, nodes, hits, split)
+    for hits, split in [(placed_hits, 1), (plain_hits, 1), (placed_hits, SPLIT)]
     for blocks, nodes in [(1440, 8), (2880, 1), (5760, 8)]
 ]
 SEED = 23  # not used in tuning
 
 
-def hit_ratio(policy, chains, *shape):
+def hit_ratio(policy, chains, blocks, nodes, hits, split=SPLIT):
+    chains = [[name * split + part for name in c for part in range(split)] for c in chains]
+    shape = blocks * split, nodes, hits
     if policy in RIVALS:
         return prefix_hit_ratio(chains, partial(RivalNode, RIVALS[policy]), *shape)
     with patch.multiple(eviction, **VARIANTS[policy]):
@@ -62,8 +67,8 @@ def hit_ratio(policy, chains, *shape):
 
 def chat(path, policy, seconds, copies, nodes, hits):
     requests = overlay(read_trace(path), copies)
-    chains = [[name * SPLIT + part for name in c for part in range(SPLIT)] for _, c in requests]
-    return hit_ratio(policy, chains, seconds * new_blocks_per_s(requests) * SPLIT, nodes, hits)
+    chains = [chain for _, chain in requests]
+    return hit_ratio(policy, chains, seconds * new_blocks_per_s(requests), nodes, hits)
 
 
 def chat_table(pool, path, policies, cells):

@@ -6,11 +6,13 @@ from array import array
 from functools import cache
 from itertools import count
 
+from kvpact import codes
+from kvpact.chains import MAX_RUN_BLOCKS
+from kvpact.executor.placing import MIN_RUN_BLOCKS, MIN_RUNS_A_NODE
 from kvpact.store.index import Index
 from kvpact.wire.store_messages import Offload
 
 BLOCK_BYTES = 1 << 24
-RUN_BLOCKS = 256
 
 _tags = count()
 
@@ -45,6 +47,7 @@ def block_id(name):
 
 class RealNode:
     def __init__(self, capacity_blocks):
+        self.capacity_blocks = capacity_blocks
         self.index = Index(capacity_blocks * BLOCK_BYTES)
         self.blocks = self.index.published.segments
 
@@ -55,13 +58,12 @@ class RealNode:
     def reload(self, blocks):
         self.index.published.touch(blocks, 0)
 
-    def offload(self, blocks):
-        index, offload = (
-            self.index,
-            Offload(next(_tags).to_bytes(16), b"g", len(blocks), 1, BLOCK_BYTES),
-        )
-        arrival = index.stage(index.begin(offload, 0), list(range(len(blocks))), blocks, 0, 0)
-        index.settle(offload.tag, index.staged(arrival, array("Q", [0] * len(blocks))))
+    def offload(self, blocks, positions):
+        index = self.index
+        offload = Offload(next(_tags).to_bytes(16), b"g", positions[-1] + 1, 1, BLOCK_BYTES)
+        arrival = index.stage(index.begin(offload, 0), positions, blocks, 0, 0)
+        index.staged(arrival, array("Q", [0] * len(blocks)))
+        index.settle(offload.tag, bytes([codes.STORED]) * offload.count)
 
 
 class RivalNode:
@@ -84,7 +86,7 @@ class RivalNode:
         for block in reversed(blocks):
             self.policy.touch(block)
 
-    def offload(self, blocks):
+    def offload(self, blocks, positions):
         for block in reversed(blocks):
             if block not in self.blocks and len(self.blocks) >= self.capacity_blocks:
                 self.blocks.remove(victim := self.policy.evict())
@@ -99,27 +101,36 @@ def plain_hits(chain, nodes):
         (block, nodes[int.from_bytes(block[:8]) % len(nodes)]) for block in map(block_id, chain)
     ]
     prefix = [*(block in node.blocks for block, node in blocks), False].index(False)
-    for action, part in (("reload", blocks[:prefix]), ("offload", blocks[prefix:])):
-        batches = {}
-        for block, node in part:
-            batches.setdefault(node, []).append(block)
-        for node, batch in batches.items():
-            getattr(node, action)(batch)
+    for node, (batch, _) in _batches(blocks[:prefix]).items():
+        node.reload(batch)
+    for node, (batch, positions) in _batches(blocks[prefix:]).items():
+        node.offload(batch, positions)
     return prefix
+
+
+def _batches(blocks):
+    batches = {}
+    for position, (block, node) in enumerate(blocks):
+        batch, positions = batches.setdefault(node, ([], []))
+        batch.append(block)
+        positions.append(position)
+    return batches
 
 
 def placed_hits(chain, nodes):
     """The same with runs that start at a fork, each with one home."""
     hits, at = 0, 0
+    length = max(MIN_RUN_BLOCKS, min(nodes[0].capacity_blocks // MIN_RUNS_A_NODE, MAX_RUN_BLOCKS))
     while at < len(chain):
         place = block_id(chain[at])[:4]
         node = nodes[int.from_bytes(place) % len(nodes)]
-        blocks = [place + name.to_bytes(12, signed=True) for name in chain[at:][: RUN_BLOCKS + 1]]
+        room = length - at % length
+        blocks = [place + name.to_bytes(12, signed=True) for name in chain[at : at + room + 1]]
         held, forks = node.walk(blocks) if hits == at else (0, [])
-        held = min(held, RUN_BLOCKS)
+        held = min(held, room)
         hits += held
-        if held not in forks and (rest := blocks[held:RUN_BLOCKS]):
-            node.offload(rest)
+        if held not in forks and (rest := blocks[held:room]):
+            node.offload(rest, [at + held - hits + n for n in range(len(rest))])
             held += len(rest)
         at += held
     return hits

@@ -1,5 +1,6 @@
 import random
 import tracemalloc
+from array import array
 from collections import OrderedDict
 
 import pytest
@@ -8,6 +9,7 @@ from indexes import complete, held, run_of, store
 from kvpact import codes
 from kvpact.store.eviction import FLOOR_SHARE
 from kvpact.store.index import Index
+from kvpact.wire.store_messages import Offload
 
 SIZE = 4096
 
@@ -197,15 +199,61 @@ def test_a_walk_keeps_blocks_that_nobody_reloads():
         store(index, run_of(rng, 20), SIZE)
 
 
+def tiers(index, blocks):
+    return {segment.tier for _, segment, _, _ in index.published.stretches(blocks)}
+
+
 def test_a_walk_and_the_reload_after_it_are_one_sighting():
     index = Index(100 * SIZE)
     store(index, chain := run_of(random.Random(0), 10), SIZE)
     index.walk(chain, index.order, False, 0)
+    walked = tiers(index, chain)
     for batch in (chain[:4], chain[4:]):
         index.published.touch(batch, 0)
-    assert {segment.tier for _, segment, _, _ in index.published.stretches(chain)} == {1}
+    assert tiers(index, chain) == walked != {0}
     index.published.touch(chain, 0)
-    assert {segment.tier for _, segment, _, _ in index.published.stretches(chain)} == {2}
+    assert min(tiers(index, chain)) > max(walked)
+
+
+def test_a_block_that_returns_promptly_rises_above_one_that_returns_late():
+    rng, index = random.Random(0), Index(100 * SIZE)
+    store(index, late := run_of(rng, 10), SIZE)
+    for _ in range(200):  # 20 turnovers
+        store(index, run_of(rng, 10), SIZE)
+    store(index, prompt := run_of(rng, 10), SIZE)
+    for _ in range(20):
+        store(index, run_of(rng, 10), SIZE)
+    assert not any(held(index, late + prompt))
+    store(index, late + prompt, SIZE)
+    assert min(tiers(index, prompt)) > max(tiers(index, late)) > 0
+
+
+def store_from(index, position, blocks):
+    """As the part of an offload whose earlier blocks go to other nodes."""
+    count = position + len(blocks)
+    offload = Offload(random.randbytes(16), b"generation", count, 1, SIZE)
+    arrival = index.stage(index.begin(offload, 0), list(range(position, count)), blocks, 0, 0)
+    index.staged(arrival, array("Q", [0] * len(blocks)))
+    index.settle(offload.tag, bytes([codes.STORED]) * count)
+
+
+def test_of_runs_that_are_worth_the_same_the_deeper_goes_first_and_from_its_tail():
+    rng, index = random.Random(0), Index(100 * SIZE)
+    store(index, run_of(rng, 50), SIZE)
+    shallow, deep = run_of(rng, 20), run_of(rng, 30)
+    store_from(index, 0, shallow)
+    store_from(index, 256, deep[:20])
+    store_from(index, 0, deep[20:])  # a later turn's offload begins there
+    for chain in (shallow, deep):
+        index.published.touch(chain, 0)
+    lengths = set()
+    while any(found := held(index, deep)):
+        assert all(held(index, shallow)) and found == sorted(found, reverse=True)
+        lengths.add(sum(found))
+        store(index, better := run_of(rng, 4), SIZE)
+        for _ in range(4):
+            index.published.touch(better, 0)
+    assert len(lengths) > 3
 
 
 @pytest.mark.parametrize("length", [1, 40])

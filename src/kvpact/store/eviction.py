@@ -1,12 +1,14 @@
 """Chooses which blocks a full node drops: those that promise the fewest hits for their room.
 
-Blocks are sorted into tiers by how often the node has seen them, counting sightings from before an
-eviction. The node counts at what age each tier's blocks are wanted again, evicted ones included.
-From that it works out what a block of each tier and age is worth, and evicts the least worthy
-first, and of equals the one unused for longest.
+Blocks are sorted into tiers by how often and how promptly they have come back, counting sightings
+from before an eviction. The node counts at what age each tier's blocks are wanted again, evicted
+ones included. From that it works out what a block of each tier and age is worth, and evicts the
+least worthy first. Of equals it evicts the deepest in its chain, which is of use only while other
+nodes keep all that comes before it, and then the one unused for longest.
 
 A chain goes from its tail. A block is wanted whenever its successor is, so its tier is no lower;
-worth never falls with the tier; and of blocks used together, the later ones are queued first.
+worth never falls with the tier; depth never falls along a run; and of blocks used together, the
+later ones are queued first.
 
 Whatever has been learned, a new block is spared until a tenth of the capacity has been written
 after it: published after it, or staged after it and not aborted.
@@ -17,13 +19,18 @@ The clock is the count of bytes published. A turnover is one capacity of it.
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterator
 from heapq import merge
+from itertools import product
 from operator import attrgetter
 from typing import NamedTuple
 
 from kvpact.identity import ID_BYTES
 from kvpact.store.segment import Segment, common_length
 
-TIERS = 5
+TIERS = 9
+PROMPT_TURNOVERS = 4
+"""A block that is wanted again at a lower age rises by two tiers, and any other by one."""
+DEPTHS = 4
+SHALLOW_BLOCKS = 64  # into its offload, for depth 0; each further depth reaches twice as far
 FLOOR_SHARE = 0.1
 HORIZON_TURNOVERS = 8
 """The greatest age at which reuse is counted. An older block is worth nothing."""
@@ -35,16 +42,21 @@ HALF_LIFE_SEGMENTS = 600
 PRIOR_TURNOVERS = 1.0
 """The weight of a standing guess, beside the counts: blocks seen more often return more often."""
 LEAST_WAITING_SHARE = 0.5  # so that a few late returns do not look like a certainty
-GHOST_TURNOVERS = 7
+GHOST_TURNOVERS = 32
+MAX_GHOSTS_BYTES = 128 << 20
 GHOST_COST_BYTES = 500  # of the node's own memory, and one more for each of its blocks
 
 _STEPS = HORIZON_TURNOVERS * STEPS_PER_TURNOVER
+_PROMPT_STEPS = PROMPT_TURNOVERS * STEPS_PER_TURNOVER
 _NEXT_TIER = (*range(1, TIERS), TIERS - 1)
+_TIER_AFTER_NEXT = (*_NEXT_TIER[1:], TIERS - 1)
 _turn = attrgetter("turn")
 
+_Key = tuple[int, int, int]
+"""The step of a segment's last use, its tier and its depth."""
 _Cohort = OrderedDict[int, list[Segment]]
-"""One tier's segments that were last used in one step, by turn. The parts of a segment that was
-split share its turn, in the order of their chain."""
+"""The segments with one key, by turn. The parts of a segment that was split share its turn, in the
+order of their chain."""
 
 
 class _Ghost(NamedTuple):
@@ -54,6 +66,17 @@ class _Ghost(NamedTuple):
     tier: int
     used_at: int
     evicted_at: int
+
+
+def depth_at(position: int) -> int:
+    """For blocks that begin so far into an offload. An offload begins at its chain's first miss,
+    so they are at least that far into the chain."""
+    return min((position // SHALLOW_BLOCKS).bit_length(), DEPTHS - 1)
+
+
+def _unused(segment: Segment) -> bool:
+    """Since it was published, as far as the clock can tell."""
+    return not segment.tier or (segment.used_at == segment.published_at and not segment.walked)
 
 
 def _last_bytes(segment: Segment) -> bytes:
@@ -72,12 +95,12 @@ class Policy:
         self.taken_bytes = 0  # by staged writes, less those that were never published
         self.held_bytes = 0
         self.held_segments = 0
-        self._cohorts = defaultdict[tuple[int, int], _Cohort](OrderedDict)  # by step and tier
-        self._ranking: list[list[tuple[int, int]]] = []
+        self._cohorts = defaultdict[_Key, _Cohort](OrderedDict)
+        self._ranking: list[list[_Key]] = []
         self._ranked_step = -1
         self._turns = 0
         self._ghosts: OrderedDict[bytes, _Ghost] = OrderedDict()
-        self._ghost_bytes, self.ghost_limit_bytes = 0, ghost_limit_bytes
+        self._ghost_bytes, self.ghost_limit_bytes = 0, min(ghost_limit_bytes, MAX_GHOSTS_BYTES)
 
         # Decaying sums of bytes: entering each tier, and wanted again at each age.
         self._entered = [0.0] * TIERS
@@ -110,7 +133,9 @@ class Policy:
 
     def add(self, segments: list[Segment], earlier: list[Segment]) -> None:
         """An offload was published. `earlier` are held segments that come before it in its run."""
+        depth = earlier[-1].depth if earlier else 0
         for segment in segments:
+            depth = segment.depth = max(segment.depth, depth)
             size = segment.total_bytes
             self._clock += size
             self.held_bytes += size
@@ -167,7 +192,7 @@ class Policy:
         # Blocks that were just matched are about to be reloaded, so they go only if they must.
         for equals in self._ranked():
             for oldest in sorted([next(iter(c.values()))[-1] for c in equals], key=_turn):
-                if oldest.used_at <= long_ago or (not oldest.tier and may_go(oldest)):
+                if oldest.used_at <= long_ago or (_unused(oldest) and may_go(oldest)):
                     return oldest
         return next(filter(may_go, self._tails()), None)
 
@@ -184,19 +209,21 @@ class Policy:
             yield from merge(*[(parts[-1] for parts in c.values()) for c in equals], key=_turn)
 
     def _ranked(self) -> Iterator[list[_Cohort]]:
-        """The cohorts, the least worthy first. Those of one worth and one step come together."""
+        """The cohorts, the least worthy first. Those that differ only in tier come together."""
         now, cohorts = self._clock // self._step_bytes, self._cohorts
         if self._ranked_step != now:
             ranks = defaultdict(list)
-            for step, tier in sorted({*cohorts, *((now, tier) for tier in range(TIERS))}):
-                ranks[self._worths[tier][min(now - step, _STEPS)], step].append((step, tier))
+            for key in {*cohorts, *product([now], range(TIERS), range(DEPTHS))}:
+                step, tier, depth = key
+                worth = self._worths[tier][min(now - step, _STEPS)]
+                ranks[worth, -depth if worth else 0, step].append(key)
             self._ranking, self._ranked_step = [ranks[rank] for rank in sorted(ranks)], now
         for keys in self._ranking:
             if equals := [cohorts[key] for key in keys if key in cohorts]:
                 yield equals
 
-    def _key(self, segment: Segment) -> tuple[int, int]:
-        return segment.used_at // self._step_bytes, segment.tier
+    def _key(self, segment: Segment) -> _Key:
+        return segment.used_at // self._step_bytes, segment.tier, segment.depth
 
     def _enqueue(self, segment: Segment) -> None:
         self._turns += 1
@@ -217,7 +244,7 @@ class Policy:
         age = self._clock // self._step_bytes - used_at // self._step_bytes
         if age < _STEPS:
             self._reused[tier][age] += size
-        return _NEXT_TIER[tier]
+        return _TIER_AFTER_NEXT[tier] if age < _PROMPT_STEPS else _NEXT_TIER[tier]
 
     def _plan(self) -> None:
         self._planned_at, self._ranked_step = self._clock, -1

@@ -49,6 +49,7 @@ class Segment(Struct, eq=False, gc=False):
 
     # The eviction policy's own.
     tier: int = 0
+    depth: int = 0
     turn: int = 0  # rises with each use of any segment
     used_at: int = 0
     published_at: int = 0

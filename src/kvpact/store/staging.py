@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from kvpact import codes
 from kvpact.store.arena import Numbers
+from kvpact.store.eviction import depth_at
 from kvpact.store.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.wire.store_messages import Offload
 
@@ -136,4 +137,5 @@ class Staging(Struct, eq=False, gc=False):
                 last.sums += writes.sums
             else:
                 segments.append(Segment(self.origin, ids, writes.starts, stamps, writes.sums))
+                segments[-1].depth = depth_at(writes.positions[0])
         return segments
