@@ -21,13 +21,18 @@ from kvpact.wire.store_messages import Reach
 MAX_RUN_BYTES = 2 << 30  # of all ranks: a run is read from one node
 MIN_RUNS_A_NODE = 16
 MIN_RUN_BLOCKS = 8
-BUSIER = 1.1  # a new run goes to its second home if the first moves this many times the bytes
-QUIET_BLOCKS = 32  # a second; a difference below this is chance
-# A viral prefix is spread over the nodes in pieces. Each piece costs every reader a request, so a
-# long prefix is not cut into single blocks.
-MAX_STRIPES = 128
-STRIPE_BLOCKS = 4
-MIN_STRIPES = 16
+BUSIER = 1.02  # a new run goes to its second home if the first moves this many times the bytes
+QUIET_BLOCKS = 8  # a second; a difference below this is chance
+# A long chain that is new from its first block may be a prompt that many replicas are about to
+# read, too briefly for copies. So its first run is cut at these positions, and each part chooses
+# its own home.
+CUTS = (64, 128, 192)
+UNCUT_BLOCKS = 128
+# A viral prefix is spread over the nodes in pieces. Each piece costs its reader a request, so there
+# are several sets of pieces, each on its own nodes, and a reader uses one set.
+MAX_STRIPES = 128  # of all sets
+MAX_STRIPE_SETS = 4
+MIN_SET_NODES = 4
 MAX_COPIES = 1024  # that one match asks for
 MAX_AVOIDED = 8
 
@@ -85,19 +90,26 @@ class Stretch:
         return self.head + (self.reach.held if self.reach else 0)
 
 
-def stripes(first_hash: bytes, viral: int, store: Store) -> list[tuple[Stretch, int]]:
-    """Where the pieces of a viral prefix are kept, each on its own node, and where each ends."""
+Stripes = list[tuple[Stretch, int]]
+"""The pieces of a viral prefix, and where each ends."""
+
+
+def stripes(hashes: list[bytes], viral: int, store: Store, every_set: bool) -> list[Stripes]:
+    """The set that this chain reads, and then the others if they are wanted."""
     entries, size = store.entries, len(store.owners)
-    if len(entries) <= 2:  # the two homes are all there is
+    if len(entries) <= 2 or not viral:  # the two homes are all there is
         return []
-    length = max(
-        ceil(viral / min(len(entries), MAX_STRIPES)), min(STRIPE_BLOCKS, viral // MIN_STRIPES)
-    )
-    length, salt = min(length, MAX_RUN_BLOCKS), next(candidates(first_hash))
-    base = salt % (PLACES // size) * size
+    nodes = min(len(entries), MAX_STRIPES)
+    sets = max(1, min(nodes // MIN_SET_NODES, MAX_STRIPE_SETS))
+    pieces = nodes // sets
+    length, salt = min(ceil(viral / pieces), MAX_RUN_BLOCKS), next(candidates(hashes[0]))
+    base, own = salt % (PLACES // size) * size, next(candidates(hashes[-1]))
     return [
-        (Stretch(head, base + entries[(salt + index) % len(entries)]), min(head + length, viral))
-        for index, head in enumerate(range(0, viral, length))
+        [
+            (Stretch(head, base + entries[index % len(entries)]), min(head + length, viral))
+            for index, head in enumerate(range(0, viral, length), salt + number % sets * pieces)
+        ]
+        for number in range(own, own + (sets if every_set else 1))
     ]
 
 
@@ -109,7 +121,7 @@ class Answers:
     ) -> None:
         self.start = after.offset if after else 0  # of the blocks that the match was given
         self.heads: dict[int, list[Stretch]] = {}  # by position; the first home comes first
-        self.stripes: list[tuple[Stretch, int]] = []
+        self.stripes: list[Stripes] = []  # the first set is read
         self._store = store
         self._hashes = hashes
         self._after = after
@@ -132,6 +144,9 @@ class Answers:
         ends = [s.head + length(s.reach) for s in self.found() if s.reach and length(s.reach)]
         return max(ends, default=0)
 
+    def may_copy(self) -> bool:
+        return any(stretch.reach and stretch.reach.copy for stretch in self.found())
+
     def conclude(self) -> MatchResult | None:
         """None if no node could say how long this chain's runs are."""
         if not self._after and not any(stretch.reach for stretch in self.heads[0]):
@@ -145,9 +160,10 @@ class Answers:
             places[stretch.head : left] = [stretch.place] * (left - stretch.head)
         copies: list[Copy] = []
         if shared:
-            copies = self._missing_at_other_homes(path, shared) + self._use_stripes(places)
-            if not any(stretch.reach and stretch.reach.copy for stretch in found):
-                copies = []
+            for stripe, _ in self.stripes[0] if self.stripes else ():
+                places[stripe.head : stripe.end] = [stripe.place] * (stripe.end - stripe.head)
+            if self.may_copy():
+                copies = self._missing_at_other_homes(path, shared) + self._missing_stripes(places)
         runs = [(place, len(list(blocks))) for place, blocks in groupby(places[self.start :])]
         tail = Tail(
             self._next_place(found, path, hits),
@@ -156,7 +172,13 @@ class Answers:
             len(self._store.owners),
             self._store.unusable_entries(MAX_AVOIDED),
         )
-        if new_runs := lay_out(self._hashes[hits:], tail, self._store.owners, self._store.usable):
+        new = hits
+        for cut in self.cuts() if not hits and not self._after else ():
+            if tail.place is None or not (home := self._new_home(self.heads.get(cut, []))):
+                break
+            runs.append((tail.place, cut - new))
+            tail.place, tail.offset, new = home.place, cut, cut
+        if new_runs := lay_out(self._hashes[new:], tail, self._store.owners, self._store.usable):
             tail = tail.after(new_runs)
         answered = all(s.reach for head, asked in self.heads.items() if head <= hits for s in asked)
         plan = Plan(hits - self.start, runs + new_runs, tail, answered)
@@ -180,6 +202,11 @@ class Answers:
         ):
             return home.place
         return place
+
+    def cuts(self) -> list[int]:
+        """Where this chain is cut, if it is new."""
+        length = min(len(self._hashes), self.run_blocks())
+        return [cut for cut in CUTS if cut < length] if length > UNCUT_BLOCKS else []
 
     def _new_home(self, stretches: list[Stretch]) -> Stretch | None:
         """The first home, unless there is a reason for the second. A chain that comes back to the
@@ -215,14 +242,14 @@ class Answers:
             for position in range(other.end, min(end, shared))
         ]
 
-    def _use_stripes(self, places: list[int]) -> list[Copy]:
-        """Change `places` to read from the stripes, and return the copies that those lack."""
-        copies = []
-        for stripe, end in self.stripes:
-            places[stripe.head : stripe.end] = [stripe.place] * (stripe.end - stripe.head)
-            if stripe.reach and self._store.usable(stripe.place):
-                copies += [Copy(p, places[p], stripe.place) for p in range(stripe.end, end)]
-        return copies
+    def _missing_stripes(self, places: list[int]) -> list[Copy]:
+        return [
+            Copy(position, places[position], stripe.place)
+            for pieces in self.stripes
+            for stripe, end in pieces
+            if stripe.reach and self._store.usable(stripe.place)
+            for position in range(stripe.end, end)
+        ]
 
 
 def _path(found: list[Stretch], hits: int, shared: int) -> list[tuple[Stretch, int]]:

@@ -1,8 +1,9 @@
 """One rank's search for a chain's stored prefix.
 
-Why it finds the whole prefix, however writers raced: a writer starts a run only at a boundary or
-after a block that its node calls a fork point, and a block stays one while it is stored. The walk
-begins at a boundary, and asks both homes for a head at every such position.
+Why it finds the whole prefix, however writers raced: a writer starts a run only at a boundary, at
+a cut in a chain's first run, or after a block that its node calls a fork point, and a block stays
+one while it is stored. The walk begins at a boundary, and asks both homes for a head at every such
+position.
 
 A walk moves no slice and reserves nothing, so a wrong or stale answer costs a miss and no more.
 It may therefore also ask ahead, about heads that it only expects.
@@ -10,10 +11,11 @@ It may therefore also ask ahead, about heads that it only expects.
 
 from collections.abc import Callable
 from functools import partial
+from itertools import chain
 from math import inf
 
 from kvpact.chains import Tail, homes
-from kvpact.executor.placing import Answers, MatchResult, Store, Stretch, stripes
+from kvpact.executor.placing import CUTS, Answers, MatchResult, Store, Stretch, stripes
 from kvpact.executor.prompts import Prompt, Prompts
 from kvpact.health.patience import LONGEST_TIMEOUT_S
 from kvpact.wire.store_messages import MAX_WALK_BLOCKS, Reach
@@ -44,6 +46,7 @@ class Walk:
         self._answers = Answers(store, hashes, after, block_bytes)
         self._uses_stripes = prompts.is_read(hashes[0])
         self._striped = 0  # the length of prefix that the stripes were asked about
+        self._every_set = False  # or only the one that it reads
         self._unanswered: dict[Stretch, bool] = {}  # and whether it is a stripe
         self._asking = 0  # above 0 while questions are being put, since some are answered at once
         self._began_s = inf  # its first tick
@@ -53,7 +56,10 @@ class Walk:
         self._asking += 1
         self._ask_homes(0)
         self._ask_homes(self._answers.start)
-        if prompt := self._prompts.find(self._hashes):
+        prompt = self._prompts.find(self._hashes)
+        for cut in [c for c in CUTS if c < prompt.length] if prompt else self._answers.cuts():
+            self._ask_homes(cut)
+        if prompt:
             for head in prompt.heads:
                 self._ask_homes(head)
             self._ask_stripes(prompt.viral if self._uses_stripes else 0)
@@ -91,10 +97,10 @@ class Walk:
         for stretch in heads[head]:
             self._ask(stretch, names)
 
-    def _ask_stripes(self, viral: int) -> None:
-        self._striped = viral
-        self._answers.stripes = stripes(self._hashes[0], viral, self._store) if viral else []
-        for stripe, end in self._answers.stripes:
+    def _ask_stripes(self, viral: int, every_set: bool = False) -> None:
+        self._striped, self._every_set = viral, every_set
+        self._answers.stripes = stripes(self._hashes, viral, self._store, every_set)
+        for stripe, end in chain(*self._answers.stripes):
             self._ask(stripe, self._names[stripe.head : end], stripe=True)
 
     def _ask(self, stretch: Stretch, names: list[bytes], stripe: bool = False) -> None:
@@ -110,6 +116,10 @@ class Walk:
             self._asking += 1
             for length in (*reach.forks, reach.held):
                 self._ask_homes(stretch.head + length)
+            if stretch.head in (0, *CUTS) and stretch.end < len(self._hashes):
+                for cut in CUTS:  # another writer may have cut this run, and gone further
+                    if stretch.head < cut < stretch.end:
+                        self._ask_homes(cut)
             if stretch.end % (run_blocks := self._answers.run_blocks()) == 0:
                 for ahead in range(1, RUNS_AHEAD + 1):
                     self._ask_homes(stretch.end + ahead * run_blocks)
@@ -120,9 +130,10 @@ class Walk:
         if self._asking or self._unanswered or self.over:
             return
         viral = self._answers.longest(lambda reach: reach.viral) if self._uses_stripes else 0
-        if viral != self._striped:
+        every_set = bool(viral) and self._answers.may_copy()
+        if (viral, every_set) != (self._striped, self._every_set):
             self._asking += 1
-            self._ask_stripes(viral)
+            self._ask_stripes(viral, every_set)
             self._asking -= 1
         if not self._unanswered:
             self._finish()

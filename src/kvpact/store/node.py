@@ -14,6 +14,7 @@ from kvpact.memory import Region
 from kvpact.store.clients import Clients
 from kvpact.store.identities import Uses
 from kvpact.store.index import Index
+from kvpact.store.load import Load
 from kvpact.store.session import Session, Waiter
 from kvpact.store.sightings import SightingLog
 from kvpact.wire.links import Link, Network, Refusal
@@ -31,7 +32,6 @@ BUSY_TICK_S = 0.02
 IDLE_TICK_S = 0.2
 WORKING_GAP_S = 0.1
 SWEEP_S = 1.0
-LOAD_SMOOTHING = 0.5  # the weight of the last sweep's rate
 STOP_PATIENCE_S = 2.0  # for the verdicts on complete writes; agreement takes no longer
 
 log = logging.getLogger(__name__)
@@ -72,7 +72,7 @@ class Node:
         self.receiving: dict[Session, float] = {}  # since when, or when it was last told so
         self.settled = False  # a verdict came, so a waiter may be free to go
         self.stopping = False  # so it takes no more writes
-        self.load = 0  # bytes a second, lately, in and out
+        self.load = Load()
         self._sightings = SightingLog()
         self._fence: Fence | None = None
         self._obstacle: Callable[[], str] = lambda: ""
@@ -184,8 +184,7 @@ class Node:
     def _sweep(self, now: float) -> None:
         stats = self.index.stats
         moved_bytes = stats.bytes_in + stats.bytes_out
-        rate = (moved_bytes - self._swept_bytes) / (now - self._swept_s)
-        self.load += int((rate - self.load) * LOAD_SMOOTHING)
+        self.load.add(moved_bytes - self._swept_bytes, now - self._swept_s)
         self._swept_s, self._swept_bytes = now, moved_bytes
         self.index.expire(now)
         # Links close a sweep late, so that the verdicts on the last writes can still arrive.

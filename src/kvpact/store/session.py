@@ -216,7 +216,7 @@ class Session:
         names = node.names(_ids(request.blocks))
         reach = self._index.walk(names, order, may_wait, node.loop.now)
         if reach:
-            reach.id, reach.load = request.id, node.load
+            reach.id, reach.load = request.id, node.load.report()
             reach.capacity_bytes = self._index.stats.capacity_bytes
             self.send(reach)
         return reach is not None
