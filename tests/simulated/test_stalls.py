@@ -62,10 +62,24 @@ def test_a_late_rank_that_then_waits_itself_does_not_hold_its_peer_past_2_s(late
         world.wait_healthy()
         [replica] = world.replicas
         offload = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), (b"key",))
-        unpaired = world.history.new(replica, Kind.OFFLOAD, None, (b"another",))
+        unpaired = world.history.new(replica, Kind.OFFLOAD, None, (b"key", b"another"))
         replica.ranks[early].submit(offload)
         clock.run(clock.now + late_s)
         for operation in (unpaired, offload):
             replica.ranks[1 - early].submit(operation)
         world.finish(offload)
         assert offload.ok == (late_s < 1)
+
+
+@pytest.mark.parametrize("skipper", range(2))
+def test_a_skipped_offload_without_an_id_holds_up_only_those_that_share_a_key(skipper):
+    with running(Clock(0), Setup(ranks=2)) as world:
+        world.wait_healthy()
+        [replica] = world.replicas
+        skipped = world.history.new(replica, Kind.OFFLOAD, None, (b"key",))
+        replica.ranks[1 - skipper].submit(skipped)
+        same, other = (world.start(replica, Kind.OFFLOAD, (key,)) for key in (b"key", b"other"))
+        world.clock.run(world.clock.now + 0.1)
+        assert other.ok and not same.first
+        world.finish(same)
+        assert same.ok

@@ -175,7 +175,8 @@ class Dispatcher:
     def _is_still(self, task: Task) -> bool:
         sent = [batch for batch in task.batches if batch.node and batch not in task.unclaimed]
         since_s = self._loop.now - STILL_S
-        return bool(sent) and all(self._nodes.moved_s(batch) < since_s for batch in sent)
+        # A claim that is being made again waits for a rival, however briskly its node answers.
+        return bool(sent) and all(b.attempts or self._nodes.moved_s(b) < since_s for b in sent)
 
     def settle(self, task: Task, verdict: bytes) -> None:
         """Give an offload's verdict to its nodes, now or once they can be reached."""

@@ -110,8 +110,8 @@ class Operations:
         digest = xxh3_128_digest(_encode(call))
         self.open[handle] = _Operation(submit, digest, self._member.epoch, self._loop.now)
         self.taken_bytes += len(submit.slots) // 4 * self._pool.slice_bytes
-        if submit.kind == OFFLOAD:
-            self._line.join(handle, has_id=submit.op_id is not None, placed=bool(submit.runs))
+        if submit.kind == OFFLOAD and not submit.runs:
+            self._line.join(handle, submit)
         elif submit.kind == RELOAD and submit.runs:
             self._prompts.reloaded(submit.keys[: submit.lengths[0]])
         if submit.op_id is None:
