@@ -43,6 +43,16 @@ every 5 s failed 11 to 13 s after all had healed.
 | After a pause of three peer timeouts, any call is paired by its count (fb9afc6) | A rank's first call has no earlier one, so a blocking caller that had skipped never caught up. An existing test showed it |
 | **The same, for a call that no rank has made yet.** After a restart, counts are compared from the opening | 200 seeded restarts at gaps of 0.3 to 10 s: none askew, and no failure after 10 s |
 
+**A skipper that is ahead.** The hold above needs the peers' second call to arrive before the verdict. An
+outside check that skipped on purpose got 5 mixed hits in 40 s, since an offload takes 3 ms and busy ranks
+are further apart than that.
+
+| Option, for calls without a label | |
+|---|---|
+| Every verdict waits a peer timeout | Closes it, and leaves a blocking caller one call a second. Dropped on paper |
+| A verdict waits four times the unusual part of the gap between the ranks' calls, and each such gap prolongs the wait | A rank that is steadily 20 ms behind, on a key offloaded every 30 ms, looks the same as a skipper 10 ms ahead. Its calls would fail for good |
+| **The same, prolonged only if all ranks made some other call in the gap** | A rank that is simply behind cannot do that. A call that one rank makes unusually late costs up to 0.75 s more |
+
 **What no design can close.** Rank 1 skips a call and makes an equal one, while rank 0 still waits in
 the first. Every message is then the same as in a correct run. A restarted rank that stays exactly one equal
 call behind is the same: its count has no fixed start, so only timing says which calls go together.

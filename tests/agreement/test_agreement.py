@@ -313,7 +313,8 @@ def test_repeated_offloads_are_stored_once_a_lagging_rank_has_made_them_all():
     replica.call([1], 2)
     assert replica.wait() == STORED
     replica.vote([0, 1], 2)
-    assert replica.wait() == STORED
+    assert replica.wait(0.7) == []  # rank 0 might yet make a third call
+    assert replica.wait(0.1) == STORED
 
 
 def test_an_offload_that_a_rank_may_yet_be_late_with_is_never_paired():

@@ -1,10 +1,12 @@
 """Calls without ids, from the schedulers' counts to the leader's pairs."""
 
+from collections import deque
 from random import Random
 
 import pytest
 
-from kvpact.agreement.messages import Offer
+from kvpact import codes
+from kvpact.agreement.messages import Entry, Offer
 from kvpact.agreement.pairing import Pairer
 from kvpact.client.repeats import Repeats
 
@@ -66,3 +68,49 @@ def test_a_rest_does_not_pair_a_rank_that_is_one_call_late(late_rank):
         for rank in range(RANKS)
     ]
     assert pairings(calls) == (set(), {1, 2})
+
+
+def verdicts(offers, labelled=False, other_calls=False):
+    """`offers` has the time and rank of each equal offload of two ranks, whose slices take 3 ms.
+    Returns when each verdict was appended, and whether it is `stored`."""
+    appended, counts, voting, offers = [], [0, 0], deque(), deque(sorted(offers))
+    pairer = Pairer(2, 1.0, lambda entry: appended.append((now, codes.any_yes(entry.codes))))
+    for now in (ms / 1000 for ms in range(int(offers[-1][0] * 1000) + 3000)):
+        if other_calls:
+            pairer.met_s = now - 0.002
+        while offers and offers[0][0] <= now:
+            rank = offers.popleft()[1]
+            pairer.take(rank, Offer(0, b"key", counts[rank], handle=1, labelled=labelled), now)
+            counts[rank] += 1
+        voting += [(now + 0.003, p.operation) for p in pairer.pairings if p.operation]
+        pairer.pairings.clear()
+        while voting and voting[0][0] <= now:
+            operation = voting.popleft()[1]
+            if operation in pairer._undecided:
+                pairer.conclude(Entry(operation, codes.whole(codes.STORED)), now)
+        pairer.expire(now)
+    return appended
+
+
+@pytest.mark.parametrize("calls", [2, 3, 60])
+@pytest.mark.parametrize(("period_s", "ahead_s"), [(0.03, 0.01), (0.2, 0.1), (0.9, 0.5)])
+def test_a_rank_that_skips_and_is_then_ahead_gets_nothing_stored(calls, period_s, ahead_s):
+    offers = [(n * period_s, 0) for n in range(calls)]
+    offers += [(n * period_s - ahead_s, 1) for n in range(1, calls)]
+    appended = verdicts(offers, other_calls=calls > 2)  # without those, it looks like a steady lag
+    assert appended and not any(stored for _, stored in appended)
+
+
+@pytest.mark.parametrize("late_s", [0.001, 0.05, 0.95])
+def test_a_rank_that_is_merely_late_gets_its_block_stored_and_at_once_under_a_label(late_s):
+    offers = [(0, 0), (late_s, 1)]
+    [(at_s, stored)], [(labelled_s, _)] = verdicts(offers), verdicts(offers, labelled=True)
+    assert stored and at_s <= late_s + min(4 * late_s, 0.75) + 0.005
+    assert labelled_s <= late_s + 0.005
+
+
+@pytest.mark.parametrize("period_s", [0.15, 0.3, 1])
+def test_a_steady_lag_fails_nothing_and_soon_delays_no_verdict(period_s):
+    appended = verdicts([(n * period_s + rank / 10, rank) for n in range(20) for rank in (0, 1)])
+    assert [stored for _, stored in appended] == [True] * 20
+    assert appended[-1][0] < 19 * period_s + 0.11

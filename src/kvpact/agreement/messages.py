@@ -60,6 +60,7 @@ class Offer(Plain):
     before_opening: int = 0  # those of them that came before the newest rank opened
     rested: bool = False  # none of them came in the last few peer timeouts
     handle: int | None = None  # None if the rank refused the call
+    labelled: bool = False
 
 
 class Pairing(Plain):

@@ -7,7 +7,8 @@ makes every such call, and a wrong pair could store slices of two writes as one 
 - Each offer says how often its scheduler has made the call before. That count survives lost
   messages, executors and epochs, and calls whose counts differ are not paired.
 - A positive verdict waits while some ranks have made the call more often than the others, since
-  one of those may have skipped the earlier call and not be late for the later one.
+  one of those may have skipped the earlier call and not be late for the later one. Without
+  a label it also waits a while if they made the call unusually far apart: see `skew.py`.
 - Once a call has failed without some rank, or counts have differed, these keys are in doubt. Their
   calls then fail at once, which lets a late rank catch up, until the ranks are seen to be level.
 - A new call that comes after a long rest has nothing to catch up with, so its counts alone decide.
@@ -22,6 +23,7 @@ from typing import TypeVar
 
 from kvpact import codes
 from kvpact.agreement.messages import PAIRED_SERIES, Entry, Offer, Operation, Pairing
+from kvpact.agreement.skew import Skew
 
 OFFLOAD = 0  # the kind whose wrong pairing would mix two writes
 PAUSES = 8  # that must agree to end a doubt
@@ -38,12 +40,13 @@ class _Line:
 
     since_s: float  # since when some rank has been ahead of another
     queues: list[deque[tuple[Offer, float]]]  # by rank, with the time of arrival
-    # Positive verdicts on earlier such calls, which wait until the queues are empty.
+    # Positive verdicts on earlier such calls. They wait for empty queues, and until `level_s`.
     held: dict[Operation, Entry] = field(default_factory=dict)
+    level_s: float = 0.0
 
     @property
     def oldest_s(self) -> float:
-        return min(queue[0][1] for queue in self.queues if queue)
+        return min((queue[0][1] for queue in self.queues if queue), default=self.since_s)
 
 
 class _Doubt:
@@ -109,6 +112,7 @@ class Pairer:
         self._peer_timeout_s = peer_timeout_s
         self._append = append
         self._last_id = 0
+        self._skew = Skew(peer_timeout_s)
         self._undecided: dict[Operation, tuple[_Call, float]] = {}  # and when it was paired
         self._doubts: OrderedDict[_Call, _Doubt] = OrderedDict()
         # By how much each rank's count is ahead of rank 0's for the same call, where it is not 0.
@@ -120,9 +124,7 @@ class Pairer:
             handles = [offer.handle if r == rank else None for r in range(self._size)]
             self._fail(handles, codes.PEER_LATE)
             return
-        line = self.waiting.get(call)
-        if line is None:
-            line = self.waiting[call] = _Line(now, [deque() for _ in range(self._size)])
+        line = self._line_of(call, now)
         line.queues[rank].append((offer, now))
         if all(line.queues):
             self._pair(call, line, now)
@@ -147,9 +149,10 @@ class Pairer:
     def expire(self, now: float) -> None:
         """Doubt the calls that the ranks have not all made equally often for too long."""
         for call, line in list(self.waiting.items()):
-            if now - line.since_s > self._peer_timeout_s:
+            if any(line.queues) and now - line.since_s > self._peer_timeout_s:
                 self._doubt(call, line, now)
             else:
+                self._close_if_level(call, line, now)
                 self._conclude_held(line, now)
 
     def _pair(self, call: _Call, line: _Line, now: float) -> None:
@@ -163,6 +166,8 @@ class Pairer:
                 return
             _remember(self._offsets, call, offsets)
         self._doubts.pop(call, None)
+        # If all ranks have made some later call, no rank is simply behind.
+        gap_s, overtaken = now - line.oldest_s, self.met_s > line.oldest_s
         self.met_s = max(self.met_s, line.oldest_s)
         handles = [queue.popleft()[0].handle for queue in line.queues]
         if None in handles:
@@ -172,9 +177,22 @@ class Pairer:
             operation = (PAIRED_SERIES + call[0], self._last_id)
             self.pairings.append(Pairing(operation, handles))
             self._undecided[operation] = (call, now)
-        if not any(line.queues):
-            del self.waiting[call]
+        wait_s = 0.0 if offers[0].labelled else self._skew.wait_s(gap_s, overtaken)
+        line.level_s = now + wait_s * overtaken  # then earlier verdicts go on waiting too
+        if self._close_if_level(call, line, now):
             self._conclude_held(line, now)
+        if wait_s:
+            self._line_of(call, now).level_s = now + wait_s
+
+    def _line_of(self, call: _Call, now: float) -> _Line:
+        if call not in self.waiting:
+            self.waiting[call] = _Line(now, [deque() for _ in range(self._size)])
+        return self.waiting[call]
+
+    def _close_if_level(self, call: _Call, line: _Line, now: float) -> bool:
+        if is_level := now >= line.level_s and not any(line.queues):
+            del self.waiting[call]
+        return is_level
 
     def _doubt(self, call: _Call, line: _Line, now: float) -> None:
         if call not in self._doubts:

@@ -325,7 +325,8 @@ class Executor:
                     pressure = pressure or Pressure.OVERLOADED
             if pressure is None and self._has_room(kind, len(keys)):
                 call = (generations.id, lengths, joined, runs, packed, if_absent, after)
-                if calls.accept(submission, Submit(kind, op_id, repeats, pairing, *call)):
+                submit = Submit(kind, op_id, repeats, pairing, *call, label is not None)
+                if calls.accept(submission, submit):
                     return submission
             calls.slots.release(packed, kind == RELOAD)
             refusal = Refused(kind, op_id, repeats, pairing)

@@ -115,7 +115,8 @@ class Operations:
         elif submit.kind == RELOAD and submit.runs:
             self._prompts.reloaded(submit.keys[: submit.lengths[0]])
         if submit.op_id is None:
-            self._member.open(handle, Offer(submit.kind, keys, *submit.repeats), self._loop.now)
+            offer = Offer(submit.kind, keys, *submit.repeats, labelled=submit.labelled)
+            self._member.open(handle, offer, self._loop.now)
             # A read harms nothing, so it overlaps with its pairing, unless it may be shed.
             may_begin = submit.kind != RELOAD or self.gate.is_open
             if submit.kind != OFFLOAD and may_begin and self._member.phase is Phase.RUNNING:

@@ -38,6 +38,7 @@ class Submit(Record, tag=0):
     slots: bytes  # four bytes each
     if_absent: bool
     after: Cursor | None = None
+    labelled: bool = False
 
 
 class Refused(Record, tag=1):
