@@ -19,7 +19,7 @@ def test_replicas_that_race_to_offload_one_prefix_move_it_about_once(cluster):
     assert 1 <= sum(node.stats().slices_in for node in nodes) / (rounds * blocks) <= 1.1
 
 
-def test_after_a_writer_was_overtaken_a_reload_gets_the_last_write_that_was_stored(cluster):
+def test_a_writer_that_was_overtaken_ends_as_hit_and_replaces_nothing(cluster):
     node = cluster.node()
     slow, quick = (cluster.replica(ranks=2, peer_timeout_s=20) for _ in range(2))
     slow.fill(0, "slow")
@@ -28,9 +28,9 @@ def test_after_a_writer_was_overtaken_a_reload_gets_the_last_write_that_was_stor
     first = slow.ranks[0].offload(*call)
     eventually(lambda: node.stats().slices_in)
     assert quick.run("offload", *call[1:]).verdicts == ("stored",)
-    (verdict,) = agreed([first, slow.ranks[1].offload(*call)]).verdicts
+    assert agreed([first, slow.ranks[1].offload(*call)]).verdicts == ("hit",)
     assert quick.run("reload", call[1], [1]).ok == (True,)
-    assert quick.holds(1, "slow" if verdict == "stored" else "quick")
+    assert quick.holds(1, "quick")
 
 
 def test_an_offload_that_carries_its_claim_replaces_nothing(cluster):

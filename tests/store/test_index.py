@@ -445,3 +445,65 @@ def test_nobody_waits_for_a_rival_whose_write_found_no_room():
     arrival = index.stage(first, [0, 1], BLOCKS[:2], 0, 0, if_absent=True)
     assert list(arrival.outcome) == [codes.STAGED, codes.STORE_FULL]
     assert list(index.claim(second, [0, 1], BLOCKS[:2], 0)[0]) == [codes.RIVAL_WRITE, codes.STAGED]
+
+
+def overtaken(index, blocks):
+    """Sends the first of two ranks' slices. The result sends the other's, a second later."""
+    staging = index.begin(Offload(b"o" * 16, b"g" * 16, len(blocks), 2, GRAIN_BYTES), 0)
+
+    def send(rank=1):
+        arrival = index.stage(staging, list(range(len(blocks))), blocks, rank, rank, True)
+        index.staged(arrival, array("Q", [0] * len(blocks)))
+        return arrival
+
+    send(0)
+    return send
+
+
+def overtake(index, blocks, tag=b"r" * 16, now=1):
+    staging = index.begin(Offload(tag, b"g" * 16, len(blocks), 1, GRAIN_BYTES), now)
+    arrival = index.stage(staging, list(range(len(blocks))), blocks, 0, now, True)
+    return tag, index.staged(arrival, array("Q", [0] * len(blocks)))
+
+
+@pytest.mark.parametrize("verdict_first", [False, True])
+@pytest.mark.parametrize("rival_stored", [False, True])
+def test_of_two_if_absent_writes_of_a_block_one_is_stored(rival_stored, verdict_first):
+    index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:4]
+    finish = overtaken(index, blocks)
+    tag, verdict = overtake(index, blocks[1:3])
+    assert verdict == bytes([codes.STORED]) * 2
+    if not verdict_first:
+        arrival = finish()
+        assert [*arrival.outcome] == [codes.STORED, *[codes.RIVAL_WRITE] * 2, codes.STORED]
+    index.settle(tag, verdict if rival_stored else codes.whole(codes.CANCELLED))
+    if verdict_first:
+        arrival = finish()
+    else:
+        index.judge_again(arrival, 1)
+    contested = codes.HIT if rival_stored else codes.STORED
+    assert [*arrival.outcome] == [codes.STORED, contested, contested, codes.STORED]
+    assert not arrival.held_back
+    index.settle(b"o" * 16, bytes(arrival.outcome))
+    winner = first_stamp(tag) if rival_stored else first_stamp(b"o" * 16) + 1
+    assert served(index, blocks)[blocks[1]][0] == winner
+    assert index.snapshot().used_bytes == 4 * GRAIN_BYTES
+
+
+def test_an_overtaken_write_that_cannot_wait_fails_for_good():
+    index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:1]
+    finish = overtaken(index, blocks)
+    tag, verdict = overtake(index, blocks)
+    arrival = finish()
+    index.judge_again(arrival, 1.2, may_wait=False)
+    assert arrival.outcome == bytes([codes.RIVAL_WRITE]) and not arrival.held_back
+    assert index.claim(arrival.staging, [0], blocks, 1.2)[0] == arrival.outcome
+    index.settle(tag, verdict)
+    assert served(index, blocks)[blocks[0]][0] == first_stamp(tag)
+
+
+def test_only_one_if_absent_write_replaces_an_orphan():
+    index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:1]
+    complete(index, blocks)
+    assert overtake(index, blocks, b"1" * 16, 8)[1] == bytes([codes.STORED])
+    assert overtake(index, blocks, b"2" * 16, 8)[1] == bytes([codes.RIVAL_WRITE])

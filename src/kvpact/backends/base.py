@@ -34,7 +34,7 @@ class Step(IntEnum):
     """What a batch asks of its node. Each comment gives the answers that are not negative."""
 
     CLAIM = auto()  # HIT with the write's stamp, STAGED to send the slice, RIVAL_WRITE to ask again
-    PUT = auto()  # STAGED, or STORED from the rank whose slice completed the write
+    PUT = auto()  # STAGED; for the last slice STORED, or HIT if an `if_absent` rival was first
     GET = auto()  # HIT with the write's stamp, once the slice is in its slot and its checksum good
     LOOKUP = auto()  # HIT
     OFFER = auto()  # a claim that brings its slices: as CLAIM, but STAGED and STORED as for PUT

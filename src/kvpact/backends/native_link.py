@@ -330,7 +330,7 @@ class NodeLink:
 _NEGATIVE = bytes(range(codes.ABSENT, codes.UNDECIDED))
 _ALLOWED = {
     CLAIM: _NEGATIVE + bytes((codes.STAGED, codes.HIT)),
-    PUT: _NEGATIVE + bytes((codes.STAGED, codes.STORED)),
+    PUT: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
     OFFER: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
     GET: _NEGATIVE + bytes((codes.HIT,)),
     LOOKUP: _NEGATIVE + bytes((codes.HIT,)),

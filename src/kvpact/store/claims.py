@@ -3,7 +3,8 @@
 Each position of an offload is decided once, so that all its ranks hear the same. The first to ask
 writes the block, and the others wait for its verdict. A rival that goes quiet may be overtaken
 until its write is complete. From then on it may have been reported `stored`, so those who cannot
-wait any longer fail.
+wait any longer fail. An overtaken writer goes on sending, so a write is judged again when all its
+slices have come, and the first to get that far wins.
 """
 
 from collections.abc import Mapping
@@ -52,21 +53,32 @@ class Claims:
             if owners.get(block) is staging:
                 del owners[block]
 
-    def _all_unknown(self, blocks: list[bytes]) -> bool:
-        return (
-            self._published.segments.first(blocks) is None
-            and self._owners.keys().isdisjoint(blocks)
-            and self._in_doubt.keys().isdisjoint(blocks)
+    def none_written(self, blocks: list[bytes]) -> bool:
+        """Whether no write of any of these blocks is complete."""
+        published = self._published.segments.first(blocks)
+        return published is None and self._in_doubt.keys().isdisjoint(blocks)
+
+    def objections(self, staging: Staging, blocks: list[bytes], now: float) -> bytes:
+        """STAGED for each claimed write that may become complete, and otherwise why not."""
+        return bytes(
+            self._objection(staging, block, stamp > 0, now) or codes.RIVAL_WRITE
+            for block, stamp in zip(blocks, self._stamps(blocks), strict=True)
         )
+
+    def _all_unknown(self, blocks: list[bytes]) -> bool:
+        return self._owners.keys().isdisjoint(blocks) and self.none_written(blocks)
+
+    def _stamps(self, blocks: list[bytes]) -> list[int]:
+        stamps = [0] * len(blocks)  # no write has stamp 0
+        for at, segment, start, stop in self._published.stretches(blocks):
+            stamps[at : at + stop - start] = segment.stamps[start:stop]
+        return stamps
 
     def _decide_each(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
     ) -> tuple[bytes, list[bytes]]:
-        stamps = [0] * len(blocks)  # no write has stamp 0
-        for at, segment, start, stop in self._published.stretches(blocks):
-            stamps[at : at + stop - start] = segment.stamps[start:stop]
         outcome, present = bytearray(), []
-        for position, block, stamp in zip(positions, blocks, stamps, strict=True):
+        for position, block, stamp in zip(positions, blocks, self._stamps(blocks), strict=True):
             code = staging.answers.get(position) if block else codes.NODE_UNHEALTHY
             if code is None:
                 code = self._judge(staging, block, stamp > 0, now)
@@ -80,20 +92,25 @@ class Claims:
             outcome.append(code or codes.RIVAL_WRITE)
         return bytes(outcome), present
 
-    def _judge(self, staging: Staging, block: bytes, present: bool, now: float) -> int:
-        if in_doubt := self._in_doubt.get(block):
-            rival = self._stagings[in_doubt[0].tag]
-            quiet_s, lower = now - rival.progress_s, staging.offload.tag < rival.offload.tag
-            # A rival that is rewriting the block leaves it here whether it is stored or fails.
-            # But if the rival has gone quiet its verdict may never come, and then the block goes.
-            if present and quiet_s < OVERTAKE_HIGHER_S:
-                return codes.HIT
-            if rival is staging or now - rival.heard_s >= ORPHANED_S:
-                return codes.STAGED
-            patience_s = GIVE_UP_LOWER_S if lower else GIVE_UP_HIGHER_S
-            return _WAIT if quiet_s < patience_s else codes.RIVAL_WRITE
-        if present:
+    def _objection(self, staging: Staging, block: bytes, present: bool, now: float) -> int:
+        """What the block's complete writes mean for another. STAGED if they allow it."""
+        if not (in_doubt := self._in_doubt.get(block)):
+            return codes.HIT if present else codes.STAGED
+        # A rival that is rewriting the block leaves it here whether it is stored or fails.
+        # But if the rival has gone quiet its verdict may never come, and then the block goes.
+        if present and now - self._stagings[in_doubt[0].tag].progress_s < OVERTAKE_HIGHER_S:
             return codes.HIT
+        for writes in in_doubt:
+            rival = self._stagings[writes.tag]
+            if rival is not staging and now - rival.heard_s < ORPHANED_S:
+                lower = staging.offload.tag < rival.offload.tag
+                patience_s = GIVE_UP_LOWER_S if lower else GIVE_UP_HIGHER_S
+                return _WAIT if now - rival.progress_s < patience_s else codes.RIVAL_WRITE
+        return codes.STAGED
+
+    def _judge(self, staging: Staging, block: bytes, present: bool, now: float) -> int:
+        if present or block in self._in_doubt:
+            return self._objection(staging, block, present, now)
         if (rival := self._owners.get(block, staging)) is staging:
             return codes.STAGED
         lower = staging.offload.tag < rival.offload.tag

@@ -16,7 +16,7 @@ it decides once for all of them.
 from array import array
 from collections import OrderedDict
 from collections.abc import Callable
-from itertools import compress, repeat, takewhile
+from itertools import compress, groupby, repeat, takewhile
 from math import inf
 
 from msgspec import Struct
@@ -55,6 +55,8 @@ class Arrival(Struct, gc=False):
     outcome: bytearray  # STAGED for each slice that has room
     stamps: bytes  # as from `claim`, for an `if_absent` offload
     starts: Numbers  # of the blocks whose slices have room
+    # Its whole writes that a rival's complete one holds back, each with its index in `outcome`.
+    held_back: tuple[tuple[int, Writes], ...] = ()
 
 
 class Index:
@@ -204,10 +206,36 @@ class Index:
             else:
                 writes.sums[rank :: staging.origin.ranks] = sums[at:stop]
                 writes.missing -= 1
-                if not writes.missing:
+                whole = not writes.missing
+                if whole and staging.claimed and not self._claims.none_written(writes.ids):
+                    arrival.held_back += ((at, writes),)
+                elif whole:
                     outcome[at:stop] = bytes([self._complete(staging, writes)]) * (stop - at)
             at = outcome.find(codes.STAGED, stop)
+        if arrival.held_back:
+            self.judge_again(arrival, staging.progress_s)
         return bytes(outcome)
+
+    def judge_again(self, arrival: Arrival, now: float, may_wait: bool = True) -> None:
+        """End the writes that are held back as HIT, or complete them. Those that still await a
+        rival's verdict are RIVAL_WRITE, and stay held back if `may_wait`."""
+        staging, held_back, arrival.held_back = arrival.staging, arrival.held_back, ()
+        for at, rest in held_back:
+            positions, ids, start = rest.positions, rest.ids, 0
+            if staging.closed or arrival.positions[at] not in staging.writes:  # or evicted
+                continue
+            for code, same in groupby(self._claims.objections(staging, ids, now)):
+                stop = start + len(list(same))
+                part = positions[start:stop], ids[start:stop]
+                writes = staging.align(staging.writes[positions[start]], *part)
+                assert writes
+                if code == codes.RIVAL_WRITE and may_wait:
+                    arrival.held_back += ((at + start, writes),)
+                elif code != codes.STAGED:
+                    staging.answer(writes.positions, code)
+                outcome = self._complete(staging, writes) if code == codes.STAGED else code
+                arrival.outcome[at + start : at + stop] = bytes([outcome]) * (stop - start)
+                start = stop
 
     def broken_off(self, arrival: Arrival) -> None:
         """The slices will not arrive, so their writes can never be complete."""

@@ -87,12 +87,20 @@ def _batch(request: Put | Claim) -> tuple[list[int], list[bytes]]:
     return _positions(request.positions, len(blocks), request.offload.count), blocks
 
 
+@dataclass(slots=True)
+class _HeldPut:
+    """A put whose slices have all come, but whose claim was overtaken."""
+
+    answer: Answer
+    arrival: Arrival
+
+
 @dataclass(slots=True, eq=False)
 class Waiter:
     """A request that waits for the verdict on a rival's write."""
 
     session: "Session"
-    request: Get | Claim | Walk
+    request: Get | Claim | Walk | _HeldPut
     order: int  # the index's, when the request came
     deadline_s: float
 
@@ -206,13 +214,19 @@ class Session:
             elif now - oldest.checked_s > STALL_S:
                 link.close("keeps an answer without reading it")
 
-    def answer(self, request: Get | Claim | Walk, order: int, may_wait: bool) -> bool:
+    def answer(self, request: Get | Claim | Walk | _HeldPut, order: int, may_wait: bool) -> bool:
         """Answer, unless `may_wait` and a rival's write is in the way."""
         if isinstance(request, Get):
             return self._get(request, order, may_wait)
         if isinstance(request, Claim):
             return self._claim(request, may_wait)
         node = self._node
+        if isinstance(request, _HeldPut):
+            self._index.judge_again(request.arrival, node.loop.now, may_wait)
+            if not request.arrival.held_back:
+                request.answer.codes = bytes(request.arrival.outcome)
+                self.send(request.answer)
+            return not request.arrival.held_back
         names = node.names(_ids(request.blocks))
         reach = self._index.walk(names, order, may_wait, node.loop.now)
         if reach:
@@ -254,6 +268,9 @@ class Session:
         if unfinished > MAX_UNFINISHED or request.id in self._unreleased:
             raise ProtocolError("too many unfinished requests")
         self._check(request)
+        self._answer_within(request, patience_s)
+
+    def _answer_within(self, request: Get | Claim | Walk | _HeldPut, patience_s: float) -> None:
         node, order = self._node, self._index.order
         if not self.answer(request, order, patience_s > 0):
             self.waiting += 1
@@ -349,6 +366,9 @@ class Session:
             answer.codes = index.staged(arrival, sums)
         index.stats.slices_in += len(sums)
         index.stats.bytes_in += len(sums) * slice_bytes
+        if arrival and arrival.held_back:
+            patience_s = CLAIM_PATIENCE_S * (self.waiting < MAX_UNFINISHED)
+            return self._answer_within(_HeldPut(answer, arrival), patience_s)
         self.send(answer)
         if crashpoints.armed:
             self.link.flush()
