@@ -3,6 +3,7 @@
 import os
 import time
 
+import pytest
 from raw import GENERATION, RawClient, block_id, encode_frame
 
 from kvpact import codes
@@ -14,8 +15,10 @@ from kvpact.wire.store_messages import (
     Identities,
     Offload,
     Part,
+    Ping,
     Put,
     Seen,
+    Settle,
     Sightings,
     Working,
 )
@@ -87,3 +90,22 @@ def test_a_node_says_that_it_works_while_a_frame_arrives_slowly(cluster):
         while isinstance(client.receive(Answer | Working), Working):
             pass
         assert client.last.codes == bytes([codes.STORED])
+
+
+@pytest.mark.parametrize(
+    ("verdict", "answer"),
+    [(codes.STORED, codes.HIT), (codes.CANCELLED, codes.STORED), (None, codes.RIVAL_WRITE)],
+)
+def test_the_last_slice_of_an_overtaken_write_waits_for_its_rivals_verdict(
+    cluster, verdict, answer
+):
+    offload = Offload(b"o" * 16, GENERATION, 1, 2, 2)
+    first, last = (Put(7, 0, offload, Part(n, n, 1), bytes(2), A, True) for n in range(2))
+    with RawClient(cluster.node("1MiB").address) as client:
+        assert client.ask(first, [b"x"]).codes == bytes([codes.STAGED])
+        rival = client.put(A, b"yy")
+        then = Settle(rival, bytes([verdict])) if verdict else Ping(1)
+        client.sock.sendall(encode_frame(last, [b"x"]) + encode_frame(then))
+        while client.receive(Answer).id != last.id:
+            pass
+        assert client.last.codes == bytes([answer])
