@@ -51,7 +51,8 @@ are further apart than that.
 |---|---|
 | Every verdict waits a peer timeout | Closes it, and leaves a blocking caller one call a second. Dropped on paper |
 | A verdict waits four times the unusual part of the gap between the ranks' calls, and each such gap prolongs the wait | A rank that is steadily 20 ms behind, on a key offloaded every 30 ms, looks the same as a skipper 10 ms ahead. Its calls would fail for good |
-| **The same, prolonged only if all ranks made some other call in the gap** | A rank that is simply behind cannot do that. A call that one rank makes unusually late costs up to 0.75 s more |
+| The same, prolonged only if all ranks made some other call in the gap, which a rank that is simply behind cannot do (2bf7d52) | One mixed write in 40 s. The skipper was ahead with a third call, so the ranks looked level for a moment |
+| **After such a gap, the ranks must stay level for longer than they are usually apart** | None in three runs of 40 s. A call that one rank makes unusually late costs up to 0.75 s more |
 
 **What no design can close.** Rank 1 skips a call and makes an equal one, while rank 0 still waits in
 the first. Every message is then the same as in a correct run. A restarted rank that stays exactly one equal

@@ -101,6 +101,11 @@ def test_a_rank_that_skips_and_is_then_ahead_gets_nothing_stored(calls, period_s
     assert appended and not any(stored for _, stored in appended)
 
 
+def test_a_quick_third_call_does_not_end_the_wait_after_a_skip():
+    offers = [(0, 0), (0.3, 1), (0.301, 0), (0.304, 1), (0.31, 0)]
+    assert [stored for _, stored in verdicts(offers, other_calls=True)] == [False, False]
+
+
 @pytest.mark.parametrize("late_s", [0.001, 0.05, 0.95])
 def test_a_rank_that_is_merely_late_gets_its_block_stored_and_at_once_under_a_label(late_s):
     offers = [(0, 0), (late_s, 1)]

@@ -23,7 +23,7 @@ from typing import TypeVar
 
 from kvpact import codes
 from kvpact.agreement.messages import PAIRED_SERIES, Entry, Offer, Operation, Pairing
-from kvpact.agreement.skew import Skew
+from kvpact.agreement.skew import NOISE_S, Skew
 
 OFFLOAD = 0  # the kind whose wrong pairing would mix two writes
 PAUSES = 8  # that must agree to end a doubt
@@ -43,6 +43,7 @@ class _Line:
     # Positive verdicts on earlier such calls. They wait for empty queues, and until `level_s`.
     held: dict[Operation, Entry] = field(default_factory=dict)
     level_s: float = 0.0
+    overtaken: bool = False  # later calls were made by all while one of these was unusually late
 
     @property
     def oldest_s(self) -> float:
@@ -178,7 +179,12 @@ class Pairer:
             self.pairings.append(Pairing(operation, handles))
             self._undecided[operation] = (call, now)
         wait_s = 0.0 if offers[0].labelled else self._skew.wait_s(gap_s, overtaken)
-        line.level_s = now + wait_s * overtaken  # then earlier verdicts go on waiting too
+        line.overtaken |= overtaken and wait_s > 0
+        if line.overtaken:
+            # After a skip the queues are empty too, whenever the skipper is ahead with a call.
+            line.level_s = max(line.level_s, now + max(wait_s, self._skew.usual_s + NOISE_S))
+            return
+        line.level_s = now
         if self._close_if_level(call, line, now):
             self._conclude_held(line, now)
         if wait_s:

@@ -20,10 +20,14 @@ class Skew:
         self._gaps_s = deque([0.0] * GAPS_REMEMBERED, GAPS_REMEMBERED)
         self._longest_s = LONGEST_WAIT * peer_timeout_s
 
+    @property
+    def usual_s(self) -> float:
+        return USUAL_SPREAD * median_low(self._gaps_s)
+
     def wait_s(self, gap_s: float, overtaken: bool) -> float:
         """How long a verdict waits, given the time from the call's first offer to its last. A gap
         in which all ranks made other calls says nothing of how far apart they run."""
-        unusual_s = gap_s - USUAL_SPREAD * median_low(self._gaps_s)
+        unusual_s = gap_s - self.usual_s
         if not overtaken:
             self._gaps_s.append(gap_s)
         return min(WAIT_A_SECOND * unusual_s, self._longest_s) if unusual_s > NOISE_S else 0.0
