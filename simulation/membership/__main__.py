@@ -8,14 +8,18 @@ import os
 import sys
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 from simulation.checks import Violation
 from simulation.membership import simulate
+from simulation.membership.stories import comeback, nuisance, restore, storm
+
+STORIES = {story.__name__: story for story in (storm, restore, nuisance, comeback)}
 
 
-def _outcome(seed):
+def _outcome(story, seed):
     try:
-        return None, simulate(seed)
+        return None, simulate(seed, story=story)
     except Violation as violation:
         return f"seed {seed}: {violation}", {}
 
@@ -25,12 +29,14 @@ def main():
     parser.add_argument("--seed", type=int, default=0, help="the first seed")
     parser.add_argument("--seeds", type=int, default=1, help="how many seeds to run")
     parser.add_argument("--trace", action="store_true", help="print the faults and maps of --seed")
+    parser.add_argument("--story", choices=STORIES, help="by default, the first three in turn")
     args = parser.parse_args()
+    story, seeds = STORIES.get(args.story), range(args.seed, args.seed + args.seeds)
     if args.trace:
-        return not simulate(args.seed, print)
+        return not simulate(args.seed, print, story)
     failures, counts = 0, Counter()
     with ProcessPoolExecutor(min(args.seeds, len(os.sched_getaffinity(0)))) as pool:
-        for failure, run in pool.map(_outcome, range(args.seed, args.seed + args.seeds)):
+        for failure, run in pool.map(partial(_outcome, story), seeds):
             counts.update(run)
             if failure:
                 failures += 1

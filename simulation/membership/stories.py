@@ -1,5 +1,6 @@
 """What happens to the store. A seed picks one story, and everything in it."""
 
+from kvpact.membership.fence import CLOSED
 from kvpact.membership.registry import DRAIN, Change
 from kvpact.membership.silences import LEASE_OVER_S
 from kvpact.membership.storemap import is_even
@@ -10,6 +11,8 @@ FORMED_S = 3.0
 STORM_S = 45.0
 CALM_S = 40.0
 FAILOVER_S = 10.0
+RECOVERY_S = 8.5  # promise 6 allows 10 s, and the rest is for executors and a busy machine
+FLAP_S = 4.5  # an evicted node that lives no longer than this must stay out
 LOST_S = 22.0  # from a backup to its restore
 FAULTS = (
     *("pause", "pause", "cut", "cut", "slow", "stale", "restart", "planned", "drain", "join"),
@@ -173,6 +176,61 @@ def nuisance(world):
     clock.run(clock.now + FAILOVER_S)
     if world.snapshot().map != before or not world.everywhere(world.read, 0):
         raise Violation("steady map", "a nuisance changed the map or lost a block")
+
+
+def comeback(world):
+    """Nodes are evicted, flap, and return for good, together or a little apart."""
+    clock, rng = world.clock, world.rng
+    for _ in range(rng.choice([0, 0, 3, 7])):
+        world.join()
+    clock.run(FORMED_S)
+    usual, nodes = world.snapshot().map.shares(), world.living()
+    leavers = [node.address for node in rng.sample(nodes, rng.randrange(1, len(nodes)))]
+    away_s = rng.uniform(FAILOVER_S, 2 * FAILOVER_S)
+    flaps = [(rng.uniform(0, FLAP_S), rng.uniform(3, 10)) for _ in range(rng.choice([0, 0, 3]))]
+    back_s = clock.now + away_s + sum(map(sum, flaps))
+    apart_s = rng.choice([0, rng.uniform(0, 3)])
+    lates = [rng.uniform(0, apart_s) for _ in leavers]
+    healed_s = back_s + max(lates)
+    world.traffic(healed_s + 2 * RECOVERY_S, writes=True)
+    for address, late_s in zip(leavers, lates, strict=True):
+        at_s = clock.now + away_s + late_s
+        _take_away(world, address, away_s + late_s)
+        for up_s, down_s in flaps:
+            clock.at(at_s + up_s + 0.001, _take_away, world, address, down_s - 0.001)
+            at_s += up_s + down_s
+    clock.run(clock.now + FAILOVER_S)
+    without = world.snapshot().map
+    clock.run(back_s + FLAP_S)
+    if world.snapshot().map != without:
+        raise Violation("steady map", "a node that had only just come back changed the map")
+    while clock.now < healed_s + 2 * RECOVERY_S:
+        clock.run(clock.now + 0.02)
+        shares = world.snapshot().map.shares()
+        if any(shares.get(node, 0) > 1.1 * usual[node] for node in leavers):
+            raise Violation("no storm", f"shares of {shares} against the usual {usual}")
+        if clock.now > healed_s + RECOVERY_S:
+            _require_fair_shares(world)
+            _require_open_ranges(world, shares)
+
+
+def _take_away(world, address, seconds):
+    (node,) = [node for node in world.living() if node.address == address]
+    kind = world.rng.choice(["pause", "cut", "restart"])
+    world.clock.note("fault", kind, address, f"{seconds:.1f}")
+    if kind == "pause":
+        node.pause(seconds)
+    elif kind == "cut":
+        node.cut_until_s = world.clock.now + seconds
+    else:
+        world.restart(node, seconds, world.clock.chance(0.5))
+
+
+def _require_open_ranges(world, shares):
+    for node in world.living():
+        salts = node.fence.lease.salts
+        if not node.fence.leased or len(salts) - salts.count(CLOSED) != shares[node.address]:
+            raise Violation("recovery", f"{node.address} does not serve its whole share")
 
 
 def _require_fair_shares(world):

@@ -14,7 +14,7 @@ from kvpact.membership import editor, fence, history, lease, silences, storemap
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.registry import MAP, NODES, WAITING, Change, Snapshot
 from simulation.membership import World, simulate
-from simulation.membership.stories import nuisance, restore, storm
+from simulation.membership.stories import comeback, nuisance, restore, storm
 
 SEEDS_TO_CATCH_A_BUG = 400
 
@@ -26,6 +26,35 @@ def test_the_promises_hold_through_membership_faults(seeds):
     runs = [simulate(seed) for seed in seeds]
     assert all(run["hit"] and run["stored"] for run in runs)
     assert sum(run["maps"] for run in runs) > 2 * len(runs)
+
+
+@pytest.mark.parametrize(
+    "seeds", [range(4), pytest.param(range(4, 60), marks=pytest.mark.slow)], ids=["few", "many"]
+)
+def test_evicted_nodes_stay_out_while_they_flap_and_then_serve_their_shares_in_time(seeds):
+    assert all(simulate(seed, story=comeback)["maps"] > 2 for seed in seeds)
+
+
+def test_a_drain_does_not_wait_for_a_node_whose_probation_never_ends():
+    world = World(0)
+    try:
+        world.join()
+        world.clock.run(3)
+        flapper, leaver = world.living()[:2]
+        flapper.alive = False
+        world.clock.run(13)
+        for second in range(12):
+            world.start(flapper, with_blocks=False)
+            flapper = world.nodes[-1]
+            if second == 2:
+                world.drain(leaver)
+            world.clock.run(world.clock.now + 1)
+            flapper.alive = False
+        assert flapper.address in world.snapshot().alive
+        assert not {flapper.address, leaver.address} & set(world.snapshot().map.nodes)
+    finally:
+        for node in world.nodes:
+            node.end()
 
 
 def test_a_store_of_the_first_release_keeps_its_blocks_when_its_nodes_restart_slowly():
@@ -177,6 +206,21 @@ def a_minority_may_keep_the_era():
     return around(lease, "close_roll_call", call)
 
 
+def steps_are_a_second_apart():
+    return patch.object(editor, "STEP_GAP_S", 1.0)
+
+
+def there_is_no_probation():
+    return patch.object(lease, "PROBATION_S", 0)
+
+
+def first_to_return_takes_the_others_shares():
+    def greedy(real, old, capacities, silent, rng, expected):
+        return real(old, {n: c for n, c in capacities.items() if n not in expected}, silent, rng)
+
+    return around(storemap, "step", greedy)
+
+
 def slow(*case):
     return pytest.param(*case, marks=pytest.mark.slow)
 
@@ -201,6 +245,9 @@ def slow(*case):
         slow(returning_node_trusts_etcd, restore, "one write"),
         slow(roll_call_does_not_wait_for_the_absent, restore, "one write"),
         slow(a_minority_may_keep_the_era, restore, "one write"),
+        slow(steps_are_a_second_apart, comeback, "recovery"),
+        slow(there_is_no_probation, comeback, "steady map"),
+        slow(first_to_return_takes_the_others_shares, comeback, "no storm"),
     ],
 )
 def test_a_planted_bug_is_caught(bug, story, promise):

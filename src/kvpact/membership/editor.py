@@ -17,15 +17,16 @@ from kvpact.membership.registry import MAP, NODES, OPENED, Change, Snapshot
 from kvpact.membership.silences import Silences
 from kvpact.membership.storemap import StoreMap
 
-STEP_GAP_S = 1.0
-PROBATION_S = 5.0  # how long an evicted node must stay alive to be let back in
+GATHER_S = 1.0  # without a further node, before the first map
+# A handover fails offloads, so a probation and all steps after it must fit in promise 6's 10 s.
+STEP_GAP_S = 0.4
 MAX_VICTIMS = 100  # etcd allows 128 operations in a transaction
 MAX_NAMED = 8  # nodes in one line of the log
 
 
 class MapEditor:
     def __init__(self, silences: Silences, rng: Random) -> None:
-        self.busy = False  # ranges are moving, so the next snapshot is wanted soon
+        self.busy = False  # ranges are moving or about to, so the next snapshot is wanted soon
         self._silences, self._rng = silences, rng
         self._step_s = -inf
         self._stepped_from: object = None
@@ -35,21 +36,26 @@ class MapEditor:
         """For a node that holds a lease by this whole snapshot."""
         current = snapshot.map
         if (start := current.version if current else snapshot.alive) != self._stepped_from:
-            self._stepped_from, self._step_s = start, now + STEP_GAP_S
+            self._stepped_from, self._step_s = start, now + (STEP_GAP_S if current else GATHER_S)
         self.busy = True
         if current is None:
             return self._create(snapshot) if now >= self._step_s else None
-        wanted = snapshot.capacities(self._wanted(snapshot, current))
+        on_probation = _on_probation(snapshot, current)
+        wanted = snapshot.capacities(_wanted(snapshot, current, on_probation))
         if eviction := self._evict(snapshot, current, wanted):
             return eviction
         if not snapshot.handed_over:
             return _open(snapshot, current)
         silent = {n for n in current.nodes if n not in snapshot.alive or n in snapshot.waiting}
-        state = (current.version, current.stamps[-1:], wanted, silent)
-        self.busy = state != self._at_rest
-        if not self.busy or now < self._step_s:
+        # Of nodes that return a little apart, the first must not take the others' shares too.
+        # But a drain needs takers for all its ranges, and a probation may never end.
+        expected = on_probation if wanted.keys() >= set(current.nodes) else []
+        state = (current.version, current.stamps[-1:], wanted, silent, expected)
+        self.busy = state != self._at_rest or bool(on_probation)
+        if state == self._at_rest or now < self._step_s:
             return None
-        if new := storemap.step(current, wanted, silent, self._rng):
+        capacities = snapshot.capacities([*wanted, *expected])
+        if new := storemap.step(current, capacities, silent, self._rng, expected):
             return _publish(snapshot, new, _purpose(current, new, wanted))
         self._at_rest = state
         return None
@@ -61,17 +67,6 @@ class MapEditor:
             return _publish(snapshot, first, "the store is new")
         return None
 
-    def _wanted(self, snapshot: Snapshot, current: StoreMap) -> list[str]:
-        """Who should own ranges. The last member cannot be drained."""
-        newcomers = [
-            node
-            for node in snapshot.records
-            if node in snapshot.alive
-            and node not in snapshot.waiting
-            and (node not in current.lost or self._silences.alive_s(node) > PROBATION_S)
-        ]
-        return sorted({*current.nodes, *newcomers} - snapshot.unwanted or current.nodes)
-
     def _evict(
         self, snapshot: Snapshot, current: StoreMap, wanted: dict[str, int]
     ) -> Change | None:
@@ -80,17 +75,30 @@ class MapEditor:
         victims = [n for n in stopped if stopped[n] > planned.get(n, 0)][:MAX_VICTIMS]
         if not victims:
             return None
+        records = tuple(NODES + node for node in victims)
+        if set(current.lost).issuperset(victims):  # they never got back in, so the map stands
+            return Change(snapshot.unchanged(MAP, *records), delete=records)
         living = [node for node in wanted if node in snapshot.alive]
         members = set(current.nodes)
         heirs = [node for node in living if node in members] or living or snapshot.editors
         new = storemap.evict(current, victims, snapshot.capacities(heirs), self._rng)
-        records = tuple(NODES + node for node in victims)
         return Change(
             snapshot.unchanged(MAP, *records),
             {MAP: storemap.encode_map(new)},
             records,
             f"map {new.version}: the lease of {_listed(victims)} ran out",
         )
+
+
+def _on_probation(snapshot: Snapshot, current: StoreMap) -> list[str]:
+    outside = snapshot.alive.difference(current.nodes, snapshot.unwanted)
+    return [n for n, record in snapshot.records.items() if record.on_probation and n in outside]
+
+
+def _wanted(snapshot: Snapshot, current: StoreMap, on_probation: list[str]) -> list[str]:
+    """Who should own ranges. The last member cannot be drained."""
+    ready = snapshot.alive.intersection(snapshot.records).difference(snapshot.waiting, on_probation)
+    return sorted({*current.nodes, *ready} - snapshot.unwanted or current.nodes)
 
 
 def _open(snapshot: Snapshot, current: StoreMap) -> Change | None:

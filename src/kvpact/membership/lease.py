@@ -16,7 +16,7 @@ from typing import NamedTuple
 from msgspec import json, structs
 
 from kvpact.membership import storemap
-from kvpact.membership.editor import MapEditor
+from kvpact.membership.editor import STEP_GAP_S, MapEditor
 from kvpact.membership.fence import Lease, salts_of
 from kvpact.membership.history import Memory, close_roll_call
 from kvpact.membership.registry import (
@@ -34,6 +34,7 @@ from kvpact.membership.registry import (
 from kvpact.membership.silences import LEASE_S, Silences
 
 RESTART_S = 60.0  # how long a node that stops for a planned restart keeps its ranges
+PROBATION_S = 5.0  # how long an evicted node must stay alive to be let back in
 
 
 class Applicant(NamedTuple):
@@ -53,6 +54,7 @@ class LeaseKeeper:
         self.obstacle = "it has not reached etcd"  # why the last snapshot gave no lease
         self.registered = False  # its key under ALIVE should be kept alive
         self.busy = False  # the next snapshot is wanted soon
+        self.probation_ends_s = -inf  # a snapshot is wanted then, too
         self.reads_all = False  # the next snapshot should be whole
         self.leaving = False  # it was drained while this process ran
         self.drained = False  # and etcd has been told, so the process should end
@@ -65,6 +67,7 @@ class LeaseKeeper:
         self._restored_revision = 0
         self._salted: tuple[object, ...] = ()  # what the salts below were made from
         self._salts = self.lease.salts
+        self._alert_until_s = -inf  # one step foretells another, whose handover should be short
 
     def observe(self, snapshot: Snapshot, asked_s: float, now: float) -> Change | None:
         """Put `lease` into force before making the change."""
@@ -123,8 +126,11 @@ class LeaseKeeper:
             contents_id = old.contents_id if old and not takes_over else self._incarnation
             version = snapshot.map.version if snapshot.map else 0
             record = Record(self._incarnation, socket_id, contents_id, version, capacity_bytes)
+            if snapshot.map and address in snapshot.map.lost:
+                record = structs.replace(record, on_probation=True)
             put[WAITING + address] = json.encode(Waiting("", self._remembers(snapshot)))
         put[NODES + address] = json.encode(record)
+        self.probation_ends_s = now + PROBATION_S if record.on_probation else -inf
         if takes_over and snapshot.map:  # so that a backup from before it is noticed
             new = storemap.next_version(snapshot.map, self._rng)
             put[MAP] = storemap.encode_map(new)
@@ -158,18 +164,25 @@ class LeaseKeeper:
         salted = (current, address, record.contents_id, snapshot.handed_over)
         if salted != self._salted:
             self._salted, self._salts = salted, salts_of(*salted)
+            self._alert_until_s = now + 2 * STEP_GAP_S
         self.lease, self.memory = Lease(asked_s + LEASE_S, self._salts), self.memory.after(snapshot)
         self.obstacle, self.registered, self._has_served, self.leaving = "", True, True, False
-        self.busy = current is None or not snapshot.handed_over
+        self.busy = current is None or not snapshot.handed_over or now < self._alert_until_s
         if current and address in current.givers and record.applied < current.handover:
-            applied = json.encode(structs.replace(record, applied=current.version))
-            return Change(snapshot.unchanged(NODES + address), {NODES + address: applied})
+            return _rewrite(snapshot, address, structs.replace(record, applied=current.version))
+        # The node says so itself, since its key under ALIVE would outlive it by two seconds.
+        if record.on_probation and now >= self.probation_ends_s:
+            return _rewrite(snapshot, address, structs.replace(record, on_probation=False))
         if snapshot.whole and address in snapshot.editors:
             change = self._editor.propose(snapshot, now)
             self.busy |= self._editor.busy
             if change:
                 return change
         return _vouch(snapshot)
+
+
+def _rewrite(snapshot: Snapshot, address: str, record: Record) -> Change:
+    return Change(snapshot.unchanged(NODES + address), {NODES + address: json.encode(record)})
 
 
 def _vouch(snapshot: Snapshot) -> Change | None:

@@ -32,6 +32,7 @@ class Record(Struct, frozen=True, rename={"socket_id": "seat", "contents_id": "l
     applied: int  # it serves by no map older than this version
     capacity_bytes: int = 0
     away_s: float = 0  # it has stopped for a planned restart, and keeps its ranges this much longer
+    on_probation: bool = False  # it was evicted, and has not yet lived long enough to be let in
 
 
 class Waiting(Struct, frozen=True):

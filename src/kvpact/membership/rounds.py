@@ -41,7 +41,9 @@ class Rounds:
             self.trouble, busy = str(error), self._clock() < self._keeper.lease.until_s
         at_risk = self.trouble and self._clock() < self._keeper.lease.until_s
         hurry = 4 if at_risk or self._keeper.reads_all else 1
-        return max(BUSY_GAP_S if busy else IDLE_GAP_S, self._crowd_gap_s / hurry)
+        gap_s = max(BUSY_GAP_S if busy else IDLE_GAP_S, self._crowd_gap_s / hurry)
+        due_s = self._keeper.probation_ends_s - self._clock()
+        return due_s if 0 < due_s < gap_s else gap_s
 
     def _round(self) -> bool:
         keeper, asked_s = self._keeper, self._clock()

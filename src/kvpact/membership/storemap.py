@@ -19,7 +19,7 @@ from kvpact.identity import digest
 MIN_RANGES = 1 << 12
 MAX_RANGES = 1 << 17  # the map must fit in one request to etcd
 RANGES_A_NODE = 24  # at least; so one range more or less changes a share by under 5%
-RAMP_STEPS = 5  # a node takes or gives up its share in up to this many maps
+RAMP_STEPS = 3  # a node takes or gives up its share in up to this many maps
 SMALL_STEP = 1 / 256  # of all ranges: so much may always move at once
 MAX_REMEMBERED = 256
 
@@ -118,18 +118,25 @@ def is_even(store_map: StoreMap, capacities: Capacities) -> bool:
 
 
 def step(
-    old: StoreMap, capacities: Capacities, silent: Collection[str], rng: Random
+    old: StoreMap,
+    capacities: Capacities,
+    silent: Collection[str],
+    rng: Random,
+    expected: Collection[str] = (),
 ) -> StoreMap | None:
     """One step towards fair shares, or None if none can be made without the `silent` nodes.
 
     A newcomer owns nothing in its first map, so that executors can connect before it does. A
-    leaver stays for one map after its last range, in which it lets go of that range.
+    leaver stays for one map after its last range, in which it lets go of that range. The
+    `expected` nodes are not let in yet, but their shares are not given to other newcomers.
     """
     draft = _Draft(old, capacities, max(len(old.owners), _ranges_for(capacities)))
     for leaver in old.nodes:
         if leaver not in capacities and not draft.held[leaver]:
             del draft.held[leaver]
     draft.even_out([node for node in old.nodes if node in draft.held and node not in silent])
+    for node in expected:
+        del draft.held[node]
     new = draft.finish((), rng)
     if draft.givers:
         return structs.replace(new, handover=new.version, givers=tuple(sorted(draft.givers)))
