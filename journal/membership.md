@@ -44,8 +44,23 @@ machine and socket, and the record in etcd says whether that was the last seat.
 
 Health's ramp admits a growing share of blocks and fails the rest, which is right for a node that
 was sick. For a join it would fail offloads that the old owners could have taken. So the map itself
-moves in five steps. A newcomer first appears with no range, so that executors connect before any
+moves in steps. A newcomer first appears with no range, so that executors connect before any
 block depends on it.
+
+At first there were five steps, a second apart. We had counted an evicted node as recovered once it
+served its first range. But each handover fails the offloads of the ranges that move, and an
+independent check saw such failures 10.8 to 11.0 s after a node came back: 5 s of probation, and six
+maps 1.1 s apart. That breaks promise 6.
+
+| Option | |
+|---|---|
+| A shorter probation | A node that flaps would change the map each time. Not built |
+| The whole share in one map | The node gets its full load before any executor has tried it. Not built |
+| **Three steps, 0.4 s apart** | The `comeback` story demands every share served within 8.5 s, and never over 1.1 times its usual size. 200 fresh seeds pass |
+
+Two more things had to change. The editor timed the probation by the node's key in etcd, which outlives
+the node by 2 s, so a node now ends its own. And of nodes that returned a little apart, the first took
+the others' shares too, so the shares of nodes on probation are now kept for them.
 
 ## Executors
 
