@@ -13,7 +13,7 @@ from kvpact import Reason
 from kvpact.cli import main
 from kvpact.membership import admin
 from kvpact.membership.registry import MAP, Change
-from kvpact.stores.locator import normalize_store
+from kvpact.store_option.locator import normalize_store
 
 KEYS = [b"key-%d" % number for number in range(16)]
 
@@ -32,7 +32,7 @@ def test_a_bad_location_is_refused(text):
 
 def test_a_fixed_list_loads_no_client_for_etcd():
     script = (
-        "import sys, kvpact.executor.service, kvpact.store.node, kvpact.stores.locator as l;"
+        "import sys, kvpact.executor.service, kvpact.store.node, kvpact.store_option.locator as l;"
         "l.normalize_store('a:1');"
         "assert 'kvpact.membership.client' not in sys.modules"
     )

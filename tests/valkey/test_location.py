@@ -9,7 +9,7 @@ from kvpact.backends.valkey.keys import HASH_SLOTS, block_keys, hash_slot, write
 from kvpact.backends.valkey.location import Location, parse_location
 from kvpact.backends.valkey.slices import cut
 from kvpact.backends.valkey.topology import Topology
-from kvpact.stores.locator import normalize_store
+from kvpact.store_option.locator import normalize_store
 
 PASSWORD = "hunter2"
 

@@ -3,7 +3,7 @@
 import pytest
 
 from kvpact.memory import available_bytes
-from kvpact.stores.locator import FixedStore, normalize_store, parse_store
+from kvpact.store_option.locator import FixedStore, normalize_store, parse_store
 
 MIB = 1 << 20
 

@@ -19,7 +19,7 @@ def add_parser(subparsers: Any) -> None:
 
 def run(arguments: argparse.Namespace) -> None:
     from kvpact.membership.admin import Admin
-    from kvpact.stores.locator import EtcdStore, parse_store
+    from kvpact.store_option.locator import EtcdStore, parse_store
     from kvpact.wire.address import join_address, split_address
 
     location, node = parse_store(arguments.store), join_address(*split_address(arguments.node))

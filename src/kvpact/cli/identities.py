@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from kvpact.stores.locator import EtcdStore, FixedStore
+from kvpact.store_option.locator import EtcdStore, FixedStore
 from kvpact.wire.query import ask_nodes
 from kvpact.wire.store_messages import AskIdentities, HeldIdentity, Identities
 

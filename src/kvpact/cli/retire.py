@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 if TYPE_CHECKING:
-    from kvpact.stores.locator import EtcdStore, Store
+    from kvpact.store_option.locator import EtcdStore, Store
 
 IN_USE_S = 60.0  # since the last request
 TIMEOUT_S = 5.0
@@ -35,7 +35,7 @@ def add_parser(subparsers: Any) -> None:
 def run(arguments: argparse.Namespace) -> int:
     from kvpact.client.generations import check_name
     from kvpact.identity import generation_id
-    from kvpact.stores.locator import EtcdStore, FixedStore, parse_store
+    from kvpact.store_option.locator import EtcdStore, FixedStore, parse_store
     from kvpact.wire.query import ask_nodes
     from kvpact.wire.store_messages import Retire
 
@@ -57,7 +57,7 @@ def run(arguments: argparse.Namespace) -> int:
 def _use_of(store: "Store", generation: str) -> Use:
     from kvpact.cli.identities import list_identities
     from kvpact.identity import generation_id
-    from kvpact.stores.locator import ValkeyStore
+    from kvpact.store_option.locator import ValkeyStore
 
     if isinstance(store, ValkeyStore):
         from kvpact.backends.valkey.retire import idle_times

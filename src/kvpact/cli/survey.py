@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct, structs
 
-from kvpact.stores.locator import EtcdStore, FixedStore, parse_store
+from kvpact.store_option.locator import EtcdStore, FixedStore, parse_store
 from kvpact.wire.query import ask_nodes
 from kvpact.wire.store_messages import AskStats, NodeStats
 

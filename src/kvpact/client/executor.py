@@ -51,7 +51,7 @@ from kvpact.ipc.records import (
     keys_digest,
 )
 from kvpact.sizes import MAX_KEYS, MAX_RANKS
-from kvpact.stores.locator import normalize_store
+from kvpact.store_option.locator import normalize_store
 from kvpact.wire.address import resolve_secret
 
 CLOSE_VERDICTS_S = 2.5

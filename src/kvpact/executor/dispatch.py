@@ -32,7 +32,7 @@ from kvpact.executor.offload_order import OffloadOrder
 from kvpact.executor.stalls import STILL_S, grace_s
 from kvpact.health.tracker import Healed, Trouble, View, admits
 from kvpact.identity import ID_BYTES
-from kvpact.stores.opener import open_backend
+from kvpact.store_option.opener import open_backend
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import (
     MAX_BATCH_BLOCKS,

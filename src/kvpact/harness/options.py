@@ -18,7 +18,7 @@ from kvpact.harness.plan import RELAYED_ACTIONS, Plan, Spread
 from kvpact.harness.workloads import Agents, Chat, Race, Script, Steps, Trace, Workload
 from kvpact.harness.workloads.requests import PEAK_BLOCKS_PER_S
 from kvpact.harness.workloads.trace_file import read_trace
-from kvpact.stores.locator import FixedStore, parse_store
+from kvpact.store_option.locator import FixedStore, parse_store
 
 # The options that shape each built-in workload, by the names of its fields.
 _CHAT = ["mix", "request_blocks", "think_s", "prompts", "prompt_share", "rewrite_share", "steady"]

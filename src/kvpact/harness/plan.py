@@ -7,7 +7,7 @@ import msgspec
 
 from kvpact.harness.workloads import Workload
 from kvpact.harness.workloads.requests import POSITION_BITS
-from kvpact.stores.locator import EtcdStore, FixedStore, ValkeyStore, parse_store
+from kvpact.store_option.locator import EtcdStore, FixedStore, ValkeyStore, parse_store
 
 RELAYED_ACTIONS = ("partition", "slow")
 RANK_TARGETS = ("rank", "scheduler", "executor", "leader")

@@ -27,7 +27,7 @@ from kvpact.harness.load.driver import DRAIN_TIMEOUT_S
 from kvpact.harness.load.meter import Clock, usage_of
 from kvpact.harness.load.recording import CAUSES
 from kvpact.harness.plan import Plan
-from kvpact.stores.locator import FixedStore
+from kvpact.store_option.locator import FixedStore
 from kvpact.wire.query import node_stats
 
 START_DELAY_NS = 200_000_000  # for every rank to learn the origin before it has passed

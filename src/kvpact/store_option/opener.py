@@ -3,7 +3,7 @@
 from kvpact.backends.base import Backend, Context
 from kvpact.backends.native import NativeBackend
 from kvpact.backends.placement import FixedList
-from kvpact.stores.locator import EtcdStore, ValkeyStore, parse_store
+from kvpact.store_option.locator import EtcdStore, ValkeyStore, parse_store
 
 
 def open_backend(store: str, context: Context) -> Backend:
