@@ -278,6 +278,24 @@ def test_a_node_full_of_writes_whose_replica_died_takes_offloads_within_10_s(off
     assert complete(index, BLOCKS[:1], now=8)[1] == bytes([codes.STORED])
 
 
+def test_dead_replicas_that_reach_the_limit_on_staged_blocks_stop_offloads_for_under_10_s(
+    monkeypatch,
+):
+    monkeypatch.setattr("kvpact.store.index.MAX_OPEN_POSITIONS", 100)
+    rng, index = random.Random(0), Index(10_000 * GRAIN_BYTES)
+    blocks = run_of(rng, 60)
+    tag, verdict = complete(index, blocks)
+    complete(index, run_of(rng, 60))
+    offload = Offload(b"t" * 16, b"g" * 16, 1, 1, 1)
+    assert index.begin(offload, 3) == codes.STORE_FULL
+    index.settle(*complete(index, BLOCKS[:1], now=8))
+    assert held(index, BLOCKS[:1]) == [True]
+    complete(index, run_of(rng, 100), now=8)
+    assert index.begin(offload, 8) == codes.STORE_FULL  # there is still a limit
+    index.settle(tag, verdict)  # it was only a broken link after all
+    assert all(held(index, blocks))
+
+
 def filled_without_verdicts(rng, offloads):
     """A node of 100 blocks, its blocks from the oldest, and the verdicts that it has not heard."""
     index, runs = Index(100 * GRAIN_BYTES), [run_of(rng, 100 // offloads) for _ in range(offloads)]

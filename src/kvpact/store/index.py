@@ -27,7 +27,7 @@ from kvpact.store.claims import Claims
 from kvpact.store.orphans import evictable
 from kvpact.store.published import Published, Stretch
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
-from kvpact.store.staging import NOT_SERVED, Staging, Writes
+from kvpact.store.staging import NOT_SERVED, ORPHANED_S, Staging, Writes
 from kvpact.wire.store_messages import NodeStats, Offload, Reach, first_stamp
 
 EXPIRY_S = 15.0  # outlasts the gap between two holds, a link broken for 10 s, and dialling again
@@ -107,7 +107,7 @@ class Index:
             return codes.RETIRED
         elif offload.tag in self._tombstones:
             return codes.INCOMPLETE_WRITE
-        if self._open_positions + STAGING_POSITIONS * len(self._stagings) > MAX_OPEN_POSITIONS:
+        if self._too_many_open(now):
             return codes.STORE_FULL
         if staging is None:
             size, ranks = offload.block_bytes, offload.ranks
@@ -341,6 +341,15 @@ class Index:
         self.published.drop_where(lambda segment: condition(segment.origin))
 
     # Staged writes
+
+    def _too_many_open(self, now: float) -> bool:
+        """Dead replicas' writes may fill the limit until they expire, which is too long to refuse
+        all others. So it is granted again for each ORPHANED_S that an offload has been silent."""
+        positions = self._open_positions + STAGING_POSITIONS * len(self._stagings)
+        if positions <= MAX_OPEN_POSITIONS:
+            return False
+        silent_s = now - next(iter(self._stagings.values())).heard_s
+        return positions > MAX_OPEN_POSITIONS * (1 + silent_s // ORPHANED_S)
 
     def _allocate(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
