@@ -122,23 +122,25 @@ class Audit:
             return
         self._history.counts["continued matches judged" if start else "matches judged"] += 1
         missed = start + done.leading_hits
-        for write in self._writes[match.chain[missed]]:
-            offload = write.operation
-            length, known_s = _stored_prefix(offload)
-            if (
-                length > missed
-                and known_s < match.began_s
-                and _generation(offload) == done.generation
-            ):
-                if not any(self._may_stop(match, block) for block in match.chain[: missed + 1]):
-                    detail = f"{match} finds {missed} blocks, though {offload} made them {length}"
-                    raise Violation("saved means readable", detail)
-                self._history.counts["short matches excused"] += 1
-                return
+        makers = [
+            offload
+            for offload, _ in self._writes[match.chain[missed]]
+            for length, known_s in [_stored_prefix(offload)]
+            if length > missed and known_s < match.began_s
+            if _generation(offload) == done.generation
+        ]
+        if makers:
+            offload = max(makers, key=_began_s)
+            blocks, from_s = match.chain[: missed + 1], _began_s(offload)
+            if not any(self._may_stop(match, block, from_s) for block in blocks):
+                detail = f"{match} finds {missed} blocks, though {offload} made them more"
+                raise Violation("saved means readable", detail)
+            self._history.counts["short matches excused"] += 1
 
-    def _may_stop(self, match, block):
+    def _may_stop(self, match, block, from_s):
         """Whether a stored write of this block, or an executor's copy of one, may be out of reach.
-        A walk finds a block only by way of those before it, so their loss counts too."""
+        A walk finds a block only by way of those before it, so their loss counts too. The
+        prefix was found or stored after `from_s`, so nothing that was gone before is part of it."""
         excuses, generation = self._excuses, _generation(match)
         stored = [
             whole
@@ -153,6 +155,7 @@ class Audit:
         return any(
             excuses.lost(whole, block, match.first.ended_s) or excuses.hidden(whole, match)
             for whole in stored
+            if not excuses.surely_gone(whole, from_s)
         )
 
     def _stored(self, generation, key):
@@ -190,6 +193,11 @@ def _stored_prefix(operation):
     if length < start:
         return length, known_s
     return start + (*operation.first.ok, False).index(False), max(known_s, operation.first.ended_s)
+
+
+def _began_s(operation):
+    """When the calls on its chain began."""
+    return _began_s(operation.basis) if operation.basis else operation.began_s
 
 
 def _generation(operation):

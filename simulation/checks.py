@@ -39,7 +39,7 @@ def _due_s(call):
 
 class Checks:
     def __init__(self, clock, history):
-        self.last_fault_s = 0.0
+        self.last_fault_s = defaultdict(float)  # by replica: of its own ranks, or of a node
         self.impaired_until_s = defaultdict(float)  # by rank: it may not reach its peers
         self.throttled_until_s = 0.0  # bytes may take their time
         self._clock = clock
@@ -171,8 +171,11 @@ class Checks:
         return max(since_s, well_s[needed - 1]) if len(well_s) >= needed else inf
 
     def _time(self, call, until_s):
-        fault_s = max(self._able_since_s[call.rank], self.last_fault_s, self.throttled_until_s)
+        rank = call.rank
+        fault_s = max(
+            self._able_since_s[rank], self.last_fault_s[rank.replica], self.throttled_until_s
+        )
         waited_s = until_s - max(fault_s, _due_s(call))
         self._history.longest_wait_s = max(self._history.longest_wait_s, waited_s)
         if waited_s > COMPLETION_BOUND_S:
-            self.fail("completion", f"{call.rank.name} waits {waited_s:.3f} s for {call}")
+            self.fail("completion", f"{rank.name} waits {waited_s:.3f} s for {call}")

@@ -19,27 +19,31 @@ class Excuses:
 
     def lost(self, whole, key, until_s):
         """Whether the store may have lost this write by then."""
-        rivals = self._deliveries.from_then_on(whole)
+        rivals = [w for w in self._deliveries.from_then_on(whole) if w.since_s < until_s]
         return whole.since_s < until_s and (
-            any(self._damaged(rival, key) or self._expired(rival, until_s) for rival in rivals)
+            any(self._damaged(w, key, until_s) or self._expired(w, until_s) for w in rivals)
             or self._died_with_node(whole, rivals, until_s)
             or self._evicted(whole, until_s)
         )
 
+    def surely_gone(self, whole, at_s):
+        return not self._setup.durable and whole.delivery.node.died_s < at_s
+
     def hidden(self, whole, reader):
         """Whether this write, or a later one of its block, may have lacked its verdict while the
         reader asked: because it was still in progress, or because of a fault."""
+        until_s = reader.first.ended_s
         return any(
-            rival.since_s < reader.first.ended_s
+            rival.since_s < until_s
             and min(rival.delivery.verdict_s, rival.delivery.node.died_s) > reader.began_s
             and reader not in rival.delivery.shipment.operations
-            and (_in_progress(rival, reader.began_s) or self._verdict_withheld(rival))
+            and (_in_progress(rival, reader.began_s) or self._verdict_withheld(rival, until_s))
             for rival in self._deliveries.from_then_on(whole)
         )
 
-    def _damaged(self, whole, key):
+    def _damaged(self, whole, key, until_s):
         """An executor's copy has the bytes of whichever write of the key it read."""
-        damaged = self._history.corrupted
+        damaged = [write for write, at_s in self._history.corrupted.items() if at_s < until_s]
         if operations := whole.delivery.shipment.operations:
             writes = (Write(operation, whole.position) for operation in operations)
             return any(write in damaged and write.verdict is not Verdict.FAILED for write in writes)
@@ -48,20 +52,20 @@ class Excuses:
     def _expired(self, whole, until_s):
         delivery = whole.delivery
         waited_s = min(delivery.verdict_s, delivery.node.died_s, until_s) - whole.since_s
-        return waited_s >= VERDICT_PATIENCE_S and self._verdict_withheld(whole)
+        return waited_s >= VERDICT_PATIENCE_S and self._verdict_withheld(whole, until_s)
 
-    def _verdict_withheld(self, whole):
-        """Whether a fault stopped every executor that could have told the node."""
+    def _verdict_withheld(self, whole, until_s):
+        """Whether by then a fault had stopped every executor that could have told the node."""
         knowers = whole.delivery.shipment.knowers
-        return all(self._stopped(each, known_s, whole) for each, known_s in knowers.items())
+        return all(self._stopped(each, at_s, whole, until_s) for each, at_s in knowers.items())
 
-    def _stopped(self, executor, known_s, whole):
+    def _stopped(self, executor, known_s, whole, until_s):
         delivery = whole.delivery
         path = {executor.host, delivery.node.host}
         faults = [fault for fault in self._history.faults if fault.hosts <= path]
-        if executor.killed:
+        if executor.died_s < until_s and executor.killed:
             return True
-        if not executor.survived:  # it closed, and so had one chance only
+        if executor.died_s < until_s and not executor.survived:  # it closed, so had one chance only
             from_s, to_s = whole.since_s - AFTERMATH_S, executor.died_s
             return any(f.from_s < to_s and from_s < f.to_s and not f.orderly for f in faults)
         peers = {rank.name for rank in delivery.shipment.replica.ranks}
@@ -69,7 +73,7 @@ class Excuses:
         spans += [
             (f.from_s, min(f.to_s, known_s)) for f in self._history.faults if f.hosts <= peers
         ]
-        return _covered_s(spans, whole.since_s) >= VERDICT_PATIENCE_S
+        return _covered_s(spans, whole.since_s, until_s) >= VERDICT_PATIENCE_S
 
     def _died_with_node(self, whole, rivals, until_s):
         """A data directory keeps a block unless a write of it lacked its verdict."""
@@ -99,10 +103,10 @@ def _in_progress(whole, at_s):
     )
 
 
-def _covered_s(spans, from_s):
-    """How much of the time after `from_s` lies in some span."""
+def _covered_s(spans, from_s, to_s):
+    """How much of this time lies in some span."""
     total_s = 0.0
     for start_s, end_s in sorted(spans):
-        total_s += max(end_s - max(start_s, from_s), 0)
+        total_s += max(min(end_s, to_s) - max(start_s, from_s), 0)
         from_s = max(from_s, end_s)
     return total_s

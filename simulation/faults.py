@@ -214,7 +214,7 @@ class Faults:
         frame.take_slices()
         if write := self._world.history.write_in(frame.data):
             self._clock.note("FAULT", "damages", write)
-            self._world.history.corrupted.add(write)
+            self._world.history.corrupted.setdefault(write, self._clock.now)
             data = frame.data = bytearray(frame.data)
             data[self._rng.randrange(frame.slice_bytes)] ^= 1
             self._mark(self._ends(link), 0)
@@ -271,7 +271,9 @@ class Faults:
     def _mark(self, hosts, seconds, impaired=(), orderly=False):
         """The `impaired` ranks may not reach their peers."""
         checks, history, now = self._world.checks, self._world.history, self._clock.now
-        checks.last_fault_s = now
+        for replica in self._world.replicas:
+            if all(host in replica.ranks or host in self._world.nodes for host in hosts):
+                checks.last_fault_s[replica] = now
         history.faults.append(Fault({host.name for host in hosts}, now, now + seconds, orderly))
         self.end_s = max(self.end_s, now + seconds)
         for rank in impaired:

@@ -135,7 +135,7 @@ class History:
         self.counts = Counter()
         self.longest_wait_s = 0.0
         self.hits = {}  # the write that a reload got, by operation and position
-        self.corrupted = set()  # writes with a slice that was damaged on its way
+        self.corrupted = {}  # writes with a slice that was damaged on its way, and when first
         self.faults = []
         self.evicting_hosts = set()  # nodes that have evicted a block
 

@@ -1,29 +1,38 @@
 """The checks' own limits, on records that are built by hand."""
 
+from math import inf
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
 from kvpact import Kind
+from kvpact.codes import ABSENT
+from kvpact.store.index import Index
+from simulation.chains import Chains, Conversations
 from simulation.checks import Violation
 from simulation.clock import Clock
 from simulation.deliveries import Delivery, Shipment, Whole
 from simulation.excuses import Excuses
-from simulation.history import Fault, History
+from simulation.faults import Faults
+from simulation.history import Fault, History, Write
 from simulation.world import Setup, running
 
 
-def hold_back_a_completion(peer_late_s, until_s):
-    """A rank gets its completion so long after its submit, with no fault on record."""
+def hold_back_a_completion(peer_late_s, until_s, paused=None):
+    """A rank gets its completion so long after its submit. `paused` picks a rank from the world,
+    which has a short fault after 1 s."""
     clock = Clock(0)
-    with running(clock, Setup(ranks=2)) as world:
+    with running(clock, Setup(ranks=2, replicas=2)) as world:
         world.wait_healthy()
-        [replica] = world.replicas
+        replica = world.replicas[0]
         first, late = replica.ranks
         clock.run(clock.now + 0.01)  # so that no periodic check falls between 2 s and 2.09 s
         operation = world.history.new(replica, Kind.LOOKUP, 1, [b"key"])
         first.submit(operation)
         clock.after(peer_late_s, late.submit, operation)
+        if paused:
+            clock.after(1, Faults(world).pause, paused(world), 0.01)
         first.on_results = first.keeper.channel.result_bell.on_ring = lambda: None
         clock.after(until_s, type(first).on_results, first)
         clock.run(clock.now + 4)
@@ -37,18 +46,29 @@ def test_a_completion_is_timed_from_the_last_peer_that_came_in_time(peer_late_s,
         hold_back_a_completion(peer_late_s, bound_s + 0.01)
 
 
+def test_a_fault_in_another_replica_gives_a_completion_no_more_time():
+    hold_back_a_completion(0, 2.5, lambda world: world.replicas[0].ranks[1])
+    with pytest.raises(Violation, match="completion"):
+        hold_back_a_completion(0, 2.01, lambda world: world.replicas[1].ranks[1])
+
+
 class Host(SimpleNamespace):
     __hash__ = object.__hash__
 
 
-def may_expire(faults, killed=False, until_s=20):
+def without_verdict(faults=(), killed_s=inf):
     """A write is whole at 1 s. One executor has its verdict at once, and the node never."""
-    executor = Host(host="rank0", killed=killed, survived=not killed)
+    executor = Host(host="rank0", killed=killed_s < inf, survived=killed_s == inf, died_s=killed_s)
     replica = SimpleNamespace(ranks=[SimpleNamespace(name=f"rank{n}") for n in range(2)])
     delivery = Delivery(Shipment(replica, {executor: 1}), Host(host="node0", died_s=99))
     history = History(SimpleNamespace(from_then_on=lambda whole: [whole], on_host=lambda host: []))
     history.faults = [Fault(set(hosts.split()), from_s, to_s) for hosts, from_s, to_s in faults]
-    return Excuses(history, Setup()).lost(Whole(delivery, 0, b"", 1), b"key", until_s)
+    return history, Whole(delivery, 0, b"", 1)
+
+
+def may_expire(faults, killed_s=inf, until_s=20):
+    history, whole = without_verdict(faults, killed_s)
+    return Excuses(history, Setup()).lost(whole, b"key", until_s)
 
 
 @pytest.mark.parametrize(
@@ -62,6 +82,7 @@ def may_expire(faults, killed=False, until_s=20):
         ([("rank0 node1", 1, 18)], False),
         ([("rank1 node0", 1, 18)], False),
         ([("rank0 rank1", 1, 18)], False),  # it had the verdict already
+        ([("rank0 node0", 15, 30)], False),  # mostly after the miss
     ],
 )
 def test_only_10_s_of_faults_between_a_verdict_and_its_node_excuse_a_loss(faults, excused):
@@ -69,5 +90,47 @@ def test_only_10_s_of_faults_between_a_verdict_and_its_node_excuse_a_loss(faults
 
 
 def test_the_death_of_all_who_had_a_verdict_excuses_a_loss_only_10_s_later():
-    assert may_expire([], killed=True, until_s=11)
-    assert not may_expire([], killed=True, until_s=10.9)
+    assert may_expire([], killed_s=1, until_s=11)
+    assert not may_expire([], killed_s=1, until_s=10.9)
+
+
+@pytest.mark.parametrize(("killed_s", "excused"), [(1.5, True), (21, False)])
+def test_a_death_excuses_no_miss_that_came_before_it(killed_s, excused):
+    history, whole = without_verdict(killed_s=killed_s)
+    reader = SimpleNamespace(began_s=2, first=SimpleNamespace(ended_s=2.2))
+    assert Excuses(history, Setup()).hidden(whole, reader) == excused
+    assert may_expire([], killed_s) == excused
+
+
+@pytest.mark.parametrize(("damaged_s", "excused"), [(2, True), (4, False)])
+def test_a_damaged_slice_excuses_no_miss_that_came_before_it(damaged_s, excused):
+    history, whole = without_verdict()
+    offload = history.new(None, Kind.OFFLOAD, 1, [b"key"])
+    whole.delivery.shipment.operations.append(offload)
+    history.corrupted = {Write(offload, 0): damaged_s}
+    assert Excuses(history, Setup()).lost(whole, b"key", 3) == excused
+
+
+def test_a_nodes_death_excuses_no_short_match_of_a_chain_that_was_stored_again():
+    clock = Clock(0)
+    with running(clock, Setup(ranks=1)) as world:
+        [replica], [node] = world.replicas, world.nodes
+        source = Conversations(replica, Chains(clock), until_s=0)
+
+        def serve():
+            world.wait_healthy()
+            source.serve((b"a", b"b"))
+            clock.run(clock.now + 1)
+
+        serve()
+        node.crash()
+        node.start()
+        clock.run(clock.now + 1)
+        serve()
+        calm_from_s = clock.now
+        serve()
+        world.audit(calm_from_s)
+        with patch.object(Index, "find", lambda _, ids, __: (bytes([ABSENT]) * len(ids), [])):
+            serve()
+        with pytest.raises(Violation, match=r"saved means readable.*finds 0 blocks"):
+            world.audit(calm_from_s)

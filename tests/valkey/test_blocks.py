@@ -292,3 +292,14 @@ def test_a_late_answer_to_a_cancelled_reload_touches_no_slot(cluster, start):
     store[0].ask("CLIENT", "UNPAUSE")
     eventually(lambda: all(replica.run("lookup", KEYS).ok))
     assert replica.holds(8, "mine")
+
+
+def test_if_absent_overtakes_a_claim_whose_writer_never_finishes(cluster, start):
+    store = start()
+    replica = cluster.replica(store=store.url)
+    offload(replica, "for its name", [b"a"])
+    assert replica.run("lookup", [b"a"]).ok == (True,)
+    ((server, key),) = store.held()
+    server.ask("DEL", key)
+    server.ask("SET", key + b"?", f"{1:016x}")  # a claim that never expires
+    assert offload(replica, "mine", [b"a"], if_absent=True).verdicts == (Verdict.STORED,)
