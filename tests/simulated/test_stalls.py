@@ -83,3 +83,18 @@ def test_a_skipped_offload_without_an_id_holds_up_only_those_that_share_a_key(sk
         assert other.ok and not same.first
         world.finish(same)
         assert same.ok
+
+
+@pytest.mark.parametrize("late_s", [0.85, 0.99, 1.001, 1.01, 1.02, 1.04])
+@pytest.mark.parametrize("early", [0, 1])
+def test_a_late_rank_that_repeats_its_call_alone_does_not_hold_its_peer_past_2_s(late_s, early):
+    clock = Clock(0)
+    with running(clock, Setup(ranks=2)) as world:
+        world.wait_healthy()
+        [replica] = world.replicas
+        call = replica.ranks[early].submit(world.history.new(replica, Kind.OFFLOAD, None, (b"k",)))
+        clock.run(clock.now + late_s)
+        for operation in (call.operation, world.history.new(replica, Kind.OFFLOAD, None, (b"k",))):
+            replica.ranks[1 - early].submit(operation)
+        world.finish(call.operation)
+        assert not call.operation.ok and call.ended_s - call.submitted_s < 2

@@ -26,6 +26,7 @@ from kvpact.agreement.messages import PAIRED_SERIES, Entry, Offer, Operation, Pa
 from kvpact.agreement.skew import NOISE_S, Skew
 
 OFFLOAD = 0  # the kind whose wrong pairing would mix two writes
+LONGEST_HOLD = 1.8  # peer timeouts from a call's first offer, so that it ends within 2 s
 PAUSES = 8  # that must agree to end a doubt
 PAUSE_TO_SPREAD = 8
 MAX_REMEMBERED = 1 << 14  # calls whose ranks are, or have been, out of step
@@ -114,7 +115,7 @@ class Pairer:
         self._append = append
         self._last_id = 0
         self._skew = Skew(peer_timeout_s)
-        self._undecided: dict[Operation, tuple[_Call, float]] = {}  # and when it was paired
+        self._undecided: dict[Operation, tuple[_Call, float, float]] = {}  # first offered, paired
         self._doubts: OrderedDict[_Call, _Doubt] = OrderedDict()
         # By how much each rank's count is ahead of rank 0's for the same call, where it is not 0.
         self._offsets: OrderedDict[_Call, list[int]] = OrderedDict()
@@ -133,11 +134,12 @@ class Pairer:
     def conclude(self, entry: Entry, now: float) -> None:
         """Append a verdict to the log, as soon as no doubt can arise about its pairing."""
         if paired := self._undecided.get(entry.operation):
-            call, paired_s = paired
+            call, offered_s, paired_s = paired
             # A skip shows within the peer timeout, when the others make their next call.
             line, until_s = self.waiting.get(call), paired_s + self._peer_timeout_s
             suspect = line and line.oldest_s <= until_s
-            if line and suspect and now <= until_s and codes.any_yes(entry.codes):
+            may_wait = now <= min(until_s, offered_s + LONGEST_HOLD * self._peer_timeout_s)
+            if line and suspect and may_wait and codes.any_yes(entry.codes):
                 line.held[entry.operation] = entry
                 return
             if line:
@@ -177,7 +179,7 @@ class Pairer:
             self._last_id += 1
             operation = (PAIRED_SERIES + call[0], self._last_id)
             self.pairings.append(Pairing(operation, handles))
-            self._undecided[operation] = (call, now)
+            self._undecided[operation] = (call, now - gap_s, now)
         wait_s = 0.0 if offers[0].labelled else self._skew.wait_s(gap_s, overtaken)
         line.overtaken |= overtaken and wait_s > 0
         if line.overtaken:
@@ -208,7 +210,7 @@ class Pairer:
             self._fail(handles, codes.PEER_LATE)
         del self.waiting[call]
         # Those that are paired already would fail in the end, and may be holding others up.
-        for operation in [op for op, (other, _) in self._undecided.items() if other == call]:
+        for operation in [op for op, (other, *_) in self._undecided.items() if other == call]:
             self.conclude(Entry(operation, codes.whole(codes.PEER_SKIPPED)), now)
 
     def _new_doubt(self, call: _Call, line: _Line) -> _Doubt:
