@@ -112,7 +112,7 @@ def test_a_damaged_slice_excuses_no_miss_that_came_before_it(damaged_s, excused)
 
 
 def test_a_nodes_death_excuses_no_short_match_of_a_chain_that_was_stored_again():
-    clock = Clock(0)
+    clock = Clock(0, given={"mischief": 0})
     with running(clock, Setup(ranks=1)) as world:
         [replica], [node] = world.replicas, world.nodes
         source = Conversations(replica, Chains(clock), until_s=0)
