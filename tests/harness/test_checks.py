@@ -368,13 +368,13 @@ def test_a_node_carries_only_what_the_map_took_from_another(
 @pytest.mark.parametrize(
     ("faults", "excused_until_s"),
     [
-        ("10 join node:1", 20),
-        ("1 drain node:0 for=9", 20),
-        ("1 pause node:0 for=9", 25),
-        ("1 isolate node:0 for=9", 25),
-        ("3 kill node:0 for=3; 7 pause node:0 for=3", 25),  # paused before it has registered
-        ("1 kill node:0 for=9; 20 pause node:1 for=1", 36),  # the return waits for node 1
-        ("1 kill node:0 for=9; 26 pause node:1 for=1", 25),
+        ("10 join node:1", 15),
+        ("1 drain node:0 for=9", 15),
+        ("1 pause node:0 for=9", 20),
+        ("1 isolate node:0 for=9", 20),
+        ("3 kill node:0 for=3; 7 pause node:0 for=3", 20),  # paused before it has registered
+        ("1 kill node:0 for=9; 18 pause node:1 for=1", 29),  # the return waits for node 1
+        ("1 kill node:0 for=9; 21 pause node:1 for=1", 20),
     ],
 )
 @pytest.mark.parametrize(("after_s", "expected"), [(-0.1, set()), (0.1, {"unreadable"})])

@@ -13,7 +13,7 @@ from kvpact.harness.plan import Fault
 
 LEASE_S = 5.0  # a shorter silence leaves the map as it is
 PROBATION_S = 5.0
-RAMP_S = 10.0  # for a few maps and their handovers
+RAMP_S = 5.0  # for a few maps and their handovers: what a probation leaves of promise 6's 10 s
 REGISTER_S = 2.0  # from a new process's first answer until etcd has heard of it
 RENEW_S = 0.4  # the same for a process that was only held up
 
