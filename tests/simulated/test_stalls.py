@@ -98,3 +98,32 @@ def test_a_late_rank_that_repeats_its_call_alone_does_not_hold_its_peer_past_2_s
             replica.ranks[1 - early].submit(operation)
         world.finish(call.operation)
         assert not call.operation.ok and call.ended_s - call.submitted_s < 2
+
+
+@pytest.mark.parametrize("late_s", [0.99, 1.001, 1.01, 1.02, 1.04])
+@pytest.mark.parametrize("early", [0, 1])
+def test_a_late_call_without_an_id_that_then_waits_itself_ends_within_2_s(late_s, early):
+    clock = Clock(0)
+    with running(clock, Setup(ranks=2)) as world:
+        world.wait_healthy()
+        [replica] = world.replicas
+        call = replica.ranks[early].submit(world.history.new(replica, Kind.OFFLOAD, None, (b"k",)))
+        clock.run(clock.now + late_s)
+        alone = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), (b"k",))
+        for operation in (alone, call.operation):
+            replica.ranks[1 - early].submit(operation)
+        world.finish(call.operation)
+        assert call.ended_s - call.submitted_s < 2
+
+
+def test_offloads_of_one_key_that_each_wait_for_a_slow_verdict_end_within_2_s():
+    clock = Clock(0)
+    with running(clock, Setup(ranks=2)) as world:
+        world.wait_healthy()
+        [replica] = world.replicas
+        world.network.slow(replica.ranks[0].name, 10, 0.05)
+        began_s = clock.now
+        offloads = [world.start(replica, Kind.OFFLOAD, (b"key",)) for _ in range(20)]
+        for offload in offloads:
+            world.finish(offload)
+        assert offloads[0].ok and clock.now - began_s < 2.1  # `finish` looks ten times a second

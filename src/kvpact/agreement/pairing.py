@@ -24,9 +24,9 @@ from typing import TypeVar
 from kvpact import codes
 from kvpact.agreement.messages import PAIRED_SERIES, Entry, Offer, Operation, Pairing
 from kvpact.agreement.skew import NOISE_S, Skew
+from kvpact.agreement.tally import BORDERLINE_GRACE_S, BORDERLINE_SHARE
 
 OFFLOAD = 0  # the kind whose wrong pairing would mix two writes
-LONGEST_HOLD = 1.8  # peer timeouts from a call's first offer, so that it ends within 2 s
 PAUSES = 8  # that must agree to end a doubt
 PAUSE_TO_SPREAD = 8
 MAX_REMEMBERED = 1 << 14  # calls whose ranks are, or have been, out of step
@@ -115,7 +115,8 @@ class Pairer:
         self._append = append
         self._last_id = 0
         self._skew = Skew(peer_timeout_s)
-        self._undecided: dict[Operation, tuple[_Call, float, float]] = {}  # first offered, paired
+        self._undecided: dict[Operation, tuple[_Call, float]] = {}  # and when it was paired
+        self._deadlines_s: dict[Operation, float] = {}  # of those that a rank was nearly late for
         self._doubts: OrderedDict[_Call, _Doubt] = OrderedDict()
         # By how much each rank's count is ahead of rank 0's for the same call, where it is not 0.
         self._offsets: OrderedDict[_Call, list[int]] = OrderedDict()
@@ -134,23 +135,25 @@ class Pairer:
     def conclude(self, entry: Entry, now: float) -> None:
         """Append a verdict to the log, as soon as no doubt can arise about its pairing."""
         if paired := self._undecided.get(entry.operation):
-            call, offered_s, paired_s = paired
+            call, paired_s = paired
             # A skip shows within the peer timeout, when the others make their next call.
             line, until_s = self.waiting.get(call), paired_s + self._peer_timeout_s
             suspect = line and line.oldest_s <= until_s
-            may_wait = now <= min(until_s, offered_s + LONGEST_HOLD * self._peer_timeout_s)
-            if line and suspect and may_wait and codes.any_yes(entry.codes):
+            if line and suspect and now <= until_s and codes.any_yes(entry.codes):
                 line.held[entry.operation] = entry
                 return
             if line:
                 line.held.pop(entry.operation, None)
             del self._undecided[entry.operation]
+            self._deadlines_s.pop(entry.operation, None)
             if suspect and codes.any_yes(entry.codes):
                 entry = Entry(entry.operation, codes.whole(codes.PEER_SKIPPED))
         self._append(entry)
 
     def expire(self, now: float) -> None:
         """Doubt the calls that the ranks have not all made equally often for too long."""
+        for operation in [op for op, deadline_s in self._deadlines_s.items() if now >= deadline_s]:
+            self.conclude(Entry(operation, codes.whole(codes.PEER_LATE)), now)
         for call, line in list(self.waiting.items()):
             if any(line.queues) and now - line.since_s > self._peer_timeout_s:
                 self._doubt(call, line, now)
@@ -179,7 +182,10 @@ class Pairer:
             self._last_id += 1
             operation = (PAIRED_SERIES + call[0], self._last_id)
             self.pairings.append(Pairing(operation, handles))
-            self._undecided[operation] = (call, now - gap_s, now)
+            self._undecided[operation] = (call, now)
+            if gap_s > BORDERLINE_SHARE * self._peer_timeout_s:
+                timeout_s = now - gap_s + self._peer_timeout_s
+                self._deadlines_s[operation] = timeout_s + BORDERLINE_GRACE_S
         wait_s = 0.0 if offers[0].labelled else self._skew.wait_s(gap_s, overtaken)
         line.overtaken |= overtaken and wait_s > 0
         if line.overtaken:
@@ -210,7 +216,7 @@ class Pairer:
             self._fail(handles, codes.PEER_LATE)
         del self.waiting[call]
         # Those that are paired already would fail in the end, and may be holding others up.
-        for operation in [op for op, (other, *_) in self._undecided.items() if other == call]:
+        for operation in [op for op, (other, _) in self._undecided.items() if other == call]:
             self.conclude(Entry(operation, codes.whole(codes.PEER_SKIPPED)), now)
 
     def _new_doubt(self, call: _Call, line: _Line) -> _Doubt:

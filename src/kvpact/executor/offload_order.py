@@ -23,7 +23,6 @@ class _Turn(Struct, eq=False):
     earlier: int = 0  # turns that share a block with it and have not left
     later: "list[_Turn]" = field(default_factory=list)  # those that count it in their `earlier`
     decided: bool = False  # it leaves once it is decided and nothing is earlier
-    idle: bool = False  # at the last look it held others up with nothing left to send
 
 
 class OffloadOrder:
@@ -55,14 +54,13 @@ class OffloadOrder:
                     self._advance()
 
     def held_up(self, is_still: Callable[[Task], bool]) -> list[Task]:
-        """The offloads that wait for one that does not move, or whose verdict has not come since
-        the last call. Ranks that submit two in opposite orders would wait so for ever."""
+        """The offloads that wait for one that does not move, or that only awaits its verdict. Over
+        slow links a line of those takes long, and ranks that submit two in opposite orders would
+        wait for ever."""
         unvisited = []
         for turn in self._followed:
-            if not turn.earlier:
-                if turn.idle or is_still(turn.task):
-                    unvisited += turn.later
-                turn.idle = not turn.task.batches
+            if not turn.earlier and (not turn.task.batches or is_still(turn.task)):
+                unvisited += turn.later
         found: dict[_Turn, None] = {}
         while unvisited:
             if (later := unvisited.pop()) not in found:
