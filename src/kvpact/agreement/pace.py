@@ -21,7 +21,10 @@ class Pace:
         return now - self._slow_s < MEMORY_S
 
     def heard(self, leader_s: float, now: float) -> None:
-        self._offset_s = leader_s - now
+        offset_s = leader_s - now
+        if self._offset_s < inf:  # by how much longer this message took than the last
+            self.observe(self._offset_s - offset_s, now)
+        self._offset_s = offset_s
 
     def echo(self, now: float) -> float:
         """The leader's time on its last message, plus how long this rank has held it. On arrival

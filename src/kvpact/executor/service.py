@@ -11,7 +11,7 @@ from msgspec import msgpack
 
 from kvpact import codes, crashpoints
 from kvpact.agreement.log import LEADER
-from kvpact.agreement.member import HEARTBEAT_S, Member
+from kvpact.agreement.member import GOSSIP_FRESH_S, HEARTBEAT_S, SUSPECT_S, Member
 from kvpact.agreement.messages import (
     Append,
     Decided,
@@ -57,7 +57,6 @@ from kvpact.memory import Region
 from kvpact.wire.links import Network, ProtocolError
 
 TICK_S = 0.025
-SILENT_LINK_S = 2.0
 
 _encode = msgpack.Encoder().encode
 
@@ -202,8 +201,9 @@ class Service:
         if member.phase is not Phase.RUNNING:
             self._readiness_due = True
             self._break_log.tick()
-            if now - self._frozen_s > SILENT_LINK_S:
-                self._peers.drop_silent(now - SILENT_LINK_S)
+            # While an epoch runs, only links to the leader carry anything.
+            if now - self._frozen_s > GOSSIP_FRESH_S:
+                self._peers.drop_silent(now - SUSPECT_S)
 
     def _advance(self) -> None:
         """What must outlive this process is written before anything is sent, so that no peer knows
