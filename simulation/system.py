@@ -190,7 +190,8 @@ class ExecutorProcess(Process):
 
     def turn(self):
         sleep_s, member, rank = self._service.turn(), self._member, self.rank
-        if rank.in_epoch and member.phase is Phase.SETTLED:
+        # A leader may end one epoch and form the next in a single turn.
+        if rank.in_epoch and (member.phase is Phase.SETTLED or member.roster != rank.rosters[-1]):
             self.left_epoch_s = self.clock.now
         rank.in_epoch = member.phase is not Phase.SETTLED
         if rank.in_epoch and member.roster not in rank.rosters[-1:]:
