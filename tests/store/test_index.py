@@ -525,3 +525,17 @@ def test_only_one_if_absent_write_replaces_an_orphan():
     complete(index, blocks)
     assert overtake(index, blocks, b"1" * 16, 8)[1] == bytes([codes.STORED])
     assert overtake(index, blocks, b"2" * 16, 8)[1] == bytes([codes.RIVAL_WRITE])
+
+
+@pytest.mark.parametrize("same_run", [False, True])
+def test_a_restart_does_not_make_a_new_block_old(same_run):
+    rng, disk = random.Random(0), Disk(cells=1000)
+    index = disk.open(100 * GRAIN_BYTES)
+    long, short = run_of(rng, 99), run_of(rng, 1)
+    new = long[98:] if same_run else short
+    for clock_s, blocks in enumerate([long[:49], long[49:98], short, long[98:]]):
+        index.clock_s = clock_s
+        store(index, blocks)
+    index = disk.open(100 * GRAIN_BYTES)
+    store(index, run_of(rng, 2))
+    assert held(index, new) == [True]

@@ -61,10 +61,13 @@ class Published:
 
     def restore(self, saved: Saved) -> None:
         self._arena.occupy([(s.starts, s.origin.size) for s in saved.segments], saved.scattered)
-        for segment in sorted(saved.segments, key=lambda s: (s.origin.written_s, s.stamps[0])):
+        segments = sorted(saved.segments, key=lambda s: (s.origin.written_s, s.stamps[0]))
+        for segment in segments:
             self._list(segment)
-        for run in sorted(self._runs.values(), key=lambda run: run[-1].origin.written_s):
-            self.policy.add(run, [])
+        # In the order written, so that new blocks are spared as before. A run goes from its tail.
+        for segment in segments:
+            run = self._runs[segment.place]
+            self.policy.add([segment], run[:-1] if segment is run[-1] else [])
 
     def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
         """The held ones among these blocks. The caller may split or remove each as it comes."""
