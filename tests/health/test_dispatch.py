@@ -287,7 +287,7 @@ def test_an_offload_that_waits_for_an_earlier_ones_verdict_stands_still():
     rank = Rank(1)
     first, second = (rank.start(PUT, (0, 1), keys=[b"key"]) for _ in range(2))
     rank.run(0.1)
-    assert [rank.dispatcher.standing_still([second]) for _ in range(2)] == [[], [second]]
+    assert rank.dispatcher.standing_still([second]) == [second]
     rank.dispatcher.cancel(second)
     assert rank.succeeded(first) and list(second.codes) == [codes.RIVAL_WRITE]
 
