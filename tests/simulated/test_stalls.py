@@ -10,6 +10,7 @@ from kvpact.executor.stalls import REVIEW_S, Stalls
 from kvpact.executor.walk import Walk
 from kvpact.wire.store_messages import Reach
 from simulation.clock import Clock
+from simulation.faults import Faults
 from simulation.world import Setup, running
 
 
@@ -127,3 +128,35 @@ def test_offloads_of_one_key_that_each_wait_for_a_slow_verdict_end_within_2_s():
         for offload in offloads:
             world.finish(offload)
         assert offloads[0].ok and clock.now - began_s < 2.1  # `finish` looks ten times a second
+
+
+def test_old_messages_read_after_a_pause_do_not_keep_a_dead_link_between_ranks():
+    clock = Clock(0)
+    with running(clock, Setup(ranks=2, backs_off=True)) as world:
+        world.wait_healthy()
+        [replica] = world.replicas
+        leader, follower = replica.ranks
+        Faults(world).pause(leader, 3.4)
+        offload = world.start(replica, Kind.OFFLOAD, (b"key",))
+        clock.run(clock.now + 0.3)
+        world.network.cut(follower.name, leader.name, 3.1)  # TCP next retries after 6.2 s
+        clock.run(clock.now + 0.3)
+        Faults(world).pause(follower, 2.8)
+        healed_s = clock.now + 2.8
+        world.finish(offload)
+        assert clock.now < healed_s + 2
+
+
+def test_a_link_that_was_cut_under_news_of_another_node_is_replaced_before_it_is_needed():
+    clock = Clock(0)
+    with running(clock, Setup(ranks=1, nodes=2, backs_off=True)) as world:
+        world.wait_healthy()
+        [replica], [rank], (restarted, neighbour) = world.replicas, world.ranks, world.nodes
+        keys = world.keys_on(neighbour, 1)
+        assert world.run(replica, Kind.OFFLOAD, keys).ok
+        clock.run(clock.now + 1)
+        world.network.cut(rank.name, neighbour.name, 4.5)
+        restarted.crash(), restarted.start()
+        clock.run(clock.now + 4.5)
+        world.wait_healthy()
+        assert world.run(replica, Kind.RELOAD, keys).ok

@@ -146,6 +146,10 @@ class Listener(Protocol):
     def reached(self, batch: Batch, reach: Reach | None) -> None:
         """The end of a WALK. None if the node cannot say."""
 
+    def written_to(self, node: str) -> None:
+        """The backend has sent something of its own on the node's link. Unless a probe follows, TCP
+        could be retrying it, ever more slowly, when the link is next needed."""
+
     def nodes_changed(self) -> None: ...
 
 

@@ -176,6 +176,8 @@ class NativeBackend:
         asked = [self._reach(neighbour) for neighbour in notes.neighbours(node)]
         for link in asked:
             link.report_server(node, server, met_s)
+            if link not in self._visits:
+                self._context.listener.written_to(link.node)
         if asked:
             self._asking[node] = (network.loop.now + NEIGHBOUR_WAIT_S, asked)
         self.link_pinged(own)

@@ -160,8 +160,7 @@ class Nodes:
             state = self._use(node)
             if state.linked:
                 self.backend.hold(node, tasks, done)
-            if state.contact.connected and not state.probing:
-                self._probe(state)
+            self.written_to(node)
 
     def see(self, view: View) -> None:
         before, self._view = self._view.nodes, view
@@ -211,6 +210,11 @@ class Nodes:
         for node in self._view.nodes:
             if node in self.members:
                 self._use(node)
+
+    def written_to(self, node: str) -> None:
+        state = self._watched[node] = self.in_use[node]
+        if state.contact.connected and not state.probing:
+            self._probe(state)
 
     def answered(self, node: str) -> None:
         state, now = self.in_use[node], self._loop.now
