@@ -76,7 +76,7 @@ class Operations:
         generation_name: Callable[[], str],
     ) -> None:
         self.open: dict[int, _Operation] = {}  # by handle; the copier's are negative
-        self.taken_bytes = 0  # of all calls so far
+        self.longest_bytes = 0  # that one call moves, since the caller last cleared this
         self.gate = Gate(
             config.rank,
             min(config.slots, config.max_queued_blocks),
@@ -109,7 +109,8 @@ class Operations:
         call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after)
         digest = xxh3_128_digest(_encode(call))
         self.open[handle] = _Operation(submit, digest, self._member.epoch, self._loop.now)
-        self.taken_bytes += len(submit.slots) // 4 * self._pool.slice_bytes
+        moved_bytes = len(submit.slots) // 4 * self._pool.slice_bytes
+        self.longest_bytes = max(self.longest_bytes, moved_bytes)
         if submit.kind == OFFLOAD and not submit.runs:
             self._line.join(handle, submit)
         elif submit.kind == RELOAD and submit.runs:

@@ -17,8 +17,8 @@ from kvpact.wire.pump import Pump
 from kvpact.wire.tcp import TcpNetwork
 
 WORKER_THREADS = 2
-# Waking an idle core can stall the scheduler for a millisecond on a virtual machine. So after work
-# that takes a while anyway, the executor looks for requests by itself, and submits need not ring.
+# Waking an idle core can stall the scheduler for a millisecond on a virtual machine. So after a
+# call that is slow anyway, the executor looks for requests by itself, and submits need not ring.
 WATCH_BYTES = 1 << 20
 WATCH_NS = 20_000_000
 WATCH_STEP_S = 0.001
@@ -58,11 +58,11 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
     words[EXECUTOR_PID] = os.getpid()
 
     _watch_for_starvation(loop, service, *_core_times())
-    operations, taken_bytes = service.operations, 0
+    operations = service.operations
     while (sleep_s := service.turn()) is not None:
-        if operations.taken_bytes - taken_bytes >= WATCH_BYTES:
+        if operations.longest_bytes >= WATCH_BYTES:
             words[WATCHING_NS] = time.monotonic_ns() + WATCH_NS
-        taken_bytes = operations.taken_bytes
+        operations.longest_bytes = 0
         _wait(loop, service, words, loop.now + sleep_s)
 
 
