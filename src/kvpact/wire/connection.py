@@ -73,6 +73,7 @@ class Connection:
         self._read_bytes = HEAD_READ_BYTES
         self._receiving: tuple[Transfer, Payload] | None = None
         self._reading = True  # the loop, and no worker, reads
+        self._offloads: list[tuple[Transfer, int]] = []  # they go before `_unsent`
         self._unsent: list[bytes] = []
         self._with_workers: deque[tuple[Transfer, int]] = deque()  # and the bytes copied for each
         self._copied_bytes = 0
@@ -100,7 +101,8 @@ class Connection:
     @property
     def queued_bytes(self) -> int:
         """Memory held by copies that the other side has not taken."""
-        return sum(count for transfer, count in self._with_workers if transfer.outcome is None)
+        waiting = self._with_workers
+        return sum(count for t, count in waiting if t.outcome is None) if waiting else 0
 
     def progress(self, up_to: int = sys.maxsize) -> int:
         """Bytes received, plus those of the first `up_to` written that the other kernel has."""
@@ -137,10 +139,20 @@ class Connection:
             self._copied_bytes += size
             return
         head, self._unsent, self._copied_bytes = b"".join(self._unsent), [], 0
+        if sums_follow and not _for_worker(payload):
+            # Reading the slices empties the caches, so it waits for the end of the turn.
+            self._offloads.append((payload.lending(self._fd, head), len(head)))
+            return
+        self._start_offloads()
         if copied:
             self._send_copy(head, payload, size)
         else:
             self._start_sending(payload.lending(self._fd, head), len(head), _for_worker(payload))
+
+    def _start_offloads(self) -> None:
+        for transfer, head_bytes in self._offloads:
+            self._start_sending(transfer, head_bytes, False)
+        self._offloads.clear()
 
     def _send_copy(self, head: bytes, payload: Payload, size: int) -> None:
         """The kernel copies what it has room for, and we copy only the rest."""
@@ -161,6 +173,8 @@ class Connection:
     def flush(self) -> None:
         if self.closed:
             return
+        if self._offloads:
+            self._start_offloads()
         if self._unsent:
             data, self._unsent, self._copied_bytes = b"".join(self._unsent), [], 0
             try:
@@ -187,6 +201,7 @@ class Connection:
             self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
         self._sock.close()
         self._with_workers.clear()
+        self._offloads.clear()
         receiving, self._receiving = self._receiving, None
         if receiving and receiving[1].arrived:
             receiving[1].arrived(False)

@@ -51,15 +51,25 @@ static int read_list(Extents *extents, PyObject *list, int may_discard) {
 
 typedef struct { int64_t offset, length, stride; } Span;
 
-static int append_slots(Extents *extents, const Py_buffer *packed, PyObject *slots) {
+/* `numbers` is zeroes, or the memory of `slots`, where a slot can be read without an object. */
+static int64_t slot_at(PyObject *slots, const Py_buffer *numbers, Py_ssize_t index) {
+    char format = numbers->format && numbers->ndim == 1 ? *numbers->format : 0;
+    if (format == 'I') return ((const uint32_t *)numbers->buf)[index];
+    if (format == 'Q') return ((const int64_t *)numbers->buf)[index];
+    PyObject *item = PySequence_GetItem(slots, index);
+    int64_t slot = item ? PyLong_AsLongLong(item) : -1;
+    Py_XDECREF(item);
+    return slot;
+}
+
+static int append_slots(Extents *extents, const Py_buffer *packed, PyObject *slots,
+                        const Py_buffer *numbers) {
     Py_ssize_t span_count = packed->len / sizeof(Span), slot_count = PySequence_Size(slots), count;
     if (slot_count < 0) return -1;
     if (__builtin_mul_overflow(span_count, slot_count, &count)) return fail("too many extents");
     if (reserve(extents, count)) return -1;
     for (Py_ssize_t i = 0; i < slot_count; i++) {
-        PyObject *item = PySequence_GetItem(slots, i);
-        int64_t slot = item ? PyLong_AsLongLong(item) : -1, offset;
-        Py_XDECREF(item);
+        int64_t slot = slot_at(slots, numbers, i), offset;
         if (slot < 0) return PyErr_Occurred() ? -1 : fail("a negative slot");
         for (Py_ssize_t j = 0; j < span_count; j++) {
             Span span;
@@ -76,12 +86,15 @@ static int append_slots(Extents *extents, const Py_buffer *packed, PyObject *slo
 int extents_open(Extents *extents, PyObject *description, int may_discard) {
     if (PyList_Check(description)) return read_list(extents, description, may_discard);
     if (!PyTuple_Check(description)) return fail("extents are a list, or spans and slots");
-    Py_buffer spans;
+    Py_buffer spans, numbers = {0};
     PyObject *slots;
     if (!PyArg_ParseTuple(description, "y*O", &spans, &slots)) return -1;
-    int failed = append_slots(extents, &spans, slots);
+    int failed = PyObject_CheckBuffer(slots)
+                 && PyObject_GetBuffer(slots, &numbers, PyBUF_ND | PyBUF_FORMAT);
+    failed = failed || append_slots(extents, &spans, slots, &numbers);
+    PyBuffer_Release(&numbers);
     PyBuffer_Release(&spans);
-    return failed;
+    return -failed;
 }
 
 void extents_close(Extents *extents) {

@@ -13,6 +13,7 @@
 
 #define MAX_VECTORS 512
 #define CHUNK_BYTES (128 << 10)
+#define UNCUT_BYTES (1 << 20)    /* lending copies nothing, so a short body is not worth chunks */
 #define SENDFILE_BYTES (8 << 10) /* below this a copy is cheaper than lending pages */
 #define WAKE_BYTES (1 << 20)
 #define SINK_BYTES (256 << 10)
@@ -83,7 +84,9 @@ int transfer_step(Transfer *t) {
     while (1) {
         if (mixes && !is_sending(t)) mix_up_to(&t->mixer, &t->body, t->cursor.passed);
         if (!bytes_left(t)) break;
-        int64_t end = mixes ? Py_MIN(t->cursor.passed + CHUNK_BYTES, t->body.size) : t->body.size;
+        int64_t end = t->body.size;
+        if (mixes && !(end <= UNCUT_BYTES && lends_pages(t, t->cursor.index)))
+            end = Py_MIN(t->cursor.passed + CHUNK_BYTES, end);
         if (mixes && is_sending(t)) mix_up_to(&t->mixer, &t->body, end);
         if (lends_pages(t, t->cursor.index) && (mixes || t->body.count > 1)) cork(t, 1);
         ssize_t count = move_once(t, end);
