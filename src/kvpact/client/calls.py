@@ -78,9 +78,10 @@ class OpenCalls:
         self._now_ns = system.now_ns
         self._process = process
         self._written = self._read = 0
+        self._rung = 0  # how much had been written when the executor was last rung
         self._learned: dict[tuple[int, int, int], Inherited] = {}
         self._recovering: Recovered | None = None  # a result that is not fully acted on yet
-        self._waiting_bells: dict[Bell, None] = {}
+        self._waiting_bells: dict[Bell, bool] = {}  # and whether each has been rung
         self._spare_bells: list[Bell] = []
         self._ready_bell: Bell | None = None
         self._fileno = -1
@@ -99,6 +100,7 @@ class OpenCalls:
         if end is not None:
             self._written = end
             if urgent and self._now_ns() >= self.words[WATCHING_NS]:
+                self._rung = end
                 self.channel.request_bell.ring()
         return end
 
@@ -128,16 +130,17 @@ class OpenCalls:
         return 0.25
 
     def poll(self, timeout_s: float | None) -> list[Completion]:
-        with self.lock:
-            self._collect()
-            completions = self._take_ready()
+        if timeout_s == 0:
+            with self.lock:
+                self._collect()
+                return self._take_ready()
+        completions: list[Completion] = []
 
         def take_some() -> bool:
             completions.extend(self._take_ready())
             return bool(completions)
 
-        if not completions and timeout_s != 0:
-            self.wait(take_some, timeout_s)
+        self.wait(take_some, timeout_s)
         return completions
 
     def take_all(self) -> list[Completion]:
@@ -204,19 +207,21 @@ class OpenCalls:
         try:
             while True:
                 with self.lock:
-                    self._waiting_bells.pop(bell, None)
+                    if self._waiting_bells.pop(bell, False):
+                        bell.clear()
                     more = self._collect()
                     left_s = (deadline_ns - self._now_ns()) / 1e9
                     if (met := condition()) or (left_s <= 0 and not more) or self.closed:
                         return met
-                    self._waiting_bells[bell] = None
-                    if self.words[REQUESTS_READ] < self._written:
+                    self._waiting_bells[bell] = False
+                    if self._rung < self._written and self.words[REQUESTS_READ] < self._written:
+                        self._rung = self._written
                         self.channel.request_bell.ring()
                 self._system.wait((self.channel.result_bell, bell), min(left_s, WAIT_STEP_S))
-                bell.clear()
         finally:
             with self.lock:
-                self._waiting_bells.pop(bell, None)
+                if self._waiting_bells.pop(bell, False):
+                    bell.clear()
                 if self.closed:
                     bell.close()
                 else:
@@ -248,8 +253,7 @@ class OpenCalls:
                 self._decide(handle, codes.whole(codes.UNDECIDED))
             completions = self.take_all()
             self.closed = True
-            for bell in self._waiting_bells:
-                bell.ring()
+            self._wake_waiters()
             if self._ready_bell:
                 self._spare_bells.append(self._ready_bell)
                 self._ready_bell = None
@@ -288,10 +292,14 @@ class OpenCalls:
         self.words[RESULTS_READ] = self._read
         if count == MAX_POLL_CALLS:
             channel.result_bell.ring()
-        for bell in self._waiting_bells:
-            bell.ring()
+        self._wake_waiters()
         self._announce()
         return count == MAX_POLL_CALLS
+
+    def _wake_waiters(self) -> None:
+        for bell in self._waiting_bells:
+            self._waiting_bells[bell] = True
+            bell.ring()
 
     def _on_result(self, result: Result) -> None:
         if isinstance(result, Done):
