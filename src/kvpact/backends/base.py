@@ -29,6 +29,8 @@ MAX_CLAIM_ATTEMPTS = 50
 
 T = TypeVar("T")
 
+_NO_NUMBERS, _NO_CODES = array("Q"), bytearray()
+
 
 class Step(IntEnum):
     """What a batch asks of its node. Each comment gives the answers that are not negative."""
@@ -95,6 +97,14 @@ class Task(Struct, eq=False, gc=False):
         """The ids one by one, which costs an object for each."""
         self._blocks = self._blocks or split_ids(self.packed_ids)
         return self._blocks
+
+    def for_verdict(self, with_ids: bool) -> "Task":
+        """Only what `Backend.settle` needs. Whole tasks that were kept for seconds would leave the
+        next ones no memory that is still in a cache."""
+        ids, none = self.packed_ids if with_ids else b"", _NO_NUMBERS
+        kept = Task(self.handle, self.part, ids, none, (), self.offload, _NO_CODES, none)
+        kept.placed, kept.nodes = self.placed, self.nodes
+        return kept
 
     def ids_at(self, positions: Sequence[int]) -> bytes:
         """End to end."""
@@ -184,6 +194,10 @@ class Backend(Protocol):
     @property
     def offers(self) -> bool:
         """Whether it has the step OFFER."""
+
+    @property
+    def settles_by_id(self) -> bool:
+        """Whether a verdict names the blocks, and not just their offload."""
 
     def places(self, task: Task) -> Sequence[int]:
         """The place of each of a task's plain blocks."""

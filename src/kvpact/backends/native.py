@@ -16,6 +16,7 @@ VISIT_S = 2.0
 
 class NativeBackend:
     offers = True
+    settles_by_id = False
 
     def __init__(self, placement: Placement, context: Context) -> None:
         self._placement = placement

@@ -236,7 +236,7 @@ class Operations:
         while self._stored and now - self._stored[0][0] > REPUBLISH_S:
             _, task, verdict = self._stored.popleft()
             # The publisher may still owe such a node the verdict, and may yet die.
-            if not troubled.keys().isdisjoint(task.nodes):
+            if troubled and not troubled.keys().isdisjoint(task.nodes):
                 self._dispatcher.settle(task, verdict)
         self._store.tick(now, troubled)
         for walk in list(self._walks.values()):
@@ -358,5 +358,6 @@ class Operations:
             if alone or publisher == self._member.rank:
                 self._dispatcher.settle(task, verdict.codes)
             else:
-                self._stored.append((self._loop.now, task, verdict.codes))
+                kept = task.for_verdict(self._dispatcher.backend.settles_by_id)
+                self._stored.append((self._loop.now, kept, verdict.codes))
         self._dispatcher.decided(task)

@@ -39,6 +39,7 @@ class ValkeyBackend:
     obstacle = ""
     version = 0  # a server refuses by itself what is not its own
     offers = False
+    settles_by_id = True
 
     def __init__(self, location: Location, context: Context) -> None:
         self.location, self.context = location, context
