@@ -4,6 +4,7 @@ Codes above `HIT` are negative. Where ranks differ the highest code wins, so any
 yes, and a cause beats its consequences.
 """
 
+from collections.abc import Callable
 from typing import Final
 
 STAGED: Final = 1  # the node holds this rank's slice, but not yet the whole write
@@ -32,6 +33,5 @@ def any_yes(codes: bytes | bytearray) -> bool:
     return codes[0] <= HIT or min(codes) <= HIT
 
 
-def whole(code: int) -> bytes:
-    """A negative code for every block of an operation, whatever its length."""
-    return bytes((code,))
+whole: Callable[[int], bytes] = [bytes((code,)) for code in range(256)].__getitem__
+"""A negative code for every block of an operation, whatever its length."""

@@ -166,7 +166,8 @@ class Member:
         match message:
             case Report():
                 return self._leader is not None and self._leader.contradicts(peer, message)
-            case Append(start=start, entries=entries, commit=commit):
+            case Append():
+                start, entries, commit = message.start, message.entries, message.commit
                 if peer != LEADER or not message.stable <= commit <= start + len(entries):
                     return True
                 if not entries or start != log.end or self.applied > start:

@@ -26,6 +26,7 @@ from kvpact.agreement.messages import (
     Roster,
     Settled,
     Started,
+    Tagged,
 )
 from kvpact.backends.base import Slots
 from kvpact.executor.break_log import BreakLog
@@ -35,7 +36,7 @@ from kvpact.executor.health import SharedHealth
 from kvpact.executor.layout import Layout
 from kvpact.executor.operations import Operations
 from kvpact.executor.peers import Greeting, Leaving, PeerMessage, Peers
-from kvpact.executor.private_names import PrivateNames, TokenNews
+from kvpact.executor.private_names import PrivateNames
 from kvpact.executor.readiness import assess
 from kvpact.executor.scheduler import SchedulerLink
 from kvpact.health.patience import SHORTEST_TIMEOUT_S
@@ -171,19 +172,19 @@ class Service:
         self.member.link_down(peer, self._loop.now)
 
     def receive(self, peer: int, message: PeerMessage) -> None:
-        if isinstance(message, HealthMessage):
+        if isinstance(message, Tagged):  # the agreement's, which nearly all are
+            if self.member.contradicts(peer, message):
+                raise ProtocolError("a message that contradicts what the replica has agreed")
+            self.member.receive(peer, message, self._loop.now)
+            self._act()  # while the events still belong to the member's epoch
+        elif isinstance(message, HealthMessage):
             self._health.receive(peer, message)
         elif isinstance(message, GateNews):
             self.operations.gate.receive(message, self._loop.now)
         elif isinstance(message, Leaving):
             self._break_log.closing(peer)
-        elif isinstance(message, TokenNews):
-            self._names.receive(peer, message)
-        elif self.member.contradicts(peer, message):
-            raise ProtocolError("a message that contradicts what the replica has agreed")
         else:
-            self.member.receive(peer, message, self._loop.now)
-            self._act()  # while the events still belong to the member's epoch
+            self._names.receive(peer, message)
 
     def _idle(self) -> bool:
         if self.operations.open or not self.member.idle:

@@ -30,14 +30,14 @@ def is_valid(message: object, size: int) -> bool:
         case Report():
             return (
                 len(message.seen) == len(message.floors) == SERIES
-                and all(0 <= offer.kind < KINDS for offer in message.offers)
-                and all(_coded(vote, _VOTES) for vote in message.votes)
+                and (not message.offers or all(0 <= o.kind < KINDS for o in message.offers))
+                and _coded(message.votes, _VOTES)
             )
         case Append():
-            return all(_coded(entry, _VERDICTS) for entry in message.entries) and all(
-                len(pairing.handles) == size and _names_or_fails(pairing)
-                for pairing in message.pairings
-            )
+            for pairing in message.pairings:
+                if len(pairing.handles) != size or not _names_or_fails(pairing):
+                    return False
+            return _coded(message.entries, _VERDICTS)
         case GateNews():
             numbers = (message.pressure, message.retry_after_s, message.turned_away)
             return all(0 <= number <= 1 for number in numbers) and len(message.judged) == SERIES
@@ -46,7 +46,7 @@ def is_valid(message: object, size: int) -> bool:
         case Prepare() | Accept() if message.ballot[0] >= MAX_ROUND:
             return False
         case Promise() | Accept() | Sealed():
-            return all(_coded(entry, _VERDICTS) for entry in message.tail.entries)
+            return _coded(message.tail.entries, _VERDICTS)
     return True
 
 
@@ -56,7 +56,10 @@ def _names_or_fails(pairing: Pairing) -> bool:
     return PAIRED_SERIES <= pairing.operation[0] < SERIES
 
 
-def _coded(item: Vote | Entry, allowed: bytes) -> bool:
-    if item.plan:
-        decode_match_result(item.plan)  # a failure here closes the link too
-    return 0 <= item.operation[0] < SERIES and bool(item.codes) and not item.codes.strip(allowed)
+def _coded(items: list[Vote] | list[Entry], allowed: bytes) -> bool:
+    for item in items:
+        if item.plan:
+            decode_match_result(item.plan)  # a failure here closes the link too
+        if not (0 <= item.operation[0] < SERIES and item.codes) or item.codes.strip(allowed):
+            return False
+    return True

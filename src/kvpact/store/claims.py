@@ -37,11 +37,12 @@ class Claims:
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
     ) -> tuple[bytes, list[bytes]]:
         """A code for each block, and the blocks that are a HIT for the first time."""
-        outcome = bytes(map(staging.answers.get, positions, repeat(0)))
+        answers = staging.answers
+        outcome = bytes(map(answers.get, positions, repeat(0)) if answers else len(positions))
         if NOT_SERVED not in blocks:
             if 0 not in outcome:
                 return outcome, []
-            if not any(outcome) and self._all_unknown(blocks):
+            if outcome.count(0) == len(outcome) and self._all_unknown(blocks):
                 self._grant(staging, positions, blocks, now)
                 return bytes([codes.STAGED]) * len(blocks), []
         return self._decide_each(staging, positions, blocks, now)

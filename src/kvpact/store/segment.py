@@ -6,6 +6,7 @@ all of them, and splits them only where something sets them apart.
 
 from array import array
 from collections.abc import Sequence
+from functools import lru_cache
 from itertools import compress
 from operator import ne
 from typing import NamedTuple, Protocol
@@ -19,7 +20,15 @@ from kvpact.store.arena import Numbers, footprint
 from kvpact.store.forks import Branches
 
 MAX_SEGMENT_BLOCKS = 256
+RECENT_BATCHES = 64
 NO_IDENTITY = bytes(ID_BYTES)
+
+
+@lru_cache(RECENT_BATCHES)
+def shared_ids(packed: bytes) -> list[bytes]:
+    """The ids one by one. A batch's walk, all its ranks and its publication share one list, which
+    nothing may change."""
+    return split_ids(packed)
 
 
 class Origin(NamedTuple):
@@ -62,7 +71,7 @@ class Segment(Struct, eq=False, gc=False):
 
     @property
     def ids(self) -> list[bytes]:
-        return split_ids(self.packed_ids)
+        return shared_ids(self.packed_ids)
 
     @property
     def first_id(self) -> bytes:

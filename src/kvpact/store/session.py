@@ -8,12 +8,12 @@ from typing import TYPE_CHECKING
 from msgspec import Struct, msgpack
 
 from kvpact import codes, crashpoints
-from kvpact.identity import ID_BYTES, split_ids
+from kvpact.identity import ID_BYTES
 from kvpact.store.arena import Numbers
 from kvpact.store.identities import Use
 from kvpact.store.index import Arrival
 from kvpact.store.published import Loan, Stretch
-from kvpact.store.segment import NO_IDENTITY
+from kvpact.store.segment import NO_IDENTITY, RECENT_BATCHES, shared_ids
 from kvpact.store.staging import NOT_SERVED, Staging
 from kvpact.wire.links import Link, ProtocolError
 from kvpact.wire.store_messages import (
@@ -54,7 +54,6 @@ MIN_PROGRESS_BYTES = 1 << 20  # in STALL_S, while one answer keeps blocks from b
 EXTENT_COST_BYTES = 128  # of the node's own memory, for each extent of an unreleased answer
 WAITER_COST_BYTES = 32 << 10
 MAX_UNCOUNTED_BYTES = 256 << 10  # copies count as backlog only once they are flushed
-RECENT_BATCHES = 64
 
 _decode = msgpack.Decoder(Request).decode
 _encode = msgpack.Encoder().encode
@@ -66,17 +65,15 @@ def _spans(offset: int, slice_bytes: int) -> bytes:
     return pack_spans([(offset, slice_bytes, 1)])
 
 
-@lru_cache(RECENT_BATCHES)
 def _ids(packed: bytes) -> list[bytes]:
-    """Every rank sends the same batch, so they share one list, which nothing may change."""
     if len(packed) % ID_BYTES:
         raise ProtocolError("a block's id is cut short")
-    return split_ids(packed)
+    return shared_ids(packed)
 
 
 @lru_cache(RECENT_BATCHES)
 def _positions(packed: bytes, blocks: int, offload_blocks: int) -> list[int]:
-    """Shared likewise."""
+    """Every rank sends the same batch, so they share one list, which nothing may change."""
     if len(packed) != 2 * blocks or max(positions := array("H", packed).tolist()) >= offload_blocks:
         raise ProtocolError("positions that do not match their blocks")
     return positions
