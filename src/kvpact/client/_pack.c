@@ -8,6 +8,7 @@
 #include <stdint.h>
 #include <string.h>
 
+#define CACHE_LINE_BYTES 64
 #define PLACE_BYTES 4
 #define RUN_BYTES 8 /* a place and a count */
 
@@ -64,6 +65,11 @@ static PyObject *prefix_keys(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "y#O!", &prefix, &prefix_bytes, &PyTuple_Type, &hashes)) return NULL;
     Py_ssize_t count = PyTuple_Size(hashes);
     if (!(keys = PyTuple_New(count))) return NULL;
+    /* The hashes were last touched when the match was submitted, so they have left the caches. */
+    for (Py_ssize_t i = 0; i < count; i++) {
+        const char *hash = (const char *)PyTuple_GetItem(hashes, i);
+        __builtin_prefetch(hash), __builtin_prefetch(hash + CACHE_LINE_BYTES);
+    }
     for (Py_ssize_t i = 0; i < count; i++) {
         char *data;
         PyObject *key = NULL;
