@@ -173,7 +173,7 @@ aimed:
 | A skipped call raises no doubt | One outcome | 8 of 12 |
 | A hit ignores write ids | One write | 8 of 8 |
 | Ids repeat across epochs | One write | 8 of 54 |
-| Offloads overtake, as `if_absent` did | One write | 8 of 28 |
+| Offloads overtake, as `if_absent` did. Since b6f14b5 the node prevents that too, so both safeguards are taken out | One write | 79 of 300 |
 | A write is served before its verdict | One write | 8 of 58 |
 | An expired write uncovers the old one | One write | 8 of 36 |
 | A long offload expires | Saved means readable | 8 of 8 |

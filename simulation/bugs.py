@@ -31,6 +31,7 @@ from kvpact.executor.walk import Walk
 from kvpact.executor.watch import Watch
 from kvpact.ipc.records import Inherited, Named
 from kvpact.store import eviction
+from kvpact.store.claims import Claims
 from kvpact.store.index import Index
 from kvpact.wire.store_messages import Reach
 
@@ -187,9 +188,15 @@ def submit_sleeps():
 # The way to the store.
 
 
+@contextmanager
 def offloads_overtake():
-    """An `if_absent` offload can then overwrite a later one of the same replica."""
-    return patch.object(OffloadOrder, "enter", lambda order, task, start: start())
+    """An `if_absent` offload can then overwrite a later one of the same replica. Either safeguard
+    prevents that: the executor's order, and the node's second look at a claimed write."""
+    with (
+        patch.object(OffloadOrder, "enter", lambda order, task, start: start()),
+        patch.object(Claims, "objections", lambda c, s, blocks, now: [codes.STAGED] * len(blocks)),
+    ):
+        yield
 
 
 @contextmanager
