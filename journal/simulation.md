@@ -45,7 +45,8 @@ is allowed, its log's length, and when it had each offload's verdict.
 - **Blocking.** A wall-clock limit on a submit is flaky on a busy machine. The kernel counts a
   thread's voluntary context switches, and preemption is not one. A call that mostly blocks fails.
 - **Completion.** A call is timed from the last fault, or from its last peer's call if that came in
-  time. Timed from its own submit alone, a late peer followed by a stray call added up to 2.02 s.
+  time. Faults of other replicas do not count. Timed from its own submit alone, a late peer followed by
+  a stray call added up to 2.02 s.
 - **What cannot be told.** A rank skips a call without an id, and makes the next one with the same
   keys before any peer does. The workload then has it skip that one too. The same holds after a
   peer's call until the leader has read a frame that the peer sent later.
@@ -116,7 +117,8 @@ A stored write may miss only if, on its own node:
 - the node evicts, and was sent a tenth of its capacity since; or
 - one of its slices was damaged.
 
-A match may stop short only if that holds for the block that missed or for one before it. An executor
+Only what came before the miss counts. A match may stop short only if that holds for the block that
+missed or for one before it, and not by a node's death from before the chain was last stored. An executor
 has a write's verdict only if it was in the write's epoch and knew the write's name. A rank that was
 refused, or failed a call without an id before its pairing, does not.
 
@@ -156,6 +158,39 @@ The stricter checks and the review found four faults in the system:
 Three failures were the new checks' own. They timed a rank from before its epoch had ended, though it
 had no majority until then. They expected an abort from a successor that was never in the write's
 epoch. And they did not see a late peer's call under the same id if its keys differed.
+
+## An independent review of the new checks
+
+It judged each changed check and test at ff42e4a against the contract. The corrections above stand:
+
+| Correction | Why it is sound |
+|---|---|
+| Timing from an epoch's end | It applies only to a rank that had no majority until then |
+| No abort from a successor | In 1,200 seeds it left out 258 calls. None had begun, and none was an executor's that had been in any epoch |
+| A late peer's call with other keys restarts the clock | That call is a fault under the same id. It is looser than the check before it, which 2,000 seeds also pass |
+
+Four checks were still looser than the promises. Each now has a record, built by hand, that the
+earlier check let through:
+
+| The check | Now |
+|---|---|
+| A death, a broken link or a damaged slice excused a miss from before it | Only earlier ones do |
+| A node's death excused a short match for good, even once the chain was stored again | The latest offload of the prefix is the measure |
+| A fault in any replica gave all replicas 2 s more | Only a replica's own faults and the nodes' do |
+| `kvpact check` excused a returning node's moving map for 15 s | Promise 6's 10 s |
+
+The third showed a fault in the system, in 2 of 3,500 seeds: 5114, and 10568 of `conversations`. A call
+without an id was paired 1.01 s late, and its verdict then waited another second for an equal call that
+one rank had made. That wait now ends 1.8 s after the first offer. Seeds 20,000 to 25,999 then passed
+at eb3edc2, with a longest wait of 1.78 s.
+
+Two limits remain:
+
+- A peer that is late by under 1 s restarts the clock. Timed from the rank's own submit, 1 of 2,000 seeds
+  took 2.02 s before that fix.
+- The wait for an unusual gap, in [pairing](pairing.md), can fail calls that no rank skipped. With one
+  rank steadily 0.6 s behind, on a key offloaded every 1.2 s with neither id nor label, 5 of 5 fail, and
+  none did before 2bf7d52. A skipper that is 0.6 s ahead sends the same messages, so this was left.
 
 ## Planted bugs
 
@@ -216,8 +251,11 @@ The first three were then addressed by 7f9381d, d89d62d and 1077921, and the aud
 slow match was left.
 
 Seeds 0 to 100,299 at c63a8be took 11 CPU-hours, with 551,920 faults. None gave a wrong answer or lost a
-block. Two failed the 2 s bound on completions, and both are open: 63552 again, and 27574, an offload that
-took 2.03 s.
+block. Two failed the 2 s bound on completions: 63552 again, and 27574, an offload that took 2.03 s.
+
+Both are fixed: see [stalls](stalls.md). The workload has changed since, so the review ran them in the
+simulation of 5e6a024, where both fail, and added only the fixes. With 912326e, 63552 waits 1.51 s. Seed
+27574 has a peer that is 1.02 s late, and needs ba992cb too; it then waits 1.73 s.
 
 Statements reached by seeds 0 to 499 at 2e5c1f9, counting files that are never imported:
 
@@ -238,8 +276,10 @@ Overload, at bf5a1d7, with four replicas and blocks of 128 KiB. The link carries
 | 16 | 100%, 100% | 199, 146, 222 ms |
 
 No node was marked sick, no epoch broke, and nothing failed 2 s after the load fell. With one slow
-node of eight, goodput was 97% to 103% of that with a stopped one. One case of the six fails: with 16
+node of eight, goodput was 97% to 103% of that with a stopped one. One case of the six failed: with 16
 ranks at 10x, two replicas took over 5 s to route around the node, and matches waited up to 4.4 s.
+6df9d4c fixed that. At ff42e4a all twelve cases pass, and that one has 98% of the goodput with a stopped
+node and the same reload p99, 11 ms.
 
 A node flapping under 240 replicas of 8 real executors was sent at most 1.01 times its usual load,
 and every replica stored again within 2.9 s. Naive retries sent 4.0 times, and 58 of 240 got through
