@@ -179,9 +179,10 @@ earlier check let through:
 | A fault in any replica gave all replicas 2 s more | Only a replica's own faults and the nodes' do |
 | `kvpact check` excused a returning node's moving map for 15 s | Promise 6's 10 s |
 
-The third showed a fault in the system, in 2 of 3,500 seeds: 5114, and 10568 of `conversations`. A call
-without an id was paired 1.01 s late, and its verdict then waited another second for an equal call that
-one rank had made. That wait now ends 1.8 s after the first offer. Seeds 20,000 to 25,999 then passed
+Two of 3,500 seeds then showed a fault in the system: 10568 of `conversations`, and 5114, where
+another replica's restart would have hidden it. A call without an id was paired 1.01 s late, and its
+verdict then waited another second for an equal call that one rank had made.
+That wait now ends 1.8 s after the first offer. Seeds 20,000 to 25,999 then passed
 at eb3edc2, with a longest wait of 1.78 s.
 
 Two limits remain:
