@@ -7,11 +7,12 @@ from functools import partial
 
 import pytest
 from cluster import agreed, eventually
-from proxy import DOWN, Proxy
+from proxy import DOWN, UP, Proxy
 
 from kvpact import HostPool, Reason, Span, Verdict, codes
 from kvpact.backends.valkey.keys import write_key
 from kvpact.backends.valkey.library import FUNCTION
+from kvpact.executor.watch import LATE_MEMORY_S
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS = [b"key %d" % n for n in range(8)]
@@ -239,6 +240,52 @@ def test_retire_drops_and_refuses_one_generation(cluster, start, servers):
     for if_absent in (False, True):
         assert set(offload(old, "late", if_absent=if_absent).reasons) == {Reason.RETIRED}
     assert not any(old.run("lookup", KEYS).ok)
+
+
+@pytest.mark.parametrize("open_s", [0, 3])
+@pytest.mark.parametrize("kind", ["reload", "lookup", "match"])
+def test_a_reader_waits_for_a_verdict_that_is_slow_to_reach_the_server(
+    cluster, start, kind, open_s
+):
+    """The ranks are one shard, so the write is complete for `open_s` before the second votes."""
+    store = start()
+    reader = cluster.replica(ranks=2, store=store.url, shard=0)
+    with Proxy(store[0].address) as proxy:
+        url = f"valkey://{proxy.address}"
+        writer = cluster.replica(ranks=2, store=url, shard=0, peer_timeout_s=20)
+        keys = reader.run("match", [b"a"]).keys if kind == "match" else [b"a"]
+        call = next(writer.ids), keys, [0]
+        sender, voter = writer.ranks[:: -1 if kind == "match" else 1]  # placed keys choose theirs
+        first = sender.offload(*call)
+        eventually(lambda: b"cmdstat_hlen" in store[0].ask("INFO", "commandstats"))
+        time.sleep(open_s)
+        proxy.hold(UP)
+        assert agreed([first, voter.offload(*call)]).ok == (True,)
+        reading = reader.submit(kind, [b"a"], *[[1]] * (kind == "reload"))
+        time.sleep(0.35)
+        proxy.release()
+        assert agreed(reading).ok == (True,)
+
+
+def test_waiting_for_a_verdict_that_never_comes_ends_in_time_and_blames_no_server(cluster, start):
+    store = start(2)
+    replica = cluster.replica(store=store.url, slice_bytes=1 << 20)
+    offload(replica, "hidden")
+    assert reloads(replica, "hidden")  # so both servers' speeds are known
+    time.sleep(LATE_MEMORY_S)  # a rank that ran late at its start judges nobody
+    for key in store[0].ask("KEYS", "*"):
+        store[0].ask("HSET", write_key(key, 1), "slice", "bytes")
+        store[0].ask("HDEL", key, *set(store[0].ask("HKEYS", key)) - {b"state"})  # no bytes move
+        assert (
+            store[0].ask("FCALL", FUNCTION, 0, "put", key, f"{1:016x}", 1, "g")[0] == codes.STORED
+        )
+    began_s = time.monotonic()
+    first = replica.submit("reload", KEYS, range(8, 16))
+    time.sleep(0.2)  # a server counts as slow only if one wait follows another
+    for submissions in (first, replica.submit("reload", KEYS, SLOTS)):
+        assert set(agreed(submissions).reasons) == {None, Reason.RIVAL_WRITE}
+    assert time.monotonic() - began_s < 2
+    assert set(replica.ranks[0].stats().nodes.values()) == {1}
 
 
 def test_a_verdict_that_is_lost_with_its_link_is_sent_again(cluster, start):

@@ -121,7 +121,7 @@ class Batch(Struct, eq=False, gc=False):
     positions: Sequence[int]  # rising, and a range where they have no gap
     attempts: int = 0  # claims that met a rival; a backend sets the most if asking again is useless
     queued_s: float = 0.0
-    deferred: bool = False  # a walk, of which the node has said that it waits for a verdict
+    deferred: bool = False  # a read, of which the node has said that it waits for a verdict
 
 
 def pick(values: Sequence[T], positions: Sequence[int]) -> Sequence[T]:

@@ -133,7 +133,7 @@ class Watch:
                 self._patience.note((now - lane.busy_from_s) / 3, now)
 
     def _slowness(self, state: NodeState, lane: Lane, now: float) -> str:
-        oldest = next((batch for batch, slices in lane.flying.items() if slices), None)
+        oldest = next((b for b, slices in lane.flying.items() if slices and not b.deferred), None)
         if oldest is None or (lane.timed and oldest.queued_s > lane.timed[0]):
             lane.timed = None  # it has caught up
         if oldest is None or now - oldest.queued_s < QUIET_S:

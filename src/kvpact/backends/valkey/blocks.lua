@@ -8,7 +8,7 @@
 local STAGING_LIFE_S = '60' -- since the last slice or hold
 local CLAIM_LIFE_S = '5'
 local BLOCK_LIFE_S = '315360000' -- ten years; the volatile-* policies evict only what expires
-local RIVAL_WAIT_MS = 1000 -- after which no reader waits for a write's verdict
+local AWAITED_MS = 2250 -- of silence, after which no reader waits; an open offload holds each 1 s
 local MAX_IN_DOUBT = 256
 local VERDICT_LOST_MS = 15000 -- of silence, as for a node
 
@@ -30,7 +30,7 @@ function requests.idle(arguments)
 end
 
 local function awaited(in_doubt)
-  return in_doubt ~= '' and math.abs(now_ms - tonumber(sub(in_doubt, -TIME))) < RIVAL_WAIT_MS
+  return in_doubt ~= '' and age_ms(heard_ms, sub(in_doubt, -ENTRY)) < AWAITED_MS
 end
 
 -- The published write's stamp, and the stamps and times of the writes in doubt, oldest first.

@@ -19,7 +19,10 @@ from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Slices
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
 from kvpact.wire.store_messages import Reach, first_stamp
 
-PATIENCE_S = 0.2  # for a rival's verdict; less than the executor's timeout
+PATIENCE_S = 0.2  # of a writer, for a rival's verdict
+# A verdict passes through a link's thread after `stored` has been reported, so on busy cores it can
+# be late. A reader waits longer, but not until its lane would count as stalled.
+READER_PATIENCE_S = 0.8
 MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way
 GIVE_UP = 255  # the library's code for a rival that is not worth waiting for
 ANSWER_BYTES = 17  # a code, and a stamp in hex
@@ -74,13 +77,15 @@ class WriteSteps(Job):
 
 
 class BatchJob(Job):
+    _patience_s = PATIENCE_S
+
     def __init__(self, batch: Batch, slices: Slices) -> None:
         self.batch = batch
         self.codes = bytearray(codes.whole(codes.RIVAL_WRITE) * len(batch.positions))
         self.stamps = [0] * len(batch.positions)
         self._task, self._slices = batch.task, slices
         self._open = list(range(len(batch.positions)))  # indexes that have no answer yet
-        self._patient_until_s = time.monotonic() + PATIENCE_S * batch.task.patient
+        self._patient_until_s = time.monotonic() + self._patience_s * batch.task.patient
         # Taken by whoever has the slots: the link while it may touch them, or `abandon` for good.
         self._slots_lock = threading.Lock()
 
@@ -89,6 +94,7 @@ class BatchJob(Job):
         return self._slots_lock.acquire(blocking=False)
 
     def _asked(self) -> tuple[list[int], list[bytes]]:
+        self._asked_s = time.monotonic()
         positions = [self.batch.positions[i] for i in self._open]
         return positions, keys_at(self._task, positions)
 
@@ -109,7 +115,7 @@ class BatchJob(Job):
         return _list_retirement(self._task.offload.generation)
 
     def _done_waiting(self) -> bool:
-        out_of_time = time.monotonic() >= self._patient_until_s
+        out_of_time = self._asked_s >= self._patient_until_s  # the answer is no older than that
         if GIVE_UP in self.codes:  # but its verdict may be on its way, so this job waits its time
             self.codes = self.codes.replace(codes.whole(GIVE_UP), codes.whole(codes.RIVAL_WRITE))
             if out_of_time:
@@ -120,7 +126,16 @@ class BatchJob(Job):
         return out_of_time
 
 
-class Lookup(BatchJob):
+class _Read(BatchJob):
+    _patience_s = READER_PATIENCE_S
+
+    def _done_waiting(self) -> bool:
+        done = super()._done_waiting()
+        self.batch.deferred = not done
+        return done
+
+
+class Lookup(_Read):
     def send(self, stream: Stream) -> None:
         stream.send([_for_each_block(b"get", self._asked()[1], [])])
 
@@ -141,7 +156,7 @@ class Claim(BatchJob):
         return self._done_waiting() or codes.STAGED in self.codes  # others may wait for those
 
 
-class Get(BatchJob):
+class Get(_Read):
     def send(self, stream: Stream) -> None:
         keys = self._asked()[1]
         stream.send([_for_each_block(b"get", keys, []), *map(self._slices.fetch, keys)])
@@ -214,7 +229,7 @@ class Put(BatchJob):
         return self._done_waiting()
 
 
-class Walk(BatchJob):
+class Walk(_Read):
     reach: Reach | None = None  # none if the hash slot is elsewhere
 
     def send(self, stream: Stream) -> None:
