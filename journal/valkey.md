@@ -178,13 +178,7 @@ and the new server ended its own era on being given the slot, which lost all its
 | Carry over only the writes whose verdicts are owed | Needs the same record for each slot, and saves less. Not built |
 | **The source bequeaths the eras that counted in the slot, and executors carry that to the heir** | Without the bequest the slot starts empty, so every failure is a miss |
 
-The heir takes a bequest only if it has missed nothing since the source last served the slot. A slot
-that leaves gets a fresh era, so old keys that come back stay dead. A migration that is abandoned leaves
-copies behind, and the library runs only when called, so it may not see that. It compares the server's
-count of `SETSLOT` calls with the layout, and bequeaths nothing more if `MIGRATE` ran and they do not
-add up. Each of these three guards has a test that fails without it. The count can be fooled only if,
-between two calls on the source, one migration is abandoned and others finish without the source being
-told.
+The heir takes a bequest only if no copy can be stale; see [below](#old-copies-of-a-slots-keys).
 
 In a half-migrated slot a write and its block can be on different servers, so no script can publish
 it. Retrying until the migration ends would lose the verdict if the executor closed first. It is left
@@ -204,6 +198,66 @@ each on three busy cores, could not tell the two apart:
 | One server, 4 KiB | 8,000, 5,359, 5,365 | 9,051, 4,693, 4,636 |
 | Three servers, 4 KiB | 3,770, 3,531, 4,287 | 3,627, 4,486, 3,062 |
 | One server, 2 MiB | 228, 306, 257 | 250, 291, 319 |
+
+## Old copies of a slot's keys
+
+An abandoned migration leaves copies on its target. The first guard compared the source's count of
+`SETSLOT` calls with the layout. The wrong guess was that only one odd sequence could fool it. Nine
+cases in `tests/valkey/test_migration_model.py` served a replaced write, and so did seed 16 of its
+random test. `MIGRATE` needs no `SETSLOT` on the source at all, so during another slot's move every
+count is that of an ordinary reshard. A copy can also be sent back to its owner, or be outdated by a
+third server while the first is not called.
+
+| Option | Outcome |
+|---|---|
+| Count more, on both servers | No count names a slot. Not built |
+| Bequeath no slot that was written after any `MIGRATE` | Safe, but a reshard under load keeps almost nothing. Not built |
+| List the blocks written since, until all servers are found free of copies | Unbounded while one is silent. Not built |
+| **Relabel a slot's keys before writing there, and have all servers vouch for a bequest** | Counts now say only that *some* key was sent or received |
+
+| Rule | What it stops |
+|---|---|
+| After any key was sent, a slot is relabelled before its next write | Without it, that write forfeits the slot's bequest |
+| A bequest dates from when no copy bore its label, and no server may have written in the slot since | A detour or round trip that the giver missed, and a late copy at the heir |
+| A server that vouches takes no write in the slot for 2 s, and the heir must act within those | A carrier that stalls |
+| When keys arrive, slots whose label a copy may bear start empty | A copy that comes home |
+| A count of `FCALL` that falls behind the library's own ends the era | `CONFIG RESETSTAT` |
+
+Each has a test that fails without it. The random test is weaker than those: in 500 seeds it found
+the missing vouching, but not the missing check of the heir's writes, arrivals or dates. Two more
+measures only keep blocks. A heir serves nothing in a new slot for up to 2 s, so that no write
+forfeits the bequest, and a giver relabels its other slots in the background, so that it can later
+take keys. Relabelling touches every key, which costs the LRU order.
+
+`valkey-cli --cluster reshard` of 1,500 slots from two servers to a third, under random rewrites of
+16-byte blocks on three busy cores, *once* each:
+
+| | Blocks kept | Stored/s before, during | Offloads failed meanwhile | Reshard |
+|---|---|---|---|---|
+| Counting, 18 keys a slot | 300,000 of 300,000 | 33,521, 20,422 | 0.06% | 12 s |
+| Relabelling, 18 keys a slot | 300,000 of 300,000 | 35,685, 13,570 | 0.05% | 22 s |
+| Relabelling, 122 keys a slot | 2,000,000 of 2,000,000 | 24,840, 7,263 | 11% | 69 s |
+
+The last row's failures are writes beyond a call's allowance of 5,000 relabelled keys, which kept
+every offload within 0.05 s. With no move, the library's time for a block in a cluster went from 48 to
+56 us (medians of 300 alternating rounds of 8 blocks).
+
+**Left:** two servers that both believe they own a slot; keys put back with a plain `RESTORE`;
+a wall clock that steps back; and a reset of the statistics that another program's `FCALL`s hide.
+
+## A verdict that comes late
+
+On busy cores, 3 of 85,000 reloads right after `stored` missed as `rival_write`. A node's readers wait
+0.25 s, but its verdicts are written by the executor's loop. Here they pass through a link's thread,
+and readers waited 0.2 s. Two more faults came to light. A reader judged its time when it read an
+answer, which on busy cores could be an old one. And nobody waited once a write had been complete for
+1 s, though a longer offload's verdict was still to come.
+
+Readers now wait 0.8 s, for as long as the writer's holds show it alive. At 1 s their lane would count
+as stalled. Such a wait made the server look slow, so the watch passes over a deferred read. The price
+is that a reader of a dead writer's block waits 0.8 s for its miss, during 2.25 s. Reporting `stored`
+only after the server has the verdict would close the gap, at a round trip for every offload. It was
+not built.
 
 ## What is left of the weaker promise 2
 

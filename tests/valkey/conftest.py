@@ -1,5 +1,6 @@
 """Real Valkey servers. `scripts/install-valkey` provides the program."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -42,6 +43,14 @@ def binary(request):
         asked_for = request.config.option.markexpr == "valkey"
         (pytest.fail if asked_for else pytest.skip)("run scripts/install-valkey first")
     return BINARY
+
+
+@pytest.fixture
+def rules():
+    """The ACL rules that the manual gives."""
+    manual = (Path(__file__).parents[2] / "docs/valkey.md").read_text()
+    lists = [words.split() for words in re.findall(r"`\n?([~+][^`]*)`", manual)]
+    return dict(zip(("server", "cluster", "retire"), lists, strict=True))
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 """Hash slots that move between the servers of a cluster, key by key or atomically."""
 
+import subprocess
 import threading
 
 import pytest
@@ -151,6 +152,22 @@ def test_a_verdict_waits_for_the_migration_if_its_user_may_not_ask(cluster, star
     assert_reloads(cluster, store, b"l")
 
 
+def test_the_documented_permissions_suffice_for_a_migration(cluster, start, rules):
+    store = start(3)
+    for server in store:
+        server.ask("ACL", "SETUSER", "ranks", "on", ">word", *rules["server"], *rules["cluster"])
+    store.url = f"valkey://ranks:word@{store[0].address}"
+    replica, move, decide = undecided_rewrite(cluster, store)
+    move.begin()
+    move.carry()
+    decide(True)
+    replica.close()
+    move.finish()
+    assert_reloads(cluster, store, b"l")
+    write(cluster.replica(store=store.url, slots=32), "afterwards", KEYS)
+    assert [server.ask("ACL", "LOG") for server in store] == [[]] * 3
+
+
 def test_a_verdict_goes_along_with_an_atomic_migration(cluster, start):
     store = start(2)
     replica, move, decide = undecided_rewrite(cluster, store)
@@ -289,3 +306,21 @@ def test_every_stored_write_is_read_back_while_slots_move_under_load(cluster, st
     eventually(lambda: all(replica.run("reload", KEYS, range(1, 25)).ok), 10)
     assert all(replica.holds(slot, label) for slot, label in enumerate(latest, 1))
     assert store[0].ask("DBSIZE") == 0
+
+
+def test_an_ordinary_reshard_and_its_reverse_keep_every_block(cluster, start, binary):
+    store = start(3)
+    replica = cluster.replica(store=store.url, slots=1001, slice_bytes=64)
+    keys, busy_keys = ([b"%b %d" % (kind, n) for n in range(1000)] for kind in (b"kept", b"busy"))
+    write(replica, "kept", keys)
+    for source, target in (store[:2], store[1::-1]):
+        held = set(source.ask("KEYS", "*"))
+        command = [binary.with_name("valkey-cli"), "--cluster", "reshard", source.address]
+        command += ["--cluster-from", name(source), "--cluster-to", name(target)]
+        command += ["--cluster-slots", "500", "--cluster-yes"]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as reshard:
+            while reshard.poll() is None:
+                replica.run("offload", busy_keys, [0] * 1000)
+        assert reshard.returncode == 0
+        assert len(held & set(target.ask("KEYS", "*"))) > 10
+        assert found(replica, "kept", keys=keys) == {"kept"}

@@ -8,13 +8,10 @@ from cluster import eventually
 from kvpact import ReplicaError
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.retire import idle_times, retire
+from kvpact.backends.valkey.server import Server
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 PASSWORD = "p@ss:w/rd-hunter2"
-RULES = (  # as in docs/valkey.md
-    *("~kvpact:*", "+hget", "+hmget", "+hset", "+hlen", "+hexists", "+get", "+set", "+del"),
-    *("+rename", "+expire", "+time", "+info", "+fcall", "+function|load", "+function|list"),
-)
 
 
 def write(replica, label):
@@ -225,10 +222,10 @@ def test_a_cluster_serves_with_a_seed_down_and_forgets_a_server(cluster, start):
     eventually(lambda: all(replica.run("offload", keys, [0] * 64).ok), 10)
 
 
-def test_a_password_works_and_is_never_shown(cluster, start, capfd, monkeypatch):
+def test_a_password_works_and_is_never_shown(cluster, start, rules, capfd, monkeypatch):
     monkeypatch.setenv("KVPACT_LOG", "DEBUG")
     server = start(password=PASSWORD)[0]
-    server.ask("ACL", "SETUSER", "ranks", "on", f">{PASSWORD}", *RULES)
+    server.ask("ACL", "SETUSER", "ranks", "on", f">{PASSWORD}", *rules["server"])
     server.ask("ACL", "SETUSER", "weak", "on", f">{PASSWORD}", "+ping")
     write(cluster.replica(store=f"valkey://ranks:{PASSWORD}@{server.address}"), "in the URL")
     shown = [
@@ -245,23 +242,31 @@ def test_a_password_works_and_is_never_shown(cluster, start, capfd, monkeypatch)
     assert "hunter2" not in "".join([*shown, str(caught.value), *capfd.readouterr()])
 
 
-def test_a_cluster_needs_the_documented_permissions_and_skips_no_check(cluster, start):
+def test_a_cluster_needs_the_documented_permissions_and_skips_no_check(cluster, start, rules):
     store = start(2)
     url = f"valkey://ranks:{PASSWORD}@{store[0].address}"
 
-    def allow(*rules):
+    def allow(*words):
         for server in store:
-            server.ask("ACL", "SETUSER", "ranks", "on", f">{PASSWORD}", *rules)
+            server.ask("ACL", "SETUSER", "ranks", "on", f">{PASSWORD}", *words)
 
-    allow(*RULES, "+cluster|nodes", "+cluster|info")
-    assert "getslotmigrations" in refusal(cluster, url)
-    allow("+cluster|getslotmigrations")
+    for command in ("getslotmigrations", "getkeysinslot"):
+        allow(*rules["server"], *rules["cluster"], f"-cluster|{command}")
+        assert command in refusal(cluster, url)
+    allow(*rules["cluster"])
     replica = cluster.replica(store=url)
     write(replica, "allowed")
     assert replica.run("match", [b"a"]).end.placed
     assert set(replica.ranks[0].stats().nodes.values()) == {1}
-    allow("+eval", "+scan", "+unlink")
+    allow(*rules["retire"])
     assert idle_times(parse_location(url), "mistyped") == [None, None]
     assert sum(idle_s is not None for idle_s in idle_times(parse_location(url), "g1")) == 1
     assert retire(parse_location(url), "g1") == [None, None]
     assert not store.held()
+
+
+def test_a_log_that_nobody_reads_does_not_stop_a_local_server(start):
+    server = start()[0]
+    with Server(parse_location(f"valkey://{server.address}"), server.address) as client:
+        flood = "for _ = 1, 1000 do redis.log(redis.LOG_WARNING, string.rep('x', 500)) end return 1"
+        assert client.ask("EVAL", flood, 0) == 1

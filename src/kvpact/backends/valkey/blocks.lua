@@ -35,8 +35,8 @@ end
 
 -- The published write's stamp, and the stamps and times of the writes in doubt, oldest first.
 local function parse_state(block, state)
-  local names = eras_of(block)
-  if not state or not find(names, sub(state, 1, STAMP), 1, true) then return NO_STAMP, '' end
+  local label = label_of(block)
+  if not state or sub(state, 1, STAMP) ~= label then return NO_STAMP, '' end
   return sub(state, STAMP + 1, 2 * STAMP), sub(state, 2 * STAMP + 1)
 end
 
@@ -46,7 +46,7 @@ local function read_state(block)
 end
 
 local function save(block, published, in_doubt)
-  if call('HSET', block, 'state', sub(eras_of(block), 1, STAMP) .. published .. in_doubt) == 1 then
+  if call('HSET', block, 'state', label_of(block) .. published .. in_doubt) == 1 then
     call('EXPIRE', block, BLOCK_LIFE_S)
   end
 end
@@ -89,7 +89,7 @@ end
 -- The block's state, after any verdicts that `remit` has left for it.
 local function load(block)
   local published, in_doubt = read_state(block)
-  if in_doubt == '' or eras_of(block) == era then return published, in_doubt end
+  if in_doubt == '' or label_of(block) == era then return published, in_doubt end
   for at = 1, #in_doubt, ENTRY do
     local stamp = sub(in_doubt, at, at + STAMP - 1)
     local verdict = call('GET', block .. stamp .. '!')
@@ -123,6 +123,7 @@ function steps.put(block, stamp, arguments)
     if age_ms(heard_ms, sub(in_doubt, 1, ENTRY)) < VERDICT_LOST_MS then return GIVE_UP end
     published, in_doubt = NO_STAMP, sub(in_doubt, ENTRY + 1)
   end
+  if not admit_write(block) then return MOVED end
   save(block, published, in_doubt .. stamp .. string.format('%013d', now_ms))
   call('HSET', write, 'generation', arguments[5])
   written_ms.set(arguments[5], now_ms)

@@ -13,6 +13,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
+from kvpact.backends.valkey.bequests import carry_bequests
 from kvpact.backends.valkey.jobs import MOVED
 from kvpact.backends.valkey.location import Location
 from kvpact.backends.valkey.server import Server, ServerError
@@ -56,6 +57,7 @@ class Courier:
         self._woken = threading.Event()
         self._redirecting: deque[str] = deque(maxlen=1)
         self._parcels: deque[_Parcel] = deque()
+        self._givers: set[str] = set()  # servers that have more to hand over
 
     def redirected(self, address: str) -> None:
         """The server has turned a block away, so it knows more than this executor."""
@@ -72,7 +74,7 @@ class Courier:
         gap_s, asked_s = ERRAND_GAP_S, 0.0
         while True:
             told = self._redirecting
-            if not (self._parcels or told):
+            if not (self._parcels or told or self._givers):
                 self._woken.wait(random.uniform(*TOPOLOGY_GAP_S))
             self._woken.clear()
             self._deliver()
@@ -90,14 +92,21 @@ class Courier:
         """Bequests go first, so that this executor finds the blocks where it next looks."""
         with Server(self._location, address) as asked:
             topology = asked.topology()
-            with suppress(ServerError):
-                asked.carry_bequests(topology)
+            givers, self._givers = self._givers, set()
+            self._visit(asked)
         for name, other in topology.addresses.items():
-            if other != address and known.slots.get(name, 0) & ~topology.slots[name]:
-                with suppress(ServerError), Server(self._location, other, GIVER_TIMEOUT_S) as giver:
-                    giver.carry_bequests(topology)
+            if known.slots.get(name, 0) & ~topology.slots[name]:
+                givers.add(other)
+        for other in givers - {address}:
+            with suppress(ServerError), Server(self._location, other, GIVER_TIMEOUT_S) as giver:
+                self._visit(giver)
         self._call_loop(partial(self._adopt, topology))
         return topology
+
+    def _visit(self, server: Server) -> None:
+        with suppress(ServerError):
+            if carry_bequests(server):
+                self._givers.add(server.address)
 
     def _deliver(self) -> None:
         parcels = [self._parcels.popleft() for _ in range(len(self._parcels))]

@@ -69,8 +69,9 @@ local slot_history = ''
 -- kvpact 0.1 ran a script, which named the era after the replication id and the slots alone. The
 -- first function call on a server that has run scripts carries that era on, and its blocks with it.
 local inherits, unused = (function(used)
-  local scripts, calls = count_calls(used, 'evalsha'), count_calls(used, 'fcall')
-  return scripts > 0 and calls == 0, scripts + calls == 0
+  local scripts, functions = count_calls(used, 'evalsha'), count_calls(used, 'fcall')
+  local is_first = functions + count_calls(used, 'config|resetstat') == 0
+  return is_first and scripts > 0, is_first and scripts == 0
 end)(call('INFO', 'commandstats'))
 
 local function begin_era(clock)
@@ -79,7 +80,7 @@ local function begin_era(clock)
   if not inherits then
     name, era_began_ms = table.concat({name, clock[1], clock[2]}, ' '), now_ms
   end
-  forget_slots(unused and past_replications == 0)
+  forget_slots(unused and past_replications == 0, inherits)
   era, inherits, unused = sub(redis.sha1hex(name), 1, STAMP), false, false
 end
 

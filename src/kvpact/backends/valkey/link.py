@@ -12,6 +12,7 @@ from queue import Empty, SimpleQueue
 from select import EPOLLRDHUP
 from typing import Protocol
 
+from kvpact.backends.valkey.bequests import carry_bequests
 from kvpact.backends.valkey.jobs import Check, Job
 from kvpact.backends.valkey.location import Location
 from kvpact.backends.valkey.progress import Progress
@@ -111,6 +112,8 @@ class Link:
             with Server(location, address, on_last_address=self._found) as server:
                 self._found()
                 setup = server.prepare()
+                if setup.topology.clustered:  # so that the first reload finds what has just moved
+                    carry_bequests(server, urgent=True)
                 self._sock = server.sock.dup()  # `close` must not meet a reused descriptor
                 self._progress = Progress(self._sock)
                 self._report(self._watch, partial(self._owner.opened, setup))

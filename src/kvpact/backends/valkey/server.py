@@ -4,7 +4,6 @@ import os
 import re
 import socket
 import time
-from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -81,7 +80,7 @@ class Server:
         on_last_address: Callable[[], None] = lambda: None,
     ) -> None:
         self.address = address
-        self._location = location
+        self.location = location
         self._password = location.password or os.environ.get(PASSWORD_VARIABLE, "")
         host, port = split_address(address)
         self._connection: Any = _Connection(  # type: ignore[no-untyped-call]
@@ -124,7 +123,7 @@ class Server:
     def topology(self) -> Topology:
         if self.info("cluster").get("cluster_enabled") == "1":
             return Topology.of_cluster(self.ask("CLUSTER", "NODES").decode(), self.address)
-        if self._location.seeds != (self.address,):
+        if self.location.seeds != (self.address,):
             raise ServerError(
                 "it is not in a cluster; give one server's address, or those of one cluster's",
                 final=True,
@@ -140,8 +139,6 @@ class Server:
         topology = self.topology()
         self.load_library()
         self.call("check")
-        if topology.clustered:
-            self.carry_bequests(topology, WITNESS_TIMEOUT_S)
         process = about["run_id"]
         return Setup(
             topology, process, self._eviction_advice(), self._ask_witnesses(topology, process)
@@ -159,29 +156,12 @@ class Server:
                 if "already exists" not in str(error):  # another executor was quicker
                     raise
 
-    def carry_bequests(self, topology: Topology, timeout_s: float = TIMEOUT_S) -> None:
-        """Tell the heirs of the hash slots that have left which blocks count. See `slots.lua`."""
-        asked_s, taken = time.monotonic(), []
-        by_address = defaultdict(list)
-        for number, heir, *terms in self.call("bequests"):
-            if address := topology.addresses.get(heir.decode()):
-                by_address[address].append((number, heir, *terms))
-        for address, bequests in by_address.items():
-            with suppress(ServerError), Server(self._location, address, timeout_s) as other:
-                other.load_library()
-                for number, heir, age_ms, names, slots in bequests:
-                    age_ms += int((time.monotonic() - asked_s) * 1000)
-                    if other.call("inherit", heir, age_ms, names, slots):
-                        taken.append(number)
-        if taken:
-            self.call("bequests", *taken)
-
     def _ask_witnesses(self, topology: Topology, process: str) -> float | None:
         """Tell the next servers of the cluster who answers here, and hear who did before."""
         others = sorted(set(topology.servers) - {self.address}, key=lambda a: (a < self.address, a))
         times_s = []
         for address in others[:WITNESSES] if topology.clustered else ():
-            with suppress(ServerError), Server(self._location, address, WITNESS_TIMEOUT_S) as other:
+            with suppress(ServerError), Server(self.location, address, WITNESS_TIMEOUT_S) as other:
                 other.load_library()
                 if (ago_ms := other.call("witness", topology.myself, process)) >= 0:
                     times_s.append(time.monotonic() - ago_ms / 1000)

@@ -1,45 +1,43 @@
--- Which blocks count in each hash slot of a cluster, as slots come and go.
---
--- A migration moves a slot's keys whether they count or not, and only their last server knows
--- which did. So when a slot leaves, its server keeps a bequest: the eras that counted in it.
--- Executors carry that to the slot's heir. Without it the slot starts empty there, which is safe.
+-- Follows a cluster's hash slots as they come and go, and says in which of them blocks are served.
 
-local BEQUEST_LIFE_MS = 3600 * 1000
-local MAX_ERAS = 16 -- in a slot; each move adds one
+local AWAIT_MS = 2000 -- for the bequest of a slot that has come, since a write would forfeit it
 
 local myself, owners = nil, {} -- servers' names in the cluster; by slot
-local leaving = {} -- for each slot on its way out, when it last was not
-local seen, checked_ms = nil, 0 -- the signs of change at the last check, and its time
-
--- These begin again with the era.
-local eras -- by slot, where not just `era`: names with spaces between. New writes take the first
-local lost_ms, bequests -- by slot; by number
+local leaving = {} -- the slots that are on their way out
+local awaited_ms = {} -- by slot, since when its bequest has been awaited
+local barred_until_ms = {} -- by slot: this server has promised not to write there
+local slot_written_ms = {} -- by slot, when a write last became complete there
 local whole_since_ms -- this server has missed nothing since then
-local keys_strayed -- old copies of some blocks may lie on another server
-local serial = 0
-local any_moves = false -- until then, no block's slot need be worked out
+local seen, checked_ms = nil, 0 -- the signs of change at the last check, and its time
+local uncounted_calls = 0 -- this library's calls less the server's count of all, at that check
+local any_moves = false -- until then, readers need not work out a block's slot
+local bequests -- by slot; see bequests.lua
 
-local CRC = {}
-for byte = 0, 255 do
-  local crc = byte * 256
-  for _ = 1, 8 do crc = crc < 32768 and crc * 2 or bit.bxor(crc * 2, 0x11021) end
-  CRC[byte] = crc
+local function is_in_transit(slot)
+  return leaving[slot] or (awaited_ms[slot] and math.abs(now_ms - awaited_ms[slot]) < AWAIT_MS)
 end
 
-local function slot_of(block)
-  local tag, crc, xor = match(block, '{(.-)}'), 0, bit.bxor
-  for i = 1, #tag do
-    crc = xor(crc % 256 * 256, CRC[xor((crc - crc % 256) / 256, string.byte(tag, i))])
-  end
-  return crc % 16384
-end
-
--- The eras that count for a block. Raises while its slot is leaving, and so is in two places.
-local function eras_of(block)
+-- The label that counts for a block. Raises while its slot is in transit.
+local function label_of(block)
   if not any_moves then return era end
   local slot = slot_of(block)
-  if leaving[slot] then error({err = 'ERR the hash slot is leaving'}) end
-  return eras[slot] or era
+  if is_in_transit(slot) then error({err = 'ERR the hash slot is in transit'}) end
+  return labels[slot] or era
+end
+
+-- Whether the block's slot was another server's at the last check, or in transit.
+local function is_elsewhere(block)
+  local slot = slot_of(block)
+  return owners[slot] ~= myself or is_in_transit(slot)
+end
+
+-- A write is about to become complete, which outdates every copy of its block. False if it may not.
+local function admit_write(block)
+  if not myself then return true end
+  local slot = slot_of(block)
+  if now_ms < (barred_until_ms[slot] or 0) or not disown_copies(slot) then return false end
+  slot_written_ms[slot] = now_ms
+  return true
 end
 
 -- `ranges` reads like '5 7-9'. Other words are passed over.
@@ -51,27 +49,34 @@ end
 
 local function count_all(used, ...)
   local total = 0
-  for _, command in ipairs({...}) do total = total + count_calls(used, 'cluster|' .. command) end
+  for _, command in ipairs({...}) do total = total + count_calls(used, command) end
   return total
 end
 
-function forget_slots(is_first_use)
-  eras, lost_ms, bequests, whole_since_ms, keys_strayed = {}, {}, {}, now_ms, false
-  if is_first_use and seen and seen.removals == 0 then -- a new server gets slots before any call
+function forget_slots(is_first_use, is_inherited)
+  forget_labels()
+  bequests, whole_since_ms = {}, now_ms
+  if not seen then return end
+  if is_inherited and seen.sent > 0 then
+    end_period(0)
+    any_moves = true
+  end
+  if is_first_use and seen.removals + seen.forgotten == 0 then -- a new server gets slots uncalled
     local uptime_s = match(call('INFO', 'server'), 'uptime_in_seconds:(%d+)')
     whole_since_ms = now_ms - 1000 * math.max(uptime_s - 1, 0)
   end
 end
 
--- The states of the atomic migrations, and the slots that unfinished ones are taking away.
+-- The states of the atomic migrations by direction, and the slots that unfinished ones are taking.
 local function read_migrations()
-  local jobs, states, ranges = redis.pcall('CLUSTER', 'GETSLOTMIGRATIONS'), {}, {}
+  local jobs, ranges = redis.pcall('CLUSTER', 'GETSLOTMIGRATIONS'), {}
+  local states = {IMPORT = '', EXPORT = ''}
   -- Before Valkey 9 there is neither the command nor such a migration.
   if jobs.err and not find(string.lower(jobs.err), 'unknown', 1, true) then error(jobs) end
   for _, job in ipairs(jobs) do
     local fields = {}
     for i = 1, #job, 2 do fields[job[i]] = job[i + 1] end
-    states[#states + 1] = fields.name .. fields.state
+    states[fields.operation] = states[fields.operation] .. fields.name .. fields.state
     if fields.operation == 'EXPORT' and fields.state ~= 'success' then
       if fields.state == 'failed' or fields.state == 'cancelled' then
         refuse('it failed to hand hash slots over, so two servers may serve one block; restart it')
@@ -79,75 +84,74 @@ local function read_migrations()
       ranges[#ranges + 1] = fields.slot_ranges
     end
   end
-  return table.concat(states), table.concat(ranges, ' ')
+  return states, table.concat(ranges, ' ')
 end
 
--- Brings `owners` and `leaving` up to date. Returns the slots that have left, whether any came, and
--- how many calls of CLUSTER SETSLOT the changes account for.
+-- Brings `owners` and `leaving` up to date. Returns the slots that have left, those that have come,
+-- and those that were leaving and have stayed.
 local function read_layout(exports)
-  local lost, gained, orders, was_leaving = {}, false, 0, leaving
+  local lost, gained, stayed, was_leaving = {}, {}, {}, leaving
   local nodes = call('CLUSTER', 'NODES')
   myself, leaving = match(nodes, '(%x+) %S+ myself'), {}
-  local function leaves(slot) leaving[slot], any_moves = was_leaving[slot] or checked_ms, true end
   for name, ranges in string.gmatch(nodes, '(%x+) [^\n]* %a*connected([^\n]*)') do
     each_range(ranges, function(first, last)
       for slot = first, last do
         if owners[slot] ~= name then
-          if owners[slot] == myself then lost[slot] = was_leaving[slot] or checked_ms end
-          orders = orders + (lost[slot] and not was_leaving[slot] and 2 or 1)
-          owners[slot], gained = name, gained or name == myself
+          if owners[slot] == myself then lost[#lost + 1] = slot end
+          if name == myself then gained[#gained + 1] = slot end
+          owners[slot] = name
         end
       end
     end)
-    for slot in string.gmatch(ranges, '%[(%d+)%->') do leaves(tonumber(slot)) end
+    for slot in string.gmatch(ranges, '%[(%d+)%->') do leaving[tonumber(slot)] = true end
   end
-  for slot in pairs(leaving) do orders = orders + (was_leaving[slot] and 0 or 1) end
   each_range(exports, function(first, last)
-    for slot = first, last do leaves(slot) end
+    for slot = first, last do leaving[slot] = true end
   end)
   for slot in pairs(was_leaving) do
-    if owners[slot] == myself and not leaving[slot] then lost[slot], orders = false, orders + 1 end
+    if owners[slot] == myself and not leaving[slot] then stayed[#stayed + 1] = slot end
   end
-  return lost, gained, orders
+  any_moves = any_moves or next(leaving) ~= nil
+  return lost, gained, stayed
 end
 
--- `lost` has when each slot was last served here, or false if its migration was abandoned. Either
--- way its keys may change elsewhere, so none counts here again unless it is bequeathed back.
-local function bequeath(lost)
-  serial = serial + 1
-  local fresh, alike = sub(redis.sha1hex(era .. serial), 1, STAMP), {}
-  for slot, since_ms in pairs(lost) do
-    if since_ms and not keys_strayed then
-      local names = eras[slot] or era
-      local kind = owners[slot] .. names .. since_ms
-      if not alike[kind] then
-        serial = serial + 1
-        alike[kind] = {heir = owners[slot], names = names, since_ms = since_ms}
-        bequests[serial] = alike[kind]
-      end
-      table.insert(alike[kind], slot)
-    end
-    eras[slot], lost_ms[slot], any_moves = fresh, now_ms, true
-  end
+local function is_served(slot)
+  return owners[slot] == myself and not leaving[slot]
 end
 
--- Any number of things may have happened since the last check. Whatever the layout cannot account
--- for ends the era, or stops the bequests.
-local function judge_changes(signs, exports)
-  local lost, gained, orders = read_layout(exports)
+-- Any number of things may have happened since the last check. The signs say only of which kinds.
+local function judge_changes(signs, exports, counts_were_reset)
+  local lost, gained, stayed = read_layout(exports)
   if not (seen and era) then return end
-  local by_key = signs.migrates ~= seen.migrates
-  local gave = by_key or signs.exports ~= seen.exports
+  local sent = signs.sent ~= seen.sent
   -- A slot that comes back raises the epoch. Keys outlive the deletion of their slot by hand.
-  local may_have_returned = signs.epoch ~= seen.epoch and (gave or not gained)
-  if may_have_returned or signs.additions ~= seen.additions or signs.removals ~= seen.removals then
+  local may_have_returned = signs.epoch ~= seen.epoch and (sent or #gained == 0)
+  local by_hand = signs.additions ~= seen.additions or signs.removals ~= seen.removals
+  if counts_were_reset or may_have_returned or by_hand then
     era = nil
     return
   end
-  -- One order may come late, since gossip can be quicker. An abandoned migration takes two.
-  local unexplained = signs.orders - seen.orders > orders + 1 or not (next(lost) or next(leaving))
-  keys_strayed = keys_strayed or (by_key and unexplained)
-  bequeath(lost)
+  if signs.forgotten ~= seen.forgotten then whole_since_ms = now_ms end -- for want of a witness
+  if sent then end_period(checked_ms) end
+
+  local fresh = new_label()
+  for _, slot in ipairs(lost) do
+    local since_ms = copied_after_ms(slot) or checked_ms
+    bequests[slot] = {heir = owners[slot], label = labels[slot] or era, since_ms = since_ms}
+    set_label(slot, fresh)
+  end
+  for _, slot in ipairs(gained) do
+    bequests[slot], awaited_ms[slot] = nil, now_ms
+    set_label(slot, fresh)
+  end
+  for _, slot in ipairs(stayed) do set_label(slot, fresh) end
+  -- A slot may have been away unseen and been written there, and now an old copy may have come.
+  if signs.received ~= seen.received or signs.imports ~= seen.imports then
+    for slot = 0, 16383 do
+      if is_served(slot) and copied_after_ms(slot) then set_label(slot, fresh) end
+    end
+  end
+  any_moves = any_moves or sent or #lost + #gained > 0
 end
 
 function follow_slots(look_anyway)
@@ -156,62 +160,28 @@ function follow_slots(look_anyway)
   if not find(info, 'cluster_state:ok', 1, true) then
     error({err = 'ERR the cluster is starting, or is down as this server sees it'})
   end
+  if not seen then call('CLUSTER', 'GETKEYSINSLOT', 0, 0) end -- a user who may not is told now
   local used = call('INFO', 'commandstats')
   local signs = {
     epoch = match(info, 'cluster_my_epoch:(%d+)'),
-    additions = count_all(used, 'addslots') .. ' ' .. count_all(used, 'addslotsrange'),
-    removals = count_all(used, 'delslots', 'delslotsrange', 'flushslots'),
-    orders = count_all(used, 'setslot'),
-    migrates = count_calls(used, 'migrate'),
-    exports = count_all(used, 'migrateslots'),
-    migrations = migrations,
+    additions = count_calls(used, 'cluster|addslots') .. ' '
+      .. count_calls(used, 'cluster|addslotsrange'),
+    removals = count_all(used, 'cluster|delslots', 'cluster|delslotsrange', 'cluster|flushslots'),
+    forgotten = count_calls(used, 'cluster|forget'),
+    orders = count_calls(used, 'cluster|setslot'),
+    sent = count_all(used, 'migrate', 'cluster|migrateslots'),
+    received = count_calls(used, 'restore-asking'),
+    imports = migrations.IMPORT,
+    exports = migrations.EXPORT,
   }
-  local changed = look_anyway or not seen
+  -- After CONFIG RESETSTAT those counts may climb back to what they were. This one falls behind.
+  local uncounted = calls - count_calls(used, 'fcall')
+  local counts_were_reset = uncounted > uncounted_calls
+  local changed = look_anyway or counts_were_reset or not seen
   for sign, value in pairs(seen or {}) do changed = changed or signs[sign] ~= value end
   if changed then
-    judge_changes(signs, exports)
+    judge_changes(signs, exports, counts_were_reset)
     slot_history = signs.epoch .. string.gsub(' ' .. signs.additions, ' 0', ' ')
   end
-  seen, checked_ms = signs, now_ms
-end
-
--- Whether the block's slot was another server's at the last check, or on its way to one.
-local function is_elsewhere(block)
-  local slot = slot_of(block)
-  return owners[slot] ~= myself or leaving[slot] ~= nil
-end
-
--- Answers the bequests that no heir has taken. Each is its number, and the arguments for `inherit`.
--- Any arguments are the numbers of those that have been taken.
-function requests.bequests(arguments)
-  check_setup(next(leaving) ~= nil) -- its departure may be known by gossip alone
-  for i = 2, #arguments do bequests[tonumber(arguments[i])] = nil end
-  local answer = {}
-  for number, bequest in pairs(bequests) do
-    local age_ms, slots = math.abs(now_ms - bequest.since_ms), table.concat(bequest, ' ')
-    bequest.asked_ms = bequest.asked_ms or now_ms
-    if now_ms - bequest.asked_ms > BEQUEST_LIFE_MS then bequests[number] = nil end
-    answer[#answer + 1] = {number, bequest.heir, age_ms, bequest.names, slots}
-  end
-  return answer
-end
-
--- The arguments are the heir's name, how many milliseconds ago the slots were last served by their
--- old server, their eras there, and the slots. They count here only if this server has missed
--- nothing since. Answers 0 if some slot has yet to arrive.
-function requests.inherit(arguments)
-  check_setup()
-  if myself ~= arguments[2] then return 0 end
-  local since_ms, names, taken = now_ms - arguments[3], arguments[4], 1
-  if whole_since_ms > since_ms then return 1 end
-  each_range(arguments[5], function(slot)
-    local own = eras[slot] or era
-    if (lost_ms[slot] or 0) > since_ms or find(own, sub(names, 1, STAMP), 1, true) then return end
-    if owners[slot] == myself then
-      eras[slot], any_moves = sub(own .. ' ' .. names, 1, MAX_ERAS * (STAMP + 1) - 1), true
-    else
-      taken = 0
-    end
-  end)
-  return taken
+  seen, checked_ms, uncounted_calls = signs, now_ms, uncounted
 end

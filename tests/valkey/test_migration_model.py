@@ -1,0 +1,401 @@
+"""Migrations that go wrong in any order, while servers are called only now and then.
+
+The tests play the executors' part themselves, so they decide what each server gets to see.
+"""
+
+import os
+import random
+from contextlib import ExitStack, suppress
+
+import pytest
+from cluster import eventually
+from valkey.exceptions import ResponseError
+
+from kvpact import codes
+from kvpact.backends.valkey import library
+from kvpact.backends.valkey.bequests import carry_bequests
+from kvpact.backends.valkey.keys import block_keys, key_slot, write_key
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.topology import Topology
+
+pytestmark = [pytest.mark.valkey, pytest.mark.slow]
+SEEDS = int(os.environ.get("KVPACT_MIGRATION_SEEDS", "500"))
+# The library's clock, with a way to put it forward, so that nobody need wait out its pauses.
+CLOCK = b"math.floor(clock[2] / 1000)"
+SKEWED = (
+    library.LIBRARY.replace(CLOCK, CLOCK + b" + skew_ms")
+    .replace(b"local function start()", b"local skew_ms = 0 local function start()")
+    .replace(
+        b"\nreturn requests\n", b"\nfunction requests.skew(a) skew_ms = a[2] end return requests\n"
+    )
+)
+
+
+class Rig:
+    """Three servers. Every read is checked against the latest write that was stored."""
+
+    def __init__(self, store, stack):
+        self.servers, self.location = list(store), parse_location(store.url)
+        self.names = {server: server.ask("CLUSTER", "MYID") for server in store}
+        self.links = {s: stack.enter_context(Server(self.location, s.address)) for s in store}
+        self.latest, self.stamp, self.skew_ms, self.runs = {}, 0, 0, 0
+        for server in store:
+            server.ask("FUNCTION", "LOAD", SKEWED)
+            self.call(server, "check")
+
+    def blocks(self, owner, count=1):
+        """Keys in a hash slot that has not been used."""
+        while True:
+            self.runs += 1
+            place = (self.runs * 5003 % 16384).to_bytes(4, "little")
+            keys = block_keys([place + bytes([n]) for n in range(count)], placed=True)
+            if self.owner(keys[0]) is owner:
+                return keys
+
+    def owner(self, key):
+        def claimant():
+            found = []
+            for server in self.servers:
+                with suppress(ResponseError):
+                    server.ask("EXISTS", key + b"none")
+                    found.append(server)
+                if b"[%d->-" % key_slot(key) in server.ask("CLUSTER", "NODES"):
+                    found.append(server)
+            return len(found) == 1 and found
+
+        return eventually(claimant)[0]
+
+    def call(self, server, *words):
+        return server.ask("FCALL", library.FUNCTION, 0, *words)
+
+    def wait(self):
+        self.skew_ms += 2100
+        for server in self.servers:
+            self.call(server, "skew", self.skew_ms)  # which looks at nothing
+
+    def write(self, server, key):
+        self.stamp += 1 << 20
+        stamp = f"{self.stamp:016x}"
+        try:
+            server.ask("HSET", write_key(key, self.stamp), "slice", self.stamp)
+        except ResponseError:
+            return False
+        stored = self.call(server, "put", key, stamp, 1, "g")[0] == codes.STORED
+        self.call(server, "publish" if stored else "abort", key, stamp)
+        if stored:
+            self.latest[key] = self.stamp
+        return stored
+
+    def insist(self, server, key):
+        if not self.write(server, key):
+            self.wait()
+            return self.write(server, key)
+        return True
+
+    def replace_and_evict(self, server, key):
+        assert self.insist(server, key)
+        server.ask("DEL", key)
+
+    def read(self, server, key):
+        answer = self.call(server, "get", key, "")
+        if answer[0] == codes.HIT:
+            assert int(answer[1:], 16) == self.latest[key], "a replaced write was served"
+        return answer[0] == codes.HIT
+
+    def carry(self, *givers):
+        for server in givers or self.servers:
+            carry_bequests(self.links[server], urgent=True)
+
+    def settled_read(self, server, key):
+        self.carry()
+        self.wait()
+        return self.read(server, key)
+
+    def order(self, server, key, state, other=None):
+        names = [self.names[other]] if other else []
+        server.ask("CLUSTER", "SETSLOT", key_slot(key), state, *names)
+
+    def keys(self, server, key):
+        return server.ask("CLUSTER", "GETKEYSINSLOT", key_slot(key), 1000)
+
+    def send(self, source, target, keys, *options):
+        for key in keys:
+            source.ask("MIGRATE", target.host, target.port, key, 0, 5000, "REPLACE", *options)
+
+    def leave_copies(self, source, target, keys, *options, marked=True):
+        self.order(target, keys[0], "IMPORTING", source)
+        if marked:
+            self.order(source, keys[0], "MIGRATING", target)
+        self.send(source, target, keys, *options)
+        for server in (target, source)[: 1 + marked]:
+            self.order(server, keys[0], "STABLE")
+
+    def send_back(self, holder, owner, key):
+        """As `valkey-cli --cluster fix` does with keys that it finds on the wrong server."""
+        self.order(holder, key, "IMPORTING", owner)
+        self.send(holder, owner, self.keys(holder, key))
+        self.order(holder, key, "STABLE")
+
+    def move(self, source, target, key, tell_source=True, meanwhile=lambda: None):
+        self.order(target, key, "IMPORTING", source)
+        if tell_source:
+            self.order(source, key, "MIGRATING", target)
+        meanwhile()
+        self.send(source, target, self.keys(source, key))
+        self.order(target, key, "NODE", target)
+        if tell_source:
+            self.order(source, key, "NODE", target)
+        self.agree(target, key)
+
+    def agree(self, owner, key):
+        """Waits for gossip. The next move would be undone if its target missed an epoch."""
+
+        def view(server):
+            nodes = server.ask("CLUSTER", "NODES").decode()
+            epochs = sorted((words[0], words[6]) for words in map(str.split, nodes.splitlines()))
+            topology = Topology.of_cluster(nodes, server.address)
+            return topology.destination(key_slot(key)), *epochs
+
+        def agreed():
+            views = set(map(view, self.servers))
+            return len(views) == 1 and views.pop()[0] == owner.address
+
+        eventually(agreed)
+
+
+@pytest.fixture
+def rig(start):
+    with ExitStack() as stack:
+        yield Rig(start(3, "--cluster-ping-interval", "10"), stack)
+
+
+def test_a_migration_is_abandoned_while_others_finish_untold(rig):
+    a, b, c = rig.servers
+    (key,), (other,) = rig.blocks(a), rig.blocks(a)
+    assert rig.write(a, key)
+    rig.leave_copies(a, b, [key])
+    rig.move(a, c, other, tell_source=False)
+    rig.replace_and_evict(a, key)
+    rig.move(a, b, key)
+    assert rig.keys(b, key) == [key]
+    assert not rig.settled_read(b, key)
+
+
+@pytest.mark.parametrize("options", [(), ("COPY",)])
+def test_keys_are_sent_unannounced_during_another_slots_move(rig, options):
+    a, b, _ = rig.servers
+    (key, kept), (other,) = rig.blocks(a, 2), rig.blocks(a)
+    assert rig.write(a, key) and rig.write(a, kept)
+    rig.leave_copies(a, b, [key], *options, marked=False)
+    rig.move(a, b, other)
+    rig.replace_and_evict(a, key)
+    rig.move(a, b, key)
+    assert not rig.settled_read(b, key)
+    assert rig.read(b, kept)
+
+
+def test_an_old_copy_is_sent_back_to_its_owner(rig):
+    a, b, _ = rig.servers
+    (key,) = rig.blocks(a)
+    assert rig.write(a, key)
+    rig.leave_copies(a, b, [key])
+    assert rig.write(a, key)
+    rig.send_back(b, a, key)
+    assert not rig.settled_read(a, key)
+
+
+@pytest.mark.parametrize("bequest_first", [False, True])
+def test_an_old_copy_reaches_the_heir_after_its_own_write(rig, bequest_first):
+    a, b, c = rig.servers
+    (key,) = rig.blocks(a)
+    assert rig.write(a, key)
+    rig.leave_copies(a, c, [key], "COPY", marked=False)
+    rig.move(a, b, key)
+    if bequest_first:
+        rig.carry()
+    assert rig.insist(b, key)
+    rig.send_back(c, b, key)
+    assert not rig.settled_read(b, key)
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_slot_is_written_on_a_detour_that_its_first_server_misses(rig, returns):
+    a, b, c = rig.servers
+    (key,), (other,) = rig.blocks(a), rig.blocks(c)
+    assert rig.write(a, key)
+    rig.leave_copies(a, b, [key], marked=False)
+    if returns:
+        rig.call(a, "check")
+    rig.move(a, c, key)
+    rig.replace_and_evict(c, key)
+    rig.move(c, b, key, tell_source=False)
+    if returns:
+        rig.move(b, a, key)
+        rig.move(c, a, other)
+    assert not rig.settled_read(a if returns else b, key)
+
+
+def test_a_slot_is_written_on_a_round_trip_before_it_moves_to_its_old_copy(rig):
+    a, b, c = rig.servers
+    (key,), (other,) = rig.blocks(a), rig.blocks(c)
+    assert rig.write(a, key)
+    rig.leave_copies(a, b, [key], marked=False)
+    rig.call(a, "check")
+    rig.move(a, c, key)
+    rig.replace_and_evict(c, key)
+    rig.move(c, a, key)
+    rig.move(c, a, other)
+    rig.wait()
+    rig.call(a, "check")
+    rig.move(a, b, key)
+    assert not rig.settled_read(b, key)
+
+
+def test_a_server_keeps_its_word_and_the_heir_takes_it_only_while_it_holds(rig):
+    a, b, c = rig.servers
+    (key,), (own,) = rig.blocks(a), rig.blocks(c)
+    assert rig.call(c, "vouch", rig.names[c], 0, f"{key_slot(own)} - {2**50}", 2000) == []
+    assert not rig.write(c, own)
+    rig.wait()
+    assert rig.write(c, own)
+
+    assert rig.write(a, key)
+    rig.move(a, b, key)
+    _, (heir, terms) = rig.call(a, "bequests", "urgent")
+    for left_ms, later in ((-1, [key_slot(key)]), (60_000, [])):
+        until_ms = rig.call(b, "clock") + left_ms
+        assert rig.call(b, "inherit", heir, 0, terms, rig.names[a], until_ms) == later
+        assert rig.read(b, key) == (not later)
+
+
+def test_resetting_the_statistics_hides_no_migration(rig):
+    a, b, _ = rig.servers
+    (key,), (other,) = rig.blocks(a), rig.blocks(a)
+    assert rig.write(a, other)
+    rig.move(a, b, other)
+    assert rig.write(a, key)
+    a.ask("CONFIG", "RESETSTAT")
+    rig.leave_copies(a, b, [key])  # after which every count is what it was
+    rig.replace_and_evict(a, key)
+    rig.move(a, b, key)
+    assert not rig.settled_read(b, key)
+
+
+def test_a_failover_in_mid_migration_bequeaths_nothing(rig):
+    a, b, c = rig.servers
+    (key,) = rig.blocks(a)
+    assert rig.write(a, key)
+    rig.leave_copies(a, b, [key], "COPY")
+    c.ask("CLUSTER", "FLUSHSLOTS")
+    c.ask("CLUSTER", "REPLICATE", rig.names[a])
+    eventually(lambda: rig.keys(c, key))
+    with pytest.raises(ResponseError, match="replica"):
+        rig.write(a, key)
+    rig.order(b, key, "IMPORTING", a)
+    rig.order(a, key, "MIGRATING", b)
+    c.ask("CLUSTER", "FAILOVER", "TAKEOVER")
+    eventually(lambda: b"role:slave" in a.ask("INFO", "replication"))
+    rig.move(c, b, key)
+    for giver in (a, c):
+        with pytest.raises(ServerError, match="replica"):
+            rig.carry(giver)
+    rig.call(b, "check")
+    rig.call(b, "skew", 2100)
+    assert key in rig.keys(b, key)
+    assert not rig.read(b, key)
+
+
+class Scenario:
+    """Random steps on one hash slot, with other slots moving to blur the servers' counts."""
+
+    def __init__(self, rig, seed):
+        self.rig, self.rng = rig, random.Random(seed)
+        self.owner = self.rng.choice(rig.servers)
+        self.keys = rig.blocks(self.owner, 3)
+        self.written_on, self.inherited_hits = {}, 0
+
+    def run(self):
+        """Most runs leave copies early, since a replaced write can come back only from those."""
+        steps = {self.write: 6, self.move: 6, self.send_back: 2, self.abandon: 1, self.carry: 1}
+        steps |= {self.look: 1, self.read: 1, self.move_other: 1}
+        steps |= {self.move_atomically: 0.2, self.reset_statistics: 0.3}
+        attention = self.rng.choice([0, 0, 0.5, 1])  # how often executors come by between steps
+        self.rig.carry()
+        for key in self.keys:
+            self.write(key)
+        chosen = self.rng.choices([*steps], [*steps.values()], k=self.rng.randint(2, 9))
+        for step in (self.abandon, *chosen):
+            step()
+            if self.rng.random() < attention:
+                self.rig.carry()
+                self.read()
+        self.rig.carry()
+        self.rig.wait()
+        self.read()
+
+    def other(self):
+        return self.rng.choice([s for s in self.rig.servers if s is not self.owner])
+
+    def write(self, first_key=None):
+        key = first_key or self.rng.choice(self.keys)
+        if self.rig.insist(self.owner, key):
+            self.written_on[key] = self.owner
+            if not first_key and self.rng.random() < 0.7:  # evicted
+                self.owner.ask("DEL", key)
+
+    def read(self):
+        for key in self.keys:
+            if self.rig.read(self.owner, key):
+                self.inherited_hits += self.written_on[key] is not self.owner
+
+    def carry(self):
+        self.rig.carry(self.rng.choice(self.rig.servers))
+
+    def look(self):
+        self.rig.call(self.rng.choice(self.rig.servers), "check")
+
+    def move(self):
+        target, told = self.other(), self.rng.random() < 0.7
+        meanwhile = self.rng.choice([self.look, self.write, self.carry, lambda: None])
+        self.rig.move(self.owner, target, self.keys[0], told, meanwhile)
+        self.owner = target
+
+    def move_atomically(self):
+        target, slot = self.other(), key_slot(self.keys[0])
+        if not self.rig.keys(target, self.keys[0]):
+            name = self.rig.names[target]
+            self.owner.ask("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", slot, slot, "NODE", name)
+            self.rig.agree(target, self.keys[0])
+            jobs = lambda: self.owner.ask("CLUSTER", "GETSLOTMIGRATIONS")  # noqa: E731
+            eventually(lambda: all(b"success" in job for job in jobs()))
+            self.owner = target
+
+    def abandon(self):
+        keys = self.rng.sample(self.keys, self.rng.randint(2, 3))
+        held = [key for key in keys if key in self.rig.keys(self.owner, key)]
+        options, marked = self.rng.choice([(), ("COPY",)]), self.rng.random() < 0.5
+        target = self.other()
+        if held:
+            self.rig.leave_copies(self.owner, target, held, *options, marked=marked)
+
+    def send_back(self):
+        self.rig.send_back(self.other(), self.owner, self.keys[0])
+
+    def move_other(self):
+        source, target = self.rng.sample(self.rig.servers, 2)
+        self.rig.move(source, target, *self.rig.blocks(source), self.rng.random() < 0.5)
+
+    def reset_statistics(self):
+        self.rng.choice(self.rig.servers).ask("CONFIG", "RESETSTAT")
+
+
+def test_no_sequence_of_migrations_brings_a_replaced_write_back(rig):
+    inherited_hits = 0
+    for seed in range(SEEDS):
+        print("seed", seed)
+        scenario = Scenario(rig, seed)
+        scenario.run()
+        inherited_hits += scenario.inherited_hits
+    print("hits on blocks that had moved:", inherited_hits)
+    assert inherited_hits > SEEDS / 10
