@@ -53,6 +53,8 @@ def test_another_replica_finds_a_conversation_turn_by_turn(cluster, start, serve
 
 def test_a_run_stays_on_one_server_and_chats_behind_a_prompt_scatter(cluster, start):
     store = start(3)
+    for server in store:  # one that looked busy would be avoided for the whole of so short a test
+        server.ask("FUNCTION", "LOAD", LIBRARY.replace(b"load_bytes = 1024 *", b"load_bytes = 0 *"))
     replica = cluster.replica(store=store.url, slots=64, slice_bytes=64)
     store_chain(replica, chain(("alone", 50)))
     assert reloaded(replica, chain(("alone", 50))) == 50
