@@ -103,11 +103,13 @@ def test_a_late_rank_that_repeats_its_call_alone_does_not_hold_its_peer_past_2_s
 
 @pytest.mark.parametrize("late_s", [0.99, 1.001, 1.01, 1.02, 1.04])
 @pytest.mark.parametrize("early", [0, 1])
-def test_a_late_call_without_an_id_that_then_waits_itself_ends_within_2_s(late_s, early):
+@pytest.mark.parametrize("hop_s", [0, 0.1])
+def test_a_late_call_without_an_id_that_then_waits_itself_ends_within_2_s(late_s, early, hop_s):
     clock = Clock(0)
     with running(clock, Setup(ranks=2)) as world:
         world.wait_healthy()
         [replica] = world.replicas
+        world.network.slow(replica.ranks[0].name, 10, hop_s)
         call = replica.ranks[early].submit(world.history.new(replica, Kind.OFFLOAD, None, (b"k",)))
         clock.run(clock.now + late_s)
         alone = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), (b"k",))

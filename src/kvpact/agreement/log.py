@@ -50,6 +50,7 @@ class Leader:
         self._pairer = Pairer(size, peer_timeout_s, self._append)
         self._accepted = [0] * size  # by rank: how many entries it holds
         self._applied = [0] * size  # by rank: how many it has acted on
+        self._round_trips_s = [0.0] * size  # by rank: the latest
         self._sent = 0  # entries
         self._sent_commit = 0
         self._awaited = 0  # the length of log that every rank should have held since `_awaited_s`
@@ -71,7 +72,8 @@ class Leader:
     def take(self, rank: int, report: Report, now: float) -> None:
         self._accepted[rank] = report.accepted
         self._applied[rank] = report.applied
-        self._round_trip_s = max(self._round_trip_s, now - report.echo_s)
+        self._round_trips_s[rank] = round_trip_s = max(0.0, now - report.echo_s)
+        self._round_trip_s = max(self._round_trip_s, round_trip_s)
         self._tally.seen[rank] = report.seen
         self._tally.floors[rank] = report.floors
         self._pairer.met_s = max(self._pairer.met_s, self._tally.met_s)
@@ -86,9 +88,11 @@ class Leader:
                 self._pairer.conclude(entry, now)
 
     def tick(self, now: float) -> None:
-        for entry in self._tally.close_hopeless(now):
+        # A call comes in one hop, and its verdict takes three to be committed and known.
+        transit_s = 2 * max(self._round_trips_s)
+        for entry in self._tally.close_hopeless(now, transit_s):
             self._pairer.conclude(entry, now)
-        self._pairer.expire(now)
+        self._pairer.expire(now, transit_s)
 
     def laggard(self, now: float, limit_s: float) -> int | None:
         """A rank that has left an entry unacknowledged for too long, though it may still talk."""

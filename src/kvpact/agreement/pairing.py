@@ -114,6 +114,7 @@ class Pairer:
         self._peer_timeout_s = peer_timeout_s
         self._append = append
         self._last_id = 0
+        self._transit_s = 0.0  # as `expire` was last told
         self._skew = Skew(peer_timeout_s)
         self._undecided: dict[Operation, tuple[_Call, float]] = {}  # and when it was paired
         self._deadlines_s: dict[Operation, float] = {}  # of those that a rank was nearly late for
@@ -150,9 +151,10 @@ class Pairer:
                 entry = Entry(entry.operation, codes.whole(codes.PEER_SKIPPED))
         self._append(entry)
 
-    def expire(self, now: float) -> None:
+    def expire(self, now: float, transit_s: float = 0.0) -> None:
         """Doubt the calls that the ranks have not all made equally often for too long."""
-        for operation in [op for op, deadline_s in self._deadlines_s.items() if now >= deadline_s]:
+        self._transit_s = transit_s
+        for operation in [op for op, at_s in self._deadlines_s.items() if now + transit_s >= at_s]:
             self.conclude(Entry(operation, codes.whole(codes.PEER_LATE)), now)
         for call, line in list(self.waiting.items()):
             if any(line.queues) and now - line.since_s > self._peer_timeout_s:
@@ -183,7 +185,7 @@ class Pairer:
             operation = (PAIRED_SERIES + call[0], self._last_id)
             self.pairings.append(Pairing(operation, handles))
             self._undecided[operation] = (call, now)
-            if gap_s > BORDERLINE_SHARE * self._peer_timeout_s:
+            if gap_s + self._transit_s / 2 > BORDERLINE_SHARE * self._peer_timeout_s:
                 timeout_s = now - gap_s + self._peer_timeout_s
                 self._deadlines_s[operation] = timeout_s + BORDERLINE_GRACE_S
         wait_s = 0.0 if offers[0].labelled else self._skew.wait_s(gap_s, overtaken)

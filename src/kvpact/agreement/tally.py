@@ -23,7 +23,7 @@ from kvpact.agreement.messages import (
 # The leader hears of calls a little after they are made, so a rank that seems just in time may be
 # too late. It is let in, but its own waits must not take its peers past the promised 2 s.
 BORDERLINE_SHARE = 0.9  # of the peer timeout
-BORDERLINE_GRACE_S = 0.8  # after that timeout
+BORDERLINE_GRACE_S = 0.8  # after that timeout, less the time that messages spend in transit
 
 _UNPROVEN = bytes.maketrans(codes.whole(codes.STAGED), codes.whole(codes.INCOMPLETE_WRITE))
 
@@ -99,12 +99,12 @@ class Tally:
         plan = max(v.plan for v in votes) if codes.any_yes(verdict) else b""
         return Entry(vote.operation, verdict, plan)
 
-    def close_hopeless(self, now: float) -> list[Entry]:
+    def close_hopeless(self, now: float, transit_s: float = 0.0) -> list[Entry]:
         """Fail what a rank has skipped or is late for. One that is at work may take its time."""
         furthest = [max(ids) for ids in zip(*self.seen, strict=True)]
         if furthest != (self._furthest[-1][1] if self._furthest else self._overdue):
             self._furthest.append((now, furthest))
-        self._note_borderline(now)
+        self._note_borderline(now + transit_s / 2)
         while self._furthest and now - self._furthest[0][0] > self._peer_timeout_s:
             self._overdue = self._furthest.popleft()[1]
         entries = [
@@ -114,7 +114,7 @@ class Tally:
         ]
         for entry in entries:
             del self.open[entry.operation]
-        while self._borderline and now >= self._borderline[0][0]:
+        while self._borderline and now + transit_s >= self._borderline[0][0]:
             _, lows, highs = self._borderline.popleft()
             for operation in [(s, i) for s, i in self.open if lows[s] < i <= highs[s]]:
                 del self.open[operation]
