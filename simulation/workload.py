@@ -118,11 +118,16 @@ class Traffic:
 
         No design can tell that from a correct run, unless the skipped call is over everywhere, or
         a peer has made both and the leader can know it. So in that case the rank skips this too.
+        Nor does it make up for a skipped call after a later one: equal calls have only their order
+        to tell them apart, so that would be a correct run in which the two have swapped names.
         """
         if operation.op_id is not None:
             return False
         alike = self._alike[operation.kind, operation.keys, operation.label]
-        alike = alike[: alike.index(operation) + 1]
+        end = alike.index(operation) + 1
+        if any(map(rank.has_made, alike[end:])):
+            return True
+        alike = alike[:end]
         *earlier, _ = alike
         now = self._clock.now
         made = [rank.has_made(other) for other in earlier]
