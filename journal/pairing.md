@@ -54,13 +54,25 @@ are further apart than that.
 | The same, prolonged only if all ranks made some other call in the gap, which a rank that is simply behind cannot do (2bf7d52) | One mixed write in 40 s. The skipper was ahead with a third call, so the ranks looked level for a moment |
 | **After such a gap, the ranks must stay level for longer than they are usually apart** | None in three runs of 40 s. A call that one rank makes unusually late costs up to 0.75 s more |
 
+**Forgetting.** A scheduler kept the counts of its last 4,096 calls, and we assumed that all ranks forget
+the same ones. They do not if they call in different orders. An independent check saw one rank forget a key
+that another still counted, and its offloads then failed for good, with no fault.
+
+| Option | |
+|---|---|
+| Forget by age | The same edge, in time. And memory would grow with the load |
+| Let offloads take new offsets after forgetting | Once a table is full, any skip could pass for that |
+| **A call fades after 4,096 others, and is forgotten after as many again** | It has a count in all and one since it faded. Ranks that differ at either edge agree on the other count. It doubles the table |
+
+The first two were dropped on paper.
+
 **What no design can close.** Rank 1 skips a call and makes an equal one, while rank 0 still waits in
 the first. Every message is then the same as in a correct run. A restarted rank that stays exactly one equal
 call behind is the same: its count has no fixed start, so only timing says which calls go together.
-Labels or ids remove both.
+Labels or ids remove both. Equal calls that ranks make in different orders are paired by order, too.
 
 Pairing costs a round trip. Reads now overlap with it. Offloads cannot: their tag must be new for every
-write, and a scheduler's counts are forgotten after 4,096 other calls.
+write, and a scheduler's counts are forgotten.
 
 ## Private generations
 

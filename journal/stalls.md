@@ -46,3 +46,7 @@ Four more broke promise 2. In three, a restarted node dated a whole run by its l
 looked old and was evicted at once. In the fourth, news of a restarted node went into a neighbour's cut
 link, and nothing awaited an answer. TCP was still retrying it when a reload came, 1.6 s after the cut
 had healed. A probe now follows such news.
+
+Of the next 144,000 seeds, at 89698e3, two failed. In one the deadline of a nearly late call left too little
+for four hops over a slow link, so it now allows for the measured round trip. In the other the workload was
+wrong: one rank made two equal calls without ids in the other order, which only the check could know.

@@ -128,7 +128,10 @@ def refusal_without_id_is_no_vote():
         if offer.handle is not None:
             take(pairer, rank, offer, now)
 
-    with _wrap(Pairer, "take", deaf), patch.object(Repeats, "count", lambda *args: (0, 0, False)):
+    with (
+        _wrap(Pairer, "take", deaf),
+        patch.object(Repeats, "count", lambda *args: (0, 0, 0, False)),
+    ):
         yield
 
 

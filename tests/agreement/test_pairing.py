@@ -119,3 +119,23 @@ def test_a_steady_lag_fails_nothing_and_soon_delays_no_verdict(period_s):
     appended = verdicts([(n * period_s + rank / 10, rank) for n in range(20) for rank in (0, 1)])
     assert [stored for _, stored in appended] == [True] * 20
     assert appended[-1][0] < 19 * period_s + 0.11
+
+
+@pytest.mark.parametrize("others", range(24))
+@pytest.mark.parametrize("new_leader", [False, True])
+def test_ranks_that_forget_a_call_at_different_times_still_pair_it(others, new_leader, monkeypatch):
+    """Each rank makes one other call before or after it, so it is one place older on some."""
+    monkeypatch.setattr("kvpact.client.repeats.MAX_CALLS", 8)
+    counts, pairer = [Repeats(1.0) for _ in range(RANKS)], Pairer(RANKS, 1.0, lambda entry: None)
+    for number in range(6):
+        for rank, repeats in enumerate(counts):
+            for keys in [b"key", b"swapped %d" % number][:: -1 if rank and number % 2 else 1]:
+                count = repeats.count(0, keys, 1, 0)
+                pairer.take(rank, Offer(0, keys, *count, handle=number, labelled=True), 0)
+            for other in range(others * (number % 2)):
+                repeats.count(0, b"%d %d" % (number, other), 1, 0)
+        assert [pairing.handles for pairing in pairer.pairings] == [[number] * RANKS] * 2
+        assert all(pairing.operation for pairing in pairer.pairings)
+        pairer.pairings.clear()
+        if new_leader:
+            pairer = Pairer(RANKS, 1.0, lambda entry: None)

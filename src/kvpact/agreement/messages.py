@@ -58,7 +58,8 @@ class Offer(Plain):
     keys: bytes  # a digest of them, and of the call's label
     repeats: int  # how often the rank's scheduler has made this call before, refusals included
     before_opening: int = 0  # those of them that came before the newest rank opened
-    rested: bool = False  # none of them came in the last few peer timeouts
+    before_fading: int = 0  # those of them that other ranks may have forgotten
+    rested: bool = False  # none of the rest came in the last few peer timeouts
     handle: int | None = None  # None if the rank refused the call
     labelled: bool = False
 

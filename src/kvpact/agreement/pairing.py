@@ -167,9 +167,9 @@ class Pairer:
         offers = [queue[0][0] for queue in line.queues]
         offsets = [offer.repeats - offers[0].repeats for offer in offers]
         if offsets != self._offsets_of(call):
-            # Offsets that are known hold until the schedulers have forgotten the call.
-            known = call in self._offsets and any(offer.repeats for offer in offers)
-            if known or not _level_since_opening(offers):
+            # Offsets that are known hold until the call has faded or been forgotten everywhere.
+            known = call in self._offsets and any(map(_since_fading, offers))
+            if known or not (_level_since_opening(offers) or _level_since_fading(offers)):
                 self._doubt(call, line, now)
                 return
             _remember(self._offsets, call, offsets)
@@ -260,6 +260,15 @@ def _level_since_opening(offers: list[Offer]) -> bool:
     """Whether the counts differ only by calls that a restarted rank has missed. Without a rest, it
     might yet be making one of those."""
     return len(set(map(_since_opening, offers))) == 1 and all(offer.rested for offer in offers)
+
+
+def _level_since_fading(offers: list[Offer]) -> bool:
+    """Whether the counts differ only by calls that some ranks have forgotten."""
+    return len(set(map(_since_fading, offers))) == 1
+
+
+def _since_fading(offer: Offer) -> int:
+    return offer.repeats - offer.before_fading
 
 
 def _since_opening(offer: Offer) -> int:
