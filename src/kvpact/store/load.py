@@ -12,18 +12,18 @@ MEMORY_S = 10.0  # a second's weight falls to 1/e in this time
 class Load:
     def __init__(self) -> None:
         self._bytes = self._seconds = 0.0  # both fade alike, so a young node does not look idle
-        self._asked = False
+        self.walks = 0  # that it was reported to since the last `add`
 
     def report(self) -> int:
         """Bytes a second, in and out. It changes only in `add`, so racing walks choose alike."""
-        self._asked = True
+        self.walks += 1
         return int(self._bytes / self._seconds) if self._seconds else 0
 
     def add(self, moved_bytes: int, seconds: float) -> None:
         """Time in which nobody came does not count. The node may have been out of reach, and must
         not be sent more than its share to make up for that."""
-        if moved_bytes or self._asked:
+        if moved_bytes or self.walks:
             fade = exp(-seconds / MEMORY_S)
             self._bytes = self._bytes * fade + moved_bytes
             self._seconds = self._seconds * fade + seconds
-        self._asked = False
+        self.walks = 0

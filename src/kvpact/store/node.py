@@ -5,7 +5,7 @@ It takes its links, time and randomness from what it is given, so the simulation
 
 import logging
 from collections.abc import Callable, Sequence
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec import msgpack
 
@@ -32,6 +32,10 @@ BUSY_TICK_S = 0.02
 IDLE_TICK_S = 0.2
 WORKING_GAP_S = 0.1
 SWEEP_S = 1.0
+# Until its load is updated, the node that looks idlest gets twice its share of new runs, and the
+# busiest none. So the update does not wait for the sweep after this much traffic.
+STALE_LOAD_WALKS = 64
+STALE_LOAD_SHARE = 1 / 16  # of the capacity, written
 STOP_PATIENCE_S = 2.0  # for the verdicts on complete writes; agreement takes no longer
 
 log = logging.getLogger(__name__)
@@ -45,6 +49,12 @@ class Fence(Protocol):
 
     def names(self, blocks: list[bytes]) -> list[bytes]:
         """What the index calls each block, or NOT_SERVED."""
+
+
+class _Counts(NamedTuple):
+    at_s: float
+    bytes_in: int = 0
+    bytes_out: int = 0
 
 
 class Node:
@@ -78,7 +88,8 @@ class Node:
         self._obstacle: Callable[[], str] = lambda: ""
         self._closing = False
         self._stop_by_s = self._tick_s = 0.0
-        self._swept_s, self._swept_bytes = self.loop.now, 0
+        self._swept_s = self.loop.now
+        self._counted = _Counts(self.loop.now)  # when `load` was last updated
         self._started_s = clock()
         process = network.rng.randbytes(ID_BYTES)
         self._greeting = msgpack.encode(NodeGreeting(server or process, process))
@@ -115,6 +126,8 @@ class Node:
             self._report_progress(now)
             if now - self._swept_s >= SWEEP_S:
                 self._sweep(now)
+            elif self._load_is_stale():
+                self._update_load(now)
         self.loop.flush()
         return BUSY_TICK_S if self.waiters or self.receiving else IDLE_TICK_S
 
@@ -181,11 +194,20 @@ class Node:
                 self.receiving[session] = now
                 session.report_progress()
 
-    def _sweep(self, now: float) -> None:
+    def _load_is_stale(self) -> bool:
         stats = self.index.stats
-        moved_bytes = stats.bytes_in + stats.bytes_out
-        self.load.add(moved_bytes - self._swept_bytes, now - self._swept_s)
-        self._swept_s, self._swept_bytes = now, moved_bytes
+        much = stats.bytes_in - self._counted.bytes_in >= STALE_LOAD_SHARE * stats.capacity_bytes
+        return much or self.load.walks >= STALE_LOAD_WALKS
+
+    def _update_load(self, now: float) -> None:
+        stats, then = self.index.stats, self._counted
+        moved_bytes = stats.bytes_in - then.bytes_in + stats.bytes_out - then.bytes_out
+        self.load.add(moved_bytes, now - then.at_s)
+        self._counted = _Counts(now, stats.bytes_in, stats.bytes_out)
+
+    def _sweep(self, now: float) -> None:
+        self._swept_s = now
+        self._update_load(now)
         self.index.expire(now)
         # Links close a sweep late, so that the verdicts on the last writes can still arrive.
         obstacle = self._obstacle()
