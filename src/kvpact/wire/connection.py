@@ -20,7 +20,7 @@ from msgspec import DecodeError
 
 from kvpact.wire._pump import Transfer, gather, scatter
 from kvpact.wire.links import Handler, ProtocolError
-from kvpact.wire.loop import Loop
+from kvpact.wire.loop import READ_BYTES, Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload, sending_bytes
 
@@ -32,7 +32,6 @@ MAX_QUEUED_BYTES = 32 << 20
 MAX_QUEUED_TRANSFERS = 1024
 FLUSH_BYTES = 256 << 10
 WORKER_BYTES = 512 << 10
-READ_BYTES = 120 << 10  # malloc maps and unmaps anything from 128 KiB
 # After a large payload, so that the next is not read through the buffer. It holds any batch's head.
 HEAD_READ_BYTES = 8 << 10
 
@@ -248,16 +247,17 @@ class Connection:
                 if self._reading:
                     self._after_receiving(self._receiving[0].step())
                 return
-            data = self._sock.recv(self._read_bytes)
-            if not data:
+            inbox = self._loop.inbox
+            if not (count := self._sock.recv_into(inbox, self._read_bytes)):
                 return self.close("connection closed")
-            self._received += len(data)
+            self._received += count
+            data = inbox[:count]
             if self._partial:
                 self._partial += data
                 if len(self._partial) < self._wanted_bytes:
                     return
-                data, self._partial = bytes(self._partial), bytearray()
-            self._parse(memoryview(data))
+                data, self._partial = memoryview(self._partial), bytearray()
+            self._parse(data)
         except BlockingIOError:
             pass
         except OSError as error:

@@ -28,7 +28,7 @@ class Refusal(Struct, array_like=True, tag=True):
 
 class Handler(Protocol):
     def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> Payload | None:
-        """Handle a frame. If it has slices, say where they go."""
+        """Handle a frame. If it has slices, say where they go. `message` must not be kept."""
 
     def on_close(self, cause: str) -> None:
         """Called once, whichever side closed the link."""

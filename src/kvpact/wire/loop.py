@@ -12,6 +12,7 @@ from collections.abc import Callable
 from itertools import count
 
 MAX_STEP_S = 0.25
+READ_BYTES = 120 << 10
 MAX_EVENTS = 256  # in one turn; epoll gives the others first in the next
 
 
@@ -26,6 +27,8 @@ class Loop:
         self.now = 0.0
         """Seconds that this process has run. A pause of our own must not time out its peers."""
         self.before_sleep: list[Callable[[], None]] = []
+        self.inbox = memoryview(bytearray(READ_BYTES))
+        """For a handler to read into. All share it, so that it stays in the processor's cache."""
         self._clock_s = time.monotonic()
         self._epoll = select.epoll()
         self._handlers: dict[int, Callable[[int], None]] = {}
