@@ -55,8 +55,50 @@ with other work, so counts are sound and times are not.
 - **Copies** are few bytes, but every piece is a request for each reader. Block by block, agents' busiest
   node took 124 requests a second against 99 with plain keys; with pieces, 81 against 76.
 
-Many replicas racing on one new prompt stay at 2.4-2.8 times the mean. Each prompt is read for 0.3 s and
-never again, so nothing is copied, and 80 of them fall unevenly on 48 nodes.
+A reader still asked every stripe's node, so at 30,000 blocks a second agents' busiest node took 120
+requests a second against 97 with plain keys. Since bf1d951 there are four sets of stripes, and a reader
+uses one: 86 against 98, and 65 when replicas keep the prompt.
+
+## Racing on a new prompt
+
+Each prompt of the `race` workload is read for 0.3 s and never again, and 80 of them fall unevenly on
+48 nodes: 2.1-2.4 times the mean at 59acd2a. Two things pile up on a prompt's node. One is the prompt's
+reloads. The other is the racers' own chats, which all join its run, since none has yet seen another.
+
+- A *cut* (bf1d951) starts new runs at blocks 64, 128 and 192 of a new chain. That commit also has nodes
+  remember their load for 10 s.
+- A run is *bushy* when it holds 64 blocks beside a chain's own. That chain then forks.
+
+`python experiments/placement/walks.py`, four seeds. Each cell has the busiest node over the mean, and
+the hits kept with the mean / the worst node away. A slow race has 30,000 blocks a second and the others
+60,000. Cached replicas keep prompts themselves.
+
+| | Race | Cached | Slow race | Cached | Race of 32 | Cached | Agents, no prompt |
+|---|---|---|---|---|---|---|---|
+| Neither | 1.70; 97.9% / 96% | 1.60; 97.7% / 96% | 1.94; 97.9% / 96% | 1.98; 97.7% / 95% | 2.80; 97.9% / 94% | 2.37; 97.7% / 94% | 1.48; 94.7% / 93% |
+| Cuts for all (bf1d951) | 1.23; 95.0% / 93% | 1.50; 91.8% / 86% | 1.45; 95.0% / 91% | 1.72; 91.8% / 86% | 1.70; 95.0% / 90% | 2.11; 91.8% / 81% | 1.42; 89.7% / 86% |
+| And bushy runs | 1.20; 94.8% / 93% | 1.22; 91.0% / 87% | 1.36; 94.8% / 92% | 1.40; 90.9% / 85% | 1.63; 94.8% / 91% | 1.64; 90.9% / 81% | 1.42; 89.7% / 86% |
+| **And cuts only where they pay** | 1.19; 94.8% / 93% | 1.27; 96.8% / 95% | 1.37; 94.8% / 91% | 1.50; 96.8% / 95% | 1.66; 94.8% / 91% | 1.72; 96.7% / 93% | 1.48; 94.7% / 93% |
+| The same with one cut | 1.33; 96.7% / 95% | 1.27; 96.8% / 95% | 1.61; 96.7% / 94% | 1.51; 96.8% / 94% | 2.03; 96.7% / 93% | 1.72; 96.7% / 93% | 1.48; 94.7% / 93% |
+| With a cut every 32 blocks | 1.14; 91.4% / 89% | 1.27; 96.8% / 95% | 1.23; 91.3% / 88% | 1.49; 96.8% / 94% | 1.44; 91.3% / 85% | 1.72; 96.7% / 93% | 1.48; 94.7% / 93% |
+
+Cuts alone were a wrong guess. They did little for cached replicas, and each part is another node that
+a match needs, so two workloads fell below 93% of hits kept. A chain is now cut only if it has at most
+384 blocks, and its replica has lately reloaded some chain from its first block. Remembering load for
+30 s changed nothing. A race of 32 replicas misses the target: 22 s then hold only 40 prompts.
+
+On 48 running nodes at 30,000 blocks a second, on a busy machine:
+
+| | Busiest / mean | Cached | Copies |
+|---|---|---|---|
+| bf1d951 | 1.49 | 1.99 | 0.2-2.4%, and 26% on starved cores |
+| Bushy runs, and fewer cuts | 1.28-1.35 | 1.42-1.46 | 2-35% |
+| **And no copy in a shared prefix's first second** | 1.34 | 1.46 | 0.0% |
+
+The copies were a surprise. A racer that comes late makes a fork point at the prompt's end, eight chats
+pass it, and the prompt is copied five times just as it goes out of use. Counting a run as bushy only for
+chains that have joined it did not cure that; waiting did. A prompt that lasts just over a second is
+still copied in vain. Valkey's walk has neither bushy runs nor the wait.
 
 ## Who copies
 

@@ -2,12 +2,14 @@
 
 import random
 from collections import Counter
+from itertools import groupby
+from operator import itemgetter
 
 import pytest
 from indexes import run_of, store
 
-from kvpact.executor.placing import CUTS, UNCUT_BLOCKS
-from kvpact.executor.prompts import Prompts
+from kvpact.executor.placing import CUTS, MAX_CUT_CHAIN_BLOCKS, UNCUT_BLOCKS
+from kvpact.executor.prompts import UNREAD_BEGINNINGS, Prompts
 from kvpact.executor.walk import Walk
 from kvpact.identity import split_ids
 from kvpact.store.index import Index
@@ -26,6 +28,12 @@ class Nodes:
         self.asked = Counter()
         self.prompts = Prompts()
         self.now = 0.0
+
+    def reading(self):
+        """Let the replica show that it reloads chains from their first block."""
+        hashes = names(random.Random("reading"), 1)
+        self.serve(hashes), self.serve(hashes)
+        return self
 
     def usable(self, place):
         return True
@@ -55,10 +63,11 @@ class Nodes:
         return result.plan.hits, [place for place, count in result.plan.runs for _ in range(count)]
 
     def save(self, hashes, places):
-        for name, place in zip(hashes, places, strict=True):
-            index, block = self.indexes[self.node(place)], place.to_bytes(4, "little") + name
-            if block not in index.published.segments:
-                store(index, [block], SIZE)
+        for place, run in groupby(zip(places, hashes, strict=True), itemgetter(0)):
+            index = self.indexes[self.node(place)]
+            blocks = [place.to_bytes(4, "little") + name for _, name in run]
+            if absent := [block for block in blocks if block not in index.published.segments]:
+                store(index, absent, SIZE)
 
     def serve(self, hashes):
         hits, places = self.match(hashes)
@@ -73,7 +82,7 @@ def names(rng, count):
 
 
 def test_each_part_of_a_long_new_chain_takes_its_own_less_loaded_home():
-    nodes, hashes = Nodes(500), names(random.Random(0), 200)
+    nodes, hashes = Nodes(500).reading(), names(random.Random(0), 200)
     _, places = nodes.match(hashes)
     heads = [places.index(place) for place in dict.fromkeys(places)]
     assert heads == [0, *CUTS]
@@ -84,19 +93,56 @@ def test_each_part_of_a_long_new_chain_takes_its_own_less_loaded_home():
 
 
 def test_a_chain_that_is_short_or_has_a_stored_beginning_is_not_cut():
-    nodes, hashes = Nodes(48), names(random.Random(0), 200)
+    nodes, hashes = Nodes(48).reading(), names(random.Random(0), 200)
     assert len(set(nodes.serve(hashes[:UNCUT_BLOCKS])[1])) == 1
     assert len(set(nodes.serve(hashes)[1])) == 1
+
+
+def test_a_very_long_chain_is_not_cut():
+    nodes, hashes = Nodes(48).reading(), names(random.Random(0), MAX_CUT_CHAIN_BLOCKS + 1)
+    assert len(set(nodes.match(hashes)[1])) == 2 < len(set(nodes.match(hashes[:-1])[1]))
+
+
+def test_only_a_replica_that_reloads_the_beginnings_of_chains_cuts_them():
+    rng, nodes = random.Random(0), Nodes(48)
+
+    def cuts():
+        return len(set(nodes.match(names(rng, 200))[1])) > 1
+
+    assert not cuts()
+    nodes.serve(chain := names(rng, 20))
+    nodes.serve(chain)
+    for _ in range(UNREAD_BEGINNINGS):
+        assert cuts()
+        nodes.match(chain)
+        nodes.prompts.reloaded(chain[10])
+    assert not cuts()
+
+
+def test_chats_that_raced_behind_a_new_prompt_go_on_in_runs_of_their_own():
+    rng, nodes = random.Random(0), Nodes(48)
+    prompt = names(rng, 100)
+    chats = [prompt + names(rng, 24) for _ in range(8)]
+    for chat, (_, places) in [(chat, nodes.match(chat)) for chat in chats]:
+        assert len(set(places)) == 1
+        nodes.save(chat, places)
+    chats = [chat + names(rng, 24) for chat in chats]
+    assert len({nodes.serve(chat)[1][-1] for chat in chats}) == len(chats)
+    assert {nodes.match(chat)[0] for chat in chats} == {148}
 
 
 @pytest.mark.parametrize("seed", range(4))
 def test_a_cut_chain_is_found_whole_however_its_writers_raced(seed):
     """Writers match a prefix of one chain at any time, and later store any part of their misses.
-    Once its first blocks are known as a short prompt, no walk asks ahead about the cuts."""
+    Some cut it and others do not. Those others do not ask ahead about the cuts, and once its first
+    blocks are known as a short prompt, nobody does."""
     rng = random.Random(seed)
     for _ in range(25):
-        nodes, hashes, pending, longest = Nodes(8), names(rng, 300), [], 0
+        nodes, hashes, pending, longest = Nodes(8).reading(), names(rng, 300), [], 0
+        cutting = nodes.prompts
         for step in range(16):
+            cutting.reloaded(hashes[0])
+            nodes.prompts = cutting if rng.random() < 0.7 else Prompts()
             nodes.loads = Counter({node: rng.randrange(1 << 30) for node in nodes.owners})
             if step < 3 or not pending or rng.random() < 0.4:
                 pending.append(nodes.match(hashes[: rng.randint(10, len(hashes))]))
@@ -113,9 +159,10 @@ def test_a_cut_chain_is_found_whole_however_its_writers_raced(seed):
 
 @pytest.mark.parametrize("joined_at", [10, 70, 140])
 def test_a_walk_that_knows_only_a_short_prompt_asks_at_a_cut_that_a_racer_passed(joined_at):
-    rng, nodes = random.Random(0), Nodes(48)
+    rng, nodes = random.Random(0), Nodes(48).reading()
     hashes = names(rng, 250)
     _, cut = nodes.match(hashes)
+    assert len(set(cut)) == 1 + len(CUTS)
     nodes.save(hashes[:joined_at], cut[:joined_at])
     assert len(set(nodes.serve(hashes[:200])[1][joined_at - 1 :])) == 1
     nodes.save(hashes, cut)

@@ -5,7 +5,7 @@ import random
 import pytest
 from indexes import complete, run_of, store
 
-from kvpact.store.forks import COPY_GAP_S, SHARED_CHAINS, SHARED_WINDOW_S
+from kvpact.store.forks import BUSHY_BLOCKS, COPY_GAP_S, SHARED_CHAINS, SHARED_WINDOW_S
 from kvpact.store.index import Index
 
 
@@ -49,6 +49,16 @@ def test_an_agent_that_drops_its_last_block_each_turn_makes_no_fork(walker):
         store(walker.index, chain[reach.held :])
 
 
+@pytest.mark.parametrize("aside", [BUSHY_BLOCKS - 1, BUSHY_BLOCKS])
+def test_a_chain_leaves_a_run_that_holds_many_blocks_of_others(walker, aside):
+    store(walker.index, run_of(walker.rng, aside, walker.chain[0][:4]))
+    store(walker.index, (joined := walker.branch(20))[20:])
+    assert walker.walk(walker.branch(10)).forks == []  # it has yet to join
+    assert walker.walk(joined).forks == []  # it has nothing to store
+    reach = walker.walk(joined + run_of(walker.rng, 1, joined[0][:4]))
+    assert reach.forks == [23] * (aside == BUSHY_BLOCKS)
+
+
 def test_a_fork_point_stays_one_when_its_block_is_written_again(walker):
     walker.walk(walker.branch(8)), walker.walk(walker.branch(8))
     store(walker.index, walker.chain)
@@ -72,12 +82,14 @@ def test_a_prefix_is_shared_only_while_many_different_chains_pass_it(walker):
     assert not walker.walk(walker.branch(8)).shared
 
 
-def test_one_walker_a_second_is_asked_to_copy(walker):
-    copies = 0
+def test_one_walker_a_second_is_asked_to_copy_once_a_prefix_has_been_shared_for_that_long(walker):
+    reaches = []
     for step in range(1000):
         walker.now = step * COPY_GAP_S / 100
-        copies += walker.walk(walker.branch(8)).copy
-    assert copies == 10
+        reaches.append(walker.walk(walker.branch(8)))
+    shared = next(step for step, reach in enumerate(reaches) if reach.shared)
+    copies = [step - shared for step, reach in enumerate(reaches) if reach.copy]
+    assert copies == pytest.approx(list(range(100, 1000, 100)), rel=0.011)
 
 
 @pytest.mark.parametrize(("others", "viral"), [(3, 8), (30, 0)])

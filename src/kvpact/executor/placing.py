@@ -25,9 +25,11 @@ BUSIER = 1.02  # a new run goes to its second home if the first moves this many 
 QUIET_BLOCKS = 8  # a second; a difference below this is chance
 # A long chain that is new from its first block may be a prompt that many replicas are about to
 # read, too briefly for copies. So its first run is cut at these positions, and each part chooses
-# its own home.
+# its own home. But the chain then needs more nodes. A replica that keeps prompts itself gains
+# nothing for that, and a much longer chain has too much to lose behind each part.
 CUTS = (64, 128, 192)
 UNCUT_BLOCKS = 128
+MAX_CUT_CHAIN_BLOCKS = 384
 # A viral prefix is spread over the nodes in pieces. Each piece costs its reader a request, so there
 # are several sets of pieces, each on its own nodes, and a reader uses one set.
 MAX_STRIPES = 128  # of all sets
@@ -117,7 +119,7 @@ class Answers:
     """The answers of one walk."""
 
     def __init__(
-        self, store: Store, hashes: list[bytes], after: Tail | None, block_bytes: int
+        self, store: Store, hashes: list[bytes], after: Tail | None, block_bytes: int, may_cut: bool
     ) -> None:
         self.start = after.offset if after else 0  # of the blocks that the match was given
         self.heads: dict[int, list[Stretch]] = {}  # by position; the first home comes first
@@ -126,6 +128,7 @@ class Answers:
         self._hashes = hashes
         self._after = after
         self._block_bytes = block_bytes
+        self._may_cut = may_cut and not after and len(hashes) <= MAX_CUT_CHAIN_BLOCKS
 
     def found(self) -> list[Stretch]:
         """The stretches that hold something, and that no miss comes before."""
@@ -173,7 +176,7 @@ class Answers:
             self._store.unusable_entries(MAX_AVOIDED),
         )
         new = hits
-        for cut in self.cuts() if not hits and not self._after else ():
+        for cut in self.cuts() if not hits else ():
             if tail.place is None or not (home := self._new_home(self.heads.get(cut, []))):
                 break
             runs.append((tail.place, cut - new))
@@ -206,7 +209,9 @@ class Answers:
     def cuts(self) -> list[int]:
         """Where this chain is cut, if it is new."""
         length = min(len(self._hashes), self.run_blocks())
-        return [cut for cut in CUTS if cut < length] if length > UNCUT_BLOCKS else []
+        return (
+            [cut for cut in CUTS if cut < length] if self._may_cut and length > UNCUT_BLOCKS else []
+        )
 
     def _new_home(self, stretches: list[Stretch]) -> Stretch | None:
         """The first home, unless there is a reason for the second. A chain that comes back to the

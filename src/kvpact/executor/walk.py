@@ -43,7 +43,8 @@ class Walk:
         self._hashes = hashes
         self._names = names
         self._done = done
-        self._answers = Answers(store, hashes, after, block_bytes)
+        self._continues = after is not None
+        self._answers = Answers(store, hashes, after, block_bytes, prompts.reads_beginnings)
         self._uses_stripes = prompts.is_read(hashes[0])
         self._striped = 0  # the length of prefix that the stripes were asked about
         self._every_set = False  # or only the one that it reads
@@ -144,6 +145,8 @@ class Walk:
         self._done(self._answers.conclude())
 
     def _remember_prompt(self) -> None:
+        if not self._continues and any(stretch.end for stretch in self._answers.heads[0]):
+            self._prompts.found_beginning(self._hashes[0])
         if shared := self._answers.longest(lambda reach: reach.shared):
             heads = [stretch.head for stretch in self._answers.found() if 0 < stretch.head < shared]
             prompt = Prompt(shared, self._hashes[shared - 1], [*heads, shared], self._striped)

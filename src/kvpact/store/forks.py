@@ -19,7 +19,10 @@ SHARED_WINDOW_S = 20.0  # ... in this time make the prefix a shared one
 VIRAL_SHARE = 0.1  # of the node's recent walks
 VIRAL_WALKS = 8.0  # and at least this many, so that nothing is viral on an idle node
 RECENT_S = 5.0  # a walk's weight falls to 1/e in this time
-COPY_GAP_S = 1.0
+COPY_GAP_S = 1.0  # and before the first copy, which a prompt that is gone by then does not need
+# Writers that race behind a new prompt all join its run, unaware of each other. Once a run holds
+# this many blocks beside a chain's own, that chain goes on elsewhere.
+BUSHY_BLOCKS = 64
 
 
 class Recent(Struct, gc=False):
@@ -42,14 +45,16 @@ class Branches(Struct, gc=False):
     # When each next block was last asked for, the oldest first. At most SHARED_CHAINS.
     next_ids: dict[bytes, float] = field(default_factory=dict)
     walks: Recent | None = None  # that have passed it since it became a fork point
-    copied_s: float = -inf
+    copy_due_s: float = inf
 
-    def stopped(self, next_id: bytes | None, now: float) -> None:
-        """A walk found this block, and not the next. None if its chain ends here."""
+    def stopped(self, next_id: bytes | None, aside: int, now: float) -> None:
+        """A walk found this block, and not the next, which is None if its chain ends here. The run
+        holds `aside` blocks that the walk did not pass."""
         if next_id is None:
             self.ends += 1
         else:
             self._followed_by(next_id, now)
+            self.is_fork |= aside >= BUSHY_BLOCKS
         ways = len(self.next_ids) + self.ends
         self.is_fork |= len(self.next_ids) > 1 or ways >= ENDS_TO_FORK
 
@@ -91,6 +96,8 @@ class Walks:
                 reach.shared, longest_shared = count, branches
                 if walks >= viral_walks:
                     reach.viral = count
-        if longest_shared and now - longest_shared.copied_s >= COPY_GAP_S:
-            reach.copy, longest_shared.copied_s = True, now
+        if longest_shared:
+            reach.copy = now >= longest_shared.copy_due_s
+            if reach.copy or longest_shared.copy_due_s == inf:
+                longest_shared.copy_due_s = now + COPY_GAP_S
         return reach

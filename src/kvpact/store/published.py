@@ -128,7 +128,7 @@ class Published:
             if count == held:
                 branches = segment.branches = segment.branches or Branches()
                 if not branches.is_fork:
-                    branches.stopped(next_id, now)
+                    branches.stopped(next_id, self._aside(used, held), now)
                     self._record_fork(segment)
             if segment.branches and segment.branches.is_fork:
                 forks.append((count, segment.branches))
@@ -183,6 +183,14 @@ class Published:
                 segment.loans = None
                 if not segment.published:
                     self._arena.give(segment.starts, segment.origin.size)
+
+    def _aside(self, passed: list[Segment], held: int) -> int:
+        """The blocks of a run that a walk did not pass. None count while it has passed only the
+        run's first offload: it may stand at the end of a raced prompt, and a fork point there would
+        have that prompt copied for the sake of one late racer."""
+        if passed[-1].origin is passed[0].origin:
+            return 0
+        return sum([segment.count for segment in self._runs[passed[-1].place]]) - held
 
     def _isolate(self, blocks: list[bytes]) -> Iterator[Segment]:
         """Segments that hold these blocks and no others."""
