@@ -122,7 +122,7 @@ to LRU's. The rivals have no floor:
 On 48 simulated nodes under shifted copies of the trace it gives 1.76 at 2,000 blocks a node and 1.80
 at 4,000. Four running nodes of 4,005 blocks gave 1.80 (8.81% against 4.89%; one run of `python -m
 benchmarks.chains eviction --nodes 4 --copies 1 --rate 20000 --ranks 1 --slice-bytes 512 --seconds 120
---warmup 20`). So the target is reached from about 4,000 blocks a node, and missed below. The fleet's
+--warmup 20`). So that version reached the target from about 4,000 blocks a node, and missed it below. The fleet's
 nodes hold 39,000.
 
 The steps, in hits at 2,000 blocks a node:
@@ -150,3 +150,65 @@ Wrong guesses:
 - **Shorter runs**, for more samples. Runs of 32 blocks did worse than runs of 125.
 - **A floor counted from the last use.** It needs no state, but when every block has been read lately
   all are protected, and the new one goes first.
+
+## Depth, late returns and bursts
+
+On 48 running nodes of 2,003 blocks (`python -m benchmarks.chains eviction`, where LRU hits 5.01%) the
+target was still missed. One run each, on six cores of a busy machine:
+
+| | Hits | Ratio |
+|---|---|---|
+| 59acd2a | | 1.70-1.75 |
+| e5a065b: of equal worth the deepest run goes first, a prompt return rises two tiers, and ghosts last 32 turnovers | 8.87% | 1.77 |
+| Depth discounts worth, and the guess follows the node's usual ages of return | 8.96% | 1.79 |
+| **And a return past the horizon keeps its tier, and late returns count for less** | 9.14% | 1.83 |
+
+Another run, of constants close to the last row's, shared its cores with simulations. It stored only
+81.5% and gave 1.56.
+
+`compare.py` gave 0.3 points more than running nodes. The cause is bursts: the trace's requests come ten
+at a time, and their staged blocks push out old ones before any new one may go. `placement/walks.py
+--trace` stages a burst before it publishes, and came within 0.03 points of the last two rows. The options,
+in that model, as means of two or three hash seeds that differ by up to 0.15:
+
+| Option | Hits |
+|---|---|
+| The third row above | 8.96% |
+| With no bursts | 9.16% |
+| With no depth; with discounts down to 0.93, or to 0.3 | 8.66%; 8.88%, 8.89% |
+| Depth from the chain's start, not the offload's | 8.94% |
+| Worth that may rise with age | 8.64% |
+| Three or four grades of promptness | 8.93%, 8.95% |
+| A horizon of 6 or 12 turnovers, not 8 | 8.67%, 8.97% |
+| A new chain takes the home with the most unread blocks, the fewest, or the cheapest victims | 8.93%, 8.80%, 8.87% |
+| 8, 24 or 32 runs a node, not 16 | 8.69%, 9.08%, 9.06% |
+| A late return goes back to the first tier | 8.91% |
+| A late return keeps its tier | 9.06% |
+| And `LEAST_WAITING_SHARE` 0.75, not 0.5, with a guess of 6 turnovers | 9.13% |
+| **The same with a guess of 1.5** | 9.11% |
+| The same with 24 runs a node | 9.13% |
+
+Hits against e5a065b's, in `compare.py`'s cells with seed 23:
+
+| Workload | Ratio |
+|---|---|
+| The trace at 15, 60, 120 and 600 s | 1.00, 1.04, 1.03, 1.01 |
+| At 31 s: on one node; with plain keys; its halves | 1.05; 1.03; 1.01, 1.03 |
+| Agents; with scans; in lock step | 0.99-1.03; 0.99-1.01; 1.00-1.10 |
+| Documents; with scans | 1.00-1.01; **0.988**-1.01 |
+| Read twice; a loop; news | 1.00-1.01; 1.00-1.01; 1.00-1.03 |
+| Shifts; tree search | 0.99-1.01; 0.99-1.00 |
+
+The loss of 1% on documents with scans shows in six cells of nine, so it is not noise. The constants
+were chosen on the whole trace, and this table was looked at between changes.
+
+Wrong guesses:
+
+- **The floor is what costs hits.** Without bursts it costs 0.3 points. With them it cost nothing on 8
+  nodes, since staged blocks cannot go either.
+- **Shorter runs.** They gain as much as the rule for late returns, but the gains do not add up, and a
+  chain would need more nodes.
+- **A heavy guess.** At 6 turnovers it cost agents 7% on small nodes. Its new shape alone cost news 3%,
+  which `LEAST_WAITING_SHARE` won back.
+- **More features, again.** One large node with the best fixed lifetimes for each count of sightings gets
+  9.8% on held-out parts of the trace. No other feature of a request raised that by over 0.01.

@@ -31,7 +31,7 @@ VARIANTS = {
     "kvpact": {"TIERS": eviction.TIERS},
     "no floor": {"FLOOR_SHARE": 0},
     "no guess": {"PRIOR_TURNOVERS": 0},
-    "no depth": {"DEPTHS": 1},
+    "no depth": {"DEPTH_DISCOUNTS": (1.0,)},
     "short memory": {"GHOST_TURNOVERS": 7},
     "all returns alike": {"_PROMPT_STEPS": eviction.HORIZON_TURNOVERS * 1000},
     "rising worth": {"_worths": rivals.rising_worths},

@@ -228,6 +228,18 @@ def test_a_block_that_returns_promptly_rises_above_one_that_returns_late():
     assert min(tiers(index, prompt)) > max(tiers(index, late)) > 0
 
 
+def test_a_block_that_returns_very_late_keeps_its_tier():
+    rng, index = random.Random(0), Index(100 * SIZE)
+    store(index, chain := run_of(rng, 10), SIZE)
+    index.published.touch(chain, 0)
+    before = tiers(index, chain)
+    for _ in range(200):  # 20 turnovers
+        store(index, run_of(rng, 10), SIZE)
+    assert not any(held(index, chain))
+    store(index, chain, SIZE)
+    assert tiers(index, chain) == before == {2}
+
+
 def store_from(index, position, blocks):
     """As the part of an offload whose earlier blocks go to other nodes."""
     count = position + len(blocks)

@@ -3,8 +3,8 @@
 Blocks are sorted into tiers by how often and how promptly they have come back, counting sightings
 from before an eviction. The node counts at what age each tier's blocks are wanted again, evicted
 ones included. From that it works out what a block of each tier and age is worth, and evicts the
-least worthy first. Of equals it evicts the deepest in its chain, which is of use only while other
-nodes keep all that comes before it, and then the one unused for longest.
+least worthy first, and of equals the one unused for longest. A block that lies deep in its chain is
+worth less, since it is of use only while other nodes keep all that comes before it.
 
 A chain goes from its tail. A block is wanted whenever its successor is, so its tier is no lower;
 worth never falls with the tier; depth never falls along a run; and of blocks used together, the
@@ -27,9 +27,10 @@ from kvpact.identity import ID_BYTES
 from kvpact.store.segment import Segment, common_length
 
 TIERS = 9
-PROMPT_TURNOVERS = 4
-"""A block that is wanted again at a lower age rises by two tiers, and any other by one."""
-DEPTHS = 4
+PROMPT_TURNOVERS = 3
+"""A block that is wanted again at a lower age rises by two tiers, and at a higher one by one.
+Past the horizon it keeps its tier, or takes the first if it had none."""
+DEPTH_DISCOUNTS = (1.0, 0.87, 0.8, 0.76)
 SHALLOW_BLOCKS = 64  # into its offload, for depth 0; each further depth reaches twice as far
 FLOOR_SHARE = 0.1
 HORIZON_TURNOVERS = 8
@@ -39,9 +40,10 @@ PLANS_PER_TURNOVER = 2
 HALF_LIFE_TURNOVERS = 5
 HALF_LIFE_SEGMENTS = 600
 """Old traffic counts half after both have been written, so a small node still has a fair sample."""
-PRIOR_TURNOVERS = 1.0
-"""The weight of a standing guess, beside the counts: blocks seen more often return more often."""
-LEAST_WAITING_SHARE = 0.5  # so that a few late returns do not look like a certainty
+PRIOR_TURNOVERS = 1.5
+"""The weight of a standing guess, beside the counts: blocks seen more often return more often, and
+at the same ages as others."""
+LEAST_WAITING_SHARE = 0.75  # so that a few late returns do not look like a certainty
 GHOST_TURNOVERS = 32
 MAX_GHOSTS_BYTES = 128 << 20
 GHOST_COST_BYTES = 500  # of the node's own memory, and one more for each of its blocks
@@ -71,7 +73,7 @@ class _Ghost(NamedTuple):
 def depth_at(position: int) -> int:
     """For blocks that begin so far into an offload. An offload begins at its chain's first miss,
     so they are at least that far into the chain."""
-    return min((position // SHALLOW_BLOCKS).bit_length(), DEPTHS - 1)
+    return min((position // SHALLOW_BLOCKS).bit_length(), len(DEPTH_DISCOUNTS) - 1)
 
 
 def _unused(segment: Segment) -> bool:
@@ -209,14 +211,14 @@ class Policy:
             yield from merge(*[(parts[-1] for parts in c.values()) for c in equals], key=_turn)
 
     def _ranked(self) -> Iterator[list[_Cohort]]:
-        """The cohorts, the least worthy first. Those that differ only in tier come together."""
+        """The cohorts, the least worthy first. Those of one worth and one step come together."""
         now, cohorts = self._clock // self._step_bytes, self._cohorts
         if self._ranked_step != now:
             ranks = defaultdict(list)
-            for key in {*cohorts, *product([now], range(TIERS), range(DEPTHS))}:
+            for key in {*cohorts, *product([now], range(TIERS), range(len(DEPTH_DISCOUNTS)))}:
                 step, tier, depth = key
                 worth = self._worths[tier][min(now - step, _STEPS)]
-                ranks[worth, -depth if worth else 0, step].append(key)
+                ranks[worth * DEPTH_DISCOUNTS[depth], step].append(key)
             self._ranking, self._ranked_step = [ranks[rank] for rank in sorted(ranks)], now
         for keys in self._ranking:
             if equals := [cohorts[key] for key in keys if key in cohorts]:
@@ -242,17 +244,23 @@ class Policy:
     def _count_reuse(self, tier: int, used_at: int, size: int) -> int:
         """Records that blocks were wanted again, and returns their new tier."""
         age = self._clock // self._step_bytes - used_at // self._step_bytes
-        if age < _STEPS:
-            self._reused[tier][age] += size
+        if age >= _STEPS:
+            return max(tier, 1)
+        self._reused[tier][age] += size
         return _TIER_AFTER_NEXT[tier] if age < _PROMPT_STEPS else _NEXT_TIER[tier]
 
     def _plan(self) -> None:
         self._planned_at, self._ranked_step = self._clock, -1
         least = [0.0] * (_STEPS + 1)
+        # The top tier is left out, since a shared prompt's returns would drown all others.
+        even = self._capacity_bytes / _STEPS
+        usual = [even + sum(sizes) for sizes in zip(*self._reused[:-1], strict=True)]
         for tier in range(TIERS):
             guessed = PRIOR_TURNOVERS * self._capacity_bytes if tier else 0
-            returns = guessed * tier / (tier + 2) / _STEPS
-            reused = [size + returns for size in self._reused[tier]]
+            returns = guessed * tier / (tier + 2) / sum(usual)
+            reused = [
+                own + returns * size for own, size in zip(self._reused[tier], usual, strict=True)
+            ]
             worths = _worths(self._entered[tier] + guessed, reused)
             least = self._worths[tier] = list(map(max, worths, least))
 
