@@ -130,7 +130,7 @@ def refusal_without_id_is_no_vote():
 
     with (
         _wrap(Pairer, "take", deaf),
-        patch.object(Repeats, "count", lambda *args: (0, 0, 0, False)),
+        patch.object(Repeats, "count", lambda *args: (0, 0, 0, 0.0, False)),
     ):
         yield
 

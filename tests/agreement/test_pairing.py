@@ -139,3 +139,25 @@ def test_ranks_that_forget_a_call_at_different_times_still_pair_it(others, new_l
         pairer.pairings.clear()
         if new_leader:
             pairer = Pairer(RANKS, 1.0, lambda entry: None)
+
+
+@pytest.mark.parametrize("others", range(24))
+@pytest.mark.parametrize("ahead", range(2))
+@pytest.mark.parametrize("skipped", [False, True])
+def test_forgetting_hides_no_rank_that_is_a_call_ahead(others, ahead, skipped, monkeypatch):
+    """A rank's call is refused between two epochs, so the new leader first hears of its next.
+    One of its two counts is behind, since the ranks once swapped two calls or it skipped one."""
+    monkeypatch.setattr("kvpact.client.repeats.MAX_CALLS", 8)
+    counts, pairer = [Repeats(1.0) for _ in range(2)], Pairer(2, 1.0, lambda entry: None)
+    if skipped:  # so long ago that the key has faded
+        counts[0].count(0, b"key", 1, 0)
+    for rank, repeats in enumerate(counts):
+        pair = [b"key", b"swapped"][:: -1 if rank and not skipped else 1]
+        for keys in [b"%d" % n for n in range(8)] + pair:
+            repeats.count(0, keys, 1, 0)
+        for other in range(others):
+            repeats.count(0, b"other %d" % other, 1, 0)
+    counts[ahead].count(0, b"key", 1, 0)
+    for rank, repeats in enumerate(counts):
+        pairer.take(rank, Offer(0, b"key", *repeats.count(0, b"key", 1, 0), handle=rank), 0)
+    assert [pairing.operation for pairing in pairer.pairings] == [None]

@@ -17,7 +17,7 @@ Doubt never touches calls with other keys or another label.
 """
 
 from collections import OrderedDict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -29,6 +29,7 @@ from kvpact.agreement.tally import BORDERLINE_GRACE_S, BORDERLINE_SHARE
 OFFLOAD = 0  # the kind whose wrong pairing would mix two writes
 PAUSES = 8  # that must agree to end a doubt
 PAUSE_TO_SPREAD = 8
+SAME_AGE = 0.5  # a count that has faded on some ranks only is younger there by about 1, or more
 MAX_REMEMBERED = 1 << 14  # calls whose ranks are, or have been, out of step
 
 _Call = tuple[int, bytes]  # the kind, and the digest of the keys
@@ -64,15 +65,15 @@ class _Doubt:
     """
 
     def __init__(
-        self, size: int, timeout_s: float, offsets: list[int], restarted: bool, reads: bool
+        self, size: int, timeout_s: float, offsets: list[int] | None, restarted: bool, reads: bool
     ) -> None:
-        self.offsets = offsets  # as the last pause showed them, or as they were before the doubt
+        self.offsets: list[int] = []  # as the last pause showed them
         self._size = size
         self._timeout_s = timeout_s
-        self._before = offsets
+        self._before = offsets  # if they were known before the doubt
         self._restarted = restarted
         self._reads = reads
-        self._last: dict[int, tuple[int, float]] = {}  # since the last pause: count, and when
+        self._last: dict[int, tuple[Offer, float]] = {}  # by rank, since the last pause
         self._furthest = -1  # the most that any rank had made since the last opening
         self._evidence = 0
         self._met = False  # in a pause that showed these offsets
@@ -80,7 +81,7 @@ class _Doubt:
 
     def note(self, rank: int, offer: Offer, now: float) -> bool:
         """Whether the rank is the first to make this call."""
-        self._last[rank] = (offer.repeats, now)
+        self._last[rank] = (offer, now)
         furthest, self._furthest = self._furthest, max(self._furthest, _since_opening(offer))
         return self._furthest > furthest
 
@@ -89,18 +90,18 @@ class _Doubt:
         operation that all ranks took part in began."""
         if len(self._last) < self._size:
             return False
-        counts, times = zip(*(self._last[rank] for rank in range(self._size)), strict=True)
+        offers, times = zip(*(self._last[rank] for rank in range(self._size)), strict=True)
         pause_s, met = now - max(times), met_s > max(times)
         quiet = pause_s > self._timeout_s
         if not (quiet or met) and pause_s <= PAUSE_TO_SPREAD * (max(times) - min(times)):
             return False
-        offsets, self._last = [count - counts[0] for count in counts], {}
+        offsets, self._last = [offer.repeats - offers[0].repeats for offer in offers], {}
         if offsets != self.offsets or not self._evidence:
             self.offsets, self._evidence, self._met, self._since_s = offsets, 0, False, max(times)
         self._evidence += PAUSES // 2 if quiet else 1
         self._met |= met
         steady = self._evidence >= PAUSES and now - self._since_s > 2 * self._timeout_s
-        if offsets == self._before:
+        if offsets == (self._before or _offsets_by_forgetting(offers)):
             return quiet or steady
         return steady and (self._restarted or (self._met and self._reads))
 
@@ -166,12 +167,16 @@ class Pairer:
     def _pair(self, call: _Call, line: _Line, now: float) -> None:
         offers = [queue[0][0] for queue in line.queues]
         offsets = [offer.repeats - offers[0].repeats for offer in offers]
-        if offsets != self._offsets_of(call):
-            # Offsets that are known hold until the call has faded or been forgotten everywhere.
-            known = call in self._offsets and any(map(_since_fading, offers))
-            if known or not (_level_since_opening(offers) or _level_since_fading(offers)):
-                self._doubt(call, line, now)
-                return
+        known = self._offsets.get(call)
+        # Offsets that are known hold until the call has faded or been forgotten everywhere.
+        if known and any(map(_since_fading, offers)):
+            is_level = offsets == known
+        else:
+            is_level = offsets == _offsets_by_forgetting(offers) or _level_since_opening(offers)
+        if not is_level:
+            self._doubt(call, line, now)
+            return
+        if known or any(offsets):
             _remember(self._offsets, call, offsets)
         self._doubts.pop(call, None)
         # If all ranks have made some later call, no rank is simply behind.
@@ -226,7 +231,7 @@ class Pairer:
         doubt = _Doubt(
             self._size,
             self._peer_timeout_s,
-            self._offsets_of(call),
+            self._offsets.get(call),
             restarted=uneven and call not in self._offsets,
             reads=call[0] != OFFLOAD,
         )
@@ -248,9 +253,6 @@ class Pairer:
         _remember(self._offsets, call, doubt.offsets)
         return False
 
-    def _offsets_of(self, call: _Call) -> list[int]:
-        return self._offsets.get(call) or [0] * self._size
-
     def _fail(self, handles: list[int | None], code: int) -> None:
         if any(handle is not None for handle in handles):
             self.pairings.append(Pairing(None, handles, code))
@@ -262,9 +264,13 @@ def _level_since_opening(offers: list[Offer]) -> bool:
     return len(set(map(_since_opening, offers))) == 1 and all(offer.rested for offer in offers)
 
 
-def _level_since_fading(offers: list[Offer]) -> bool:
-    """Whether the counts differ only by calls that some ranks have forgotten."""
-    return len(set(map(_since_fading, offers))) == 1
+def _offsets_by_forgetting(offers: Sequence[Offer]) -> list[int]:
+    """The offsets of ranks that are level. Only one of the two counts may be believed, since the
+    other can be equal just because a rank is a call ahead."""
+    ages = [offer.age for offer in offers]
+    if max(ages) - min(ages) > SAME_AGE:
+        return [0] * len(offers)
+    return [offer.before_fading - offers[0].before_fading for offer in offers]
 
 
 def _since_fading(offer: Offer) -> int:

@@ -306,7 +306,7 @@ class Executor:
                 op_id = checked_id(op_id, self._last_ids[kind])
             calls.slots.take(packed, kind == RELOAD)
             # From here on the call counts, whether it is accepted or refused.
-            repeats = (0, 0, 0, False)
+            repeats = (0, 0, 0, 0.0, False)
             if op_id is None:
                 repeats = self._repeats.count(
                     kind, pairing, self._system.now_ns(), words[RANK_OPENED_NS]

@@ -3,7 +3,8 @@ ranks' counts agree.
 
 Old calls must be forgotten, and ranks that call in different orders forget at different times. So a
 call first fades, and is only much later forgotten. It then has two counts: in all, and since it
-faded. Whichever of the two steps the ranks differ on, they agree on one of the counts.
+faded. Whichever of the two steps the ranks differ on, they agree on one of the counts, and
+the age of the second tells the leader on which.
 """
 
 from collections import OrderedDict
@@ -13,14 +14,15 @@ from kvpact.ipc.records import RepeatCount
 MAX_CALLS = 4096  # remembered, and as many again that have faded
 REST_TIMEOUTS = 3  # a rank that has just opened is taken to be less late than so many peer timeouts
 
-_Calls = OrderedDict[tuple[int, bytes], tuple[int, int, int, int]]
-"""For each call: its count, the parts from before a rank opened and before it faded, and the last
-one's time."""
+_Calls = OrderedDict[tuple[int, bytes], tuple[int, int, int, int, int]]
+"""For each call: its count, the parts from before a rank opened and before it faded, how many
+calls of any keys had been made when the rest began, and the last one's time."""
 
 
 class Repeats:
     def __init__(self, peer_timeout_s: float) -> None:
         self._recent, self._faded = _Calls(), _Calls()
+        self._made = 0
         self._rest_ns = int(REST_TIMEOUTS * peer_timeout_s * 1e9)
 
     def count(self, kind: int, keys: bytes, now_ns: int, rank_opened_ns: int) -> RepeatCount:
@@ -28,8 +30,8 @@ class Repeats:
         from 0, so the others do too for calls that they last made well before."""
         recent, faded, call = self._recent, self._faded, (kind, keys)
         known = recent.pop(call, None)
-        earlier, before_opening, before_fading, last_ns = known or faded.pop(
-            call, (0, 0, 0, now_ns)
+        earlier, before_opening, before_fading, began, last_ns = known or faded.pop(
+            call, (0, 0, 0, 0, now_ns)
         )
         if last_ns < rank_opened_ns - self._rest_ns:
             earlier = before_opening = before_fading = 0
@@ -37,11 +39,14 @@ class Repeats:
             before_opening, before_fading = earlier, 0
         if not known:
             before_fading = earlier
-        recent[call] = (earlier + 1, before_opening, before_fading, now_ns)
+        self._made += 1
+        if before_fading == earlier:
+            began = self._made
+        recent[call] = (earlier + 1, before_opening, before_fading, began, now_ns)
         if len(recent) > MAX_CALLS:
             oldest, record = recent.popitem(last=False)
             faded[oldest] = record
             if len(faded) > MAX_CALLS:
                 faded.popitem(last=False)
         rested = earlier == before_fading or now_ns - last_ns > self._rest_ns
-        return earlier, before_opening, before_fading, rested
+        return earlier, before_opening, before_fading, (self._made - began) / MAX_CALLS, rested

@@ -13,8 +13,8 @@ OFFLOAD, RELOAD, LOOKUP, MATCH = range(4)
 DOWN, INCOMPLETE, UNHEALTHY, READY = range(4)
 """The executor's state. Only READY takes work."""
 
-RepeatCount = tuple[int, int, int, bool]
-"""An `Offer`'s `repeats`, `before_opening`, `before_fading` and `rested`."""
+RepeatCount = tuple[int, int, int, float, bool]
+"""An `Offer`'s `repeats`, `before_opening`, `before_fading`, `age` and `rested`."""
 
 
 def keys_digest(lengths: bytes, keys: bytes, runs: bytes, label: bytes = b"") -> bytes:
