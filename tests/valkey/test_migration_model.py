@@ -16,6 +16,7 @@ from kvpact.backends.valkey import library
 from kvpact.backends.valkey.bequests import carry_bequests
 from kvpact.backends.valkey.keys import block_keys, key_slot, write_key
 from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.reclaim import reclaim_slots
 from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.backends.valkey.topology import Topology
 
@@ -106,6 +107,7 @@ class Rig:
     def carry(self, *givers):
         for server in givers or self.servers:
             carry_bequests(self.links[server], urgent=True)
+            reclaim_slots(self.links[server])
 
     def settled_read(self, server, key):
         self.carry()
@@ -148,6 +150,16 @@ class Rig:
             self.order(source, key, "NODE", target)
         self.agree(target, key)
 
+    def export(self, source, target, key):
+        slots = "SLOTSRANGE", key_slot(key), key_slot(key)
+        source.ask("CLUSTER", "MIGRATESLOTS", *slots, "NODE", self.names[target])
+
+    def wait_for(self, server, state):
+        """Returns the name of the server's latest atomic migration."""
+        latest = lambda: server.ask("CLUSTER", "GETSLOTMIGRATIONS")[:1]  # noqa: E731
+        eventually(lambda: any(state in job for job in latest()))
+        return latest()[0][1]
+
     def agree(self, owner, key):
         """Waits for gossip. The next move would be undone if its target missed an epoch."""
 
@@ -167,7 +179,7 @@ class Rig:
 @pytest.fixture
 def rig(start):
     with ExitStack() as stack:
-        yield Rig(start(3, "--cluster-ping-interval", "10"), stack)
+        yield Rig(start(3, "--cluster-ping-interval", "10", "--enable-debug-command", "yes"), stack)
 
 
 def test_a_migration_is_abandoned_while_others_finish_untold(rig):
@@ -306,6 +318,62 @@ def test_a_failover_in_mid_migration_bequeaths_nothing(rig):
     assert not rig.read(b, key)
 
 
+def test_a_cancelled_export_costs_only_its_own_slots(rig):
+    a, b, _ = rig.servers
+    (key,), (kept, other) = rig.blocks(a), rig.blocks(a, 2)
+    assert rig.write(a, key) and rig.write(a, kept)
+    b.pause()
+    rig.export(a, b, key)
+    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
+    reclaim_slots(rig.links[a])
+    assert not rig.write(a, key)
+    assert rig.write(a, other) and rig.read(a, kept)
+    b.resume()
+    rig.carry(a)
+    assert rig.write(a, key) and rig.read(a, key) and rig.read(a, kept)
+
+
+def test_a_target_that_may_still_take_over_concedes_nothing(rig):
+    a, b, _ = rig.servers
+    (key,) = rig.blocks(a)
+    b.ask("DEBUG", "SLOTMIGRATION", "PREVENT-FAILOVER", 1)
+    rig.export(a, b, key)
+    question = "concede", rig.names[b], rig.wait_for(b, b"failover-granted"), rig.names[a]
+    assert rig.call(b, *question, key_slot(key)) == 0
+    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
+    rig.wait_for(b, b"failed")
+    assert rig.call(b, *question, key_slot(key)) == 1
+
+
+@pytest.mark.parametrize("winner", ["target", "source", "third"])
+def test_an_export_is_cancelled_after_its_target_has_taken_over(rig, winner):
+    a, b, c = rig.servers
+    (key,) = rig.blocks(a)
+    assert rig.write(a, key)
+    a.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)  # so it hears of no new owner
+    rig.export(a, b, key)
+    rig.wait_for(b, b"success")
+    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
+    rig.replace_and_evict(b, key)
+    if winner == "third":
+        eventually(lambda: b.ask("CLUSTER", "SLOTS") == c.ask("CLUSTER", "SLOTS"))
+        rig.order(c, key, "IMPORTING", b)
+        for server in (c, b):
+            rig.order(server, key, "NODE", c)
+    assert rig.keys(a, key) == [key]
+    rig.carry()
+    assert not rig.read(a, key) and not rig.insist(a, key)
+
+    owner = {"target": b, "source": a, "third": c}[winner]
+    if owner is a:
+        rig.order(b, key, "NODE", a)
+    else:
+        a.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -1)
+        rig.agree(owner, key)
+    assert not rig.settled_read(owner, key)
+    assert rig.write(owner, key) and rig.read(owner, key)
+
+
 class Scenario:
     """Random steps on one hash slot, with other slots moving to blur the servers' counts."""
 
@@ -362,10 +430,9 @@ class Scenario:
         self.owner = target
 
     def move_atomically(self):
-        target, slot = self.other(), key_slot(self.keys[0])
+        target = self.other()
         if not self.rig.keys(target, self.keys[0]):
-            name = self.rig.names[target]
-            self.owner.ask("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", slot, slot, "NODE", name)
+            self.rig.export(self.owner, target, self.keys[0])
             self.rig.agree(target, self.keys[0])
             jobs = lambda: self.owner.ask("CLUSTER", "GETSLOTMIGRATIONS")  # noqa: E731
             eventually(lambda: all(b"success" in job for job in jobs()))

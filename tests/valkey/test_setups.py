@@ -169,8 +169,8 @@ def test_a_slot_that_migrates_misses_meanwhile_and_is_followed_after(cluster, st
     assert {server.address for server, _ in store.held()} == {target.address}
 
 
-@pytest.mark.parametrize("cancelled", [False, True])
-def test_an_atomic_migration_stops_its_slot_and_if_it_fails_its_source(cluster, start, cancelled):
+@pytest.mark.parametrize("end", ["success", "cancelled", "failed", "forgotten"])
+def test_an_atomic_migration_stops_its_slot_until_its_target_has_spoken(cluster, start, end):
     store = start(2)
     replica = cluster.replica(store=store.url)
     write(replica, "before")
@@ -179,15 +179,22 @@ def test_an_atomic_migration_stops_its_slot_and_if_it_fails_its_source(cluster, 
     target.pause()
     source.ask(*order)
     assert not read(replica, "before")
-    if cancelled:
+    if end == "success":
+        target.resume()
+        eventually(lambda: b"success" in source.ask("CLUSTER", "GETSLOTMIGRATIONS")[0])
+    elif end == "cancelled":
         source.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
         assert not read(replica, "before")
-        assert "restart it" in refusal(cluster, f"valkey://{source.address}")
-        return
-    target.resume()
-    eventually(lambda: b"success" in source.ask("CLUSTER", "GETSLOTMIGRATIONS")[0])
+        target.resume()
+    else:
+        target.kill()
+        eventually(lambda: b"failed" in source.ask("CLUSTER", "GETSLOTMIGRATIONS")[0])
+        assert not read(replica, "before")
+        target.start() if end == "failed" else source.ask("CLUSTER", "FORGET", order[-1])
     write(replica, "after")
-    assert place(store)[0] is target
+    if end == "forgotten":
+        return
+    assert place(store)[0] is (target if end == "success" else source)
     eventually(lambda: set(replica.ranks[0].stats().nodes.values()) == {1}, 10)
 
 

@@ -2,6 +2,7 @@
 
 Servers cannot tell each other anything of kvpact's. So the courier takes a server's bequests to
 its heirs, and each verdict that came too late for its server to wherever its hash slot has gone.
+After a failed migration, it asks the target whether the source may serve the slots again.
 """
 
 import random
@@ -16,6 +17,7 @@ from functools import partial
 from kvpact.backends.valkey.bequests import carry_bequests
 from kvpact.backends.valkey.jobs import MOVED
 from kvpact.backends.valkey.location import Location
+from kvpact.backends.valkey.reclaim import reclaim_slots
 from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.backends.valkey.topology import Topology
 from kvpact.wire.links import EventLoop
@@ -107,6 +109,7 @@ class Courier:
         with suppress(ServerError):
             if carry_bequests(server):
                 self._givers.add(server.address)
+                reclaim_slots(server)
 
     def _deliver(self) -> None:
         parcels = [self._parcels.popleft() for _ in range(len(self._parcels))]

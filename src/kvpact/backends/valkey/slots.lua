@@ -12,6 +12,7 @@ local seen, checked_ms = nil, 0 -- the signs of change at the last check, and it
 local uncounted_calls = 0 -- this library's calls less the server's count of all, at that check
 local any_moves = false -- until then, readers need not work out a block's slot
 local bequests -- by slot; see bequests.lua
+local atomic_migrations, reclaimed = {}, {} -- by name; see reclaim.lua for the second
 
 local function is_in_transit(slot)
   return leaving[slot] or (awaited_ms[slot] and math.abs(now_ms - awaited_ms[slot]) < AWAIT_MS)
@@ -67,22 +68,26 @@ function forget_slots(is_first_use, is_inherited)
   end
 end
 
--- The states of the atomic migrations by direction, and the slots that unfinished ones are taking.
+-- Whether an atomic migration is taking slots from this server, or may have without its knowing.
+local function is_open_export(migration)
+  return migration.operation == 'EXPORT' and migration.state ~= 'success'
+    and not reclaimed[migration.name]
+end
+
+-- Brings `atomic_migrations` up to date. Returns their states by direction, and the slots of the
+-- open exports.
 local function read_migrations()
   local jobs, ranges = redis.pcall('CLUSTER', 'GETSLOTMIGRATIONS'), {}
   local states = {IMPORT = '', EXPORT = ''}
   -- Before Valkey 9 there is neither the command nor such a migration.
   if jobs.err and not find(string.lower(jobs.err), 'unknown', 1, true) then error(jobs) end
+  atomic_migrations = {}
   for _, job in ipairs(jobs) do
     local fields = {}
     for i = 1, #job, 2 do fields[job[i]] = job[i + 1] end
+    atomic_migrations[fields.name] = fields
     states[fields.operation] = states[fields.operation] .. fields.name .. fields.state
-    if fields.operation == 'EXPORT' and fields.state ~= 'success' then
-      if fields.state == 'failed' or fields.state == 'cancelled' then
-        refuse('it failed to hand hash slots over, so two servers may serve one block; restart it')
-      end
-      ranges[#ranges + 1] = fields.slot_ranges
-    end
+    if is_open_export(fields) then ranges[#ranges + 1] = fields.slot_ranges end
   end
   return states, table.concat(ranges, ' ')
 end
