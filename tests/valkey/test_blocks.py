@@ -288,6 +288,37 @@ def test_waiting_for_a_verdict_that_never_comes_ends_in_time_and_blames_no_serve
     assert set(replica.ranks[0].stats().nodes.values()) == {1}
 
 
+def hide_every_block(server):
+    """As a writer does that dies once its rewrites are complete."""
+    for key in server.ask("KEYS", "*"):
+        server.ask("HSET", write_key(key, 1), "slice", "bytes")
+        assert server.ask("FCALL", FUNCTION, 0, "put", key, f"{1:016x}", 1, "g")[0] == codes.STORED
+
+
+@pytest.mark.parametrize("kind", ["reload", "lookup"])
+def test_readers_that_queue_behind_each_other_wait_for_a_verdict_together(cluster, start, kind):
+    store, count = start(), 400
+    replica = cluster.replica(ranks=1, store=store.url, slots=8 * count, slice_bytes=64 << 10)
+    offload(replica, "hidden")
+    hide_every_block(store[0])
+    began_s = time.monotonic()
+    readers = [
+        replica.submit(kind, KEYS, *[range(8 * n, 8 * n + 8)] * (kind == "reload"))
+        for n in range(count)
+    ]
+    assert not any(any(agreed(submissions).ok) for submissions in readers)
+    assert time.monotonic() - began_s < 2
+
+
+def test_a_reader_does_not_fetch_a_hidden_slice_again_and_again(cluster, start):
+    store = start()
+    replica = cluster.replica(ranks=1, store=store.url)
+    offload(replica, "hidden")
+    hide_every_block(store[0])
+    assert set(replica.run("reload", KEYS, SLOTS).reasons) == {Reason.RIVAL_WRITE}
+    assert b"cmdstat_hmget:calls=%d," % len(KEYS) in store[0].ask("INFO", "commandstats")
+
+
 def test_a_verdict_that_is_lost_with_its_link_is_sent_again(cluster, start):
     store = start()
     with Proxy(store[0].address) as proxy:

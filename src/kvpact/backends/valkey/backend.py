@@ -72,7 +72,8 @@ class ValkeyBackend:
 
     def send(self, batch: Batch) -> None:
         server, task = self._servers[batch.node], batch.task
-        job = JOBS[batch.step](batch, self._slices(task.pool or self.context.slots, task.part.rank))
+        slices = self._slices(task.pool or self.context.slots, task.part.rank)
+        job = JOBS[batch.step](batch, slices, self.context.network.loop.now - batch.queued_s)
         server.jobs[batch] = job
         link = server.links[-1 if batch.step is Step.PUT else 0]
         link.add(job, partial(self._finish, server, job))

@@ -77,21 +77,22 @@ class WriteSteps(Job):
 
 
 class BatchJob(Job):
-    _patience_s = PATIENCE_S
-
-    def __init__(self, batch: Batch, slices: Slices) -> None:
+    def __init__(self, batch: Batch, slices: Slices, queued_for_s: float) -> None:
         self.batch = batch
         self.codes = bytearray(codes.whole(codes.RIVAL_WRITE) * len(batch.positions))
         self.stamps = [0] * len(batch.positions)
         self._task, self._slices = batch.task, slices
         self._open = list(range(len(batch.positions)))  # indexes that have no answer yet
-        self._patient_until_s = time.monotonic() + self._patience_s * batch.task.patient
+        self._patient_until_s = time.monotonic() + self._patience_s(queued_for_s) * batch.task.patient
         # Taken by whoever has the slots: the link while it may touch them, or `abandon` for good.
         self._slots_lock = threading.Lock()
 
     def abandon(self) -> bool:
         """Called on the loop's thread. True if the job will not touch its slots from now on."""
         return self._slots_lock.acquire(blocking=False)
+
+    def _patience_s(self, queued_for_s: float) -> float:
+        return PATIENCE_S
 
     def _asked(self) -> tuple[list[int], list[bytes]]:
         self._asked_s = time.monotonic()
@@ -127,7 +128,9 @@ class BatchJob(Job):
 
 
 class _Read(BatchJob):
-    _patience_s = READER_PATIENCE_S
+    def _patience_s(self, queued_for_s: float) -> float:
+        """Readers that wait fill their lane, so those behind them must not wait all over again."""
+        return READER_PATIENCE_S - queued_for_s
 
     def _done_waiting(self) -> bool:
         done = super()._done_waiting()
@@ -157,12 +160,21 @@ class Claim(BatchJob):
 
 
 class Get(_Read):
+    """While it waits it only asks, since a hidden write's slices would come with every answer."""
+
+    _fetching = True
+
     def send(self, stream: Stream) -> None:
         keys = self._asked()[1]
-        stream.send([_for_each_block(b"get", keys, []), *map(self._slices.fetch, keys)])
+        fetches = map(self._slices.fetch, keys) if self._fetching else ()
+        stream.send([_for_each_block(b"get", keys, []), *fetches])
 
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)
+        if not self._fetching:
+            self._fetching = any(self.codes[i] == codes.HIT for i in self._open)
+            return not self._fetching and self._done_waiting()
+        self._fetching = False
         positions, slots = [self.batch.positions[i] for i in self._open], self._task.slots
         salted = salts(self._task, positions, [self.stamps[i] for i in self._open])
         for i, position, salt in zip(self._open, positions, salted, strict=True):
