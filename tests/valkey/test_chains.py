@@ -1,6 +1,7 @@
 """`match` and placed keys. The walk is also checked against the rules of kvpact's own nodes."""
 
 import random
+import time
 
 import pytest
 from cluster import agreed, eventually
@@ -64,6 +65,22 @@ def test_a_run_stays_on_one_server_and_chats_behind_a_prompt_scatter(cluster, st
         store_chain(replica, chat)
     assert [reloaded(replica, chat) for chat in chats] == [24] * 40
     assert min(server.ask("DBSIZE") for server in store) >= 40
+
+
+@pytest.mark.parametrize("one_is_busy", [False, True])
+def test_new_runs_follow_the_load_that_servers_report(cluster, start, one_is_busy):
+    """For longer than the 1.6 s over which Valkey averages its load."""
+    store = start(3)
+    replica = cluster.replica(ranks=1, store=store.url, slots=64, slice_bytes=4096)
+    for turn in range(-50, 200):
+        if one_is_busy:
+            store[0].ask("ECHO", bytes(1 << 20))
+        if turn >= 0:
+            store_chain(replica, chain((f"chat {turn}", 20)))
+        time.sleep(0.02)
+    first, *others = [server.ask("DBSIZE") // 20 for server in store]
+    assert min(others) >= 40
+    assert first == 0 if one_is_busy else first >= 40
 
 
 def test_racing_writers_leave_every_chain_whole(cluster, start):
