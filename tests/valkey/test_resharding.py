@@ -223,6 +223,19 @@ def test_a_slot_on_its_way_stops_no_other(cluster, start, atomic):
         assert hits == 23 - atomic * move.target.ask("DBSIZE")
 
 
+def test_an_offload_is_stored_though_its_slots_take_several_calls_to_relabel(cluster, start):
+    store = start(2)
+    replica = cluster.replica(ranks=1, store=store.url, slots=32)
+    write(replica, "before", KEYS)
+    source, other = store
+    for key in source.ask("KEYS", "*")[:4]:
+        source.ask("MSET", *[word for n in range(5000) for word in (b"%b-%d-" % (key, n), "")])
+    source.ask("MIGRATE", other.host, other.port, key + b"none", 0, 5000)  # it cannot tell which
+    replica.fill(0, "after")
+    assert all(replica.run("offload", KEYS, [0] * 24).ok)
+    assert found(replica, "before", "after", keys=KEYS) == {"after"}
+
+
 def test_a_placed_chain_follows_its_slot(cluster, start):
     store = start(2)
     replica = cluster.replica(store=store.url, slots=32)

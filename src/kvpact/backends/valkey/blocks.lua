@@ -123,7 +123,8 @@ function steps.put(block, stamp, arguments)
     if age_ms(heard_ms, sub(in_doubt, 1, ENTRY)) < VERDICT_LOST_MS then return GIVE_UP end
     published, in_doubt = NO_STAMP, sub(in_doubt, ENTRY + 1)
   end
-  if not admit_write(block) then return MOVED end
+  local admitted, out_of_time = admit_write(block)
+  if not admitted then return out_of_time and ASK_AGAIN or MOVED end
   save(block, published, in_doubt .. stamp .. string.format('%013d', now_ms))
   call('HSET', write, 'generation', arguments[5])
   written_ms.set(arguments[5], now_ms)

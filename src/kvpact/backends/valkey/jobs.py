@@ -24,6 +24,8 @@ PATIENCE_S = 0.2  # of a writer, for a rival's verdict
 # be late. A reader waits longer, but not until its lane would count as stalled.
 READER_PATIENCE_S = 0.8
 MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way
+ASK_AGAIN = 254  # the library's code for a write that it had no time for in this call
+ASK_AGAIN_S = 0.4
 GIVE_UP = 255  # the library's code for a rival that is not worth waiting for
 ANSWER_BYTES = 17  # a code, and a stamp in hex
 
@@ -198,7 +200,7 @@ class Get(_Read):
 
 
 class Put(BatchJob):
-    """The slices are sent once. If a rival's verdict is awaited, only the question is repeated."""
+    """The slices are sent once. If the library cannot decide yet, only the question is repeated."""
 
     _sent = False
 
@@ -233,11 +235,18 @@ class Put(BatchJob):
                     refused[i] = MOVED
                 elif not line.startswith(b":"):
                     raise stream.unexpected(line)
-            self._patient_until_s = time.monotonic() + PATIENCE_S * self._task.patient
+            self._staged_s = time.monotonic()
+            self._patient_until_s = self._staged_s + PATIENCE_S * self._task.patient
         self._read_answer(stream)
         for i, code in refused.items():
             self.codes[i] = code
         self._read_retirement(stream)
+        if ASK_AGAIN in self.codes:
+            if self._asked_s < self._staged_s + ASK_AGAIN_S and not self._task.cancelled:
+                undecided = (ASK_AGAIN, GIVE_UP, codes.RIVAL_WRITE)
+                self._open = [i for i in self._open if self.codes[i] in undecided]
+                return False
+            self.codes = self.codes.replace(codes.whole(ASK_AGAIN), codes.whole(MOVED))
         return self._done_waiting()
 
 

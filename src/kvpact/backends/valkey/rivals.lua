@@ -3,9 +3,9 @@
 -- quiet may be overtaken until its write is complete. From then on it may have been reported
 -- `stored`, so those who cannot wait any longer fail.
 
--- As in codes.py, and jobs.py for the last two.
+-- As in codes.py, and jobs.py for the last three.
 local STAGED, STORED, HIT, ABSENT, RIVAL_WRITE = '\1', '\2', '\3', '\4', '\5'
-local MOVED, GIVE_UP = '\9', '\255'
+local MOVED, ASK_AGAIN, GIVE_UP = '\9', '\254', '\255'
 
 -- Two offloads may each wait for the other, so the lower stamp has more patience with a complete
 -- write and less with a claim. A server sees progress only when a batch has arrived in full.

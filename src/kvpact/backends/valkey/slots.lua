@@ -32,11 +32,13 @@ local function is_elsewhere(block)
   return owners[slot] ~= myself or is_in_transit(slot)
 end
 
--- A write is about to become complete, which outdates every copy of its block. False if it may not.
+-- A write is about to become complete, which outdates every copy of its block. False if it may not,
+-- and then whether another call could admit it at once.
 local function admit_write(block)
   if not myself then return true end
   local slot = slot_of(block)
-  if now_ms < (barred_until_ms[slot] or 0) or not disown_copies(slot) then return false end
+  if now_ms < (barred_until_ms[slot] or 0) then return false, false end
+  if not disown_copies(slot) then return false, true end
   slot_written_ms[slot] = now_ms
   return true
 end
@@ -151,7 +153,8 @@ local function judge_changes(signs, exports, counts_were_reset)
   end
   for _, slot in ipairs(stayed) do set_label(slot, fresh) end
   -- A slot may have been away unseen and been written there, and now an old copy may have come.
-  if signs.received ~= seen.received or signs.imports ~= seen.imports then
+  local received = signs.received ~= seen.received or signs.imports ~= seen.imports
+  if received and period ~= first_period then
     for slot = 0, 16383 do
       if is_served(slot) and copied_after_ms(slot) then set_label(slot, fresh) end
     end
