@@ -104,6 +104,11 @@ hash, and is carried over when a racing writer publishes the block again.
 Valkey cannot evict a run from its tail. A walk renews every block that it passes, but the sampled LRU
 still takes blocks from the middle.
 
+A new run avoids the busier of its homes, so the busiest server gets none until its load is next
+measured. With a chat about every 17 ms for 8 s on three servers, that lasted up to 0.8 s, and 1.1 s on
+kvpact's nodes, and no server got under 29% of the runs (three runs each). A test that ends sooner
+must therefore take the load out, and a longer one checks it.
+
 ## The client
 
 valkey-py connects, logs in and inspects servers. Slices go by `sendfile` and `readinto` on its
@@ -238,12 +243,47 @@ take keys. Relabelling touches every key, which costs the LRU order.
 | Relabelling, 18 keys a slot | 300,000 of 300,000 | 35,685, 13,570 | 0.05% | 22 s |
 | Relabelling, 122 keys a slot | 2,000,000 of 2,000,000 | 24,840, 7,263 | 11% | 69 s |
 
-The last row's failures are writes beyond a call's allowance of 5,000 relabelled keys, which kept
-every offload within 0.05 s. With no move, the library's time for a block in a cluster went from 48 to
-56 us (medians of 300 alternating rounds of 8 blocks).
+With no move, the library's time for a block in a cluster went from 48 to 56 us (medians of 300
+alternating rounds of 8 blocks).
+
+The last row's failures were writes beyond a call's allowance of 5,000 relabelled keys: every `MIGRATE`
+outdates every slot's label, so nearly each write relabels its slot. Such a write now asks again, for
+up to 0.4 s. The same reshard on four busy cores, *once* each, kept every block:
+
+| | Offloads failed | Stored/s before, during | Slowest offload | Reshard |
+|---|---|---|---|---|
+| Failing at once | 10.5% | 29,582, 4,226 | 0.11 s | 116 s |
+| **Asking again** | 0.02% | 20,499, 3,251 | 0.13 s | 133 s |
+| The same, and reading only the layout's changed ranges | 0.02% | 37,275, 3,686 | 0.15 s | 112 s |
+
+The third halves a look at the layout, from 0.67 to 0.35 ms, but that is 2 s of a giver's 79 s in the
+library, so it was dropped. The rate stays low: each giver relabelled about 10 million keys. Only a
+record of single blocks in the bequest would avoid that.
 
 **Left:** two servers that both believe they own a slot; keys put back with a plain `RESTORE`;
 a wall clock that steps back; and a reset of the statistics that another program's `FCALL`s hide.
+
+## An atomic migration that fails
+
+The source was refused until it was restarted, which broke promise 6. The danger is real: Valkey's
+`cluster_migrateslots.c` lets a source cancel, or time out, after it has told the target to take over,
+and it then serves on until gossip arrives. Of 217 exports that were cancelled at a random moment, the
+target had taken over in 18.
+
+| Option | Outcome |
+|---|---|
+| End the era and serve on | The source's new writes and the target's replace each other unseen. Not built |
+| Wait some seconds for gossip | A cut bus or a paused target outlasts any wait. Not built |
+| Tell from the source's record that it never granted the takeover | A cancelled job records no earlier state, and a failed one only a message. Not built |
+| **Keep only those slots in transit, until the target concedes them** | The source's other blocks stay |
+
+The target concedes if its import can no longer take over and it holds the source for the owner. That
+it does not own the slots itself is not enough, as it may have passed them on. They start empty, since
+it may also have had them and lost them again. Each of the three rules has a test that fails without it.
+In the outside check's scenario, offloads were stored on every server again after 0.7 s.
+
+**Left:** the slots wait while the target is down, until `CLUSTER FORGET`. A source that restarts, or
+whose log of migrations is trimmed, before the target has spoken no longer knows of the danger.
 
 ## A verdict that comes late
 
@@ -258,6 +298,10 @@ as stalled. Such a wait made the server look slow, so the watch passes over a de
 is that a reader of a dead writer's block waits 0.8 s for its miss, during 2.25 s. Reporting `stored`
 only after the server has the verdict would close the gap, at a round trip for every offload. It was
 not built.
+
+Waiting readers fill their lane, and each that queued behind them began its own 0.8 s. So 400 reads of
+a dead writer's blocks took 2.3 to 2.4 s. The wait now counts from when a read was queued. A waiting
+reload also fetched the hidden write's slices with each question, and now only asks.
 
 ## What is left of the weaker promise 2
 
