@@ -1,5 +1,6 @@
 -- How far a chain goes on this server, where chains part, and which prefixes many of them share.
 -- The rules and their names are those of store/forks.py, which says why they are safe.
+-- Two are left out: no block becomes a fork point for its bushy run, and no first copy is put off.
 --
 -- Whether a block is a fork point is kept in the block's own key, so it lasts exactly as long as
 -- the block. How busy a fork point is matters only for speed, and is kept in a bounded table.
