@@ -85,7 +85,8 @@ class BatchJob(Job):
         self.stamps = [0] * len(batch.positions)
         self._task, self._slices = batch.task, slices
         self._open = list(range(len(batch.positions)))  # indexes that have no answer yet
-        self._patient_until_s = time.monotonic() + self._patience_s(queued_for_s) * batch.task.patient
+        patience_s = self._patience_s(queued_for_s) * batch.task.patient
+        self._patient_until_s = time.monotonic() + patience_s
         # Taken by whoever has the slots: the link while it may touch them, or `abandon` for good.
         self._slots_lock = threading.Lock()
 
