@@ -157,7 +157,7 @@ closer to bare sockets than short ones, and why a round trip saved is worth more
 | Long payloads of small slices sent straight from their memory (13f5f11) | Kept. Gathering and joining them, into fresh pages, had been 45% of a node's samples at 128 blocks of 4 KiB |
 | Framing and the loop in C | Not built. They are about a fifth of the interpreter's time, so at most 4% at 2 MiB and 15% at 4 KiB, where the gap to Valkey is over 2x |
 
-## Where it ended
+## The first figures of 0.2.0
 
 Commit c6d5419, on a quiet machine; docs/performance.md has the rates and ranges. 0.2.0 pays for a
 match before every operation, and 0.1.0 and the peers for none.
@@ -180,7 +180,107 @@ At these depths up to 12% of kvpact's reloads missed at 2 MiB and with spans, wh
 peers hit all. The driver picks among the chains behind its oldest open offload, so with a deep queue
 it reaches much further back than the third of the store that it means to. In one traced run the
 two missed reloads were `absent`, and over 60% of the capacity had been offered after each: ordinary
-eviction, far beyond the tenth that a node promises.
+eviction, far beyond the tenth that a node promises. That was not all of it: see
+[A stale load](#a-stale-load).
 
 What is left to try is fewer turns for each operation: a match's verdict that needs no round of its
 own, and verdicts that reach a node with the next request.
+
+## Long operations on small slices
+
+The aim was 2.5 times 0.1.0 with 128-block operations at 4 KiB. **It is missed: 2.3 times with each
+version in its best shape, and 2.0 in the shape of the earlier 1.40.** Figures are from idle 32-core
+AMD EPYC VMs unless marked *busy*. Such a VM drifts by 10% within minutes, so the sides ran in turn.
+
+b5c1ef4 made the driver's keys cheaper, so 0.1.0 always ran with that commit's `rank.py`. Four other
+commits took out work for each block. They were measured only together, with 170e4bd, which stops
+two short calls from putting the executor into polling: 137,200 (131,600-142,700) against 87,500
+(84,900-87,700), or 1.57 times, with `--stores 6 --depth 16`.
+
+| Commit | What it took out |
+|---|---|
+| 532135c | An object for each block's id, position and stamp, from the ring to the node |
+| e40f6fb | The copy of a long offload into its socket. 768a5ca tests that a given-up one is never served |
+| 0c62a26 | The Python around the rings and their bells, and the making of placed keys |
+
+### What was left
+
+Schedulers had 22% of the CPU, executors 55% and nodes 23%. With 4 blocks an operation, and with
+slices of 64 bytes, the cost splits into 57% for each operation, 12% for each block and 31% for each
+byte (*busy*). So our guess, work for each block, was wrong by then. No line of Python had over 1%.
+
+| Tried; three runs each | Result |
+|---|---|
+| **Send an offload's slices at the end of the turn** (998db40) | +2 to 4% |
+| **One `sendfile` for up to 1 MiB, in place of chunks** (998db40) | +3 to 4% |
+| **Keep less of an offload that another rank publishes** (082f329) | Keeping nothing gave -1 to +5%, *busy* |
+| **Fewer calls and allocations** (f9e8c5e, 3110266, 8c761cd, 06fe7a5) | Each under the noise |
+| Receive all slices of a turn together too | Nothing more |
+| The leader takes a turn only every 2 ms; every 4 ms | -3 to -6%; -13 to -18%. A block costs 4% less CPU at best, and cores stand idle |
+| Poll again before answering, on nodes or executors | -8 to +7%, by run |
+| A window of 16 MiB for offloads, also beside reloads | Nothing |
+| Nodes as `SCHED_BATCH`; hashing with a non-temporal prefetch | Nothing |
+| Executors not as `SCHED_BATCH` | -5 to -9% |
+| BLAKE2b of four keys at once with AVX2 | 128 ids in 9.6 µs against 12.5, *busy*: 0.5% of all CPU for 45 lines |
+
+`experiments/data-path` has the patches of the naps, the polling, the window and BLAKE2b.
+
+### A stale load
+
+Twelve nodes were up to a fifth faster than six, though the six used only three cores. And in about
+one run of 25 a node had not evicted after the store had been written four times over.
+
+A new run goes to the home with the lower load, and a node updated its load once a second. At
+hundreds of runs a second, the node that looked idlest got twice its share for that second, and the
+busiest none. The favourite then set the rate, and evicted blocks that were still being reloaded.
+
+| `--stores 6 --depth 32`, medians of three | Blocks/s | Reloads that hit |
+|---|---|---|
+| As it was | 162,500 | 95% |
+| Always the first home | 179,900 | 100% |
+| An update after 16 writes | 177,100 | 100% |
+
+Ignoring the load would undo the balance of [chains.md](chains.md). Counting writes leaves a starved
+node with its old figure, and 3 of 25 stores still did not fill. **So a node now updates after 64
+walks, or once a sixteenth of its capacity has been written** (a4433c9), and 40 of 40 filled. With
+racing replicas on 48 nodes the busiest had 1.17-1.23 times the mean, against 1.23-1.34, and copies
+were 0.5-1.8% against 0.4-1.6% (*busy*). At 2 MiB and `--depth 8`, up to 9% of reloads still miss.
+
+### Where it ended
+
+`python -m benchmarks.compare run kvpact --seconds 2 --blocks 128`, with the options below. Medians
+and ranges of five runs. 0.1.0 has plain keys, and 06fe7a5 a match before every operation.
+
+| Blocks a second | 0.1.0 | 06fe7a5 | |
+|---|---|---|---|
+| 4 KiB, `--stores 6 --depth 16` | 90,147 (87,663-91,746) | 182,359 (175,650-183,074) | 2.02x |
+| 4 KiB, `--stores 8 --depth 48` | **107,305** (98,568-110,033) | 228,253 (208,767-249,377) | 2.13x |
+| 4 KiB, `--stores 12 --depth 64` | 98,029 (88,575-112,438) | **251,136** (237,939-259,809) | 2.56x; 2.34x the row above |
+| 2 MiB, `--depth 2 --capacity 32GiB` | 1,472 (1,280-1,538) | 1,282 (1,240-1,540) | 0.87x |
+| The same for 6 s, on another VM | 1,322 (1,279-1,538) | 1,408 (1,281-1,494) | 1.06x |
+
+At `--depth 64`, 2-3% of the reloaded blocks miss, and count for nothing.
+
+| Reload p99 at equal load, ms | 0.1.0 | 06fe7a5 |
+|---|---|---|
+| 4 KiB, `--stores 6 --backlog 16 --rate 30000` | 9.8 (9.2-10.9) | 10.0 (9.0-10.6) |
+| The same at `--rate 70000` | 17.9 (17.8-30.1) | 13.5 (10.6-14.2) |
+| 2 MiB, `--blocks 16 --depth 8 --capacity 16GiB --rate 600` | 29.9 (27.6-37.6) | 37.6 (35.0-47.2) |
+| The same for 4 s, on another VM | 54.8 (30.7-62.9) | 40.7 (36.8-45.0) |
+
+At 2 MiB the two VMs disagree, so we can show neither a gain nor a loss.
+
+What the commits from 170e4bd on cost elsewhere, in three runs each:
+
+| | 7f72208 | 06fe7a5 |
+|---|---|---|
+| 16 blocks of 4 KiB, blocks/s | 35,000 (32,899-42,893) | 51,432 (51,317-52,440) |
+| 16 blocks of 64 KiB | 20,385 (19,714-22,468) | 22,138 (21,690-24,162) |
+| 16 blocks of 2 MiB | 1,331 (1,215-1,341) | 1,311 (1,248-1,387) |
+| An offload of one block on an idle system, ms | 2.7 (2.3-2.8) | 2.4 (2.4-2.7) |
+| A submit at the median, µs | 42 (38-43) | 42 (33-46) |
+| At the 99.9th percentile, of 1,010 submits a rank | 241 (238-255) | 260 (226-283) |
+| A match of 240 blocks on 8 ranks, ms | 3.8 (3.8-4.3) | 3.8 (3.3-4.3) |
+
+The interpreter still has over half of the CPU, spread over the whole protocol. The loop and the
+framing are about 6% of all CPU, so moving them to C would hardly close the gap, and was not built.

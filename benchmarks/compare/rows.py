@@ -48,7 +48,7 @@ RUNS = {
 }
 LARGE = RUNS["2MiB"]
 LONG_OPERATIONS = {
-    "4KiB": {"kvpact": "kvpact --depth 16 --stores 6 --slice-bytes 4KiB"},
+    "4KiB": {"kvpact": "kvpact --depth 64 --stores 12 --slice-bytes 4KiB"},
     "2MiB": {
         "kvpact": "kvpact --depth 2 --capacity 32GiB",
         "bare": "bare --stores 16 --depth 1 --capacity 32GiB",
