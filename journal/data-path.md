@@ -227,7 +227,7 @@ byte (*busy*). So our guess, work for each block, was wrong by then. No line of 
 
 ### A stale load
 
-Twelve nodes were up to a fifth faster than six, though the six used only three cores. And in about
+Twelve nodes were 4-27% faster than six, though the six used only three cores. And in about
 one run of 25 a node had not evicted after the store had been written four times over.
 
 A new run goes to the home with the lower load, and a node updated its load once a second. At
