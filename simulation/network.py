@@ -207,7 +207,7 @@ class _Dial:
     """The handshake takes its round trips, but proves no secret."""
 
     def __init__(self, endpoint, host, purpose, greeting, opened, failed):
-        self.started_s = endpoint.loop.now
+        self.started_s = self.heard_s = endpoint.loop.now
         self.purpose = purpose
         self._network, self._process = endpoint.network, endpoint.loop
         self._host = host
@@ -261,7 +261,11 @@ class _Dial:
         if self._host not in self._network.listeners:
             self.refuse()
         else:
-            self._come_back(self._go if self._trips < HANDSHAKE_TRIPS else self._call)
+            self._come_back(self._answered)
+
+    def _answered(self):
+        self.heard_s = self._process.now
+        (self._go if self._trips < HANDSHAKE_TRIPS else self._call)()
 
     def _call(self):
         if listener := self._network.listeners.get(self._host):

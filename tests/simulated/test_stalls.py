@@ -162,3 +162,17 @@ def test_a_link_that_was_cut_under_news_of_another_node_is_replaced_before_it_is
         clock.run(clock.now + 4.5)
         world.wait_healthy()
         assert world.run(replica, Kind.RELOAD, keys).ok
+
+
+@pytest.mark.parametrize("hop_s", [0.2, 0.3])
+def test_slow_links_between_ranks_that_were_closed_as_silent_open_again(hop_s):
+    clock = Clock(0, given={"seal_ambushes": 0})
+    with running(clock, Setup(ranks=3)) as world:
+        world.wait_healthy()
+        [replica] = world.replicas
+        for rank in replica.ranks:
+            world.network.slow(rank.name, 60, hop_s / 2)
+        Faults(world).pause(replica.ranks[0], 1.5)
+        clock.run(clock.now + 1.5)
+        assert not world.healthy()
+        world.wait_healthy()

@@ -16,7 +16,7 @@ from kvpact.wire.links import Attempt, Link, Network, ProtocolError, Refusal
 
 PURPOSE = "rank"
 MAX_MESSAGE_BYTES = 32 << 20
-DIAL_TIMEOUT_S = 1.0
+DIAL_TIMEOUT_S = 1.0  # for each round trip, so that a slow link that was closed can open again
 REDIAL_GAP_S = (0.03, 0.15)
 MAX_CHECKED = 256
 
@@ -104,7 +104,7 @@ class Peers:
     def tick(self) -> None:
         now = self.loop.now
         for peer, dial in list(self._dials.items()):
-            if now - dial.started_s > DIAL_TIMEOUT_S:
+            if now - dial.heard_s > DIAL_TIMEOUT_S:
                 dial.abandon()
                 self._failed(peer, Refusal("no answer", final=False))
         for peer, redial_s in enumerate(self._redial_s):

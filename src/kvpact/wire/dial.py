@@ -50,12 +50,17 @@ class Dial:
         self._untried: list[Target] = []
         self._connecting: list[socket.socket] = []
         self._connect_s: float | None = None  # when the latest address was tried
+        self._heard_s = 0.0
         self._connection: Connection | None = None
         network.names.look_up(self._host, self._on_answer)
 
     @property
     def started_s(self) -> float:
         return self._network.loop.now if self._connect_s is None else self._connect_s
+
+    @property
+    def heard_s(self) -> float:
+        return max(self.started_s, self._heard_s)
 
     def abandon(self) -> None:
         self._over = True
@@ -107,6 +112,7 @@ class Dial:
             self._try_next(os.strerror(code).lower())
             return
         self._stop_connecting()
+        self._heard_s = network.loop.now
         self._connection = Connection(
             network.loop, network.pump, sock, self, proofs.MAX_HANDSHAKE_BYTES
         )
@@ -125,7 +131,7 @@ class Dial:
         if isinstance(step, Refusal):
             self._fail(Refusal(_printable(step.reason), step.final))
         elif isinstance(step, Challenge) and challenge is None:
-            self._challenge = step
+            self._challenge, self._heard_s = step, self._network.loop.now
             proof = proofs.prove(secrets, "caller", hello, step, self._greeting)
             connection.send(msgpack.encode(proof))
         elif (

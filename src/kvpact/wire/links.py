@@ -78,6 +78,10 @@ class Attempt(Protocol):
         """What to time it from. This keeps up with the clock while a name is being looked up,
         which takes as long as the system's resolver allows."""
 
+    @property
+    def heard_s(self) -> float:
+        """When the other side last answered a step of the handshake, or else `started_s`."""
+
     def abandon(self) -> None:
         """Give up, or close the link if it has opened. `failed` is not called after this."""
 
