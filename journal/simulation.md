@@ -193,6 +193,29 @@ Two limits remain:
   rank steadily 0.6 s behind, on a key offloaded every 1.2 s with neither id nor label, 5 of 5 fail, and
   none did before 2bf7d52. A skipper that is 0.6 s ahead sends the same messages, so this was left.
 
+## A second review
+
+It judged the tests and fixes from 9eac410 to 8f63df3. The replaced tests were wrong, and stand:
+
+| Change | Evidence |
+|---|---|
+| An epoch that ends as the next forms (30839c8) | In seed 1030725 the rank had no majority until 0.03 s before the failure. It applies only to such ranks |
+| Equal calls in one order (4ab818d) | It leaves out 5 of 54,523 calls. Four planted bugs fail as many of 50 seeds with these two changes as without |
+| Two safeguards out in one bug (89698e3) | With only the order out, 0 of 200 seeds fail; with both, 12 of 60. Unit tests catch each alone |
+
+Two fixes had faults of their own:
+
+- **Fading counts paired calls wrongly**, since either count could match. Of 3,000 seeded runs with a table of 16,
+  in which a rank is a call ahead at a new epoch, 1 mixed two calls before 8f63df3 and 6 after. Now none does: the
+  counts' ages say which to believe. With skips too it is 333, 436 and 342. Counts cannot show a skipper that is a call ahead.
+- **Links that were closed as silent stayed closed** at 0.2 s a hop, since a dial had 1 s for three round trips.
+  It now has that for each. After a pause, three ranks formed in 6.8 s before b4adbaf, then not until the links
+  healed, and now in 6.5 s. Sixteen take 9.9 s, against 5.8 s before, and at 0.3 s a hop still wait for the links.
+
+Two limits remain. A seal over slow links is slow with many ranks: 64 form 1.6 s after a pause of 1.5 s began at 5 ms
+a hop, 7.7 s at 50 ms, and not within 14 s at 100 ms, which was so before b4adbaf too. And with no fault, a burst of
+offloads that share a plain key now loses its tail: 904 of 1,000 are stored at up to 1 ms a hop, and 148 of 400 at 5 ms.
+
 ## Planted bugs
 
 Random runs seldom reach a given bug, so each test fixes some of the seed's draws by name. A bug

@@ -99,6 +99,12 @@ def test_a_look_up_does_not_count_against_an_attempt(names, caller):
     assert node_stats(f"slow.test:{caller.port}", timeout_s=1).capacity_bytes
 
 
+def test_an_attempt_notes_when_it_was_last_answered(caller):
+    assert caller.outcome("127.0.0.1") == "open"
+    [attempt] = caller.attempts
+    assert attempt.started_s < attempt.heard_s <= caller.loop.now
+
+
 def test_a_slow_answer_serves_the_next_attempt(names, caller):
     names.hosts["slow.test"] = ["127.0.0.1"]
     caller.dial("slow.test").abandon()
