@@ -37,7 +37,7 @@ At 9eac410, 18 of them passed the bound, by at most 0.1 s. None gave a wrong ans
 | Seeds | Cause | Fix |
 |---|---|---|
 | 11 | A call without an id was paired a full second late, and its verdict then waited another | It has the same deadline as a call with an id. Limiting only that second wait left the others: a directed test showed it |
-| 2 | Offloads of one key, each waiting 0.2 s for the verdict on the one before. We counted a verdict as late only at the second look, so the line seemed to move half of the time | Awaiting a verdict is standing still. A line of many hundreds now fails its tail even with no fault |
+| 2 | Offloads of one key, each waiting 0.2 s for the verdict on the one before. We counted a verdict as late only at the second look, so the line seemed to move half of the time | Awaiting a verdict is standing still. A line of many hundreds now fails its tail even with no fault. Sparing a line that moves briskly was dropped on paper, since a fault would find it still 8 s long |
 | 3 | A rank woke from a pause and read old messages, so a link that TCP was retrying ever more slowly looked alive for 2 s more | While sealing, a link is closed after 1 s of silence |
 | 1 | The leader's messages fell behind little by little, so no gap between them was long | A follower also compares each message's delay with the last one's |
 | 1 | The check was wrong: it missed an epoch that ended in the turn in which the next formed, and so counted time without a majority | The check |
