@@ -48,7 +48,7 @@ def be_nodes(url, numbers, running, lapses):
         address = address_of(number)
         keeper = LeaseKeeper(Applicant(address, address, 1), Memory(), False, SystemRandom())
         etcd = Etcd(Client(location), location.name, time.monotonic)
-        rounds = Rounds(etcd, keeper, address, time.monotonic, lambda _: None)
+        rounds = Rounds(etcd, keeper, address, time.monotonic, lambda _: None, lambda *_: None)
         while running[number] and not keeper.drained:
             until_s = keeper.lease.until_s
             time.sleep(rounds.run_one())

@@ -28,7 +28,7 @@ SCENARIOS = {
     "replace": ("15 join node:1; 15 drain node:0", 28, 38),
     "dead": ("15 kill node:0", 25, 35),
     "three-dead": ("15 kill node:0-2", 25, 35),
-    "back": ("15 pause node:0 for=12", 40, 50),
+    "back": ("15 pause node:0 for=15", 43, 53),
     "cut-off": ("15 isolate node:0 for=15; 15 isolate replica:0 for=15", 43, 50),
     "restart": ("15 stop node:0 for=20", 40, 50),
     "pause": ("15 pause node:0 for=3", 25, 35),

@@ -12,9 +12,9 @@ from functools import partial
 
 from simulation.checks import Violation
 from simulation.membership import simulate
-from simulation.membership.stories import comeback, nuisance, restore, storm
+from simulation.membership.stories import breaks, comeback, nuisance, restore, storm
 
-STORIES = {story.__name__: story for story in (storm, restore, nuisance, comeback)}
+STORIES = {story.__name__: story for story in (storm, restore, nuisance, breaks, comeback)}
 
 
 def _outcome(story, seed):
@@ -29,7 +29,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0, help="the first seed")
     parser.add_argument("--seeds", type=int, default=1, help="how many seeds to run")
     parser.add_argument("--trace", action="store_true", help="print the faults and maps of --seed")
-    parser.add_argument("--story", choices=STORIES, help="by default, the first three in turn")
+    parser.add_argument("--story", choices=STORIES, help="by default, the first four in turn")
     args = parser.parse_args()
     story, seeds = STORIES.get(args.story), range(args.seed, args.seed + args.seeds)
     if args.trace:

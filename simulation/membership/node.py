@@ -7,10 +7,12 @@ from kvpact.membership.etcd import Etcd
 from kvpact.membership.fence import Fence
 from kvpact.membership.history import Memory
 from kvpact.membership.lease import RESTART_S, Applicant, LeaseKeeper, keep_ranges
+from kvpact.membership.probes import PROBE_TIMEOUT_S
 from kvpact.membership.rounds import Rounds
 
 CLOCK_DRIFT = 0.02
 NAME = "store"
+CUTS = ("held", "lost", "reset")  # what becomes of a call that is made during a cut
 
 
 class DataDirectory:
@@ -29,6 +31,8 @@ class Node:
         self.directory = directory or DataDirectory()
         self.alive, self.paused_until_s, self.cut_until_s, self.slow_until_s = True, 0.0, 0.0, 0.0
         self.stale, self.stale_until_s = None, 0.0
+        self.cut_kind = "held"
+        self.machine_is_up = True  # and so refuses connections once the process is gone
         self.cut_after_next_s = 0.0  # one more snapshot reaches it, as late as can be
         self._rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
         self.fence = Fence(self.directory, self.now)
@@ -41,6 +45,14 @@ class Node:
 
     def pause(self, seconds):
         self.paused_until_s = max(self.paused_until_s, self.world.clock.now + seconds)
+
+    def cut(self, seconds):
+        """From etcd and from the other nodes, but not from clients."""
+        self.cut_until_s = self.world.clock.now + seconds
+        self.cut_kind = self.world.rng.choice(CUTS)
+
+    def lose_power(self):
+        self.alive = self.machine_is_up = False
 
     def stop_for_restart(self):
         self.alive = False
@@ -65,9 +77,8 @@ class Node:
         self._thread.parent.switch()
 
     def _run(self):
-        rounds = Rounds(
-            Etcd(self, NAME, self.now), self.keeper, self.address, self.now, self._enforce
-        )
+        etcd = Etcd(self, NAME, self.now)
+        rounds = Rounds(etcd, self.keeper, self.address, self.now, self._enforce, self._connect)
         while not self.keeper.drained:
             self._sleep(rounds.run_one())
         self.alive = False
@@ -78,10 +89,19 @@ class Node:
         store_id = snapshot.map.store_id(NAME) if snapshot.map else b""
         self.fence.apply(self.keeper.lease, snapshot.retired, store_id)
 
+    def _connect(self, address, done):
+        refused = self.world.refuses(address)
+        slowest_s = PROBE_TIMEOUT_S if not refused or self.world.clock.chance(0.1) else 0.003
+        self.world.counts["probe"] += 1
+        self.soon(self.world.rng.uniform(0, slowest_s), done, refused)
+
     def call(self, path, request, _):
         """A call that timed out may still take effect, much later."""
         world, clock, rng, replies = self.world, self.world.clock, self.world.rng, [None]
         there_s, back_s = rng.uniform(0, 0.003), rng.uniform(0, 0.003)
+        if clock.now < self.cut_until_s and self.cut_kind != "held":
+            self._sleep(TIMEOUT_S if self.cut_kind == "lost" else there_s)
+            raise EtcdError("no answer")
         if clock.now < self.slow_until_s:
             there_s, back_s = 4 * rng.random() ** 8, rng.random() ** 4
         if self.cut_after_next_s and "compare" not in request and path == "kv/txn":

@@ -1,5 +1,7 @@
 """What happens to the store. A seed picks one story, and everything in it."""
 
+from math import inf
+
 from kvpact.membership.fence import CLOSED
 from kvpact.membership.registry import DRAIN, Change
 from kvpact.membership.silences import LEASE_OVER_S
@@ -10,7 +12,9 @@ from simulation.membership.world import World
 FORMED_S = 3.0
 STORM_S = 45.0
 CALM_S = 40.0
-FAILOVER_S = 10.0
+FAILOVER_S = 10.0  # for a process that is gone
+SILENT_FAILOVER_S = 13.5  # for a node that may only be cut off
+BREAK_S = 10.0  # promise 2: a shorter one loses no block
 RECOVERY_S = 8.5  # promise 6 allows 10 s, and the rest is for executors and a busy machine
 FLAP_S = 4.5  # an evicted node that lives no longer than this must stay out
 LOST_S = 22.0  # from a backup to its restore
@@ -23,7 +27,7 @@ FAULTS = (
 def simulate(seed, trace=None, story=None):
     world = World(seed, trace)
     try:
-        (story or (storm, storm, restore, nuisance)[seed % 4])(world)
+        (story or (storm, storm, restore, nuisance, breaks)[seed % 5])(world)
     finally:
         for node in world.nodes:
             node.end()
@@ -33,6 +37,8 @@ def simulate(seed, trace=None, story=None):
 def storm(world):
     """Anything at any time; then all heals, and then one node dies."""
     clock, at_s, world.races_until_s = world.clock, 0.0, STORM_S
+    if clock.chance(0.7):  # every probe is wrong, so evictions come as early as they ever do
+        world.rejects_until_s = STORM_S
     world.traffic(STORM_S + CALM_S, writes=True)
     while (at_s := at_s + world.rng.expovariate(1 / 3)) < STORM_S:
         clock.at(at_s, _strike, world)
@@ -61,7 +67,7 @@ def _strike(world):
     if kind == "pause":
         node.pause(seconds)
     elif kind == "cut":
-        node.cut_until_s = now + seconds
+        node.cut(seconds)
     elif kind == "late cut":
         node.cut_after_next_s = seconds
     elif kind == "slow":
@@ -140,8 +146,9 @@ def restore(world):
 
 
 def nuisance(world):
-    """Faults that must neither change the map nor lose a block."""
+    """Faults that must neither change the map nor lose a block, even if every probe is refused."""
     clock, rng = world.clock, world.rng
+    world.rejects_until_s = inf
     clock.run(FORMED_S)
     before = world.snapshot().map
     _require_service(world, "the store did not form")
@@ -178,6 +185,40 @@ def nuisance(world):
         raise Violation("steady map", "a nuisance changed the map or lost a block")
 
 
+def breaks(world):
+    """Nodes are cut off or paused for under 10 s, some or all, and lose nothing. Then one dies."""
+    clock, rng = world.clock, world.rng
+    clock.run(FORMED_S)
+    before, nodes = world.snapshot().map, world.living()
+    _require_service(world, "the store did not form")
+    world.traffic(STORM_S, writes=False)
+    while clock.now < STORM_S:
+        apart_s = rng.choice([0, 1, 8])
+        for node in rng.sample(nodes, rng.choice([1, rng.randint(1, len(nodes)), len(nodes)])):
+            seconds = BREAK_S - rng.choice([0.001, rng.random(), rng.uniform(0, 6)])
+            clock.after(rng.uniform(0, apart_s), _silence, world, node, seconds)
+        clock.run(clock.now + apart_s + BREAK_S + rng.uniform(2, 4))
+    if world.snapshot().map != before or not world.everywhere(world.read, 0):
+        raise Violation("steady map", "a break of under 10 s changed the map or lost a block")
+    victim, kind = rng.choice(nodes), rng.choice(["kill", "power", "silence"])
+    clock.note("fault", kind, victim.address)
+    if kind == "kill":
+        victim.alive = False
+    elif kind == "power":
+        victim.lose_power()
+    else:
+        _silence(world, victim, 2 * SILENT_FAILOVER_S)
+    limit_s = FAILOVER_S if kind == "kill" else SILENT_FAILOVER_S
+    clock.run(clock.now + limit_s)
+    _require_service(world, f"a dead node's share has no home after {limit_s} s")
+
+
+def _silence(world, node, seconds):
+    action = world.rng.choice([node.pause, node.cut, node.cut])
+    world.clock.note("fault", action.__name__, node.address, f"{seconds:.3f}")
+    action(seconds)
+
+
 def comeback(world):
     """Nodes are evicted, flap, and return for good, together or a little apart."""
     clock, rng = world.clock, world.rng
@@ -186,7 +227,7 @@ def comeback(world):
     clock.run(FORMED_S)
     usual, nodes = world.snapshot().map.shares(), world.living()
     leavers = [node.address for node in rng.sample(nodes, rng.randrange(1, len(nodes)))]
-    away_s = rng.uniform(FAILOVER_S, 2 * FAILOVER_S)
+    away_s = rng.uniform(SILENT_FAILOVER_S, 2 * FAILOVER_S)
     flaps = [(rng.uniform(0, FLAP_S), rng.uniform(3, 10)) for _ in range(rng.choice([0, 0, 3]))]
     back_s = clock.now + away_s + sum(map(sum, flaps))
     apart_s = rng.choice([0, rng.uniform(0, 3)])
@@ -199,7 +240,7 @@ def comeback(world):
         for up_s, down_s in flaps:
             clock.at(at_s + up_s + 0.001, _take_away, world, address, down_s - 0.001)
             at_s += up_s + down_s
-    clock.run(clock.now + FAILOVER_S)
+    clock.run(clock.now + SILENT_FAILOVER_S)
     without = world.snapshot().map
     clock.run(back_s + FLAP_S)
     if world.snapshot().map != without:
@@ -221,7 +262,7 @@ def _take_away(world, address, seconds):
     if kind == "pause":
         node.pause(seconds)
     elif kind == "cut":
-        node.cut_until_s = world.clock.now + seconds
+        node.cut(seconds)
     else:
         world.restart(node, seconds, world.clock.chance(0.5))
 

@@ -33,6 +33,7 @@ class World:
         self.blocks = [self.rng.randbytes(16) for _ in range(BLOCKS)]
         self.nodes, self.maps = [], []
         self.races_until_s = self._held_until_s = 0.0
+        self.rejects_until_s = 0.0  # a firewall refuses connections to living nodes too
         self.generation, self.retired_s = 0, {}
         self._history = defaultdict(list)
         for _ in range(self.rng.randint(2, 5)):
@@ -47,6 +48,11 @@ class World:
 
     def living(self):
         return [node for node in self.nodes if node.alive]
+
+    def refuses(self, address):
+        nodes = [node for node in self.nodes if node.address == address]
+        gone = nodes[-1].machine_is_up and not any(node.alive for node in nodes)
+        return gone or self.clock.now < self.rejects_until_s
 
     def join(self, address=None):
         """With an `address`, another machine claims it."""

@@ -340,15 +340,15 @@ def test_a_replica_that_does_not_recover(story, back_s, expected):
 @pytest.mark.parametrize(
     ("members", "other_fault", "loads", "expected"),
     [
-        (3, "12 pause node:1 for=9", (200, 0), set()),
-        (3, "12 pause node:1 for=9", (150, 50), set()),
+        (3, "11 pause node:1 for=10", (200, 0), set()),
+        (3, "11 pause node:1 for=10", (150, 50), set()),
         (3, "20 drain node:1 for=1", (200, 0), set()),
-        (3, "1 pause node:1 for=9; 12 pause etcd:0-2 for=9", (200, 0), set()),
-        (3, "12 pause node:1 for=9", (320, 0), {"storm"}),
-        (3, "12 pause node:1 for=9", (200, 100), {"storm"}),  # node 1 has its share back
-        (3, "20 pause node:1 for=1", (200, 0), {"storm"}),  # too short to move the map
-        (3, "12 partition node:1 for=9", (200, 0), {"storm"}),  # it stays in the map
-        (0, "12 pause node:1 for=9", (200, 0), {"storm"}),
+        (3, "0 pause node:1 for=10; 12 pause etcd:0-2 for=9", (200, 0), set()),
+        (3, "11 pause node:1 for=10", (320, 0), {"storm"}),
+        (3, "11 pause node:1 for=10", (200, 100), {"storm"}),  # node 1 has its share back
+        (3, "12 pause node:1 for=9", (200, 0), {"storm"}),  # too short to move the map
+        (3, "11 partition node:1 for=10", (200, 0), {"storm"}),  # it stays in the map
+        (0, "11 pause node:1 for=10", (200, 0), {"storm"}),
     ],
 )
 def test_a_node_carries_only_what_the_map_took_from_another(
@@ -370,8 +370,8 @@ def test_a_node_carries_only_what_the_map_took_from_another(
     [
         ("10 join node:1", 15),
         ("1 drain node:0 for=9", 15),
-        ("1 pause node:0 for=9", 20),
-        ("1 isolate node:0 for=9", 20),
+        ("1 pause node:0 for=10", 21),
+        ("1 isolate node:0 for=10", 21),
         ("3 kill node:0 for=3; 7 pause node:0 for=3", 20),  # paused before it has registered
         ("1 kill node:0 for=9; 18 pause node:1 for=1", 29),  # the return waits for node 1
         ("1 kill node:0 for=9; 21 pause node:1 for=1", 20),
@@ -394,6 +394,9 @@ def test_a_map_excuses_a_miss_only_while_it_may_move(
     "faults",
     [
         "7 pause node:0 for=3",
+        "1 pause node:0 for=9.9",
+        "1 isolate node:0 for=9.9",
+        "1 isolate node:0 for=5; 6 pause node:0 for=4.9",
         "1 pause node:0 for=4; 6.5 pause node:0 for=4",
         "1 pause node:0 for=4; 5 pause node:1 for=4",
         "1 partition node:0 for=9",

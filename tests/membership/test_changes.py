@@ -8,6 +8,7 @@ import time
 import pytest
 from cluster import StoreNode, eventually
 from membership.blocks import KEYS, hits, offload, settled_hits, store_all
+from proxy import DOWN, UP, Proxy
 
 from kvpact import Pressure, Reason
 from kvpact.cli import main
@@ -115,16 +116,18 @@ def test_ranges_that_come_back_after_a_drain_start_empty(store):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("fault", "heal"), [("kill", "start"), ("pause", "resume")])
-def test_a_dead_node_is_replaced_within_ten_seconds_and_its_old_blocks_stay_dead(
-    store, tmp_path, fault, heal
+@pytest.mark.parametrize(
+    ("fault", "heal", "limit_s"), [("kill", "start", 10), ("pause", "resume", 13.5)]
+)
+def test_a_dead_node_is_replaced_in_time_and_its_old_blocks_stay_dead(
+    store, tmp_path, fault, heal, limit_s
 ):
     victim, _ = store.node("--data-dir", tmp_path), store.node()
     store.admin.wait_even(2, 30)
     replica = store.replica()
     store_all(replica, "old")
     getattr(victim, fault)()
-    store_all(replica, "new", timeout_s=10)
+    store_all(replica, "new", timeout_s=limit_s)
     assert victim.address not in store.map.nodes
 
     getattr(victim, heal)()
@@ -147,6 +150,55 @@ def test_pauses_and_flapping_change_nothing_and_lose_nothing(store, tmp_path):
         heal()
         time.sleep(0.5)
     assert settled_hits(replica, "a") == len(KEYS)
+    assert store.map == before
+
+
+@contextlib.contextmanager
+def _broken(proxy, how, closed_address):
+    """The link goes silent or is reset. "lost" never answers what was sent meanwhile."""
+    target = proxy.target
+    if how == "held":
+        proxy.hold(UP, DOWN)
+    elif how == "lost":
+        proxy.swallowing = True
+        for connection in list(proxy.sent_up):
+            proxy.stall(connection)
+    else:
+        proxy.target = closed_address
+        proxy.cut()
+    yield
+    proxy.target, proxy.swallowing = target, False
+    if how == "held":
+        proxy.release()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("how", ["held", "lost", "reset"])
+@pytest.mark.parametrize("reach", ["one node", "one node from all", "most nodes"])
+def test_a_link_broken_for_under_ten_seconds_loses_no_block(store, cluster, how, reach):
+    """With most nodes cut off, the other loses its lease too, and calls the roll without them."""
+    to_first, to_second, to_last = (
+        cluster.enter_context(Proxy(store.members[0].address)) for _ in range(3)
+    )
+    front, closed = cluster.enter_context(Proxy("")), cluster.address()
+    first = store.node("--advertise", front.address, url=f"etcd://{to_first.address}/{store.name}")
+    front.target = first.address
+    for proxy in (to_second, to_last):
+        store.node(url=f"etcd://{proxy.address}/{store.name}")
+    store.admin.wait_even(3, 30)
+    replica, before = store.replica(), store.map
+    store_all(replica, "a")
+    others = {"one node": [], "one node from all": [front], "most nodes": [to_second]}[reach]
+    with contextlib.ExitStack() as cuts, contextlib.ExitStack() as earlier_cut:
+        if reach == "most nodes":
+            earlier_cut.enter_context(_broken(to_last, how, closed))
+            time.sleep(LEASE_S)
+        for proxy in (to_first, *others):
+            cuts.enter_context(_broken(proxy, how, closed))
+        time.sleep(0.5)
+        earlier_cut.close()
+        time.sleep(9.4)
+    eventually(lambda: hits(replica, "a") == len(KEYS), 10)
     assert store.map == before
 
 

@@ -1,6 +1,7 @@
 """Reaching etcd: over TLS, as a user, through its log, and with something else in its place."""
 
 import http.server
+import socket
 import subprocess
 import threading
 import time
@@ -8,9 +9,10 @@ import time
 import pytest
 from cluster import eventually
 from membership.blocks import KEYS, hits, store_all
+from proxy import Proxy
 
 from kvpact.membership.admin import Admin
-from kvpact.membership.client import Client, EtcdError
+from kvpact.membership.client import Client, EtcdError, Transacted
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import parse_location
 
@@ -154,3 +156,24 @@ def test_etcd_is_reached_over_tls_with_a_client_certificate(cluster, tmp_path, m
     monkeypatch.delenv("KVPACT_ETCD_CERT")
     with pytest.raises(EtcdError):
         open_etcd(url).snapshot()
+
+
+@pytest.mark.etcd
+def test_a_look_up_that_hangs_holds_up_no_call_to_a_known_name(shared_etcd, cluster, monkeypatch):
+    proxy, real = cluster.enter_context(Proxy(shared_etcd[0].address)), socket.getaddrinfo
+    hanging, released, timed_out = threading.Event(), threading.Event(), threading.Event()
+    cluster.callback(released.set)
+
+    def look_up(host, *args, **named):
+        if host == "etcd.test" and hanging.is_set() and not released.wait(10):
+            timed_out.set()
+        return real("127.0.0.1" if host == "etcd.test" else host, *args, **named)
+
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    client = Client(parse_location(f"etcd://etcd.test:{proxy.address.rpartition(':')[2]}/any"))
+    client.call("kv/txn", {}, Transacted)
+    hanging.set()
+    proxy.cut()
+    with pytest.raises(EtcdError):
+        client.call("kv/txn", {}, Transacted)
+    assert client.call("kv/txn", {}, Transacted).header.revision and not timed_out.is_set()

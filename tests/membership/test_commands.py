@@ -127,11 +127,11 @@ def test_membership_faults_need_etcd(capsys):
 @pytest.mark.slow
 @pytest.mark.etcd
 def test_a_schedule_of_membership_faults_breaks_no_promise():
-    faults = "1 join node:3; 2 drain node:0 for=1; 3 kill etcd:0 for=4; 11 pause node:1 for=9;"
-    faults += "12 isolate node:2 for=10; 12 isolate replica:0 for=9.5"
+    faults = "1 join node:3; 2 drain node:0 for=1; 3 kill etcd:0 for=4; 11 pause node:1 for=14;"
+    faults += "12 isolate node:2 for=15; 12 isolate replica:0 for=14.5"
     command = [sys.executable, "-m", "kvpact", "bench", "--etcd", "--json", "--faults", faults]
     command += ["--replicas=2", "--ranks=2", "--slice-bytes=256", "--capacity=32MiB"]
-    command += ["--seconds=36", "--rewrite-share=0.3", "--plain-keys"]  # which can be replaced
+    command += ["--seconds=41", "--rewrite-share=0.3", "--plain-keys"]  # which can be replaced
     report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
     assert (report["violations"], report["faults"]) == (0, 6)
     assert report["checks"]["replaced"]["checked"] > 0

@@ -10,17 +10,17 @@ import pytest
 from msgspec import json, msgpack
 from planted import assert_caught
 
-from kvpact.membership import editor, fence, history, lease, silences, storemap
+from kvpact.membership import editor, fence, history, lease, probes, silences, storemap
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.registry import MAP, NODES, WAITING, Change, Snapshot
 from simulation.membership import World, simulate
-from simulation.membership.stories import comeback, nuisance, restore, storm
+from simulation.membership.stories import breaks, comeback, nuisance, restore, storm
 
 SEEDS_TO_CATCH_A_BUG = 400
 
 
 @pytest.mark.parametrize(
-    "seeds", [range(4), pytest.param(range(4, 120), marks=pytest.mark.slow)], ids=["few", "many"]
+    "seeds", [range(5), pytest.param(range(5, 150), marks=pytest.mark.slow)], ids=["few", "many"]
 )
 def test_the_promises_hold_through_membership_faults(seeds):
     runs = [simulate(seed) for seed in seeds]
@@ -118,7 +118,9 @@ def lease_never_checked():
 
 def lease_counted_from_the_reply():
     return around(
-        lease.LeaseKeeper, "observe", lambda real, me, seen, _, now: real(me, seen, now, now)
+        lease.LeaseKeeper,
+        "observe",
+        lambda real, me, seen, _, now, refusing: real(me, seen, now, now, refusing),
     )
 
 
@@ -221,6 +223,33 @@ def first_to_return_takes_the_others_shares():
     return around(storemap, "step", greedy)
 
 
+def silent_node_is_not_awaited():
+    return patch.object(silences.Silences, "awaited", lambda me: set())
+
+
+def patience_leaves_no_time_to_reach_etcd():
+    return patch.object(silences, "PATIENCE_S", 8.5)
+
+
+def roll_call_empties_the_store_during_a_break():
+    def hasty(real, *args):
+        with silent_node_is_not_awaited():
+            return real(*args)
+
+    return around(lease, "close_roll_call", hasty)
+
+
+def refusals_are_ignored():
+    return patch.object(probes.Probes, "refusing", lambda me: set())
+
+
+def a_refusal_is_taken_as_proof():
+    def at_once(real, me):
+        return {node: 1 for node in me._silent_s() if node in me._refusing} | real(me)
+
+    return around(silences.Silences, "stopped", at_once)
+
+
 def slow(*case):
     return pytest.param(*case, marks=pytest.mark.slow)
 
@@ -248,6 +277,11 @@ def slow(*case):
         slow(steps_are_a_second_apart, comeback, "recovery"),
         slow(there_is_no_probation, comeback, "steady map"),
         slow(first_to_return_takes_the_others_shares, comeback, "no storm"),
+        (silent_node_is_not_awaited, breaks, "steady map"),
+        slow(patience_leaves_no_time_to_reach_etcd, breaks, "steady map"),
+        slow(roll_call_empties_the_store_during_a_break, breaks, "steady map"),
+        slow(refusals_are_ignored, breaks, "recovery"),
+        slow(a_refusal_is_taken_as_proof, storm, "one owner"),
     ],
 )
 def test_a_planted_bug_is_caught(bug, story, promise):

@@ -108,7 +108,7 @@ def run(arguments: argparse.Namespace) -> None:
     node = Node(network, listener, region, index, network.clock, addresses, server)
     index.stats.started_s = time.time()
     if agent:
-        agent.start(node, resumed)
+        agent.start(node, network, resumed)
     print(f"listening on {name}", flush=True)
     if scrapes:
         from kvpact.metrics.node import NodeMetrics

@@ -4,7 +4,8 @@
     registry   the keys in etcd, as plain data
     lease      what one node may serve, and until when
     history    how a node notices that etcd was restored from a backup
-    silences   when a silent node has certainly stopped serving
+    silences   when a silent node has certainly stopped serving, and how long it is awaited
+    probes     whether a silent node's process is gone
     editor     when the map changes
     fence      checks each block against the lease
     etcd       snapshots and transactions, over the calls of `client`
@@ -12,5 +13,5 @@
     follower   an executor's copy of the map
     admin      what operators do
 
-Only `client`, `agent`, `follower` and `admin` use a socket, a file or a clock of their own.
+Only `client`, `agent`, `probes`, `follower` and `admin` use a socket, a file or a clock.
 """

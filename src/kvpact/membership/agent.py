@@ -20,11 +20,13 @@ from kvpact.membership.fence import Fence, Lease
 from kvpact.membership.history import Memory
 from kvpact.membership.lease import RESTART_S, Applicant, LeaseKeeper, keep_ranges
 from kvpact.membership.location import Location
+from kvpact.membership.probes import connect_over
 from kvpact.membership.registry import Snapshot
 from kvpact.membership.rounds import BUSY_GAP_S, Rounds
 from kvpact.membership.threads import start_beside
 from kvpact.store.node import Node
 from kvpact.wire.address import join_address, split_address
+from kvpact.wire.tcp import TcpNetwork
 
 MEMORY_FILE = "kvpact.map"
 QUIET_START_S = 2.0  # registering takes a moment, which is worth no warning
@@ -71,14 +73,14 @@ class Agent:
         self._loading = threading.Thread(target=self._keep_while_loading, name="etcd", daemon=True)
         self._loading.start()
 
-    def start(self, node: Node, resumed: bool = False) -> None:
+    def start(self, node: Node, network: TcpNetwork, resumed: bool = False) -> None:
         """`resumed` says that the node has the blocks of the last process at its socket."""
         self._loaded.set()
         self._saved = self._load_memory() if resumed else None
         self._keeper = LeaseKeeper(self._node, self._saved or Memory(), resumed, SystemRandom())
-        self._rounds = Rounds(
-            self._open_etcd(), self._keeper, self._node.address, lease_clock, self._enforce
-        )
+        etcd, address = self._open_etcd(), self._node.address
+        connect = partial(connect_over, network)
+        self._rounds = Rounds(etcd, self._keeper, address, lease_clock, self._enforce, connect)
         self._loop, self._fence = node.loop, Fence(node.index, lease_clock)
         node.fence_with(self._fence, self._obstacle)
         start_beside(self._loop, self._run)

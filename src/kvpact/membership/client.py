@@ -5,7 +5,9 @@ Whatever goes wrong, and whatever answers in etcd's place, the caller sees an `E
 
 import http.client
 import random
+import socket
 import ssl
+import threading
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any, Protocol, TypeVar
@@ -17,6 +19,7 @@ from kvpact.wire.address import split_address
 
 TIMEOUT_S = 1.0
 LOGIN_TIMEOUT_S = 5.0  # etcd hashes the password slowly, and a fleet may log in at once
+LOOK_UP_S = 0.05  # then a name is taken to lead where it last did
 MAX_REPLY_BYTES = 64 << 20
 
 _FAILURES = (OSError, http.client.HTTPException, DecodeError, ValueError, RecursionError)
@@ -92,9 +95,61 @@ class _TokenError(http.client.HTTPException):
     """etcd has forgotten the token, or its users have changed since."""
 
 
+class _Endpoint:
+    """One member. A look-up that begins while the link is down can hang for long after it has
+    healed, and the node would be evicted meanwhile. So only a name's first answer is waited for."""
+
+    def __init__(self, address: str) -> None:
+        self.address = address
+        self._host, self._port = split_address(address)
+        self._is_name = ":" not in self._host and not self._host.replace(".", "").isdigit()
+        self._found = [] if self._is_name else [self._host]
+        self._failure = "its name has no address"
+        self._thread: threading.Thread | None = None
+
+    def prepare(self) -> None:
+        """Starts the first look-up, so that the name is known before it is needed."""
+        if not self._thread:
+            self._start_look_up()
+
+    def connect(self) -> http.client.HTTPConnection:
+        context = _tls_context()
+        self._start_look_up()
+        if self._thread:
+            self._thread.join(LOOK_UP_S if self._found else None)
+        connection, sock = http.client.HTTPConnection(self._host, self._port), self._open_socket()
+        connection.sock = context.wrap_socket(sock, server_hostname=self._host) if context else sock
+        return connection
+
+    def _start_look_up(self) -> None:
+        if self._is_name and not (self._thread and self._thread.is_alive()):
+            thread = threading.Thread(target=self._look_up, name="look-up", daemon=True)
+            try:
+                thread.start()
+                self._thread = thread
+            except RuntimeError:  # the process may start no more threads
+                self._look_up()
+
+    def _look_up(self) -> None:
+        try:
+            found = socket.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM)
+            self._found = [str(target[0]) for *_, target in found]
+        except (OSError, UnicodeError) as error:
+            self._failure = str(getattr(error, "strerror", error))
+
+    def _open_socket(self) -> socket.socket:
+        if not (found := self._found):
+            raise OSError(self._failure)
+        for host in found[:-1]:
+            with suppress(OSError):
+                return _open_socket(host, self._port)
+        return _open_socket(found[-1], self._port)
+
+
 class Client:
     def __init__(self, location: Location) -> None:
-        self._endpoints = random.sample(location.endpoints, len(location.endpoints))
+        self._endpoints = [_Endpoint(address) for address in location.endpoints]
+        random.shuffle(self._endpoints)
         self._connection: http.client.HTTPConnection | None = None
         self._login = login()
         self._token = ""
@@ -131,9 +186,11 @@ class Client:
         return self._post(path, request, timeout_s)
 
     def _post(self, path: str, request: Request, timeout_s: float) -> http.client.HTTPResponse:
-        connection = self._connection = self._connection or _connect(self._endpoints[0])
-        if connection.sock is None:
-            connection.connect()
+        if not (self._connection and self._connection.sock):
+            for endpoint in self._endpoints:
+                endpoint.prepare()
+            self._connection = self._endpoints[0].connect()
+        connection = self._connection
         connection.sock.settimeout(timeout_s)
         headers = {"Authorization": self._token} if self._token else {}
         connection.request("POST", f"/v3/{path}", json.encode(request), headers)
@@ -153,7 +210,7 @@ class Client:
         try:
             yield
         except _FAILURES as error:
-            endpoint = self._endpoints[0]
+            endpoint = self._endpoints[0].address
             self._next_member()
             cause = getattr(error, "strerror", None) or str(error)
             if isinstance(error, DecodeError):
@@ -168,14 +225,20 @@ class Client:
         self._endpoints.append(self._endpoints.pop(0))
 
 
-def _connect(endpoint: str) -> http.client.HTTPConnection:
+def _open_socket(host: str, port: int) -> socket.socket:
+    sock = socket.create_connection((host, port), TIMEOUT_S)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return sock
+
+
+def _tls_context() -> ssl.SSLContext | None:
     authority, certificate, key = tls_files()
     if not (authority or certificate):
-        return http.client.HTTPConnection(*split_address(endpoint), timeout=TIMEOUT_S)
+        return None
     context = ssl.create_default_context(cafile=authority)
     if certificate:
         context.load_cert_chain(certificate, key)
-    return http.client.HTTPSConnection(*split_address(endpoint), timeout=TIMEOUT_S, context=context)
+    return context
 
 
 def _message(response: http.client.HTTPResponse) -> str:

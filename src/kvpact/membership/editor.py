@@ -72,7 +72,10 @@ class MapEditor:
     ) -> Change | None:
         planned = {n: r.away_s for n, r in snapshot.records.items() if n not in snapshot.unwanted}
         stopped = self._silences.stopped()
-        victims = [n for n in stopped if stopped[n] > planned.get(n, 0)][:MAX_VICTIMS]
+        # Only a member that is to stay has blocks worth waiting for.
+        awaited = self._silences.awaited().intersection(current.nodes) - snapshot.unwanted
+        overdue = [n for n in stopped if stopped[n] > planned.get(n, 0) and n not in awaited]
+        victims = overdue[:MAX_VICTIMS]
         if not victims:
             return None
         records = tuple(NODES + node for node in victims)

@@ -18,7 +18,7 @@ from msgspec import Struct
 
 from kvpact.membership import storemap
 from kvpact.membership.registry import MAP, NODES, OPENED, RESTORED, WAITING, Change, Snapshot
-from kvpact.membership.silences import LEASE_OVER_S
+from kvpact.membership.silences import LEASE_OVER_S, Silences
 
 MAX_ERAS = 16
 UPGRADE_S = 60.0  # for the members of a map with no era, which could not announce their restart
@@ -50,12 +50,16 @@ class Memory(Struct, frozen=True):
         return age < 0 or forked or len(snapshot.retired) < self.retired
 
 
-def close_roll_call(snapshot: Snapshot, caller: str, waited_s: float, rng: Random) -> Change | None:
+def close_roll_call(
+    snapshot: Snapshot, caller: str, silences: Silences, rng: Random
+) -> Change | None:
     """The change that lets `caller` serve, and so vouch for the others; None while it must wait.
 
     Absent members get a whole lease to appear, since they may be the only ones that know better.
-    By then any lease from a lost etcd has ended too.
+    By then any lease from a lost etcd has ended too. If the store would start empty for want of
+    their word, they get as long as they would before an eviction.
     """
+    waited_s = silences.alive_s(caller)
     current, call = snapshot.map, snapshot.records[caller].incarnation
     present = {node for node, answer in snapshot.waiting.items() if answer.caller == call}
     members = current.nodes if current else ()
@@ -76,7 +80,7 @@ def close_roll_call(snapshot: Snapshot, caller: str, waited_s: float, rng: Rando
         return Change(expect, delete=delete)
     elif 2 * len(witnesses) > len(members):
         new, cause = storemap.begin_era(current, rng, keep_blocks=True), "the map is upgraded"
-    elif waited_s <= _expected_s(snapshot, absent):
+    elif waited_s <= _expected_s(snapshot, absent) or silences.awaited().intersection(absent):
         return None
     else:
         new = storemap.begin_era(current, rng)

@@ -9,6 +9,7 @@ why the snapshot can be believed.
          ^------- a lease's time without a snapshot, an eviction, or a restored etcd
 """
 
+from collections.abc import Container
 from math import inf
 from random import Random
 from typing import NamedTuple
@@ -69,10 +70,17 @@ class LeaseKeeper:
         self._salts = self.lease.salts
         self._alert_until_s = -inf  # one step foretells another, whose handover should be short
 
-    def observe(self, snapshot: Snapshot, asked_s: float, now: float) -> Change | None:
-        """Put `lease` into force before making the change."""
+    @property
+    def suspects(self) -> list[str]:
+        """The silent nodes to probe."""
+        return self._silences.suspects() if self.reads_all else []
+
+    def observe(
+        self, snapshot: Snapshot, asked_s: float, now: float, refusing: Container[str]
+    ) -> Change | None:
+        """Put `lease` into force before making the change. `refusing` is what probes found."""
         address, record = self._node.address, snapshot.records.get(self._node.address)
-        self._silences.note(snapshot, now)
+        self._silences.note(snapshot, refusing, now)
         restored_revision = snapshot.revisions.get(RESTORED, 0)
         gone_back = self.memory.contradicts(snapshot) and not restored_revision
         if (
@@ -150,7 +158,7 @@ class LeaseKeeper:
             key = WAITING + address
             return Change(snapshot.unchanged(key, NODES + address), {key: json.encode(answer)})
         if calls:
-            return close_roll_call(snapshot, address, self._silences.alive_s(address), self._rng)
+            return close_roll_call(snapshot, address, self._silences, self._rng)
         return None
 
     def _remembers(self, snapshot: Snapshot) -> bool:

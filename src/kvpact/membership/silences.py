@@ -4,14 +4,22 @@ A node serves for LEASE_S from when it asked for the last snapshot that showed i
 revival rewrites its record. So a node that has been seen silent for LEASE_OVER_S, with the same
 record throughout, has stopped serving. etcd's own leases only start that count: one that ends
 early or late costs time, and nothing else.
+
+Promise 2 asks for more patience than safety does: a link broken for under 10 s loses no block. So a
+silent node is awaited for PATIENCE_S, unless its address refuses connections (see `probes`).
 """
 
+from collections.abc import Container
 from math import inf
 
 from kvpact.membership.registry import ALIVE, NODES, Snapshot
 
 LEASE_S = 5.0
 LEASE_OVER_S = LEASE_S * 1.05  # as another node's clock measures it
+# The count starts at least 1.2 s into a break: etcd keeps a key for 2 s, and a node renews it every
+# 0.8 s or sooner. That covers the 1 s that a call lost at the break's very end takes to time out.
+PATIENCE_S = 10.0
+SUSPECT_S = 3.0  # probes start early enough for a slow name look-up to delay no eviction
 LOST_TOUCH_S = 2.0  # between two snapshots
 
 
@@ -19,8 +27,10 @@ class Silences:
     def __init__(self) -> None:
         self._now = -inf
         self._states: dict[str, tuple[tuple[bool, int], float]] = {}  # and when each was first seen
+        self._refusing: Container[str] = ()
 
-    def note(self, snapshot: Snapshot, now: float) -> None:
+    def note(self, snapshot: Snapshot, refusing: Container[str], now: float) -> None:
+        """`refusing` are the `suspects` whose addresses refuse connections."""
         if now - self._now > LOST_TOUCH_S:
             self.forget()
         members = snapshot.map.nodes if snapshot.map and snapshot.whole else ()
@@ -30,7 +40,7 @@ class Silences:
             state = (alive, snapshot.revisions.get((ALIVE if alive else NODES) + node, 0))
             known = self._states.get(node)
             states[node] = known if known and known[0] == state else (state, now)
-        self._now, self._states = now, states
+        self._now, self._states, self._refusing = now, states, refusing
 
     def forget(self) -> None:
         """Whatever kept this node from etcd may have kept the others, so they get a fresh start."""
@@ -42,8 +52,17 @@ class Silences:
 
     def stopped(self) -> dict[str, float]:
         """The nodes that have certainly stopped serving, and for how long."""
-        return {
-            node: self._now - since_s - LEASE_OVER_S
-            for node, ((alive, _), since_s) in self._states.items()
-            if not alive and self._now - since_s > LEASE_OVER_S
-        }
+        return {node: s - LEASE_OVER_S for node, s in self._silent_s().items() if s > LEASE_OVER_S}
+
+    def awaited(self) -> set[str]:
+        """The silent nodes that may be behind a link that breaks for under 10 s."""
+        silent_s = self._silent_s()
+        return {n for n in silent_s if silent_s[n] <= PATIENCE_S and n not in self._refusing}
+
+    def suspects(self) -> list[str]:
+        """The nodes for which a refusal would shorten the wait."""
+        return [node for node, s in self._silent_s().items() if SUSPECT_S < s <= PATIENCE_S]
+
+    def _silent_s(self) -> dict[str, float]:
+        states = self._states.items()
+        return {node: self._now - since_s for node, ((alive, _), since_s) in states if not alive}

@@ -11,7 +11,8 @@ from kvpact.harness.faults.actions import ACTIONS
 from kvpact.harness.history.file import History
 from kvpact.harness.plan import Fault
 
-LEASE_S = 5.0  # a shorter silence leaves the map as it is
+BREAK_S = 10.0  # a shorter silence leaves the map as it is
+LEASE_S = 5.0  # the same, if the node's process ended in it
 PROBATION_S = 5.0
 RAMP_S = 5.0  # for a few maps and their handovers: what a probation leaves of promise 6's 10 s
 REGISTER_S = 2.0  # from a new process's first answer until etcd has heard of it
@@ -39,8 +40,8 @@ def possible_moves(history: History) -> list[Move]:
         own = [fault for fault in faults if _silences_a_node(fault) and fault.index == node]
         moves += [
             Move(node, begin_s, end_s + PROBATION_S + RAMP_S)
-            for begin_s, end_s in _silences(own)
-            if end_s - begin_s >= LEASE_S
+            for begin_s, end_s, died in _silences(own)
+            if end_s - begin_s >= (LEASE_S if died else BREAK_S)
         ]
     stalls = [fault for fault in faults if _silences_a_node(fault) or fault.target == "etcd"]
     return [_delayed(move, stalls) for move in moves]
@@ -51,19 +52,22 @@ def _silences_a_node(fault: Fault) -> bool:
     return fault.target == "node" and fault.action not in ("partition", "slow", "join", "drain")
 
 
-def _silences(faults: list[Fault]) -> Iterator[tuple[float, float]]:
-    """One node's faults, joined where it had no time to reach etcd between them."""
+def _silences(faults: list[Fault]) -> Iterator[tuple[float, float, bool]]:
+    """One node's faults, joined where it had no time to reach etcd between them, and whether
+    any was fatal."""
     if not faults:
         return
     begin_s = end_s = heard_s = faults[0].at_s
+    died = False
     for fault in faults:
         if fault.at_s > heard_s:
-            yield begin_s, end_s
-            begin_s = fault.at_s
+            yield begin_s, end_s, died
+            begin_s, died = fault.at_s, False
+        died |= ACTIONS[fault.action].fatal
         end_s = max(end_s, fault.until_s)
         lag_s = REGISTER_S if ACTIONS[fault.action].fatal else RENEW_S
         heard_s = max(heard_s, fault.until_s + lag_s)
-    yield begin_s, end_s
+    yield begin_s, end_s, died
 
 
 def _delayed(move: Move, stalls: list[Fault]) -> Move:

@@ -11,7 +11,7 @@ from kvpact.harness.plan import Fault, Plan
 
 POLL_GAP_S = 0.25
 MEAN_GAP_S = 5.0
-LONGEST_FAULT_S = 12.0  # well past a node's lease
+LONGEST_FAULT_S = 16.0  # well past a silent node's eviction
 
 
 @contextlib.asynccontextmanager

@@ -1,0 +1,48 @@
+"""What a probe makes of real addresses."""
+
+import socket
+import threading
+
+import pytest
+from proxy import Proxy
+
+from kvpact.membership.probes import connect_over
+from kvpact.wire.loop import Loop
+from kvpact.wire.pump import Pump
+from kvpact.wire.tcp import TcpNetwork
+
+
+def refuses(address):
+    loop, answers = Loop(), []
+    connect_over(TcpNetwork(loop, Pump(loop, 1), b""), address, answers.append)
+    while not answers:
+        loop.run_once(0.05)
+    loop.close()
+    (answer,) = answers
+    return answer
+
+
+def test_only_an_address_where_nothing_listens_refuses(cluster):
+    node = cluster.node()
+    proxy = cluster.enter_context(Proxy(node.address))
+    assert not refuses(node.address)
+    node.pause()
+    assert not refuses(node.address)
+    node.kill()
+    assert refuses(node.address)
+    assert not refuses(proxy.address)
+    assert not refuses("no address")
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+def test_a_name_that_leads_nowhere_is_no_refusal(cluster, monkeypatch, hangs):
+    released = threading.Event()
+    cluster.callback(released.set)
+
+    def look_up(*_, flags, **__):
+        if hangs and not flags:
+            released.wait()
+        raise socket.gaierror(socket.EAI_AGAIN, "try again")
+
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    assert not refuses("node.test:7400")
