@@ -99,6 +99,13 @@ over an address makes a new version, so that a backup from before either is noti
 Starting empty is an **era**: a random name in the map that nodes mix into block ids. A node ignores its
 memory of an era that has ended. Otherwise one that returns a day late would empty the store again.
 
+After a restore, a whole offload succeeds again in 9.3 to 9.6 s of promise 6's 10. The wait for leases from
+the lost etcd is 5.3 s, vouching 0.1 s, two probes 0.4 to 0.8 s, and health's ramp 3.2 s. Starting a round
+straight after a change brought the new era 0.1 s sooner, which did not show in the total (5 restores,
+against 4 before). Only the ramp has real time to give. It was left, since an empty store gets the most
+offloads. Skipping the wait when all members are present is unsafe: a node that joined after the backup
+may hold a lease.
+
 What no design here closes:
 
 - More than half of the members missed everything that was lost, and no node that knows returns within

@@ -28,6 +28,35 @@ its own contact with etcd, which is what keeps the map still through an outage.
 Serving through an outage was not built. Nodes would have to lease from each other, which is a
 second consensus protocol.
 
+## A broken link, or a dead node
+
+We had read the targets as a 3 s pause and a replacement within 10 s. But promise 2 covers any link
+broken for under 10 s, and an independent check saw a node that was cut from etcd for 9 s evicted at
+8.1 s. A dead machine and a cut look the same for those 10 s, so the two cannot both hold. **The
+contract wins: a silent dead machine now takes about 12 s to replace, which misses the older target.**
+
+| Option | |
+|---|---|
+| Evict at 8 s, and give the ranges back with their blocks | The heirs may have replaced them. Not built |
+| Wait for every silent node | A killed process, the common case, misses 10 s too. It is the planted bug `refusals_are_ignored` |
+| Count 8.5 s from the key's end, so about 10.5 s in all | Leaves no time for a lost call to time out. Also a planted bug |
+| **Count 10 s, unless the address refuses connections** | Chosen. A refusal only removes the extra wait, and most storms run with every probe refused |
+
+| Until the eviction | Simulation, 500 seeds | Three real nodes on a busy machine, 6 runs |
+|---|---|---|
+| A killed process | 6.8 to 8.2 s | 7.1 to 7.6 s |
+| Silence | 11.7 to 13.1 s | 12.2 to 12.5 s |
+
+With the 0.8 s rounds of 1,000 nodes, 1,200 seeds of the `breaks` story lost no block. Nine missed its
+time limits, by up to 0.5 s.
+
+Three more things would have lost the blocks. A roll call emptied the store after 5 s if most members
+were cut off. A node rested after a call had timed out. And a look-up of etcd's name could hang past the
+end of the break, so the client now falls back on the last answer.
+
+The probe errs both ways. A firewall that rejects looks like a dead process, and a cut of 7 to 10 s then
+still loses the node's blocks. A proxy accepts for a dead node, which then takes the 12 s.
+
 ## Old blocks
 
 The plan was to drop a lost range's blocks by a scan of the index, and to keep the ranges' versions
