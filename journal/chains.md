@@ -93,7 +93,12 @@ On 48 running nodes at 30,000 blocks a second, on a busy machine:
 |---|---|---|---|
 | bf1d951 | 1.49 | 1.99 | 0.2-2.4%, and 26% on starved cores |
 | Bushy runs, and fewer cuts | 1.28-1.35 | 1.42-1.46 | 2-35% |
-| **And no copy in a shared prefix's first second** | 1.34 | 1.46 | 0.0% |
+| **And no copy in a shared prefix's first second** | 1.34 | 1.42-1.46 | 0.0% |
+| The same at 60,000 blocks a second | 1.20 | 1.26 | 0.0% |
+
+With each running node paused in turn, the race kept 99.1% of its hits and 93.8% at worst; cached, 98.5%
+and 95.6%. That is more than the model keeps. The likely cause is that the probe repeats its requests,
+which gets some prompts copied.
 
 The copies were a surprise. A racer that comes late makes a fork point at the prompt's end, eight chats
 pass it, and the prompt is copied five times just as it goes out of use. Counting a run as bushy only for

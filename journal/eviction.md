@@ -154,14 +154,14 @@ Wrong guesses:
 ## Depth, late returns and bursts
 
 On 48 running nodes of 2,003 blocks (`python -m benchmarks.chains eviction`, where LRU hits 5.01%) the
-target was still missed. One run each, on six cores of a busy machine:
+target was still missed. One run a figure, on six cores of a busy machine:
 
 | | Hits | Ratio |
 |---|---|---|
 | 59acd2a | | 1.70-1.75 |
 | e5a065b: of equal worth the deepest run goes first, a prompt return rises two tiers, and ghosts last 32 turnovers | 8.87% | 1.77 |
 | Depth discounts worth, and the guess follows the node's usual ages of return | 8.96% | 1.79 |
-| **And a return past the horizon keeps its tier, and late returns count for less** | 9.14% | 1.83 |
+| **And a return past the horizon keeps its tier, and late returns count for less** | 9.14%, 9.15% | 1.83 |
 
 Another run, of constants close to the last row's, shared its cores with simulations. It stored only
 81.5% and gave 1.56.
