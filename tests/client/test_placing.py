@@ -8,9 +8,11 @@ from operator import itemgetter
 import pytest
 from indexes import run_of, store
 
+from kvpact.chains import homes
 from kvpact.executor.placing import CUTS, MAX_CUT_CHAIN_BLOCKS, UNCUT_BLOCKS
 from kvpact.executor.prompts import UNREAD_BEGINNINGS, Prompts
 from kvpact.executor.walk import Walk
+from kvpact.health.patience import LONGEST_TIMEOUT_S
 from kvpact.identity import split_ids
 from kvpact.store.index import Index
 from kvpact.store.load import Load
@@ -39,6 +41,9 @@ class Nodes:
         return True
 
     steady = usable
+
+    def defers(self, place):
+        return False
 
     def unusable_entries(self, most):
         return ()
@@ -188,6 +193,35 @@ def test_a_viral_prompt_is_spread_over_many_nodes_and_each_reader_uses_few(count
         assert len(set(places[:hits])) <= most
         assert nodes.asked.total() <= most + 6  # 3 heads
     assert max(read.values()) < 1.25 * read.total() / min(count - 1, 128)
+
+
+@pytest.mark.parametrize("copies_due", [False, True])
+def test_a_walk_that_runs_out_of_time_inside_a_viral_prompt_plans_each_block_once(copies_due):
+    """It has asked ahead about the stripes of the whole prompt, and found only its first run."""
+    rng, nodes = random.Random(0), Nodes(48)
+    prompt = names(rng, 96)
+    for length in [30] * 10 + [96] * 60:
+        nodes.now += 0.05
+        nodes.serve(prompt[:length] + names(rng, 1))
+    for _ in range(10):  # chains that keep the first run shared, from another replica
+        other = prompt[:30] + names(rng, 1)
+        Walk(nodes, Prompts(), other, other, None, SIZE, lambda result: None).start()
+    assert nodes.prompts.find(prompt).viral == 96
+    nodes.now += 2 * copies_due
+    silent, answer = homes(prompt[30], nodes.owners), nodes.walk
+    nodes.walk = lambda place, ids, done: place in silent or answer(place, ids, done)
+    if copies_due:  # and the stripes have been lost
+        nodes.indexes = [
+            index if node in map(nodes.node, homes(prompt[0], nodes.owners)) else Index(1 << 22)
+            for node, index in enumerate(nodes.indexes)
+        ]
+    hashes, results = prompt + names(rng, 4), []
+    walk = Walk(nodes, nodes.prompts, hashes, hashes, None, SIZE, results.append)
+    walk.start()
+    walk.tick(0), walk.tick(LONGEST_TIMEOUT_S)
+    (result,) = results
+    assert (result.plan.hits, sum(count for _, count in result.plan.runs)) == (30, len(hashes))
+    assert all(copy.position < 30 for copy in result.copies)
 
 
 def load_after(*spells):

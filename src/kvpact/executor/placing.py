@@ -162,6 +162,8 @@ class Answers:
         for stretch, left in path:
             places[stretch.head : left] = [stretch.place] * (left - stretch.head)
         copies: list[Copy] = []
+        if self.stripes and self.stripes[0][-1][1] > hits:
+            self.stripes = []  # asked about ahead, by a walk that ran out of time before their end
         if shared:
             for stripe, _ in self.stripes[0] if self.stripes else ():
                 places[stripe.head : stripe.end] = [stripe.place] * (stripe.end - stripe.head)
