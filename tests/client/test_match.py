@@ -6,6 +6,7 @@ import time
 
 import pytest
 from cluster import agreed, eventually
+from racing import Race
 
 from kvpact import Kind, Pressure, Verdict
 from kvpact.chains import MAX_RUN_BLOCKS, Tail, hash_of, homes
@@ -142,6 +143,15 @@ def test_the_whole_prefix_is_found_however_its_writers_raced(replica, seed):
             pending.append((hashes, match(replica, hashes)[0]))
     for hashes in filter(None, stored):
         assert match(replica, hashes)[0].leading_hits == len(hashes)
+
+
+@pytest.mark.parametrize(
+    ("seed", "trees"), [(0, 12), *[pytest.param(n, 40, marks=pytest.mark.slow) for n in (1, 2)]]
+)
+def test_long_chains_are_found_whole_however_replicas_raced(cluster, seed, trees):
+    for _ in range(4):
+        cluster.node()
+    Race(cluster, cluster.store, seed).run(trees)
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -5,6 +5,7 @@ import time
 
 import pytest
 from cluster import agreed, eventually
+from racing import Race
 
 from kvpact import Verdict
 from kvpact.backends.valkey.keys import block_keys, write_key
@@ -91,6 +92,10 @@ def test_racing_writers_leave_every_chain_whole(cluster, start):
         for submissions in [submit_rest(*pair) for pair in zip(rivals, chains, strict=True)]:
             assert set(agreed(submissions).verdicts) <= {Verdict.STORED, Verdict.HIT}
         assert [reloaded(rivals[0], hashes) for hashes in chains] == [16] * 3
+
+
+def test_long_chains_are_found_whole_however_replicas_raced(cluster, start):
+    Race(cluster, start(3).url, seed=0).run(trees=12)
 
 
 def test_a_shared_prompt_outlives_its_server(cluster, start):
