@@ -138,3 +138,15 @@ at c63a8be: a restarted node got 541 blocks where its share was 285. Our reading
 counted the time it was away, so it won every comparison. Load is now ignored for 20 s after either home
 has had trouble. Six runs under random faults then kept the promise. The failure was rare before, so six
 runs are weak evidence.
+
+## An independent check of the whole-prefix promise
+
+The simulation's chains are too short for cuts, so `tests/racing.py` races four real replicas on trees of
+chains of up to 1,500 blocks, with `after=` and `extend`. No match fell short in 154,000 checks on 2 to 7
+nodes (1,777 cut chains) or in 12,000 on 1 to 6 Valkey servers (116). The quick test fails if a walk skips
+fork points or cuts, or if a writer starts a run anywhere. One offload failed in one of 52 runs, on
+overbooked cores. Its reason was not recorded, and 20 more runs of that seed did not show it.
+
+Reading found one bug. A walk that had asked ahead about a viral prompt's stripes, and then ran out of time
+inside the prompt, planned 166 blocks for a chain of 100, or raised `IndexError` if copies were due. It now
+ignores such stripes.
