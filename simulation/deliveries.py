@@ -48,6 +48,7 @@ class Whole:
 
 class Deliveries:
     def __init__(self, clock):
+        self.last_put_s = 0.0  # when any node last read slices
         self._clock = clock
         self._shipments = {}  # by tag
         self._deliveries = defaultdict(dict)  # by node's host, and then by its process and tag
@@ -74,7 +75,7 @@ class Deliveries:
             return
         if frame.sums and frame.tag == PUT_TAG:
             put = msgpack.decode(frame.message, type=Put)
-            self._unanswered[link, put.id] = put
+            self._unanswered[link, put.id], self.last_put_s = put, self._clock.now
             delivery = self._delivery(link.process, put.offload.tag)
             delivery.began_s = min(delivery.began_s, self._clock.now)
             for position in _positions(put):
