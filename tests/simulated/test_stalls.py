@@ -55,6 +55,16 @@ def test_only_an_operation_that_mostly_stands_still_is_ended(still_of_ten, ends)
     assert ([7] in ended) == ends
 
 
+@pytest.mark.parametrize(("began", "ends"), [(0, True), (30, False)])
+def test_two_waits_with_a_little_progress_between_end_only_a_young_operation(began, ends):
+    stalls = Stalls(1.0, age_s=lambda handle: n * REVIEW_S)
+    ended = []
+    for n in range(1, began + 17):
+        still = n > began and n - began not in (8, 9, 10)
+        ended += stalls.review([7] * still, n * REVIEW_S)
+    assert bool(ended) == ends
+
+
 @pytest.mark.parametrize("late_s", [0.5, 0.85, 1.001, 1.01, 1.02, 1.04])
 @pytest.mark.parametrize("early", [0, 1])
 def test_a_late_rank_that_then_waits_itself_does_not_hold_its_peer_past_2_s(late_s, early):

@@ -8,6 +8,7 @@ retried but verdicts.
 import logging
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from math import inf
 from typing import NamedTuple, Protocol
 
 from kvpact import codes
@@ -138,7 +139,9 @@ class Nodes:
         """When the batch, or those ahead of it, last got any further."""
         state = self.in_use[batch.node]
         lane = state.writes if batch.step is PUT or batch.step is OFFER else state.reads
-        return lane.moved_s if lane.flying else batch.queued_s
+        if lane.flying:
+            return lane.moved_s
+        return batch.queued_s if state.linked else -inf
 
     def settle(self, node: str, task: Task, verdict: bytes) -> None:
         """The verdict is sent again on each new link, until the node acknowledges it.

@@ -92,7 +92,7 @@ class Operations:
         self._store = StoreView(dispatcher)
         self._tasks = Tasks(config, dispatcher, generation_name)
         self._line = OffloadLine(self._enter_gate)
-        self._stalls = Stalls(config.peer_timeout_s)
+        self._stalls = Stalls(config.peer_timeout_s, lambda at: loop.now - self.open[at].taken_s)
         self._copier = Copier(new_buffer, self._take_copy)
         self._copy_handles = itertools.count(-1, -1)
         self._prompts = Prompts()

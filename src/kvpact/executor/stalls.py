@@ -3,16 +3,19 @@
 Each wait has its own timeout: for a late rank, for an earlier offload of the same key, for a silent
 node. One operation can meet several in a row, and their sum would pass the promised 2 s. So time
 spent standing still is added up, and time spent moving is taken off again. An operation that keeps
-moving may take as long as it needs.
+moving may take as long as it needs. One that has mostly stood still so far, and does so as the 2 s
+draw near, is not of that kind.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from kvpact.health.patience import SHORTEST_TIMEOUT_S
 
 REVIEW_S = 0.1
 STILL_S = 0.2  # a node tells of slices that are still arriving only ten times a second
 MARGIN_S = 0.3  # beyond the longest single wait that is no fault
+LAST_CALL_S = (0.2, 0.7)  # the ages beyond that limit at which the next one applies
+LAST_CALL_LIMIT_S = 0.5
 SLOTS_BACK_S = 1.7  # after the call; leaves time for the verdict
 GRACE_S = (0.05, SHORTEST_TIMEOUT_S)
 
@@ -23,7 +26,9 @@ def grace_s(age_s: float) -> float:
 
 
 class Stalls:
-    def __init__(self, peer_timeout_s: float) -> None:
+    def __init__(self, peer_timeout_s: float, age_s: Callable[[int], float] = lambda _: 0) -> None:
+        """`age_s` gives the time since an operation's call, by its handle."""
+        self._age_s = age_s
         self._limit_s = max(peer_timeout_s, 1.0) + MARGIN_S
         self._still_s: dict[int, float] = {}  # by handle
         self._reviewed_s = 0.0
@@ -39,6 +44,7 @@ class Stalls:
         overdue = []
         for handle in still:
             self._still_s[handle] = before.get(handle, -step_s / 2) + step_s
-            if self._still_s[handle] >= self._limit_s:
+            last_call = LAST_CALL_S[0] <= self._age_s(handle) - self._limit_s <= LAST_CALL_S[1]
+            if self._still_s[handle] >= (LAST_CALL_LIMIT_S if last_call else self._limit_s):
                 overdue.append(handle)
         return overdue
