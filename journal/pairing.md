@@ -64,7 +64,8 @@ that another still counted, and its offloads then failed for good, with no fault
 | Let offloads take new offsets after forgetting | Once a table is full, any skip could pass for that |
 | **A call fades after 4,096 others, and is forgotten after as many again** | It has a count in all and one since it faded. Ranks that differ at either edge agree on the other count. It doubles the table |
 
-The first two were dropped on paper.
+The first two were dropped on paper. The next check found submits of up to 1.5 ms at every 4,096th call or so,
+when Python rehashed a table. Calls are now dealt to 16 small ones by their digest.
 
 **What no design can close.** Rank 1 skips a call and makes an equal one, while rank 0 still waits in
 the first. Every message is then the same as in a correct run. A restarted rank that stays exactly one equal

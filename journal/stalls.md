@@ -50,3 +50,17 @@ had healed. A probe now follows such news.
 Of the next 144,000 seeds, at 89698e3, two failed. In one the deadline of a nearly late call left too little
 for four hops over a slow link, so it now allows for the measured round trip. In the other the workload was
 wrong: one rank made two equal calls without ids in the other order, which only the check could know.
+
+Of 77,000 at bf5bbd9, two failed. One was the check at rest, which gave a node 11 s to expire slices that a
+dead rank's TCP had delivered late. In the other an offload waited for a link, moved for 0.4 s, and waited for
+another.
+
+| Option | |
+|---|---|
+| A wait for a link counts from its start | Needed, and not enough: the progress between took 0.4 s off the sum |
+| Progress takes nothing off | A long operation would fail by many short stalls. Dropped on paper |
+| **Between the ages of 1.5 and 2 s, a sum of 0.5 s is enough** | The seed takes 1.66 s |
+
+That ends some operations that would have made it. A review found two: an offload behind a 0.7 s one of its
+key, with a rank 0.9 s late, and 6 of 8 long offloads whose node paused for 0.7 s after their first second.
+Then 112,000 fresh seeds passed at 99948bc.

@@ -25,7 +25,7 @@ from kvpact.client.calls import OpenCalls
 from kvpact.client.generations import check_name
 from kvpact.client.pool import HostPool
 from kvpact.client.process import Linux
-from kvpact.client.repeats import Repeats
+from kvpact.client.repeats import TABLES, Repeats
 from kvpact.client.results import (
     KINDS,
     ChainEnd,
@@ -141,7 +141,7 @@ class Executor:
         self._switch_lock = threading.Lock()
         self._switching = False
         self._last_ids: list[int | None] = [None] * len(KINDS)
-        self._repeats = Repeats(peer_timeout_s)
+        self._repeats = [Repeats(peer_timeout_s) for _ in range(TABLES)]
         self._last_readiness = Readiness()
         self._patient_until_ns = system.now_ns() + STARTING_NODES_NS
         _open_executors.add(self)
@@ -308,7 +308,7 @@ class Executor:
             # From here on the call counts, whether it is accepted or refused.
             repeats = (0, 0, 0, 0.0, False)
             if op_id is None:
-                repeats = self._repeats.count(
+                repeats = self._repeats[pairing[0] % TABLES].count(
                     kind, pairing, self._system.now_ns(), words[RANK_OPENED_NS]
                 )
             else:

@@ -11,7 +11,8 @@ from collections import OrderedDict
 
 from kvpact.ipc.records import RepeatCount
 
-MAX_CALLS = 4096  # remembered, and as many again that have faded
+TABLES = 16  # a scheduler deals its calls to these, since rehashing one large table takes over 1 ms
+MAX_CALLS = 256  # remembered in each, and as many again that have faded
 REST_TIMEOUTS = 3  # a rank that has just opened is taken to be less late than so many peer timeouts
 
 _Calls = OrderedDict[tuple[int, bytes], tuple[int, int, int, int, int]]

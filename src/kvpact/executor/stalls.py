@@ -3,8 +3,8 @@
 Each wait has its own timeout: for a late rank, for an earlier offload of the same key, for a silent
 node. One operation can meet several in a row, and their sum would pass the promised 2 s. So time
 spent standing still is added up, and time spent moving is taken off again. An operation that keeps
-moving may take as long as it needs. One that has mostly stood still so far, and does so as the 2 s
-draw near, is not of that kind.
+moving may take as long as it needs. But as the 2 s draw near, a smaller sum ends one that is
+standing still just then.
 """
 
 from collections.abc import Callable, Iterable
