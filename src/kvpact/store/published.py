@@ -245,12 +245,12 @@ class Published:
         count = -(-wanted_bytes // footprint(victim.origin.size))
         if count < victim.count:
             victim = self._split(victim, victim.count - count)
-        self._remove(victim, remember=True)
         stats, age_s = self._stats, clock_s - victim.origin.written_s
         mean_s = age_s if stats.eviction_age_s is None else stats.eviction_age_s
         weight = 1 - (1 - AGE_SMOOTHING) ** victim.count
         stats.eviction_age_s = mean_s + (age_s - mean_s) * weight
         stats.evicted += victim.count
+        self._remove(victim, remember=True)
 
     def _trim_listing(self, clock_s: float) -> None:
         """Very small blocks use up the node's own memory before they fill the arena."""
