@@ -40,4 +40,6 @@ Not built:
   others then seal the log without it.
 - **Let the leader walk**, which saves 0.2 ms. Under load the leader is already the busiest rank.
 
+At 251718f, on another idle VM, three runs gave 3.09 to 3.20 ms, and two ranks 3.11.
+
 With no walk at all, the other steps come to 2.8 ms.

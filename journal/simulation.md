@@ -281,7 +281,7 @@ Both are fixed: see [stalls](stalls.md). The workload has changed since, so the 
 simulation of 5e6a024, where both fail, and added only the fixes. With 912326e, 63552 waits 1.51 s. Seed
 27574 has a peer that is 1.02 s late, and needs ba992cb too; it then waits 1.73 s.
 
-Later rounds, each on fresh seeds. [Stalls](stalls.md) has the causes of the first three.
+Later rounds, on fresh seeds but for the last. [Stalls](stalls.md) has the causes of the first three.
 
 | Commit | Seeds | Failed | |
 |---|---|---|---|
@@ -290,6 +290,7 @@ Later rounds, each on fresh seeds. [Stalls](stalls.md) has the causes of the fir
 | bf5bbd9 | 77,000 | 2 | A late completion, and a fault of a check |
 | 99948bc | 112,000 | 0 | The longest wait was 1.85 s |
 | 251718f | 99,000 | 1 | A node was killed inside its first eviction, before it had counted that, so the audit took the block for lost. It now counts first |
+| a59e660 | 113,000 | 0 | Mostly the same seeds as the row above. 618,088 faults; the longest wait was 1.94 s |
 
 Statements reached by seeds 0 to 499 at 2e5c1f9, counting files that are never imported:
 
