@@ -292,6 +292,9 @@ Later rounds, on fresh seeds but for the last. [Stalls](stalls.md) has the cause
 | 251718f | 99,000 | 1 | A node was killed inside its first eviction, before it had counted that, so the audit took the block for lost. It now counts first |
 | a59e660 | 113,000 | 0 | Mostly the same seeds as the row above. 618,088 faults; the longest wait was 1.94 s |
 
+At a59e660 an independent check on real processes made 660,215 operations under 231 faults, and flagged only
+promise 4: 1,110 calls over 1 ms, on a busy VM that also stalls a loop without kvpact. The cause is not proved.
+
 Statements reached by seeds 0 to 499 at 2e5c1f9, counting files that are never imported:
 
 | Package | Reached | Most of the rest |
