@@ -6,6 +6,8 @@ from itertools import count
 from kvpact import codes
 from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, Offload
 
+BLOCKS = [bytes([n // 5] * 4 + [n] * 12) for n in range(1, 10)]  # two runs
+
 _tags = count(1)
 
 

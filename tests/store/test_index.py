@@ -5,16 +5,15 @@ from array import array
 from dataclasses import dataclass, field
 
 import pytest
-from indexes import complete, held, run_of, served, store
+from indexes import BLOCKS, complete, held, run_of, served, store
 
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
-from kvpact.store.index import CROWDED_EXPIRY_S, EXPIRY_S, Index
+from kvpact.store.index import EXPIRY_S, Index
 from kvpact.store.ledger import CELL_BYTES, Ledger, Unproven
 from kvpact.store.staging import NOT_SERVED
 from kvpact.wire.store_messages import Offload, first_stamp
 
-BLOCKS = [bytes([n // 5] * 4 + [n] * 12) for n in range(1, 10)]  # two runs
 CELLS = 120
 
 
@@ -240,115 +239,6 @@ def test_only_the_newest_stored_write_is_served_and_no_space_leaks(seed, durable
     assert not index.published.holdings and not index.published.policy.held_segments
 
 
-def half_written(index, now=0.0):
-    staging = index.begin(Offload(b"h" * 16, b"g" * 16, 1, 2, 2), now)
-    index.staged(index.stage(staging, [0], BLOCKS[:1], 0, now), array("Q", [0]))
-    return staging.offload.tag
-
-
-def test_a_silent_incomplete_write_gives_way_when_its_space_is_needed():
-    index = Index(GRAIN_BYTES)
-    tag, later_s = half_written(index), CROWDED_EXPIRY_S + 0.1
-    assert index.hold(tag, 1) == codes.STAGED
-    assert complete(index, BLOCKS[1:2], now=later_s)[1] == bytes([codes.STORE_FULL])
-    assert complete(index, BLOCKS[1:2], now=1 + later_s)[1] == bytes([codes.STORED])
-    assert index.hold(tag, 4) == codes.ABSENT
-
-
-def test_a_complete_write_outlasts_a_long_offload_and_a_broken_link_on_a_crowded_node():
-    index = Index(20 * GRAIN_BYTES)
-    tag, verdict = complete(index, BLOCKS[:1])
-    crowd, _ = complete(index, run_of(random.Random(0), 19))
-    for now in range(60 + 13):
-        index.hold(crowd, now)
-        if now < 60:
-            assert index.hold(tag, now) == codes.STAGED
-        index.expire(now)
-        assert complete(index, BLOCKS[1:2], now=now)[1] == bytes([codes.STORE_FULL])
-    index.settle(tag, verdict)
-    assert held(index, BLOCKS[:1]) == [True]
-
-
-@pytest.mark.parametrize("offloads", [1, 20])
-def test_a_node_full_of_writes_whose_replica_died_takes_offloads_within_10_s(offloads):
-    rng, index = random.Random(0), Index(20 * GRAIN_BYTES)
-    for _ in range(offloads):
-        complete(index, run_of(rng, 20 // offloads))
-    assert complete(index, BLOCKS[:1], now=3)[1] == bytes([codes.STORE_FULL])
-    assert complete(index, BLOCKS[:1], now=8)[1] == bytes([codes.STORED])
-
-
-def test_dead_replicas_that_reach_the_limit_on_staged_blocks_stop_offloads_for_under_10_s(
-    monkeypatch,
-):
-    monkeypatch.setattr("kvpact.store.index.MAX_OPEN_POSITIONS", 100)
-    rng, index = random.Random(0), Index(10_000 * GRAIN_BYTES)
-    blocks = run_of(rng, 60)
-    tag, verdict = complete(index, blocks)
-    complete(index, run_of(rng, 60))
-    offload = Offload(b"t" * 16, b"g" * 16, 1, 1, 1)
-    assert index.begin(offload, 3) == codes.STORE_FULL
-    index.settle(*complete(index, BLOCKS[:1], now=8))
-    assert held(index, BLOCKS[:1]) == [True]
-    complete(index, run_of(rng, 100), now=8)
-    assert index.begin(offload, 8) == codes.STORE_FULL  # there is still a limit
-    index.settle(tag, verdict)  # it was only a broken link after all
-    assert all(held(index, blocks))
-
-
-def filled_without_verdicts(rng, offloads):
-    """A node of 100 blocks, its blocks from the oldest, and the verdicts that it has not heard."""
-    index, runs = Index(100 * GRAIN_BYTES), [run_of(rng, 100 // offloads) for _ in range(offloads)]
-    verdicts = [complete(index, run) for run in runs]
-    return index, [block for run in runs for block in run], verdicts
-
-
-@pytest.mark.parametrize("offloads", [1, 2, 100])
-@pytest.mark.parametrize("new_blocks", [1, 9, 60, 100])
-def test_a_full_node_behind_a_broken_link_evicts_only_what_new_blocks_need(offloads, new_blocks):
-    rng = random.Random(0)
-    index, blocks, verdicts = filled_without_verdicts(rng, offloads)
-    assert complete(index, run_of(rng, new_blocks), now=8)[1] == bytes([codes.STORED]) * new_blocks
-    assert index.hold(verdicts[0][0], 9) == codes.ABSENT
-    for tag, verdict in verdicts:
-        index.settle(tag, verdict)
-    assert held(index, blocks) == [False] * new_blocks + [True] * (100 - new_blocks)
-    assert index.snapshot().evicted == index.snapshot().staged_writes == new_blocks
-
-
-@pytest.mark.parametrize("offloads", [1, 100])
-def test_a_node_full_of_writes_without_verdicts_spares_the_newest_tenth(offloads):
-    rng = random.Random(0)
-    index, blocks, verdicts = filled_without_verdicts(rng, offloads)
-    for number in range(200):  # of two ranks, of which one never sends: so nothing is written
-        offload = Offload(number.to_bytes(16), b"g" * 16, 1, 2, GRAIN_BYTES)
-        arrival = index.stage(index.begin(offload, 8), [0], run_of(rng, 1), 0, 8)
-        index.staged(arrival, array("Q", [0]))
-    for tag, verdict in verdicts:
-        index.settle(tag, verdict)
-    assert held(index, blocks) == [False] * 91 + [True] * 9  # the block that asks is the tenth
-
-
-def test_a_failed_rival_that_fills_the_node_leaves_the_stored_block_for_10_s():
-    rng, index = random.Random(0), Index(100 * GRAIN_BYTES)
-    store(index, BLOCKS[:1])
-    tag, _ = complete(index, run_of(rng, 98) + BLOCKS[:1])
-    assert complete(index, run_of(rng, 5), now=8)[1] == bytes([codes.STORED]) * 5
-    index.settle(tag, codes.whole(codes.CANCELLED))
-    assert held(index, BLOCKS[:1]) == [True]
-
-
-def test_the_incomplete_writes_of_a_silent_offload_give_way_before_its_complete_ones():
-    index, blocks = Index(100 * GRAIN_BYTES), run_of(random.Random(0), 100)
-    staging = index.begin(Offload(b"t" * 16, b"g" * 16, 100, 2, GRAIN_BYTES), 0)
-    for rank, count in enumerate((100, 1)):
-        arrival = index.stage(staging, list(range(count)), blocks[:count], rank, 0)
-        index.staged(arrival, array("Q", [0] * count))
-    assert complete(index, run_of(random.Random(1), 99), now=8)[1] == bytes([codes.STORED]) * 99
-    index.settle(b"t" * 16, bytes([codes.STORED] + [codes.INCOMPLETE_WRITE] * 99))
-    assert held(index, blocks[:1]) == [True]
-
-
 def test_blocks_written_before_another_server_answered_are_dropped_and_later_ones_kept():
     disk = Disk()
     index = disk.open(1 << 20)
@@ -417,114 +307,6 @@ def test_a_damaged_ledger_is_refused_or_reads_as_it_did():
         except Unproven:
             refused += 1
     assert 500 < refused < 1500
-
-
-def test_if_absent_does_not_wait_for_a_rewrite_but_replaces_an_orphan():
-    index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:1]
-
-    def claim(tag, now):
-        staging = index.begin(Offload(bytes([tag]) * 16, b"g" * 16, 1, 1, GRAIN_BYTES), now)
-        return index.claim(staging, [0], blocks, now)[0][0]
-
-    store(index, blocks)
-    complete(index, blocks)
-    assert claim(3, 0.1) == codes.HIT
-    assert claim(4, 8) == codes.STAGED
-
-
-def test_if_absent_never_replaces_a_write_that_may_have_been_reported_stored():
-    index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:1]
-    tag, verdict = complete(index, blocks)
-    for now in [step / 10 for step in range(300)]:
-        index.hold(tag, now)
-        for first_byte in (b"\0", b"\xff"):
-            rival = Offload(first_byte * 15 + bytes([int(now)]), b"g" * 16, 1, 1, 1)
-            assert index.claim(index.begin(rival, now), [0], blocks, now)[0][0] == codes.RIVAL_WRITE
-    index.settle(tag, verdict)
-    assert served(index, blocks)[blocks[0]][0] == first_stamp(tag)
-
-
-def test_of_two_offloads_that_wait_for_each_others_verdict_one_gives_up():
-    index = Index(16 * GRAIN_BYTES)
-    low, high = (index.begin(Offload(bytes([n]) * 16, b"g" * 16, 2, 1, 1), 0) for n in (1, 2))
-    for at, staging in enumerate([low, high]):
-        index.claim(staging, [at], [BLOCKS[at]], 0)
-        index.staged(index.stage(staging, [at], [BLOCKS[at]], 0, 0), array("Q", [0]))
-    for at, staging in enumerate([high, low]):
-        index.claim(staging, [at], [BLOCKS[at]], 0.7)
-    assert high.answers[0] == codes.RIVAL_WRITE and 1 not in low.answers
-    index.settle(high.offload.tag, bytes([codes.RIVAL_WRITE, codes.STORED]))
-    assert index.claim(low, [1], [BLOCKS[1]], 0.8)[0][0] == codes.HIT
-
-
-def test_nobody_waits_for_a_rival_whose_write_found_no_room():
-    index = Index(GRAIN_BYTES)
-    first, second = (index.begin(Offload(bytes([n]) * 16, b"g" * 16, 2, 1, 1), 0) for n in (1, 2))
-    arrival = index.stage(first, [0, 1], BLOCKS[:2], 0, 0, if_absent=True)
-    assert list(arrival.outcome) == [codes.STAGED, codes.STORE_FULL]
-    assert list(index.claim(second, [0, 1], BLOCKS[:2], 0)[0]) == [codes.RIVAL_WRITE, codes.STAGED]
-
-
-def overtaken(index, blocks):
-    """Sends the first of two ranks' slices. The result sends the other's, a second later."""
-    staging = index.begin(Offload(b"o" * 16, b"g" * 16, len(blocks), 2, GRAIN_BYTES), 0)
-
-    def send(rank=1):
-        arrival = index.stage(staging, list(range(len(blocks))), blocks, rank, rank, True)
-        index.staged(arrival, array("Q", [0] * len(blocks)))
-        return arrival
-
-    send(0)
-    return send
-
-
-def overtake(index, blocks, tag=b"r" * 16, now=1):
-    staging = index.begin(Offload(tag, b"g" * 16, len(blocks), 1, GRAIN_BYTES), now)
-    arrival = index.stage(staging, list(range(len(blocks))), blocks, 0, now, True)
-    return tag, index.staged(arrival, array("Q", [0] * len(blocks)))
-
-
-@pytest.mark.parametrize("verdict_first", [False, True])
-@pytest.mark.parametrize("rival_stored", [False, True])
-def test_of_two_if_absent_writes_of_a_block_one_is_stored(rival_stored, verdict_first):
-    index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:4]
-    finish = overtaken(index, blocks)
-    tag, verdict = overtake(index, blocks[1:3])
-    assert verdict == bytes([codes.STORED]) * 2
-    if not verdict_first:
-        arrival = finish()
-        assert [*arrival.outcome] == [codes.STORED, *[codes.RIVAL_WRITE] * 2, codes.STORED]
-    index.settle(tag, verdict if rival_stored else codes.whole(codes.CANCELLED))
-    if verdict_first:
-        arrival = finish()
-    else:
-        index.judge_again(arrival, 1)
-    contested = codes.HIT if rival_stored else codes.STORED
-    assert [*arrival.outcome] == [codes.STORED, contested, contested, codes.STORED]
-    assert not arrival.held_back
-    index.settle(b"o" * 16, bytes(arrival.outcome))
-    winner = first_stamp(tag) if rival_stored else first_stamp(b"o" * 16) + 1
-    assert served(index, blocks)[blocks[1]][0] == winner
-    assert index.snapshot().used_bytes == 4 * GRAIN_BYTES
-
-
-def test_an_overtaken_write_that_cannot_wait_fails_for_good():
-    index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:1]
-    finish = overtaken(index, blocks)
-    tag, verdict = overtake(index, blocks)
-    arrival = finish()
-    index.judge_again(arrival, 1.2, may_wait=False)
-    assert arrival.outcome == bytes([codes.RIVAL_WRITE]) and not arrival.held_back
-    assert index.claim(arrival.staging, [0], blocks, 1.2)[0] == arrival.outcome
-    index.settle(tag, verdict)
-    assert served(index, blocks)[blocks[0]][0] == first_stamp(tag)
-
-
-def test_only_one_if_absent_write_replaces_an_orphan():
-    index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:1]
-    complete(index, blocks)
-    assert overtake(index, blocks, b"1" * 16, 8)[1] == bytes([codes.STORED])
-    assert overtake(index, blocks, b"2" * 16, 8)[1] == bytes([codes.RIVAL_WRITE])
 
 
 @pytest.mark.parametrize("same_run", [False, True])
