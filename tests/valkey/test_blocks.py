@@ -131,13 +131,19 @@ def test_a_complete_write_is_not_overtaken_while_its_verdict_is_awaited(cluster,
     assert rival.run("offload", [b"a"], [0], if_absent=True).verdicts == (Verdict.HIT,)
 
 
-def test_a_write_whose_replica_died_keeps_nobody_out_for_long(cluster, start):
-    store = start()
-    replica = cluster.replica(store=store.url)
+def absent_block(store, replica):
+    """The server and Valkey key of the block b"a", which is left absent."""
     offload(replica, "for its name", [b"a"])
     assert replica.run("lookup", [b"a"]).ok == (True,)
     ((server, key),) = store.held()
     server.ask("DEL", key)
+    return server, key
+
+
+def test_a_write_whose_replica_died_keeps_nobody_out_for_long(cluster, start):
+    store = start()
+    replica = cluster.replica(store=store.url)
+    server, key = absent_block(store, replica)
     server.ask("HSET", write_key(key, 1), "slice", "bytes")
     assert server.ask("FCALL", FUNCTION, 0, "put", key, f"{1:016x}", 1, "g")[0] == codes.STORED
     again = partial(offload, replica, "mine", [b"a"], if_absent=True)
@@ -375,9 +381,6 @@ def test_a_late_answer_to_a_cancelled_reload_touches_no_slot(cluster, start):
 def test_if_absent_overtakes_a_claim_whose_writer_never_finishes(cluster, start):
     store = start()
     replica = cluster.replica(store=store.url)
-    offload(replica, "for its name", [b"a"])
-    assert replica.run("lookup", [b"a"]).ok == (True,)
-    ((server, key),) = store.held()
-    server.ask("DEL", key)
+    server, key = absent_block(store, replica)
     server.ask("SET", key + b"?", f"{1:016x}")  # a claim that never expires
     assert offload(replica, "mine", [b"a"], if_absent=True).verdicts == (Verdict.STORED,)
