@@ -51,6 +51,27 @@ port. That one look at `/dev/shm` at start is all that a node without a director
 Witnesses of deleted directories stay until a reboot, at one page each. Sweeping those whose
 directory is gone was rejected: a container cannot see its neighbour's directory, and would empty it.
 
+## Restoring the witness too
+
+With the directory in `/dev/shm`, a snapshot of that file system holds the witness as well. Put back
+together they agreed, and the node served a replaced write. A restore that matters must rewrite the
+witness, since its digest has changed. Options, compared on paper:
+
+| Evidence | Why not, or why |
+|---|---|
+| The witness's inode number | A restore in place keeps it |
+| The header's change time | The header is the same throughout a run, so a tool like rsync skips it |
+| Modification times | `cp -p` sets them back |
+| **The witness's own change time, sealed into its token** | No tool can set it. On a tmpfs the node's writes through its mapping leave it alone, so a killed node need record nothing |
+
+The cost is that a `chmod` or `chown` of the witness empties the node. A witness of release 0.2 has no
+seal and must still be believed, so a snapshot from before the upgrade is not caught. Nor is a
+snapshot of the whole machine, which restores the kernel's times with everything else.
+
+A restored directory also forgot later retirements. They are now repeated in a file beside the
+witness. A new directory does not inherit them: it holds no old blocks, and otherwise nothing short of
+a reboot would give an address a fresh store.
+
 ## Evidence
 
 - `tests/store/test_index.py` recovers from a copy of the ledger before, inside and after every

@@ -10,9 +10,15 @@ def witness_of(address):
     return witness.FOLDER / f"kvpact-witness-{port}-{host}"
 
 
+def retired_copy_of(address):
+    host, port = address.split(":")
+    return witness.FOLDER / f"kvpact-retired-{port}-{host}"
+
+
 def durable_node(cluster, data, capacity="1MiB", **options):
     node = cluster.node(capacity, "--data-dir", data, **options)
     cluster.callback(witness_of(node.address).unlink, missing_ok=True)
+    cluster.callback(retired_copy_of(node.address).unlink, missing_ok=True)
     return node
 
 

@@ -10,13 +10,15 @@ import socket
 import struct
 import subprocess
 import sys
+import tempfile
 import threading
 from array import array
+from functools import partial
 from pathlib import Path
 
 import pytest
 from cluster import StoreNode, eventually
-from durable import durable_node, flip, restart, witness_of
+from durable import durable_node, flip, restart, retired_copy_of, witness_of
 from indexes import served
 from raw import RawClient, block_id
 from xxhash import xxh3_64_intdigest
@@ -149,6 +151,75 @@ def test_a_generation_stays_retired(node, proof):
         assert client.last.codes == bytes([codes.RETIRED])
 
 
+def is_retired(node, generation):
+    with RawClient(node.address) as client:
+        client.put(A, b"old", generation=generation)
+        return client.last.codes == bytes([codes.RETIRED])
+
+
+def restore_over(node, data, backup):
+    shutil.copytree(backup, data, dirs_exist_ok=True)
+
+
+def restore_instead(node, data, backup):
+    shutil.rmtree(data)
+    shutil.copytree(backup, data)
+
+
+RETIREMENT_LOSSES = {
+    "restored over": restore_over,
+    "restored instead": restore_instead,
+    "restored after a plain node": lambda n, d, b: (serve_with_another(n), restore_over(n, d, b)),
+    "list damaged": lambda n, d, b: flip(d / "kvpact.retired", 0),
+    "list removed": lambda n, d, b: (d / "kvpact.retired").unlink(),
+    "copy lost, and then restored": lambda n, d, b: (
+        retired_copy_of(n.address).unlink(),
+        n.start(),
+        n.kill(),
+        restore_over(n, d, b),
+    ),
+}
+
+
+@pytest.mark.parametrize("loss", RETIREMENT_LOSSES)
+def test_a_generation_stays_retired_when_the_directory_forgets_it(node, data, loss):
+    backup, generations = data.with_name("backup"), [OLD, b"p" * 16]
+    with RawClient(node.address) as client:
+        client.store(A, b"old", generation=OLD)
+        shutil.copytree(data, backup)
+        for generation in generations:
+            client.ask(Retire(1, generation))
+    node.kill()
+    RETIREMENT_LOSSES[loss](node, data, backup)
+    node.start()
+    assert all(is_retired(node, generation) for generation in generations)
+    retired_copy_of(node.address).unlink()
+    restart(node)
+    assert all(is_retired(node, generation) for generation in generations)
+
+
+def test_a_new_directory_does_not_inherit_the_retirements_of_its_address(node, data):
+    with RawClient(node.address) as client:
+        client.ask(Retire(1, OLD))
+    node.kill()
+    shutil.rmtree(data)
+    node.start()
+    witness_of(node.address).unlink()
+    restart(node)
+    assert not is_retired(node, OLD)
+
+
+def restore_with_witness(node, data, put_back):
+    saved = shutil.copy2(witness_of(node.address), data.with_name("witness"))
+    restore_in_place(node, data)
+    put_back(saved, witness_of(node.address))
+
+
+def copy_to_new_file(source, target):
+    target.unlink()
+    shutil.copy2(source, target)
+
+
 def restore_in_place(node, data, names=directory.FILES):
     saved = {name: (data / name).read_bytes() for name in names}
     node.start()
@@ -180,6 +251,9 @@ DOUBTS = {
     "copy": (lambda n, d: copy(d), "is a copy"),
     "linked copy": (lambda n, d: copy(d, copy_function=os.link), "is a copy"),
     "restored in place": (restore_in_place, "restored from an earlier copy"),
+    "witness rewritten too": (partial(restore_with_witness, put_back=shutil.copyfile), "copy"),
+    "witness and its times too": (partial(restore_with_witness, put_back=shutil.copy2), "copy"),
+    "witness replaced too": (partial(restore_with_witness, put_back=copy_to_new_file), "copy"),
     "plain node between": (lambda n, d: serve_with_another(n), "another node has served"),
     "durable node between": (
         lambda n, d: serve_with_another(n, "--data-dir", d.with_name("other")),
@@ -236,10 +310,13 @@ def test_too_little_memory_is_an_error_at_start():
 
 
 @pytest.fixture
-def listener(tmp_path, monkeypatch):
-    """For opening directories in this process, with witnesses kept under `tmp_path`."""
-    monkeypatch.setattr(witness, "FOLDER", tmp_path)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
+def listener(monkeypatch):
+    """For opening directories in this process, with a folder of their own for witnesses."""
+    with (
+        tempfile.TemporaryDirectory(dir=witness.FOLDER) as folder,
+        socket.create_server(("127.0.0.1", 0)) as listener,
+    ):
+        monkeypatch.setattr(witness, "FOLDER", Path(folder))
         yield listener
 
 
@@ -272,13 +349,14 @@ def test_a_disk_that_fills_during_the_start_is_left_as_it_was(data, listener, mo
     assert not (data / "kvpact.blocks").exists()
 
 
-def test_a_wildcard_and_a_single_address_revoke_each_other(listener, tmp_path):
+def test_a_wildcard_and_a_single_address_revoke_each_other(listener):
     port = listener.getsockname()[1]
     names = [f"{port}-0.0.0.0", f"{port}-::", f"{port}-127.0.0.2", f"{port}-x", "1-127.0.0.1"]
     for name in names:
-        (tmp_path / f"kvpact-witness-{name}").touch()
+        (witness.FOLDER / f"kvpact-witness-{name}").touch()
     witness.revoke_witnesses(listener)
-    assert {p.name.removeprefix("kvpact-witness-") for p in tmp_path.iterdir()} == set(names[2:])
+    left = {path.name.removeprefix("kvpact-witness-") for path in witness.FOLDER.iterdir()}
+    assert left == set(names[2:])
 
 
 def publish(index, block):
@@ -321,8 +399,11 @@ def test_format_version_2(data, listener):
     )
     assert (data / "kvpact.ledger").read_bytes() == ledger_of(2, b"\1" + b"\1\0\0\0" + body)
     ledger_digest = xxh3_64_intdigest(b"\1\0", xxh3_64_intdigest(body, 1)) ^ xxh3_64_intdigest(OLD)
-    expected = digest(text) + struct.pack("<QQ", ledger_digest, ledger_digest)
-    assert witness.witness_path(listener).read_bytes() == expected
+    path, digests = witness.witness_path(listener), struct.pack("<QQ", ledger_digest, ledger_digest)
+    token = digest(digest(text), path.stat().st_ino, path.stat().st_ctime_ns)
+    assert path.read_bytes() == token + digests
+    path.write_bytes(digest(text) + digests)  # as release 0.2 wrote it
+    assert served(reopen(data, listener), [A]) and path.read_bytes()[:16] != digest(text)
 
 
 def test_a_directory_of_format_version_1_opens_whole_and_stays_correct(node, data):

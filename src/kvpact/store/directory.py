@@ -9,8 +9,10 @@ are the last that served this address, unchanged since.
     kvpact.ledger     as ledger.py describes
     kvpact.retired    16-byte generation ids, padded with zeros to 1 MiB; synced at each change
 
-The witness, /dev/shm/kvpact-witness-PORT-IP, is a 16-byte digest of the header's file and then the
-ledger digest twice, as u64. The two differ only during a change. All files have mode 0600.
+The witness, /dev/shm/kvpact-witness-PORT-IP, is a 16-byte token and then the ledger digest twice,
+as u64. The two differ only during a change. The token is a digest of the header's file, digested
+again with the witness's inode number and change time. /dev/shm/kvpact-retired-PORT-IP repeats the
+retired ids. All files have mode 0600.
 """
 
 import errno
@@ -29,6 +31,7 @@ from kvpact.memory import HUGE_PAGE_BYTES, Region, available_bytes
 from kvpact.sizes import format_size
 from kvpact.store.index import MAX_RETIRED, Index
 from kvpact.store.ledger import Ledger, Unproven, digest_retired, ledger_bytes
+from kvpact.store.retired import RETIRED_BYTES, RetiredCopy, parse_retired
 from kvpact.store.segment import Saved
 from kvpact.store.witness import (
     TOKEN_BYTES,
@@ -47,7 +50,6 @@ HEADER, BLOCKS, LEDGER, RETIRED = FILES = (
     "kvpact.retired",
 )
 MAX_HEADER_BYTES = 4096
-RETIRED_BYTES = MAX_RETIRED * ID_BYTES
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 log = logging.getLogger(__name__)
@@ -93,7 +95,8 @@ class DataDirectory(ExitStack):
 
     def _load(self) -> None:
         self._check_names()
-        self._retired = self._read_retired()
+        self._retired = parse_retired(self._read(RETIRED, RETIRED_BYTES))
+        self._retired_copy = RetiredCopy(self._listener)
         try:
             ledger, saved = self._resume()
             self.resumed, blocks = True, sum(segment.count for segment in saved.segments)
@@ -101,6 +104,7 @@ class DataDirectory(ExitStack):
         except Unproven as why:
             self.resumed, ledger, saved = False, self._start_afresh(), Saved([], {}, self._retired)
             log.warning("starting empty in %s: %s", self._path, why)
+        self._retired_copy.add(self._retired)
         self._retired_fd = self._open(RETIRED)
         self.callback(os.close, self._retired_fd)
         self.region = Region(self._open(BLOCKS))
@@ -135,7 +139,7 @@ class DataDirectory(ExitStack):
         return ledger, saved
 
     def _parse_header(self, text: bytes) -> Header:
-        if not any(map(self._status, FILES)):
+        if self._is_new():
             raise Unproven("the directory is new")
         try:
             version = msgspec.json.decode(text, type=_Versioned).kvpact_data_version
@@ -155,6 +159,10 @@ class DataDirectory(ExitStack):
     def _start_afresh(self) -> Ledger:
         self._check_room()
         revoke_witnesses(self._listener)
+        if self._is_new():  # it begins another store, which owes nothing to the last one here
+            self._retired_copy.clear()
+        known = dict.fromkeys(self._retired) | self._retired_copy.generations
+        self._retired = list(known)[:MAX_RETIRED]
         try:
             self._replace(RETIRED, b"".join(self._retired).ljust(RETIRED_BYTES, b"\0"))
             self._remove_data()  # new files, since a hard-linked copy may share the old ones
@@ -207,11 +215,10 @@ class DataDirectory(ExitStack):
         os.pwrite(self._retired_fd, generation, len(self._retired) * ID_BYTES)
         self._retired.append(generation)
         os.fdatasync(self._retired_fd)
+        self._retired_copy.add([generation])
 
-    def _read_retired(self) -> list[bytes]:
-        data = self._read(RETIRED, RETIRED_BYTES)
-        ids = [data[at - ID_BYTES : at] for at in range(ID_BYTES, len(data) + 1, ID_BYTES)]
-        return [generation for generation in dict.fromkeys(ids) if any(generation)]
+    def _is_new(self) -> bool:
+        return not any(map(self._status, FILES))
 
     def _check_names(self) -> None:
         for name in FILES:

@@ -3,6 +3,10 @@
 A directory cannot vouch for itself: restoring it restores any proof that it holds. The witness
 lives in /dev/shm, so it ends with the page cache that the data relies on, and every node removes
 its address's witness before it serves, whether or not it has a directory of its own.
+
+The witness could be restored too. But that moves its change time, which no tool can set back,
+while the node's own writes go through a mapping and leave it alone. So its token is sealed with
+that time.
 """
 
 import ipaddress
@@ -11,6 +15,7 @@ import os
 import socket
 from pathlib import Path
 
+from kvpact.identity import digest
 from kvpact.store.ledger import Unproven
 
 FOLDER = Path("/dev/shm")
@@ -39,16 +44,16 @@ def revoke_witnesses(listener: socket.socket, keep_own: bool = False) -> None:
                 ) from None
 
 
-def create_witness(listener: socket.socket, token: bytes, digest: int) -> memoryview:
+def create_witness(listener: socket.socket, token: bytes, ledger_digest: int) -> memoryview:
     """The ledger digest of a new witness."""
     fd = os.open(witness_path(listener), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
     with open(fd, "r+b", buffering=0) as file:
         try:
-            file.write(token + digest.to_bytes(8, "little") * 2)
+            file.write(bytes(TOKEN_BYTES) + ledger_digest.to_bytes(8, "little") * 2)
         except OSError as error:
             witness_path(listener).unlink()
             raise OSError(error.errno, f"too little shared memory: {FOLDER} is full") from None
-        return _map_digest(fd)
+        return _map_and_seal(fd, token)
 
 
 def open_witness(listener: socket.socket, token: bytes) -> memoryview:
@@ -62,22 +67,32 @@ def open_witness(listener: socket.socket, token: bytes) -> memoryview:
         status = os.fstat(fd)
         if (status.st_uid, status.st_size) != (os.geteuid(), _BYTES):
             raise Unproven(f"{path} is not this node's")
-        if os.pread(fd, TOKEN_BYTES, 0) != token:
+        # Releases up to 0.2 left the token unsealed.
+        if os.pread(fd, TOKEN_BYTES, 0) not in (_sealed(token, status), token):
             raise Unproven(
-                "another node has served this address since, or the directory is an earlier copy"
+                "another node has served this address since, "
+                f"or the directory or {path} is an earlier copy"
             )
-        return _map_digest(fd)
+        return _map_and_seal(fd, token)
     finally:
         os.close(fd)
 
 
 def replace_token(listener: socket.socket, token: bytes) -> None:
     with open(witness_path(listener), "r+b", buffering=0) as file:
-        file.write(token)
+        _map_and_seal(file.fileno(), token)
 
 
-def _map_digest(fd: int) -> memoryview:
-    return memoryview(mmap.mmap(fd, _BYTES))[TOKEN_BYTES:].cast("Q")
+def _map_and_seal(fd: int, token: bytes) -> memoryview:
+    """Returns the ledger digest."""
+    view = memoryview(mmap.mmap(fd, _BYTES))
+    view[0] = view[0]  # the first write through a mapping may still move the change time
+    view[:TOKEN_BYTES] = _sealed(token, os.fstat(fd))
+    return view[TOKEN_BYTES:].cast("Q")
+
+
+def _sealed(token: bytes, status: os.stat_result) -> bytes:
+    return digest(token, status.st_ino, status.st_ctime_ns, size=TOKEN_BYTES)
 
 
 def _overlaps(host: str, other: str) -> bool:
