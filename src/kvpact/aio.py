@@ -42,7 +42,11 @@ class AsyncExecutor:
 
     @asynccontextmanager
     async def slots(self, count: int) -> AsyncIterator[list[int]]:
-        """Lends that many slots. Those who have to wait are served in turn."""
+        """Lends that many slots. Those who have to wait are served in turn.
+
+        A call may outlast the block, as when `asyncio.gather` ends with its first cancelled child.
+        Its slots are lent again only once it has ended.
+        """
         async with self._first_in_line:
             while (slots := self._allocator.take(count)) is None:
                 self._freed.clear()
@@ -115,3 +119,4 @@ class AsyncExecutor:
         for completion in completions:
             if ended := self._open.pop(completion.submission, None):
                 ended.set()
+            self._freed.set()  # its slots may have been given back already

@@ -135,6 +135,7 @@ class Executor:
         process = system.start(config, pool, options)
         self.ranks, self.metrics_address = config.ranks, process.metrics_address
         self._calls = OpenCalls(system, process, pool.slots)
+        pool._watch(self._calls.slots)
         self._close = weakref.finalize(self, _shut, self._calls)
         self._generations = self._calls.generations
         self._generations.switch(generation)

@@ -6,6 +6,7 @@ import weakref
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol, Self
 
+from kvpact.client.slots import SlotClaims
 from kvpact.memory import Region
 from kvpact.sizes import MAX_SLICE_BYTES
 
@@ -63,6 +64,7 @@ class HostPool:
 
     def _adopt(self, region: Region) -> None:
         self._region = region
+        self._claims: list[weakref.ref[SlotClaims]] = []  # of each executor over this pool
         self._close = weakref.finalize(self, region.close)
 
     @property
@@ -83,6 +85,14 @@ class HostPool:
         self.fileno()
         memory = self._region.view
         return [memory[at + slot * step : at + slot * step + n] for at, n, step in self.spans]
+
+    def in_use(self, slots: Sequence[int]) -> set[int]:
+        """Those of the slots that belong to an operation whose completion has not been taken."""
+        living = [claims for reference in self._claims if (claims := reference())]
+        return {slot for claims in living for slot in claims.taken(slots)}
+
+    def _watch(self, claims: SlotClaims) -> None:
+        self._claims.append(weakref.ref(claims))
 
     def __getitem__(self, slot: int) -> memoryview:
         if len(self.spans) > 1:

@@ -1,6 +1,7 @@
 """Which slots belong to the executor."""
 
 from array import array
+from collections.abc import Iterable
 
 from kvpact.client._pack import count_users
 
@@ -21,6 +22,9 @@ class SlotClaims:
         if slot in earlier:
             raise ValueError(f"a reload needs a different slot for each key, and has {slot} twice")
         raise ValueError(f"slot {slot} is in use until its completion is taken")
+
+    def taken(self, slots: Iterable[int]) -> Iterable[int]:
+        return filter(self._users.__getitem__, slots)
 
     def release(self, slots: bytes, reload: bool) -> None:
         count_users(self._users, slots, 1 if reload else -1, False)
