@@ -3,6 +3,7 @@
     python benchmarks/fleet.py collected/ [--faults '90 partition rank:1.0 for=5']
 
 Faults less than GAP_S apart form one incident, which is followed for AFTER_S past its end.
+The last line has the figures of `kvpact check --json`, less the series and the rules' tallies.
 """
 
 import argparse
@@ -10,6 +11,7 @@ import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from kvpact.cli.check import add_history_arguments, read_history
@@ -149,6 +151,9 @@ def main() -> None:
     print(f"goodput a node: {goodput_per_s / history.plan.store_nodes:,.0f} blocks/s")
     print_usage(history, outcomes)
     print_incidents(history, outcomes)
+    figures = msgspec.structs.asdict(report)
+    del figures["series"], figures["checks"]
+    print(msgspec.json.encode(figures).decode())
 
 
 if __name__ == "__main__":

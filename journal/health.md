@@ -83,7 +83,7 @@ After these, `kvpact drill full-link` marked no node sick, with 8 ranks or 16. I
 Asking the other ranks before giving up might save those, but puts a round trip among ranks, over
 the same full link, into every real failure. We did not build it.
 
-With 1% of packets lost each way at 1,500 bytes (`benchmarks/lossy.py`, 60 s each at 4 KiB and at
+With 1% of packets lost each way at 1,500 bytes (through a lossy TUN device, 60 s each at 4 KiB and at
 2 MiB), no block failed and no node was marked sick. TCP repeats a lost first packet only after a
 second, so a dial that has not opened by the time of the first ping gets a second beside it.
 

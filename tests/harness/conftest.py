@@ -1,6 +1,7 @@
 """Builds histories by hand, through the same recorder that a rank writes."""
 
 import os
+import subprocess
 from collections import defaultdict
 
 import msgspec
@@ -128,6 +129,13 @@ class Story:
 @pytest.fixture
 def story():
     return Story()
+
+
+@pytest.fixture
+def own_network():
+    probe = "unshare -rn tc qdisc add dev lo root tbf rate 1mbit burst 9k limit 9k"
+    if subprocess.run(probe, shell=True, capture_output=True).returncode:
+        pytest.skip("a private network namespace with tc is not available")
 
 
 @pytest.fixture

@@ -38,10 +38,7 @@ def test_shed_work_is_timed_apart_from_admitted_work(story):
 
 
 @pytest.mark.slow
-def test_a_full_link_holds_ten_times_its_load_back_and_breaks_no_promise():
-    probe = "unshare -rn tc qdisc add dev lo root tbf rate 1mbit burst 9k limit 9k"
-    if subprocess.run(probe, shell=True, capture_output=True).returncode:
-        pytest.skip("a private network namespace with tc is not available")
+def test_a_full_link_holds_ten_times_its_load_back_and_breaks_no_promise(own_network):
     words = "drill full-link --replicas 2 --ranks 2 --slice-bytes 64KiB --link-rate 20MB"
     command = [sys.executable, "-m", "kvpact", *words.split()]
     output = subprocess.run(command, capture_output=True, text=True, timeout=110).stdout

@@ -75,15 +75,47 @@ def test_a_damaged_file_is_named(story, tmp_path, kept, message):
     [
         ("0.1.0-chat.kvh", (131.11, 0.53714, 0.97714, 518.98)),
         ("0.1.0-trace.kvh", (1052.5, 0.035289, 0.039413, 28.47)),
+        ("0.2.0-faults.kvh", (140.43, 0.86486, 0.93946, 378.2)),
+        ("0.2.0-no-ids.kvh", (147.25, 0.7686, 0.7686, 29.63)),
     ],
 )
-def test_a_history_of_the_first_release_gives_the_figures_that_it_gave_then(name, figures):
+def test_a_history_of_an_earlier_release_gives_the_figures_that_it_gave_then(name, figures):
     history = load(Path(__file__).parent / "histories" / name)
     findings, outcomes = check_history(history)
     report = summarize(history, outcomes, findings)
     now = report.stored_per_s, report.hit_ratio, report.ideal_hit_ratio, report.reload_p99_ms
     assert now == pytest.approx(figures, rel=1e-3)
-    assert findings.rules["replaced"].checked > 0 == findings.violations
+    assert findings.rules["mixed" if "faults" in name else "replaced"].checked > 0
+    assert findings.violations == 0
+    assert (report.times_sick > 0) == (report.broken_epochs > 0) == ("faults" in name)
+
+
+LATE = {
+    "a slow reload": lambda story, writes: story.reload(3.04, [1, 2], writes, request=9, took=0.3),
+    "a reload cut short": lambda story, writes: story.reload(
+        3, [1, 2], writes[:1], request=9, on={r: {"verdict": [t.HIT, t.MISS]} for r in range(3)}
+    ),
+    "a shed reload": lambda story, _: story.reload(3, [1, 2], request=9, cause="overloaded"),
+    "a shed match": lambda story, _: story.match(3, [1, 2], 0, cause="overloaded"),
+    "a match cut short": lambda story, writes: (
+        story.match(3, [1, 2], 1, request=9, cause="node_unhealthy"),
+        story.reload(3, [1], writes[:1], request=9, wanted=(0, 0)),
+    ),
+}
+
+
+@pytest.mark.parametrize("late", LATE)
+def test_a_reload_is_on_time_only_if_all_of_it_came_within_its_budget(story, late):
+    story.change_plan(recompute_bytes_per_s=2 * 3 * 64 * 5)  # two blocks have 50 + 200 ms
+    writes = story.offload(1, [1, 2])
+    story.match(2, [1, 2, 3], 2, request=8)
+    story.reload(2, [1, 2], writes, request=8, wanted=(0, 0), took=0.249)
+    story.match(2.5, [7], 0)  # nothing to reload
+    story.match(2.6, [8], 0, cause="overloaded", wanted=(0, 0))
+    LATE[late](story, writes)
+    history = story.history()
+    findings, outcomes = check_history(history)
+    assert summarize(history, outcomes, findings).on_time_ratio == 0.5
 
 
 def test_prefix_hits_end_at_a_requests_first_miss_in_any_part(story):

@@ -31,7 +31,9 @@ def number(low: float, high: float) -> Callable[[str], float]:
         except ValueError:
             value = math.nan
         if not low <= value <= high:
-            raise argparse.ArgumentTypeError(f"{text!r} is not a number from {low:g} to {high:.0f}")
+            raise argparse.ArgumentTypeError(
+                f"{text!r} is not a number from {low:g} to {high:,.10g}"
+            )
         return value
 
     return parse

@@ -3,6 +3,7 @@
 import argparse
 
 from kvpact.cli.arguments import Subparsers, count, named, number, output, say, size, slice_size
+from kvpact.cli.check import add_recompute_rate, print_results
 
 WORKLOADS = {
     "chat": "multi-turn chat, the default",
@@ -17,6 +18,7 @@ def add_parser(subparsers: Subparsers) -> None:
     parser = subparsers.add_parser("bench", help=about, description=about)
     parser.set_defaults(run=run)
     _add_cluster(parser.add_argument_group("cluster"))
+    _add_links(parser.add_argument_group("capped links, each way (see docs/bench.md)"))
     _add_load(parser.add_argument_group("load"))
     _add_chat(parser.add_argument_group("the chat and prompt workloads"))
     _add_trace(parser.add_argument_group("a trace"))
@@ -25,6 +27,7 @@ def add_parser(subparsers: Subparsers) -> None:
     add("--faults", help="'random', 'random:SEED', a file, or lines such as '5 pause node:2 for=3'")
     add("--history", type=output, metavar="FILE", help="save the history, for check and timeline")
     add("--log", type=output, metavar="FILE", help="append the logs of all processes here")
+    add_recompute_rate(parser)
     add("--json", action="store_true", help="print the figures as one JSON object")
 
 
@@ -47,6 +50,18 @@ def _add_cluster(group: argparse._ArgumentGroup) -> None:
     add("--slots", type=count(1, 1 << 20), metavar="N", help="a rank's, for each direction")
     add("--max-queued-blocks", type=count(1, 1 << 20), metavar="N", help="as for Executor")
     add("--own-cores", action="store_true", help="give each rank's scheduler a core of its own")
+
+
+def _add_links(group: argparse._ArgumentGroup) -> None:
+    add, mbit = group.add_argument, number(1, 1e6)
+    add("--node-mbit", type=mbit, metavar="RATE", help="Mbit/s of each node's link")
+    add("--replica-mbit", type=mbit, metavar="RATE", help="of each replica's, to the store")
+    add("--buffer-ms", type=number(0.1, 10_000), metavar="MS", help="of the switch; default 20")
+    add("--loss", type=number(0, 0.5), metavar="SHARE", help="of packets, such as 0.01")
+    add("--mtu", type=count(576, 65535), metavar="BYTES", help="default 9000")
+    add = group.add_mutually_exclusive_group().add_argument
+    add("--cap-device", type=named, metavar="NAME", help="on store machines, cap this real device")
+    add("--capped-outside", action="store_true", help="the nodes' links already have that rate")
 
 
 def _add_load(group: argparse._ArgumentGroup) -> None:
@@ -101,11 +116,13 @@ def _add_machines(group: argparse._ArgumentGroup) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    from kvpact.cli.check import print_results
+    from kvpact.harness.cluster.network import enter_private_network
     from kvpact.harness.history.file import save
     from kvpact.harness.options import plan_from
     from kvpact.harness.run import run
 
+    if (args.node_mbit or args.replica_mbit) and not (args.store or args.machine):
+        enter_private_network()  # first, since it starts the command again, and a pipe reads once
     plan = plan_from(args)
     if args.trace:
         say(f"the replay takes {plan.seconds:,.1f} s; see --speed, --seconds and --time-unit")

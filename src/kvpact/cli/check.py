@@ -4,7 +4,7 @@ import argparse
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from kvpact.cli.arguments import Subparsers, number
+from kvpact.cli.arguments import Subparsers, number, size
 
 if TYPE_CHECKING:
     from kvpact.harness.history.file import History
@@ -27,15 +27,25 @@ def add_history_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("history", type=Path, nargs="+", help="a file from each machine, or a folder of them")
     add("--faults", help="a schedule of the faults that were done from outside the run")
+    add_recompute_rate(parser)
+
+
+def add_recompute_rate(parser: argparse.ArgumentParser) -> None:
+    about = "a second; a reload is on time within 50 ms plus its bytes at this rate. Default 6GB"
+    parser.add_argument("--recompute-rate", type=size, metavar="SIZE", help=about)
 
 
 def read_history(args: argparse.Namespace) -> "History":
+    from msgspec.structs import replace
+
     from kvpact.harness.faults.schedule import read_schedule
     from kvpact.harness.history.file import load_all
 
     history = load_all(args.history)
     if args.faults is not None:
         history.faults += read_schedule(args.faults, history.plan)
+    if args.recompute_rate:
+        history.plan = replace(history.plan, recompute_bytes_per_s=args.recompute_rate)
     return history
 
 

@@ -3,14 +3,20 @@
 import os
 import socket
 
+import msgspec
+
 from kvpact.harness.cluster import LocalStore, Node, Process
 from kvpact.harness.cluster.etcd import LocalEtcd
-from kvpact.harness.cluster.process import start_all, stop_all
+from kvpact.harness.cluster.network import SWITCH_ADDRESS, Host, Link, Switch, cap_device
+from kvpact.harness.cluster.process import reserve_port, start_all, stop_all
 from kvpact.harness.cluster.relay import Relay
 from kvpact.harness.errors import HarnessError
 from kvpact.harness.load.process import Rank
 from kvpact.harness.load.rank import RankConfig
 from kvpact.harness.plan import RELAYED_ACTIONS, Fault, Plan, Spread
+from kvpact.store_option.locator import FixedStore
+
+NODE_PORT = 7400  # on a host of its own
 
 
 def relayed_groups(plan: Plan, fault: Fault) -> list[tuple[str, int]]:
@@ -45,22 +51,35 @@ class Layout:
     def __init__(self, plan: Plan, machine: str, store: LocalStore) -> None:
         """Leaving `store` ends all the processes."""
         self.plan, self._machine, self._store, self._context = plan, machine, store, store.context
+        self._switch = Switch(store, store.context) if plan.makes_links else None
+        if self._switch:
+            store.host = SWITCH_ADDRESS
+        self._node_hosts = self._add_hosts(plan.node_link, plan.store_nodes)
+        self._replica_hosts = self._add_hosts(plan.replica_link, plan.replicas)
+        self._relayed = {group for fault in plan.faults for group in relayed_groups(plan, fault)}
         if plan.spread:
             node_addresses, rank_addresses = spread_addresses(plan, plan.spread)
         else:
             node_addresses = self._free_addresses(0 if plan.store else plan.store_nodes)
-            rank_addresses = self._free_addresses(plan.replicas * plan.ranks)
+            for index, host in self._node_hosts.items():
+                if ("node", index) not in self._relayed:
+                    node_addresses[index] = f"{host.address}:{NODE_PORT}"
+            rank_addresses = [reserve_port(store) for _ in range(plan.replicas * plan.ranks)]
         if plan.valkey:
             store.add_valkey(plan.valkey, node_addresses)
         self.nodes: dict[int, Node] = {}
         self.ranks: dict[tuple[int, int], Rank] = {}
         self.relays: dict[tuple[str, int], Relay] = {}
-        self._relayed = {group for fault in plan.faults for group in relayed_groups(plan, fault)}
-        self.node_addresses = node_addresses
+        named = plan.named_store
+        self.node_addresses = list(named.nodes) if isinstance(named, FixedStore) else node_addresses
         self.etcd = self._add_etcd() if plan.etcd_members else None
         store.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
         self._system_cores = self._set_cores_aside(plan.system_cores)
         self._add_nodes(node_addresses)
+        if plan.cap_device and plan.node_link and self.nodes:
+            rate = plan.node_link.bytes_per_s * len(self.nodes)
+            link = msgspec.structs.replace(plan.node_link, bytes_per_s=rate)
+            store.enter_context(cap_device(plan.cap_device, link))
         self._cores = self._set_cores_aside(
             plan.own_cores * sum(map(self._is_local, rank_addresses))
         )
@@ -68,6 +87,11 @@ class Layout:
             first = replica * plan.ranks
             self._add_replica(replica, rank_addresses[first : first + plan.ranks])
         store.callback(lambda: stop_all([*self.ranks.values(), *self.relays.values()]))
+
+    def _add_hosts(self, link: Link | None, count: int) -> dict[int, Host]:
+        if not (link and self._switch):
+            return {}
+        return {index: self._switch.add_host(link) for index in range(count)}
 
     def _free_addresses(self, count: int) -> list[str]:
         return [self._store.address() for _ in range(count)]
@@ -88,6 +112,8 @@ class Layout:
         if (group, index) not in self._relayed:
             return addresses
         behind = self._free_addresses(len(addresses))
+        if group == "node" and index in self._node_hosts:
+            behind = [f"{self._node_hosts[index].address}:{NODE_PORT}"]
         routes = dict(zip(addresses, behind, strict=True))
         self.relays[group, index] = Relay(f"{group} {index}", routes, self._context)
         return behind
@@ -122,8 +148,11 @@ class Layout:
                     flags += ["--join", self._store_for("node", index)]
                 if not self.plan.valkey and (self.etcd or listen != address):
                     flags += ["--advertise", address]
+                if self.plan.valkey and self._switch:  # no other machine can reach it
+                    flags += ["--protected-mode", "no"]
                 node = self._store.add_node(self.plan.capacity_bytes, *flags, address=listen)
                 node.name, node.cores = f"node {index}", self._system_cores
+                node.inside = self._node_hosts[index].entrance if self._node_hosts else ()
                 self.nodes[index] = node
 
     def _add_replica(self, replica: int, addresses: list[str]) -> None:
@@ -132,7 +161,11 @@ class Layout:
             if self._is_local(listen):
                 cores = self._cores.pop() if self._cores else None, self._system_cores or None
                 config = RankConfig(self.plan, replica, rank, store, addresses, listen, *cores)
-                self.ranks[replica, rank] = Rank(self._context, config)
+                config.nodes = self.node_addresses
+                process = self.ranks[replica, rank] = Rank(self._context, config)
+                process.inside = (
+                    self._replica_hosts[replica].entrance if self._replica_hosts else ()
+                )
 
     @property
     def processes(self) -> list[Process]:

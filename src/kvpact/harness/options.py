@@ -12,9 +12,10 @@ from typing import Any
 
 import msgspec
 
+from kvpact.harness.cluster.network import Link
 from kvpact.harness.errors import HarnessError
 from kvpact.harness.faults.schedule import read_schedule
-from kvpact.harness.plan import RELAYED_ACTIONS, Plan, Spread
+from kvpact.harness.plan import RECOMPUTE_BYTES_PER_S, RELAYED_ACTIONS, Plan, Spread
 from kvpact.harness.workloads import Agents, Chat, Race, Script, Steps, Trace, Workload
 from kvpact.harness.workloads.requests import PEAK_BLOCKS_PER_S
 from kvpact.harness.workloads.trace_file import read_trace
@@ -77,11 +78,45 @@ def plan_from(args: argparse.Namespace) -> Plan:
         own_cores=args.own_cores,
         valkey=args.valkey,
         spread=spread,
+        node_link=_link(args, args.node_mbit),
+        replica_link=_link(args, args.replica_mbit),
+        cap_device=args.cap_device,
+        recompute_bytes_per_s=args.recompute_rate or RECOMPUTE_BYTES_PER_S,
     )
+    _validate_links(args, plan)
     if args.faults is not None:
         plan = msgspec.structs.replace(plan, faults=read_schedule(args.faults, plan, args.seed))
     _validate(plan)
     return plan
+
+
+def _link(args: argparse.Namespace, mbit: float | None) -> Link | None:
+    shape = {name: getattr(args, name) for name in ("buffer_ms", "loss", "mtu")}
+    given = {name: value for name, value in shape.items() if value is not None}
+    return Link(mbit * 1e6 / 8, **given) if mbit else None
+
+
+def _validate_links(args: argparse.Namespace, plan: Plan) -> None:
+    real = args.cap_device or args.capped_outside
+    if (args.loss or args.mtu or args.replica_mbit) and not plan.makes_links:
+        raise HarnessError(
+            "--replica-mbit, --loss and --mtu shape the links that a run makes on one machine, "
+            "for its own nodes; give --node-mbit or --replica-mbit, and no --store or machines"
+        )
+    if args.buffer_ms and not (plan.makes_links or args.cap_device):
+        raise HarnessError("--buffer-ms is for links that the run caps; see --node-mbit")
+    if real and (plan.makes_links or not plan.node_link):
+        raise HarnessError(
+            "--cap-device and --capped-outside need --node-mbit, and many machines or --store"
+        )
+    if plan.node_link and not (plan.makes_links or real):
+        raise HarnessError(
+            "on many machines or with --store, --node-mbit needs --cap-device or --capped-outside"
+        )
+    if args.cap_device and plan.store:
+        raise HarnessError("--cap-device is for the run's own nodes; see --capped-outside")
+    if args.cap_device and not re.fullmatch(r"\w[\w.-]{0,14}", args.cap_device):
+        raise HarnessError(f"--cap-device is a name such as eth0, not {args.cap_device!r}")
 
 
 def _node_sample_s(nodes: int, spread: Spread | None) -> float:
@@ -234,6 +269,8 @@ def _validate(plan: Plan) -> None:
             "partition, slow and isolate work on one machine; across machines, do them in the "
             "network and name them to `kvpact check --faults`"
         )
+    if plan.replica_link and actions & {*RELAYED_ACTIONS}:
+        raise HarnessError("partition and slow do not work with --replica-mbit")
     if plan.etcd_members and (plan.store or plan.valkey):
         raise HarnessError("--etcd starts kvpact nodes; name a store that is running with --store")
     if not (plan.etcd_members or plan.store) and any(fault.needs_etcd for fault in plan.faults):

@@ -5,12 +5,14 @@ from typing import Literal
 
 import msgspec
 
+from kvpact.harness.cluster.network import Link
 from kvpact.harness.workloads import Workload
 from kvpact.harness.workloads.requests import POSITION_BITS
 from kvpact.store_option.locator import EtcdStore, FixedStore, ValkeyStore, parse_store
 
 RELAYED_ACTIONS = ("partition", "slow")
 RANK_TARGETS = ("rank", "scheduler", "executor", "leader")
+RECOMPUTE_BYTES_PER_S = 6 * 10**9
 
 
 class Fault(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -91,6 +93,20 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     node_sample_s: float = 0.5
     faults: list[Fault] = []
     spread: Spread | None = None
+    node_link: Link | None = None  # of each node
+    replica_link: Link | None = None  # of each replica, between all its ranks and the store
+    cap_device: str | None = None  # on each store machine, the device to cap to its nodes' links
+    recompute_bytes_per_s: int = RECOMPUTE_BYTES_PER_S  # sets the time that a reload may take
+
+    @property
+    def makes_links(self) -> bool:
+        """Whether the run needs a private network. Otherwise any links are real ones."""
+        return bool(self.node_link or self.replica_link) and not (self.spread or self.store)
+
+    @property
+    def can_relay(self) -> bool:
+        """A relay must share a network with the ranks, to tell whose connections it carries."""
+        return not (self.spread or self.replica_link)
 
     @property
     def named_store(self) -> FixedStore | EtcdStore | ValkeyStore | None:

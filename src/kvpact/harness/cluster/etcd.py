@@ -52,7 +52,7 @@ class LocalEtcd:
 
     def url_behind_relay(self, group: str, index: int) -> str:
         """The same store, by a path of this node's or replica's own that can be cut."""
-        routes = {reserve_port(self._stack): address for address in self.addresses}
+        routes = {reserve_port(self._stack, split_address(at)[0]): at for at in self.addresses}
         self.relays[group, index] = Relay(f"{group} {index} to etcd", routes, self._context)
         return _url(list(routes))
 

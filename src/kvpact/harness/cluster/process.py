@@ -36,12 +36,12 @@ class Context:
         return tail.decode(errors="replace").strip()
 
 
-def reserve_port(stack: contextlib.ExitStack) -> str:
-    """A free loopback address. It stays bound, so it is still free when its server restarts."""
+def reserve_port(stack: contextlib.ExitStack, host: str = "127.0.0.1") -> str:
+    """A free address. It stays bound, so it is still free when its server restarts."""
     holder = stack.enter_context(socket.socket())
-    holder.bind(("127.0.0.1", 0))
+    holder.bind((host, 0))
     holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    return f"127.0.0.1:{holder.getsockname()[1]}"
+    return f"{host}:{holder.getsockname()[1]}"
 
 
 def is_running(process: psutil.Process) -> bool:
@@ -68,6 +68,7 @@ class Process:
         # numpy's thread pool is of no use here, and a scheduler's process should have none.
         self.env = os.environ | {"OPENBLAS_NUM_THREADS": "1"} | context.environment
         self.cores: Sequence[int] = ()  # that it is confined to
+        self.inside: Sequence[str] = ()  # a command that runs it in another network
         self.end_expected = False  # somebody is killing it, so its end is no crash
         self.ready = False  # it has said so since its latest start
         self._handle: psutil.Process | None = None  # None once its end has been noted
@@ -99,7 +100,7 @@ class Process:
         confine = ["taskset", "-c", ",".join(map(str, self.cores))] if self.cores else []
         log: dict[str, Any] = {"stderr": self.context.log} if self.context.log else {}
         self.process = subprocess.Popen(
-            [*confine, *self.command],
+            [*confine, *self.inside, *self.command],
             bufsize=0,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,

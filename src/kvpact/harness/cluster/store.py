@@ -16,6 +16,7 @@ class LocalStore(contextlib.ExitStack):
     def __init__(self, context: Context | None = None) -> None:
         super().__init__()
         self.context = context or Context()
+        self.host = "127.0.0.1"  # of the addresses that it gives out
         self.nodes: list[Node] = []
         self.etcd: LocalEtcd | None = None
         self._valkey: Servers | None = None
@@ -31,8 +32,8 @@ class LocalStore(contextlib.ExitStack):
         return [*(self.etcd.processes if self.etcd else ()), *self.nodes]
 
     def address(self) -> str:
-        """A free loopback address, which no other program is given meanwhile."""
-        return reserve_port(self)
+        """A free address, which no other program is given meanwhile."""
+        return reserve_port(self, self.host)
 
     def add_etcd(
         self,

@@ -4,17 +4,15 @@ Three in ten requests want a chain that was stored at the start, and the others 
 """
 
 import itertools
-import os
-import shutil
-import sys
 from typing import Any
 
 import numpy as np
 
+from kvpact.harness.cluster.network import Link, cap_loopback, enter_private_network
 from kvpact.harness.drills.common import MAIN_JOB, Measure, Result, Setting
 from kvpact.harness.drills.window import Window
 from kvpact.harness.errors import HarnessError
-from kvpact.harness.history.tables import Table
+from kvpact.harness.report.health import broken_epochs, times_sick
 from kvpact.harness.workloads import Steps
 from kvpact.harness.workloads.requests import PEAK_BLOCKS_PER_S
 
@@ -31,9 +29,6 @@ KEPT_CHAINS = 8
 SLOTS = 512
 NODE_BLOCKS = 1024
 
-LINK_QUEUE = "20ms"
-IN_NAMESPACE = "KVPACT_DRILL_NAMESPACE"
-
 RUNG_S = 2.5
 RUNG_FACTOR = 1.35
 BYTES_A_CORE_S = (100 << 20, 2 << 30)  # what the search for capacity starts from, and ends at
@@ -46,24 +41,9 @@ SLOW_WAIT_FACTOR = 1.25
 
 def full_link(setting: Setting) -> list[Measure]:
     """All traffic, the ranks' own included, shares one loopback link in a private namespace."""
-    if not os.environ.get(IN_NAMESPACE):
-        _start_again_behind_link(setting.link_bytes_per_s)
+    enter_private_network()
+    cap_loopback(Link(setting.link_bytes_per_s))
     return _overload(setting, setting.link_bytes_per_s / setting.block_bytes)
-
-
-def _start_again_behind_link(bytes_per_s: int) -> None:
-    """`tc` runs only as the child of `unshare`, so it cannot touch the machine's own network."""
-    path = f"{os.environ.get('PATH', '')}:/usr/sbin:/sbin"
-    for program in ("unshare", "ip", "tc"):
-        if not shutil.which(program, path=path):
-            raise HarnessError(f"this drill needs `{program}`, of util-linux or iproute2")
-    shape = (
-        f"tbf rate {bytes_per_s}bps burst {max(bytes_per_s // 500, 1 << 18)} latency {LINK_QUEUE}"
-    )
-    script = f'ip link set lo up && tc qdisc add dev lo root {shape} && exec "$@"'
-    command = ["unshare", "--map-root-user", "--net", "sh", "-c", script, "sh"]
-    environment = os.environ | {IN_NAMESPACE: "1", "PATH": path}
-    os.execvpe("unshare", [*command, sys.executable, "-m", "kvpact", *sys.argv[1:]], environment)
 
 
 def starved_cores(setting: Setting) -> list[Measure]:
@@ -135,18 +115,14 @@ def _under_load(loaded: Window, usual: Window, capacity: float) -> list[Measure]
 
 def _steadiness(result: Result) -> list[Measure]:
     history = result.history
-    samples = [life.tables[Table.SAMPLES] for life in history.lives]
-    samples = [rows[(rows["at_us"] > SETTLE_S * 1e6)] for rows in samples]
-    samples = [rows[rows["at_us"] < history.plan.seconds * 1e6] for rows in samples]
-    sick = max(int(rows["sick_nodes"].max(initial=0)) for rows in samples)
+    sick, breaks = times_sick(history), broken_epochs(history)
     causes = [
         history.causes.index(cause) for cause in ("node_unhealthy", "refused_store_unhealthy")
     ]
     blocks = int(np.isin(result.outcomes.blocks["cause"], causes).sum())
-    breaks = max(np.count_nonzero(np.diff(rows["epoch"])) for rows in samples)
     return [
         Measure("nodes marked sick", f"{sick}, costing {blocks:,} blocks", "0", not sick + blocks),
-        Measure("most epochs that a replica broke", f"{breaks}", "0", not breaks),
+        Measure("epochs broken", f"{breaks}", "0", not breaks),
     ]
 
 

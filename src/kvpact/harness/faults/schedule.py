@@ -174,7 +174,7 @@ def draw_schedule(plan: Plan, seed: int) -> list[Fault]:
 
 def _draw_fault(draw: random.Random, plan: Plan, at_s: float) -> list[Fault]:
     weights = dict(_DRAWN_ACTIONS)
-    if plan.spread:
+    if not plan.can_relay:
         weights.update(dict.fromkeys(RELAYED_ACTIONS, 0))
     (action,) = draw.choices(list(weights), list(weights.values()))
     if action == "switch":

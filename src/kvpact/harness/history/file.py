@@ -13,13 +13,22 @@ import msgspec
 import numpy as np
 
 from kvpact.harness.errors import HarnessError
-from kvpact.harness.history.tables import COLUMNS, DTYPES, ID_BITS, LOOKUP, RELOAD, Rows, Table
+from kvpact.harness.history.tables import (
+    COLUMNS,
+    DTYPES,
+    ID_BITS,
+    LOOKUP,
+    NO_NODE,
+    RELOAD,
+    Rows,
+    Table,
+)
 from kvpact.harness.plan import Fault, Plan
 from kvpact.sizes import MAX_KEYS
 
-MAGIC = b"kvpact history 2\n"
-# Format 1, of kvpact 0.1.0, has fewer tables and columns. New ones always go at the end.
-FIRST_MAGIC = b"kvpact history 1\n"
+MAGIC = b"kvpact history 3\n"
+# Formats 1 and 2, of kvpact 0.1.0 and 0.2.0, have fewer tables and columns. New ones go at the end.
+FORMATS = {b"kvpact history 1\n": 1, b"kvpact history 2\n": 2, MAGIC: 3}
 _RISING_COLUMNS = frozenset(
     "op first request due_us at_us driver_cpu_ms api_cpu_ms executor_cpu_ms executor_pid".split()  # noqa: SIM905
 )
@@ -89,9 +98,11 @@ def load(path: Path) -> History:
     try:
         with path.open("rb") as file:
             magic, packed = file.read(len(MAGIC)), file.read()
-        if magic in (MAGIC, FIRST_MAGIC):
+        if magic in FORMATS:
             history = _unfold(msgspec.msgpack.decode(lzma.decompress(packed), type=_File))
-            return _upgraded(history) if magic == FIRST_MAGIC else history
+            for upgrade in (_add_requests, _add_health)[FORMATS[magic] - 1 :]:
+                upgrade(history)
+            return history
     except OSError as error:
         raise HarnessError(f"cannot read {path}: {error.strerror}") from None
     except (lzma.LZMAError, msgspec.DecodeError, ValueError) as error:
@@ -99,7 +110,7 @@ def load(path: Path) -> History:
     raise HarnessError(f"{path} is not a history, or is from a later version of `kvpact bench`")
 
 
-def _upgraded(history: History) -> History:
+def _add_requests(history: History) -> None:
     """Each request was one operation of each kind, and wanted all of its lookup or its reload."""
     for life in history.lives:
         submits = life.tables[Table.SUBMITS]
@@ -107,7 +118,18 @@ def _upgraded(history: History) -> History:
         asking = LOOKUP if (kinds == LOOKUP).any() else RELOAD
         submits["request"] = submits["op"] & (1 << ID_BITS) - 1
         submits["wanted_to"] = np.where(kinds == asking, MAX_KEYS, 0)
-    return history
+
+
+def _add_health(history: History) -> None:
+    """From the samples, which were taken less often and name no node."""
+    for life in history.lives:
+        samples = life.tables[Table.SAMPLES]
+        samples = samples[samples["at_us"] >= 0]
+        epochs = samples[samples["epoch"] != 0]
+        epochs = epochs[np.diff(epochs["epoch"], prepend=0) != 0][["at_us", "epoch"]]
+        life.tables[Table.EPOCHS] = np.array(epochs.tolist(), DTYPES[Table.EPOCHS])
+        sick_us = np.repeat(samples["at_us"][1:], np.diff(samples["sick_nodes"]).clip(0))
+        life.tables[Table.SICK] = np.array([(at, NO_NODE) for at in sick_us], DTYPES[Table.SICK])
 
 
 def _unfold(content: _File) -> History:
@@ -181,4 +203,4 @@ def _histories_in(folder: Path) -> list[Path]:
 
 def _has_magic(path: Path) -> bool:
     with path.open("rb") as file:
-        return file.read(len(MAGIC)) in (MAGIC, FIRST_MAGIC)
+        return file.read(len(MAGIC)) in FORMATS

@@ -25,6 +25,7 @@ CALLS = ("submit", "poll")
 SUBMIT, POLL = range(2)
 ID_BITS = 40  # the `op` column holds the kind above the id
 DAMAGED = -1  # in place of a read's generation
+NO_NODE = -1  # in place of a node whose number is not known
 TOO_LATE = "driver_too_late"  # among the causes: the driver skipped the operation
 NO_MATCH = "match_failed"  # and this: it had no keys for it
 
@@ -42,6 +43,8 @@ class Table(enum.IntEnum):
     SAMPLES = enum.auto()
     NODES = enum.auto()
     PLACES = enum.auto()
+    EPOCHS = enum.auto()
+    SICK = enum.auto()
 
 
 COLUMNS = {
@@ -58,6 +61,8 @@ COLUMNS = {
     Table.READS: "op position count offset generation",
     Table.TOUCHES: "at_us",  # a slot changed after it was handed back
     Table.SWITCHES: "at_us generation",  # switch_generation returned
+    Table.EPOCHS: "at_us epoch",  # the rank was first seen in it
+    Table.SICK: "at_us node",  # the rank took the node for sick
     Table.SLOW_CALLS: "at_us call wall_us cpu_us preemptions sleeps",
     Table.SUBMIT_TIMES: "at_us wall_us count",  # a histogram
     Table.SAMPLES: "at_us submit_max_us driver_cpu_ms api_cpu_ms rank_kib rank_fds "

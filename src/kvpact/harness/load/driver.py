@@ -35,13 +35,14 @@ class Driver:
         executor: Executor,
         slices: Slices,
         recorder: Recorder,
+        meter: Meter,
         clock: Clock,
         from_s: float,
     ) -> None:
         """Plays the requests due from `from_s` on, which a predecessor cannot have submitted."""
         self._plan, self._replica, self._executor = plan, replica, executor
         self._slices, self._recorder, self._clock = slices, recorder, clock
-        self._meter = Meter(recorder, clock)
+        self._meter = meter
         self._recording = Recording(recorder, clock)
         self._due = DueOperations(plan, plan.workload.requests(replica, plan.replicas, from_s))
         self._free = {
@@ -59,8 +60,9 @@ class Driver:
         tick_s = self._clock.now_s()
         while (now_s := self._clock.now_s()) < close_s:
             if now_s >= tick_s:
+                self._meter.watch(stats := self._executor.stats())
                 if ticks % TICKS_A_SAMPLE == 0:
-                    self._meter.sample(self._executor.stats())
+                    self._meter.sample(stats)
                 on_tick()
                 ticks, tick_s = ticks + 1, now_s + TICK_S
             self._step(now_s)

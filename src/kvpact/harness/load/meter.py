@@ -3,12 +3,13 @@
 import resource
 import time
 from collections import Counter
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import psutil
 
 from kvpact import Stats
-from kvpact.harness.history.tables import SUBMIT, Recorder, Table
+from kvpact.harness.history.tables import NO_NODE, SUBMIT, Recorder, Table
 
 CALL_LIMIT_US = 1000
 HISTOGRAM_BITS = 4  # submit times are rounded up to this many leading bits
@@ -50,8 +51,11 @@ def usage_of(pid: int | None) -> Usage:
 class Meter:
     """`start` and `stop` go around a call. A slow one is recorded with what explains it."""
 
-    def __init__(self, recorder: Recorder, clock: Clock) -> None:
+    def __init__(self, recorder: Recorder, clock: Clock, nodes: Sequence[str]) -> None:
         self._recorder, self._clock = recorder, clock
+        self._node_numbers = {address: number for number, address in enumerate(nodes)}
+        self._shares: dict[str, float] = {}
+        self._epoch = 0
         self._submit_times: Counter[int] = Counter()
         self._submit_max_us = self._api_cpu_ns = self._samples = 0
         self.start()
@@ -77,6 +81,20 @@ class Meter:
             self._submit_max_us = max(self._submit_max_us, wall_us)
             step = 1 << max(0, wall_us.bit_length() - HISTOGRAM_BITS)
             self._submit_times[-(-wall_us // step) * step] += 1
+
+    def watch(self, stats: Stats) -> None:
+        """Notes each new epoch, and each node that fell sick, or did so again as it recovered."""
+        now_us = self._clock.now_us()
+        if now_us < 0:
+            return
+        if stats.epoch not in (0, self._epoch):
+            self._epoch = stats.epoch
+            self._recorder.add(Table.EPOCHS, now_us, stats.epoch % (1 << 62))
+        for node, share in stats.nodes.items():
+            before = self._shares.get(node, 0)
+            if share < before and (before == 1 or share == 0):
+                self._recorder.add(Table.SICK, now_us, self._node_numbers.get(node, NO_NODE))
+        self._shares = stats.nodes
 
     def sample(self, stats: Stats, last: bool = False) -> None:
         executor_pid = stats.executor_pid

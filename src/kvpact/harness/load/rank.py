@@ -11,7 +11,7 @@ import msgspec
 from kvpact import Executor, HostPool, Namespace, ReplicaError
 from kvpact.harness.history.tables import Recorder
 from kvpact.harness.load.driver import Driver, generation_name
-from kvpact.harness.load.meter import Clock
+from kvpact.harness.load.meter import Clock, Meter
 from kvpact.harness.load.slices import Slices
 from kvpact.harness.plan import Plan
 from kvpact.lifetime import exit_with_parent
@@ -30,6 +30,7 @@ class RankConfig(msgspec.Struct):
     listen: str
     core: int | None  # the scheduler's own
     executor_cores: list[int] | None
+    nodes: list[str] = []  # in the order of their numbers in the history
     record_fd: int = -1
     origin_ns: int | None = None  # None: wait for the replica to form, then read it from stdin
 
@@ -88,7 +89,8 @@ def main() -> None:
         clock = Clock(origin_ns)
         from_s = 0.0 if config.origin_ns is None else clock.now_s()
         recorder = Recorder(config.record_fd)
-        driver = Driver(plan, config.replica, executor, slices, recorder, clock, from_s)
+        meter = Meter(recorder, clock, config.nodes)
+        driver = Driver(plan, config.replica, executor, slices, recorder, meter, clock, from_s)
         driver.run(on_tick=lambda: _announce(executor, driver.blocks))
 
 

@@ -12,10 +12,11 @@ from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History
 from kvpact.harness.history.outcomes import Array, Outcomes
 from kvpact.harness.history.tables import Table
+from kvpact.harness.report.health import broken_epochs, times_sick
 from kvpact.harness.report.prefixes import count_prefixes, ideal_hits
 from kvpact.harness.report.series import Series, make_series
-from kvpact.harness.report.usage import Busiest, busiest_nodes, cpu_s, extra_copy_ratio
-from kvpact.harness.report.waits import percentile, waits_ms
+from kvpact.harness.report.usage import Busiest, busiest_nodes, cpu_s, extra_copy_ratio, link_use
+from kvpact.harness.report.waits import on_time_ratio, percentile, waits_ms
 
 
 class Report(msgspec.Struct, kw_only=True):
@@ -31,6 +32,7 @@ class Report(msgspec.Struct, kw_only=True):
     gb_per_s: float
     reload_p50_ms: float
     reload_p99_ms: float
+    on_time_ratio: float
     offload_p50_ms: float
     offload_p99_ms: float
     match_p50_ms: float  # from its submit; a lookup stands in where keys are plain
@@ -44,6 +46,9 @@ class Report(msgspec.Struct, kw_only=True):
     driver_cpu_s: float
     busiest_node: dict[str, Busiest]  # in bytes, requests and CPU
     extra_copy_ratio: float | None
+    link_use: dict[str, float]  # of the capped links, each way
+    times_sick: int
+    broken_epochs: int
     causes: dict[str, int]  # blocks that failed, missed or were refused
     faults: int
     missing_ranks: int
@@ -60,18 +65,23 @@ class Report(msgspec.Struct, kw_only=True):
             for name, node in self.busiest_node.items()
         )
         copies = "unknown" if self.extra_copy_ratio is None else f"{self.extra_copy_ratio:.1%}"
+        links = ", ".join(f"{name} {use:.1%}" for name, use in self.link_use.items())
         return [
             f"blocks/s   {self.offered_per_s:,.0f} offered, {self.stored_per_s:,.0f} stored, "
             f"{self.hit_per_s:,.0f} hit ({self.gb_per_s:.2f} GB/s) over {self.seconds:.4g} s",
             f"ratios     {self.stored_ratio:.1%} stored, {self.hit_ratio:.1%} prefix hits "
             f"(an ideal LRU: {ideal})",
             f"match      p50 {self.match_p50_ms:.1f} ms, p99 {self.match_p99_ms:.1f} ms",
-            f"reload     p50 {self.reload_p50_ms:.1f} ms, p99 {self.reload_p99_ms:.1f} ms",
+            f"reload     p50 {self.reload_p50_ms:.1f} ms, p99 {self.reload_p99_ms:.1f} ms, "
+            f"{self.on_time_ratio:.1%} on time",
             f"offload    p50 {self.offload_p50_ms:.1f} ms, p99 {self.offload_p99_ms:.1f} ms",
             f"submit     p99.9 {self.submit_p999_ms:.3f} ms, max {self.submit_max_ms:.3f} ms{slow}",
             f"CPU        system {self.system_cpu_s:.1f} s ({self.cpu_s_per_gb:.2f} s/GB), "
             f"driver {self.driver_cpu_s:.1f} s",
             f"nodes      busiest over mean {busiest or 'unknown'}; extra copies {copies}",
+            *([f"links      {links.replace('_', ' ')}"] if links else []),
+            f"health     a node taken for sick {self.times_sick} times, "
+            f"{self.broken_epochs} epochs broken",
             f"negatives  {_counts(self.causes) or 'none'}",
         ]
 
@@ -116,6 +126,10 @@ def summarize(history: History, outcomes: Outcomes, findings: Findings) -> Repor
         match_p99_ms=percentile(match_ms, 99) or 0.0,
         busiest_node=busiest_nodes(history),
         extra_copy_ratio=extra_copy_ratio(history, int(stored.sum())),
+        link_use=link_use(history),
+        times_sick=times_sick(history),
+        broken_epochs=broken_epochs(history),
+        on_time_ratio=on_time_ratio(history, outcomes),
         gb_per_s=gigabytes / seconds,
         reload_p50_ms=percentile(waits[reloads], 50) or 0.0,
         reload_p99_ms=percentile(waits[reloads], 99) or 0.0,

@@ -59,6 +59,25 @@ def busiest_nodes(history: History) -> dict[str, Busiest]:
     }
 
 
+def link_use(history: History) -> dict[str, float]:
+    """The share of the capped links that slices filled after the warm-up, each way, on average."""
+    plan, use = history.plan, {}
+    into_nodes, out_of_nodes = (
+        by_node(history, column, plan.warmup_s, plan.seconds)
+        * (plan.slice_bytes / (plan.seconds - plan.warmup_s))
+        for column in ("slices_in", "slices_out")
+    )
+    if plan.node_link and len(into_nodes):
+        use["node_inbound"] = float(into_nodes.mean() / plan.node_link.bytes_per_s)
+        use["node_outbound"] = float(out_of_nodes.mean() / plan.node_link.bytes_per_s)
+    if plan.replica_link:
+        bytes_per_s = plan.replicas * plan.replica_link.bytes_per_s
+        use["replica_inbound"] = float(out_of_nodes.sum() / bytes_per_s)
+        use["replica_outbound"] = float(into_nodes.sum() / bytes_per_s)
+    uncounted = ("node_outbound", "replica_inbound") if plan.on_valkey else ()
+    return {way: share for way, share in use.items() if way not in uncounted}
+
+
 def extra_copy_ratio(history: History, stored_blocks: int) -> float | None:
     """Blocks that the nodes published beyond those that the ranks stored, for each of the latter.
 

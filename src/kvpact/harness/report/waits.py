@@ -3,10 +3,12 @@
 import numpy as np
 
 from kvpact.harness.history import History
+from kvpact.harness.history import tables as t
 from kvpact.harness.history.outcomes import NEVER_US, Array, Outcomes
-from kvpact.harness.history.tables import NO_MATCH
+from kvpact.harness.report.prefixes import count_prefixes
 
-TURNED_AWAY = ("refused_", "overloaded", NO_MATCH)
+TURNED_AWAY = ("refused_", "overloaded", t.NO_MATCH)
+BUDGET_S = 0.05  # of a reload, beside the time that its blocks would take to recompute
 
 
 def percentile(values: Array, percent: float) -> float | None:
@@ -30,3 +32,29 @@ def waits_ms(history: History, outcomes: Outcomes) -> Array:
         outcomes.count(refused_blocks(history, outcomes)) == 0
     )
     return np.where(waited, (operations["last_report_us"] - operations["due_us"]) / 1000, np.nan)
+
+
+def on_time_ratio(history: History, outcomes: Outcomes) -> float:
+    """Of the requests that had something to reload, those that had all of it within the budget.
+
+    A match that failed before the request's own new blocks cost the request its reload, or cut
+    it short. So that is late too, although the reload is then never made, or is quick.
+    """
+    plan, operations, blocks = history.plan, outcomes.operations, outcomes.blocks
+    requests, prefixes = outcomes.requests(), count_prefixes(outcomes)
+    reloads, asking = operations["kind"] == t.RELOAD, operations["kind"] != t.OFFLOAD
+
+    def total(values: Array, which: Array) -> Array:
+        return np.bincount(requests[which], values[which], len(prefixes.due_us))
+
+    hit = blocks["verdict"] == t.HIT
+    failed = outcomes.count(~hit & (blocks["cause"] != history.causes.index("absent")))
+    cut = (total(failed, asking) > 0) & (prefixes.hits < prefixes.wanted)
+    cut |= total(outcomes.count(~hit), reloads) > 0
+    reload_bytes = total(operations["size"], reloads) * plan.ranks * plan.slice_bytes
+    ended_us = np.zeros_like(prefixes.due_us)
+    np.maximum.at(ended_us, requests[reloads], operations["last_report_us"][reloads])
+    budget_s = BUDGET_S + reload_bytes / plan.recompute_bytes_per_s
+    counted = (cut | (reload_bytes > 0)) & (prefixes.due_us >= plan.warmup_s * 1e6)
+    on_time = ~cut & (ended_us - prefixes.due_us <= budget_s * 1e6)
+    return float(on_time[counted].mean()) if counted.any() else 0.0
