@@ -1,22 +1,22 @@
 """Processes that end with their parent."""
 
 import os
-import select
 import signal
 import threading
+import time
 
-from kvpact.linux import pidfd_open
+# Asking is the one way that works everywhere. Old kernels and sandboxes refuse `pidfd_open`, and
+# PR_SET_PDEATHSIG fires when the thread that started us ends.
+PARENT_CHECK_S = 0.1
 
 
 def exit_with_parent() -> None:
     """Send this process SIGTERM when its parent ends, however it ends."""
-    # PR_SET_PDEATHSIG would fire when the thread that started us ends; a pidfd watches the process.
     parent = os.getppid()
-    parent_fd = pidfd_open(parent)
 
     def watch() -> None:
-        if os.getppid() == parent:
-            select.select([parent_fd], [], [])
+        while os.getppid() == parent:
+            time.sleep(PARENT_CHECK_S)
         os.kill(os.getpid(), signal.SIGTERM)
 
     threading.Thread(target=watch, name="exit-with-parent", daemon=True).start()

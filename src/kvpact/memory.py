@@ -2,8 +2,10 @@
 
 import ctypes
 import errno
+import math
 import mmap
 import os
+import socket
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -29,11 +31,14 @@ class Region:
 
     def __init__(self, fd: int) -> None:
         self.fd = fd
-        size = os.fstat(fd).st_size
-        # Huge pages need an aligned address, which `mmap.mmap` cannot ask for.
-        self._room = mmap.mmap(-1, size + HUGE_PAGE_BYTES, mmap.MAP_PRIVATE | 0x4000)  # NORESERVE
+        self.sendable = kernel_sends_from(fd)
+        status = os.fstat(fd)
+        # Huge pages need an aligned address, which `mmap.mmap` cannot ask for. On hugetlbfs they
+        # may be of 1 GiB, and the block size says so.
+        size, alignment = status.st_size, math.lcm(HUGE_PAGE_BYTES, status.st_blksize)
+        self._room = mmap.mmap(-1, size + alignment, mmap.MAP_PRIVATE | 0x4000)  # NORESERVE
         room_address = ctypes.addressof(ctypes.c_char.from_buffer(self._room))
-        self._start = -room_address % HUGE_PAGE_BYTES
+        self._start = -room_address % alignment
         address, access = room_address + self._start, mmap.PROT_READ | mmap.PROT_WRITE
         if _libc.mmap(address, size, access, mmap.MAP_SHARED | _MAP_FIXED, fd, 0) != address:
             code = ctypes.get_errno()
@@ -66,6 +71,17 @@ class Region:
             os.close(self.fd)
             self.fd, self.view = -1, memoryview(b"")
             del self._room
+
+
+def kernel_sends_from(fd: int) -> bool:
+    """Whether `sendfile` takes the file. It refuses hugetlbfs, which is then sent by copying."""
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        try:
+            os.sendfile(sender.fileno(), fd, 0, 1)
+        except OSError:
+            return False
+    return True
 
 
 def available_bytes(root: Path = Path("/")) -> int:

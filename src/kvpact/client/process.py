@@ -19,6 +19,7 @@ from kvpact.client.rendezvous import find_peers
 from kvpact.client.system import Options
 from kvpact.ipc.bells import Bell, EventBell, wait_readable
 from kvpact.ipc.channel import MAX_RECORD_BYTES, RINGS_AT, Channel, channel_bytes
+from kvpact.ipc.failure import report_exit, report_failure
 from kvpact.ipc.records import Config
 from kvpact.linux import memfd_create
 from kvpact.wire.address import listen_for_scrapes
@@ -57,7 +58,11 @@ class ExecutorProcess:
             held.callback(os.close, channel_fd := memfd_create("kvpact-channel"))
             held.callback((request_bell := EventBell()).close)
             held.callback((result_bell := EventBell()).close)
-            self._fds = [channel_fd, request_bell.fileno(), result_bell.fileno()]
+            # The keeper and the executor end when this pipe closes, as it does with this process.
+            rank_lifeline, rank_end = os.pipe()
+            held.callback(os.close, rank_lifeline)
+            held.callback(os.close, rank_end)
+            self._fds = [rank_lifeline, channel_fd, request_bell.fileno(), result_bell.fileno()]
             self._fds += [pool_fd, listener.fileno()]
             if options.metrics is not None:
                 scrapes, self.metrics_address = listen_for_scrapes(options.metrics)
@@ -111,11 +116,16 @@ class ExecutorProcess:
 
     def _replace_keeper(self) -> None:
         dead = self._keeper
-        with suppress(OSError):  # the next call tries again
+        status, output = dead.last_words()
+        if status or self.channel.readiness.get() is None:  # or else it has made its own report
+            report_exit(self.channel, status, output)
+        try:
             self._start_keeper()
-            self.channel.note_executor_death()
-            self._epoll.unregister(dead.lifeline)
-            dead.kill()
+        except OSError as error:  # the next call tries again
+            return report_failure(self.channel, str(error), final=True)
+        self.channel.note_executor_death()
+        self._epoll.unregister(dead.lifeline)
+        dead.kill()
 
     def _stop_reviving(self) -> None:
         self._revive_s = float("inf")
@@ -129,17 +139,22 @@ class _Keeper:
     def __init__(self, fds: Sequence[int], cpus: set[int] | None) -> None:
         self.lifeline, held = os.pipe()
         """Readable once both processes are gone."""
+        self._output = memfd_create("kvpact-start")  # its stderr, until it has started
         paths = [str(Path(__file__).parents[2]), *filter(None, sys.path)]
         arguments = map(str, (os.getpid(), *fds))
         try:
             self._process = subprocess.Popen(
                 [sys.executable, "-S", "-P", "-m", "kvpact.executor", *arguments],
                 stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
+                stdout=_stderr(),
+                stderr=self._output,
                 env=os.environ | {"PYTHONPATH": os.pathsep.join(paths)},
                 pass_fds=[*fds, held],
                 process_group=0,
             )
+        except OSError:
+            self._close()
+            raise
         finally:
             os.close(held)
         if cpus is not None:
@@ -158,4 +173,20 @@ class _Keeper:
                 os.killpg(self._process.pid, signal.SIGKILL)
             self.gone(None)
         self._process.wait()
+        self._close()
+
+    def last_words(self) -> tuple[int, bytes]:
+        """Once it is gone: its exit status, and what it printed if it failed to start."""
+        return self._process.wait(), os.pread(self._output, os.fstat(self._output).st_size, 0)
+
+    def _close(self) -> None:
         os.close(self.lifeline)
+        os.close(self._output)
+
+
+def _stderr() -> int:
+    """If this process has closed its own, descriptor 2 is nothing, or some file of ours."""
+    with suppress(OSError):
+        if os.get_inheritable(2):
+            return 2
+    return subprocess.DEVNULL

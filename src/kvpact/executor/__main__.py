@@ -10,6 +10,7 @@ import signal
 import sys
 import time
 from contextlib import suppress
+from select import PIPE_BUF
 
 from msgspec import msgpack
 
@@ -17,49 +18,74 @@ from kvpact import crashpoints
 from kvpact.executor.process import Inheritance, serve
 from kvpact.ipc import records
 from kvpact.ipc.bells import EventBell, wait_readable
-from kvpact.ipc.channel import STATE, Channel
-from kvpact.linux import pidfd_open
+from kvpact.ipc.channel import HEARTBEAT_NS, STATE, Channel
+from kvpact.ipc.failure import report_exit, report_failure
 from kvpact.logs import log_to_stderr
 from kvpact.wire.loop import spare_the_collector
 
 RESTART_GAP_S = 0.2
+RANK_CHECK_S = 1.0
+STARTING_NS = 10**9  # an executor that served for less than this has failed to start
 
 log = logging.getLogger(__name__)
 
 
-def keep(channel: Channel, config: records.Config, fds: Inheritance, rank_pid: int) -> None:
-    rank_fd = pidfd_open(rank_pid)
-    while os.getppid() == rank_pid:
-        started_s = time.monotonic()
+def keep(
+    channel: Channel, config: records.Config, fds: Inheritance, rank_pid: int, rank_fd: int
+) -> None:
+    """`rank_fd` is a pipe that only the rank holds open."""
+
+    def rank_lives() -> bool:
+        # A child that the rank forks from C keeps the pipe open, so the pipe alone is not enough.
+        return os.getppid() == rank_pid and not wait_readable((rank_fd,), 0)
+
+    while rank_lives():
+        started_ns = time.monotonic_ns()
+        child_fd, held = os.pipe()  # readable once the executor has failed or ended
         child = os.fork()
         if not child:
-            os._exit(run_executor(channel, config, fds, rank_fd))
-        child_fd = pidfd_open(child)
-        wait_readable((rank_fd, child_fd), None)
+            os._exit(run_executor(channel, config, fds, rank_fd, held))
+        os.close(held)
+        while not wait_readable((rank_fd, child_fd), RANK_CHECK_S) and rank_lives():
+            pass
         os.kill(child, signal.SIGKILL)
         status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+        last_words = os.read(child_fd, PIPE_BUF)
         os.close(child_fd)
         if not status:
             channel.words[STATE] = records.DOWN
             return
         channel.note_executor_death()
-        if wait_readable((rank_fd,), started_s + RESTART_GAP_S - time.monotonic()):
+        if channel.words[HEARTBEAT_NS] < started_ns + STARTING_NS:
+            report_exit(channel, 1 if last_words else status, last_words)
+        if wait_readable((rank_fd,), (started_ns - time.monotonic_ns()) / 1e9 + RESTART_GAP_S):
             return
         log.warning("the executor process ended with status %d; starting another", status)
 
 
-def run_executor(channel: Channel, config: records.Config, fds: Inheritance, rank_fd: int) -> int:
+def run_executor(
+    channel: Channel, config: records.Config, fds: Inheritance, rank_fd: int, keeper_fd: int
+) -> int:
     try:
         crashpoints.listen()
         serve(channel, config, fds, rank_fd)
-    except BaseException:
+    except BaseException as error:
         log.exception("the executor process failed")
+        cause = " ".join(f"{type(error).__name__}: {error}".split())
+        os.write(keeper_fd, cause.encode(errors="replace")[:PIPE_BUF])
         return 1
     return 0
 
 
+def hand_over_stderr() -> None:
+    """The rank keeps what the keeper prints as it starts, and gives its own stderr as stdout."""
+    os.dup2(1, 2)
+    with open(os.devnull, "wb") as nowhere:
+        os.dup2(nowhere.fileno(), 1)
+
+
 def main() -> None:
-    rank_pid, memory, request_bell, result_bell, *fds = map(int, sys.argv[1:])
+    rank_pid, rank_fd, memory, request_bell, result_bell, *fds = map(int, sys.argv[1:])
     channel = Channel(
         memoryview(mmap.mmap(memory, 0)), EventBell(request_bell), EventBell(result_bell)
     )
@@ -68,11 +94,14 @@ def main() -> None:
     if not os.environ.get("KVPACT_LOG"):
         logging.getLogger("kvpact.identity").setLevel(logging.INFO)
     # A batch process does not preempt the scheduler that wakes it.
-    with suppress(PermissionError):
+    with suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     spare_the_collector()
-    with suppress(ProcessLookupError):  # the rank has ended already
-        keep(channel, config, Inheritance(*fds), rank_pid)
+    hand_over_stderr()
+    try:
+        keep(channel, config, Inheritance(*fds), rank_pid, rank_fd)
+    except OSError as error:  # as at a limit on processes; the rank starts another keeper
+        report_failure(channel, str(error), final=True)
     os._exit(0)
 
 

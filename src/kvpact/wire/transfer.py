@@ -60,8 +60,9 @@ class Payload(Struct, gc=False):
         """The sums follow the slices if they are checksummed, and else belong in `head`."""
         region, follow = self.region, bool(self.checksummed)
         hashed_bytes = self.slice_bytes * follow
+        file = region.fd if region.sendable else -1
         return Transfer(
-            fd, region.fd, head, region.view, self.extents, self.sums, hashed_bytes, follow, 0
+            fd, file, head, region.view, self.extents, self.sums, hashed_bytes, follow, 0
         )
 
     def copying(self, fd: int, head: bytes) -> Transfer:

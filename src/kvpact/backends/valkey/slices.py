@@ -29,7 +29,8 @@ class Slices:
         self._body_bytes = max(0, slots.slice_bytes - TAIL_BYTES)
         self._tail_bytes = slots.slice_bytes - self._body_bytes + TRAILER.size
         self._body, self._tail = cut(slots.spans, self._body_bytes)
-        self._from_file = slots.slice_bytes >= SEND_FILE_BYTES * len(slots.spans)
+        long_spans = slots.slice_bytes >= SEND_FILE_BYTES * len(slots.spans)
+        self._from_file = long_spans and slots.region.sendable
         body, tail = b"$3\r\nb%02d\r\n" % rank, b"$3\r\nt%02d\r\n" % rank
         self._fetch = b"*4\r\n$5\r\nHMGET\r\n$%d\r\n%b\r\n" + body + tail
         self._set = b"*6\r\n$4\r\nHSET\r\n$%d\r\n%b\r\n" + body + b"$%d\r\n" % self._body_bytes
