@@ -1,6 +1,7 @@
 """Many replicas offload one new prefix at once. Prints how many times its bytes reach the store."""
 
 import argparse
+import itertools
 import os
 import socket
 import time
@@ -38,15 +39,19 @@ def finish(submissions):
     return first
 
 
+OP_IDS = itertools.count()
+
+
 def race(replicas, way, blocks):
     """Every replica matches, if its keys are placed, before any offloads."""
     hashes = [os.urandom(16) for _ in range(blocks)]
+    op_id = next(OP_IDS)
     keys = [
-        finish([e.match(None, hashes) for e in replica]).keys if way == "placed" else hashes
+        finish([e.match(op_id, hashes) for e in replica]).keys if way == "placed" else hashes
         for replica in replicas
     ]
     racing = [
-        [e.offload(None, own, range(blocks), if_absent=way != "plain") for e in replica]
+        [e.offload(op_id, own, range(blocks), if_absent=way != "plain") for e in replica]
         for replica, own in zip(replicas, keys, strict=True)
     ]
     return [verdict for submissions in racing for verdict in finish(submissions).verdicts]

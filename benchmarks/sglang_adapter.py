@@ -54,7 +54,7 @@ class TimedRank(Rank):
     def measure(self, path, kind, prompts, pages, busy):
         """Return seconds, the calling thread's CPU seconds, and the blocks that went well."""
         make = getattr(self, f"{path}_call")
-        calls = [make(kind, self.keys(prompt, pages), f"{prompt}") for prompt in prompts]
+        calls = [make(kind, self.keys(p, pages), f"{path} {kind} {p}") for p in prompts]
 
         def run():
             start, cpu = time.perf_counter(), time.thread_time()
@@ -71,29 +71,32 @@ class TimedRank(Rank):
     def bare_call(self, kind, keys, _):
         return api_call(self.bare, self.op_ids, kind, keys)
 
-    def direct_call(self, kind, keys, _):
+    def direct_call(self, kind, keys, request):
         executor = self.controller.storage_backend.executor
-        return api_call(executor, itertools.repeat(None), kind, keys)
+        return api_call(executor, itertools.repeat(None), kind, keys, request)
 
     def adapter_call(self, kind, keys, request):
         backend, indices = self.controller.storage_backend, torch.arange(len(keys) * PAGE_TOKENS)
-        info = HiCacheStorageExtraInfo(extra_info={"request_id": request})
+        info = HiCacheStorageExtraInfo(extra_info={"attempt": request})
 
         def reload():
             hits = backend.batch_exists(keys, info)
             return sum(backend.batch_get_v1(keys[:hits], indices, info))
 
-        return reload if kind == "reload" else lambda: sum(backend.batch_set_v1(keys, indices))
+        def offload():
+            return sum(backend.batch_set_v1(keys, indices, info))
+
+        return reload if kind == "reload" else offload
 
 
-def api_call(executor, op_ids, kind, keys):
+def api_call(executor, op_ids, kind, keys, label=None):
     """A match, and then the offload or the reload of its keys."""
     hashes, slots = [bytes.fromhex(key) for key in keys], list(range(len(keys)))
     move = getattr(executor, kind)
 
     def call():
-        found = executor.match(next(op_ids), hashes).result()
-        return sum(move(next(op_ids), found.keys, slots).result().ok)
+        found = executor.match(next(op_ids), hashes, label=label).result()
+        return sum(move(next(op_ids), found.keys, slots, label=label).result().ok)
 
     return call
 

@@ -50,7 +50,8 @@ async def main():
     async with AsyncExecutor(executor) as cache:
         print("serving", flush=True)
         for weights in ("v1", "v2"):
-            await cache.switch_generation(weights)
+            if weights != executor.generation:
+                await cache.switch_generation(weights)
             for turn in range(1, 21):  # each of eight chats grows by a turn
                 chats = {f"{weights}/{c}/{turn}": [c] * 20 * turn for c in range(8)}
                 await asyncio.gather(*(serve(cache, weights, *chat) for chat in chats.items()))

@@ -10,6 +10,7 @@ each rank a process. Here all sit beside one copy of the model, each with its ow
 import argparse
 import contextlib
 import hashlib
+import itertools
 import sys
 import threading
 import time
@@ -60,6 +61,7 @@ class Replica(contextlib.ExitStack):
                 generation=generation,
             )
 
+        self.op_ids = itertools.count()  # one scheduler numbers the calls for all ranks
         with ThreadPoolExecutor(RANKS) as threads:
             self.executors = [self.enter_context(e) for e in threads.map(start, range(RANKS))]
         for executor in self.executors:
@@ -67,7 +69,8 @@ class Replica(contextlib.ExitStack):
 
     def match(self, hashes):
         """Return how many leading blocks the store has, and the key of every block."""
-        done = agreed([e.match(None, hashes) for e in self.executors])
+        op_id = next(self.op_ids)
+        done = agreed([e.match(op_id, hashes) for e in self.executors])
         return done.leading_hits, done.keys
 
     def offload(self, hashes, cache):
@@ -79,14 +82,16 @@ class Replica(contextlib.ExitStack):
         blocks = kv.unflatten(3, (-1, BLOCK_TOKENS)).movedim(3, 0)
         for slices, heads in zip(self.slices, blocks.chunk(RANKS, dim=3), strict=True):
             slices.copy_(heads)
-        submissions = [e.offload(None, keys[hits:], range(hits, len(keys))) for e in self.executors]
+        op_id, slots = next(self.op_ids), range(hits, len(keys))
+        submissions = [e.offload(op_id, keys[hits:], slots) for e in self.executors]
         return hits + sum(agreed(submissions).ok)
 
     def reload(self, hashes):
         """Return a cache of the leading blocks that hit. The caller computes the rest."""
         hits, keys = self.match(hashes)
         if hits:  # A block may have been evicted since the match.
-            submissions = [e.reload(None, keys[:hits], range(hits)) for e in self.executors]
+            op_id = next(self.op_ids)
+            submissions = [e.reload(op_id, keys[:hits], range(hits)) for e in self.executors]
             hits = agreed(submissions).leading_hits
         cache = DynamicCache()
         if hits:

@@ -29,13 +29,7 @@ class Audit:
     def run(self):
         self._check_hits_were_stored()
         self._check_order()
-        skipped = set()  # later calls like these may fail, with whatever reason
         for operation in self._history.operations:
-            call = (operation.replica, operation.kind, operation.keys, operation.label)
-            if operation.op_id is None and len(operation.calls) < operation.replica.size:
-                skipped.add(call)
-            if operation.op_id is None and call in skipped:
-                continue
             if operation.first and operation.unanimous and _one_generation(operation):
                 self._check_answers(operation)
 
@@ -171,7 +165,6 @@ class Audit:
         return (
             self._calm(reader)
             and reader.joined_s - reader.began_s < IN_STEP_S
-            and reader.op_id is not None
             and not any(call.cancelled for call in calls)
         )
 

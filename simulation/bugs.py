@@ -16,10 +16,9 @@ from kvpact import Executor, codes
 from kvpact.agreement import log, member, tally
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Phase, Tail
-from kvpact.agreement.pairing import Pairer
 from kvpact.agreement.seal import Seal
 from kvpact.client.generations import Generations
-from kvpact.client.repeats import Repeats
+from kvpact.client.names import UsedNames
 from kvpact.executor.dispatch import Dispatcher
 from kvpact.executor.holds import Holds
 from kvpact.executor.nodes import Nodes
@@ -121,43 +120,13 @@ def silent_links_are_kept():
 
 
 @contextmanager
-def refusal_without_id_is_no_vote():
-    """The leader hears nothing of a refusal, and calls are paired without their counts."""
+def labels_are_ignored():
+    """Calls with the same kind and keys are paired in the order made."""
 
-    def deaf(take, pairer, rank, offer, now):
-        if offer.handle is not None:
-            take(pairer, rank, offer, now)
+    def by_keys(name, executor, kind, op_id, label, keys):
+        return name(executor, kind, op_id, label if op_id is not None else "", keys)
 
-    with (
-        _wrap(Pairer, "take", deaf),
-        patch.object(Repeats, "count", lambda *args: (0, 0, 0, 0.0, False)),
-    ):
-        yield
-
-
-def skipped_call_raises_no_doubt():
-    """A verdict is given while some ranks have made the same call once more than the others."""
-    return patch.object(Pairer, "conclude", lambda pairer, entry, now: pairer._append(entry))
-
-
-@contextmanager
-def doubt_is_forgotten_after_a_fault():
-    """In a later epoch, a verdict that waits for level counts goes out with the next pair."""
-
-    def join(method, own, roster, now):
-        later = bool(own.roster)
-        method(own, roster, now)
-        if own._leader:
-            own._leader._pairer.forgetful = later
-
-    def release(pair, pairer, call, line, now):
-        while line.held and pairer.forgetful:
-            operation, entry = line.held.popitem()
-            del pairer._undecided[operation]
-            pairer._append(entry)
-        pair(pairer, call, line, now)
-
-    with _wrap(Member, "_join", join), _wrap(Pairer, "_pair", release):
+    with _wrap(Executor, "_name", by_keys), _disable(UsedNames, "check"):
         yield
 
 

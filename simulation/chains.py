@@ -1,6 +1,6 @@
 """Conversations, as an engine serves them: match a chain, reload its hits, offload the rest."""
 
-from itertools import count, repeat
+from itertools import count
 
 from kvpact import Kind
 from simulation.workload import Traffic
@@ -36,13 +36,13 @@ class Chains:
 
 
 class Conversations(Traffic):
-    """Each rank goes from a match to the calls that follow it by itself, and without ids."""
+    """Each rank goes from a match to the calls that follow it by itself, under one label."""
 
     def __init__(self, replica, chains, until_s):
         super().__init__(replica, [], until_s)
         self.rivals = []  # of other replicas, which may be asked for the same chain at once
         self._chains = chains
-        self._labels = count() if self._clock.draw("labels", (False, True)) else repeat(None)
+        self._labels = (f"request {number}" for number in count())
         self._split_share = self._clock.draw("split_share", (0, 0.2, 0.8))
 
     def call(self):

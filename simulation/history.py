@@ -32,7 +32,7 @@ class Operation:
     op_id: int | None
     keys: tuple[bytes, ...]
     if_absent: bool = False
-    label: int | None = None
+    label: int | str | None = None
     # For a match, or an offload of its keys: the whole chain up to the last key, and the operation
     # that covers the blocks before the first.
     chain: tuple[bytes, ...] = ()
@@ -141,7 +141,9 @@ class History:
 
     def new(self, replica, kind, op_id, keys, if_absent=False):
         number = len(self.operations)
-        self.operations.append(Operation(number, replica, kind, op_id, tuple(keys), if_absent))
+        label = number if op_id is None else None
+        operation = Operation(number, replica, kind, op_id, tuple(keys), if_absent, label)
+        self.operations.append(operation)
         return self.operations[-1]
 
     def write_in(self, data):

@@ -83,11 +83,6 @@ class Rank:
         self._script.append((when_s, action, args))
         self._clock.at(when_s, self._go_on)
 
-    def has_made(self, operation):
-        """Whether this run of the rank has."""
-        call = operation.calls.get(self.index)
-        return call is not None and call.executor.system is self._system and self.up
-
     def submit(self, operation, refuse=False, then=None, after=None):
         """The call, or None if the rank is down or has no slots for it."""
         operation.passed += 1

@@ -1,6 +1,5 @@
 """What the schedulers ask for while faults strike."""
 
-from collections import defaultdict
 from itertools import count
 from math import inf
 
@@ -33,7 +32,6 @@ class Traffic:
         self._written = []  # keys that no other call rewrites
         self._fresh = count()
         self._strays = {}  # by the operation meant and their keys, since ranks may stray alike
-        self._alike = defaultdict(list)  # calls without ids, by kind, keys and label
         clock.after(rng.uniform(0, 0.1), self._next)
 
     def _next(self):
@@ -78,7 +76,7 @@ class Traffic:
         keys = self._some_keys(meant.kind)
         if keys != meant.keys:
             if (meant, keys) not in self._strays:
-                stray = self.new(meant.kind, meant.op_id, keys, meant.if_absent)
+                stray = self.new(meant.kind, meant.op_id, keys, meant.if_absent, meant.label)
                 self._strays[meant, keys], stray.passed = stray, self._replica.size
                 if meant.op_id is not None:
                     stray.same_id = meant.same_id = meant.same_id or [meant]
@@ -89,9 +87,8 @@ class Traffic:
 
     def new(self, kind, op_id, keys, if_absent=False, label=None):
         operation = self._world.history.new(self._replica, kind, op_id, keys, if_absent)
-        if op_id is None:
+        if op_id is None and label is not None:
             operation.label = label
-            self._alike[kind, keys, label].append(operation)
         return operation
 
     def _some_keys(self, kind):
@@ -106,41 +103,9 @@ class Traffic:
         return tuple(rng.sample(keys, rng.randint(1, min(3, len(keys)))))
 
     def _make(self, rank, operation, slip, then=None, after=None):
-        if slip in ("skip", "other keys") or self._beyond_telling(rank, operation):
+        if slip in ("skip", "other keys"):
             operation.passed += 1
             return
         call = rank.submit(operation, slip == "refuse", then, after)
         if call and slip == "cancel":
             self._clock.after(self._rng.expovariate(300), rank.cancel, call)
-
-    def _beyond_telling(self, rank, operation):
-        """Whether this call could pass for one with the same keys that the rank has skipped.
-
-        No design can tell that from a correct run, unless the skipped call is over everywhere, or
-        a peer has made both and the leader can know it. So in that case the rank skips this too.
-        Nor does it make up for a skipped call after a later one: equal calls have only their order
-        to tell them apart, so that would be a correct run in which the two have swapped names.
-        """
-        if operation.op_id is not None:
-            return False
-        alike = self._alike[operation.kind, operation.keys, operation.label]
-        end = alike.index(operation) + 1
-        if any(map(rank.has_made, alike[end:])):
-            return True
-        alike = alike[:end]
-        *earlier, _ = alike
-        now = self._clock.now
-        made = [rank.has_made(other) for other in earlier]
-        if all(made) or all(other.ended_s <= now for other in earlier):
-            return False
-        witnesses = [peer for peer in self._replica.ranks if all(map(peer.has_made, alike))]
-        if not any(made[made.index(False) :]):
-            return not witnesses  # their votes are still to come, and follow their calls
-        return not any(self._leader_has_heard(operation.calls[peer.index]) for peer in witnesses)
-
-    def _leader_has_heard(self, call):
-        """An executor passes a call on in its next turn, and links keep their order."""
-        leader = self._replica.ranks[0].executor
-        if call.executor is leader:
-            return leader.turned_s > call.submitted_s
-        return leader.heard_s.get(call.rank.name, -inf) > call.submitted_s

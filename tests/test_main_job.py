@@ -65,14 +65,14 @@ def test_a_full_store_evicts_whole_blocks(cluster):
     assert hits == node.stats().blocks == 10
 
 
-def test_calls_without_ids_pair_by_their_keys(cluster):
+def test_calls_without_ids_pair_by_their_names(cluster):
     replica = cluster.replica()
     replica.fill(0, "x")
-    first = [e.offload(None, [b"a"], [0]) for e in replica.ranks[:2]]
-    second = [e.offload(None, [b"b"], [0]) for e in replica.ranks]
-    first.append(replica.ranks[2].offload(None, [b"a"], [0]))
+    first = [e.offload(None, [b"a"], [0], label=0) for e in replica.ranks[:2]]
+    second = [e.offload(None, [b"b"], [0], label=0) for e in replica.ranks]
+    first.append(replica.ranks[2].offload(None, [b"a"], [0], label=0))
     assert {s.result(10).verdicts for s in first + second} == {(STORED,)}
     assert {
-        s.result(10).verdicts for s in [e.reload(None, [b"a"], [1]) for e in replica.ranks]
+        s.result(10).verdicts for s in [e.reload(None, [b"a"], [1], label=0) for e in replica.ranks]
     } == {(HIT,)}
     assert replica.holds(1, "x")

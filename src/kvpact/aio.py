@@ -14,8 +14,9 @@ from kvpact.client.results import ChainEnd, Completion, Submission
 class AsyncExecutor:
     """Takes over an executor: its completions, its pool's slots, and closing it.
 
-    Calls have no ids, so tasks may run in a different order on each rank. Give all calls of one
-    request the same `label`, so that two requests with the same keys are not taken for each other.
+    Calls have no ids, so tasks may run in a different order on each rank. With several ranks,
+    each call needs a `label` that they all share, such as the request's name. The calls of one
+    request may share it, but a retry takes a new one.
     A refusal is returned like any other completion, all negative and with its `pressure`.
     """
 

@@ -1,6 +1,6 @@
 """Transcripts: each step is an input, and what every rank then has to say."""
 
-from collections import Counter, deque
+from collections import deque
 from random import Random
 
 import pytest
@@ -10,7 +10,6 @@ from hypothesis import strategies as st
 from kvpact import codes
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Decided, Learned, Offer, Phase, Sealed, Settled, Started, Vote
-from kvpact.agreement.pairing import Pairer
 from kvpact.agreement.tally import combine
 
 NAMES = {value: name.lower() for name, value in vars(codes).items() if isinstance(value, int)}
@@ -22,7 +21,6 @@ class Replica:
     def __init__(self, size):
         self.now = 0.0
         self.size = size
-        self.kind = 0  # of calls without an id: offloads, or 1 for reloads
         self.blocked = set()
         self.lost = ()  # kinds of message that never arrive
         self.members = {}
@@ -30,7 +28,6 @@ class Replica:
         self._queues = {}
         self._said = []
         self._started = {}
-        self._repeats = Counter()
         for rank in range(size):
             self.start(rank)
         self.wait(0.05)
@@ -61,22 +58,21 @@ class Replica:
             self.members[rank].open(op_id, (0, op_id), self.now)
             self._started[rank, op_id] = (0, op_id)
 
-    def call(self, ranks, handle, keys=b"keys", refused=False, heard=True):
-        """A call without an id. One that is not `heard` never reaches the executor."""
+    def call(self, ranks, handle, name=None, refused=False):
+        """A call without an id. Unless a name is given, each handle has its own."""
+        offer = Offer(0, name or b"%d" % handle)
         for rank in ranks:
-            offer = Offer(self.kind, keys, self._repeats[rank, keys])
-            self._repeats[rank, keys] += 1
-            if heard and refused:
+            if refused:
                 self.members[rank].decline(offer)
-            elif heard:
+            else:
                 self.members[rank].open(handle, offer, self.now)
 
-    def store(self, handle, keys=b"keys"):
+    def store(self, handle, name=None):
         """Every rank makes the call and, if it is paired, votes yes."""
-        self.call(range(self.size), handle, keys)
+        self.call(range(self.size), handle, name)
         said = self.wait()
         self.vote(range(self.size), handle)
-        return said + self.wait(0.05)
+        return said + self.wait()
 
     def vote(self, ranks, handle, code=codes.STORED, write=b"write--1"):
         for rank in ranks:
@@ -265,7 +261,6 @@ def test_a_rank_that_talks_but_falls_behind_ends_the_epoch():
 
 
 STORED = ["0: stored", "1: stored"]
-LATE = ["0: peer_late", "1: peer_late"]
 
 
 def test_a_refusal_without_an_id_fails_that_call_and_not_the_next():
@@ -275,108 +270,47 @@ def test_a_refusal_without_an_id_fails_that_call_and_not_the_next():
     assert replica.store(2) == ["0: peer_refused", *STORED]
 
 
-def test_a_refusal_that_no_executor_heard_of_is_not_paired_over():
+def test_a_skipped_name_fails_and_costs_no_other_call():
     replica = Replica(2)
     replica.call([0], 1)
-    replica.call([1], 1, heard=False)
-    assert replica.store(2) == ["0: peer_late", *LATE]
-
-
-def test_a_late_call_without_an_id_is_not_paired_with_the_peers_next():
-    replica = Replica(2)
-    replica.call([0], 1)
-    assert replica.wait(1.1) == ["0: peer_late"]
-    replica.call([1], 1)
-    replica.call([0], 2)
-    assert replica.wait() == LATE
-
-
-def test_an_offload_fails_if_a_rank_may_have_skipped_it():
-    replica = Replica(2)
-    replica.call([0], 1)
-    replica.call([1], 2)  # it skipped the first, which nobody can know yet
-    replica.wait()
-    replica.call([0], 2)
-    replica.vote([0], 1)
-    replica.vote([1], 2)
-    assert replica.wait(0.9) == []
-    assert replica.wait(0.2) == ["0: peer_late", "0: peer_skipped", "1: peer_skipped"]
-
-
-def test_repeated_offloads_are_stored_once_a_lagging_rank_has_made_them_all():
-    replica = Replica(2)
-    replica.call([0, 1], 1)
-    replica.call([0], 2)
-    replica.wait()
-    replica.vote([0, 1], 1)
-    assert replica.wait(0.5) == []
-    replica.call([1], 2)
-    assert replica.wait() == STORED
-    replica.vote([0, 1], 2)
-    assert replica.wait(0.7) == []  # rank 0 might yet make a third call
-    assert replica.wait(0.1) == STORED
-
-
-def test_an_offload_that_a_rank_may_yet_be_late_with_is_never_paired():
-    replica = Replica(2)
-    replica.call([0], 1)
-    replica.wait(1.1)
-    for handle in range(2, 20):
-        assert replica.store(handle) == LATE
-        assert replica.store(100 + handle, b"other keys") == STORED
-        replica.wait(1.5)
-
-
-def test_reads_in_doubt_work_again_once_the_ranks_are_level_and_others_at_once():
-    replica = Replica(2)
-    replica.kind = 1
-    replica.call([0], 1)
-    assert replica.wait(1.1) == ["0: peer_late"]
-    assert replica.store(2, b"other keys") == STORED
-    began_s, handles = replica.now, iter(range(3, 100))
-    while (said := replica.store(next(handles))) == LATE:
-        assert replica.store(1000 + next(handles), b"other keys") == STORED
-    assert 2 < replica.now - began_s < 2.4
-    assert said == replica.store(next(handles)) == STORED
-
-
-@pytest.mark.parametrize("period_s", [1.5, 0.6])
-def test_a_rank_that_is_whole_periods_late_is_never_paired_with_later_calls(period_s):
-    replica, lag = Replica(2), int(1 / period_s) + 1
-    for call in range(1, 30):
-        replica.call([0], call)
-        if call > lag:
-            replica.call([1], call - lag)
-        assert "0: stored" not in replica.wait()
-        replica.vote([0], call), replica.vote([1], call - lag)
-        assert "0: stored" not in replica.wait(period_s)
-
-
-def test_a_late_rank_that_has_caught_up_costs_one_quiet_timeout():
-    replica = Replica(2)
-    replica.call([0], 1)
-    replica.wait(1.1)
-    replica.call([1], 1)
-    assert replica.wait(1.1) == ["1: peer_late"]
     assert replica.store(2) == STORED
+    assert replica.wait(0.9) == []
+    assert replica.wait(0.2) == ["0: peer_late"]
+    assert replica.store(3) == STORED
+
+
+def test_a_rank_that_is_late_for_a_name_hears_so_at_once():
+    replica = Replica(2)
+    replica.call([0], 1)
+    assert replica.wait(1.1) == ["0: peer_late"]
+    replica.call([1], 1)
+    assert replica.wait() == ["1: peer_late"]
+
+
+def test_a_name_that_a_rank_offers_twice_fails_both_times():
+    replica = Replica(2)
+    replica.call([0], 1, b"name")
+    assert replica.store(2, b"name") == ["0: peer_mismatch"] * 2 + ["1: peer_mismatch"]
+
+
+def test_a_forgotten_name_gets_a_new_id():
+    replica = Replica(2)
+    assert replica.store(1, b"name") == replica.store(2, b"name") == STORED
+    assert replica._started[0, 1] != replica._started[0, 2]
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_bursts_of_one_call_are_never_paired_askew_after_a_restart(seed):
-    """Rank 0 has counted 7 calls more. Each rank lags by about the time between calls."""
-    rng, now, arrivals = Random(seed), 0.0, []
-    for call in range(3000):
-        now += rng.choice([rng.uniform(0.001, 0.005)] * 3 + [rng.expovariate(30)])
-        for rank in range(3):
-            last_s = arrivals[-3][0] if call else 0
-            arrivals.append((max(last_s, now + rng.uniform(0, 0.005)), call, rank))
-    pairer = Pairer(3, 1.0, lambda entry: None)
-    for at_s, call, rank in sorted(arrivals):
-        missed = 7 * (rank == 0)
-        pairer.take(rank, Offer(0, b"keys", call + missed, missed, handle=call), at_s)
-    paired = [pairing.handles for pairing in pairer.pairings if pairing.operation]
-    assert len(paired) > 2000
-    assert all(len(set(handles)) == 1 for handles in paired)
+def test_calls_in_any_order_are_paired_exactly_when_every_rank_made_them(seed):
+    rng, replica = Random(seed), Replica(3)
+    calls = [(rank, handle) for rank in range(3) for handle in range(30) if rng.random() < 0.9]
+    for rank, handle in rng.sample(calls, len(calls)):
+        replica.call([rank], handle)
+        replica.wait()
+    whole = [h for h in range(30) if all((rank, h) in calls for rank in range(3))]
+    assert sorted(replica._started) == [(rank, h) for rank in range(3) for h in whole]
+    assert len(set(replica._started.values())) == len(whole)
+    assert all(len({replica._started[rank, h] for rank in range(3)}) == 1 for h in whole)
+    assert len(replica.wait(1.1)) == len(calls) - 3 * len(whole)
 
 
 ONE_BLOCK = st.tuples(st.integers(codes.STAGED, codes.ABSENT), st.sampled_from([b"a", b"b"]))

@@ -75,7 +75,7 @@ def test_threads_wait_for_their_own_results(cluster):
     def work(job):
         slot, executor = job
         return [
-            executor.offload(None, [b"%d-%d" % (slot, i)], [slot]).result(20) for i in range(30)
+            executor.offload(None, [b"%d" % slot], [slot], label=i).result(20) for i in range(30)
         ]
 
     jobs = [(slot, executor) for slot in range(4) for executor in replica.ranks]

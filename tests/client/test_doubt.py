@@ -16,12 +16,12 @@ def test_a_refusal_without_an_id_is_a_vote(cluster):
     writer = cluster.replica(2, max_queued_blocks=2, peer_timeout_s=60)
     reader = cluster.replica(2)
     writer.fill(2, "first"), writer.fill(3, "second")
-    filling = [e.offload(None, [b"a", b"b"], [0, 1]) for e in writer.ranks]
+    filling = [e.offload(None, [b"a", b"b"], [0, 1], label=0) for e in writer.ranks]
     filling[0].result(10)
-    first = [e.offload(None, [b"key"], [2]) for e in writer.ranks]
+    first = [e.offload(None, [b"key"], [2], label=1) for e in writer.ranks]
     assert [s.pressure for s in first] == [None, Pressure.QUEUE_FULL]
     filling[1].result(10)
-    second = [e.offload(None, [b"key"], [3]) for e in writer.ranks]
+    second = [e.offload(None, [b"key"], [3], label=2) for e in writer.ranks]
     assert (agreed(first).ok, agreed(second).ok) == ((False,), (True,))
     assert reader.run("reload", [b"key"], [0]).ok == (True,)
     assert reader.holds(0, "second")
@@ -38,30 +38,11 @@ def restart(replica, rank):
     replica.wait_ready()
 
 
-def test_an_earlier_call_without_an_id_works_at_once_after_a_rank_restarts(cluster):
-    replica = cluster.replica(2, peer_timeout_s=0.5)
-    assert agreed([e.offload(None, [b"key"], [0]) for e in replica.ranks]).ok == (True,)
-    time.sleep(1.6)
-    restart(replica, 1)
-    assert agreed([e.offload(None, [b"key"], [0]) for e in replica.ranks]).ok == (True,)
-
-
-@pytest.mark.slow
-def test_a_repeated_call_without_an_id_recovers_from_a_restart_and_from_later_breaks(cluster):
-    replica = cluster.replica(2, peer_timeout_s=0.5)
-
-    def stored():
-        time.sleep(0.1)
-        return agreed([e.offload(None, [b"key"], [0]) for e in replica.ranks]).ok[0]
-
-    assert stored() and stored()
-    replica.ranks[1].close()
-    replica.ranks[1] = replica.open_rank(1)
-    eventually(stored)
-    pid = replica.ranks[0].stats().executor_pid
-    os.kill(pid, signal.SIGKILL)
-    eventually(lambda: replica.ranks[0].stats().executor_pid != pid)
-    eventually(stored)
+def test_calls_with_labels_work_at_once_after_a_rank_restarts(cluster):
+    replica = cluster.replica(2)
+    for label in range(2):
+        assert all(agreed([e.offload(None, [b"key"], [0], label=label) for e in replica.ranks]).ok)
+        restart(replica, 1)
 
 
 def test_a_private_name_forms_only_when_every_rank_has_switched_or_opened(cluster):
@@ -150,7 +131,7 @@ def test_an_offload_with_an_id_does_not_overtake_an_earlier_one_without(cluster)
     replica = cluster.replica(2)
     replica.fill(0, "earlier"), replica.fill(1, "later")
     for key in (b"%d" % i for i in range(20)):
-        earlier = [executor.offload(None, [key], [0]) for executor in replica.ranks]
+        earlier = [executor.offload(None, [key], [0], label=0) for executor in replica.ranks]
         later = replica.submit("offload", [key], [1])
         assert agreed(earlier).ok == agreed(later).ok == replica.run("reload", [key], [2]).ok
         assert replica.holds(2, "later")

@@ -64,7 +64,7 @@ def test_labels_keep_requests_with_the_same_keys_apart_whatever_their_order(clus
     async def work(cache):
         order = (0, 1) if cache.executor.rank else (1, 0)
         await asyncio.gather(*(cache.offload([b"key"], [n], label=n) for n in order))
-        return (await cache.reload([b"key"], [2])).ok
+        return (await cache.reload([b"key"], [2], label=2)).ok
 
     assert on_all_ranks(replica, work) == [(True,), (True,)]
     assert replica.holds(2, "request 0") or replica.holds(2, "request 1")
@@ -75,7 +75,7 @@ def test_a_cancelled_task_keeps_its_slots_until_the_executor_lets_go(cluster):
 
     async def reload(cache, key):
         async with cache.slots(1) as slots:
-            return await cache.reload([key], slots)
+            return await cache.reload([key], slots, label=0)
 
     async def work(cache):
         alone = asyncio.create_task(reload(cache, b"only rank %d asks" % cache.executor.rank))

@@ -18,7 +18,7 @@ import traceback
 from array import array
 from importlib.machinery import ModuleSpec
 from types import SimpleNamespace
-from unittest.mock import MagicMock
+from unittest.mock import MagicMock, patch
 
 import torch
 from transformers import PretrainedConfig
@@ -301,6 +301,13 @@ class Rank:
 
     def hold_other_bytes(self, rank):
         self.head += 100 * (rank == self.rank)
+
+    def finish_request(self, rid):
+        """As when the scheduler hands a request's pages to the tree."""
+        req = MagicMock(cache_request_handle=CacheRequestHandle(rid, 0), bidir_prefix_len=-1)
+        req.finished.return_value = False
+        with patch.object(self.tree, "disable", True):
+            self.tree.checkpoint_into_tree(req, up_to=0)
 
     def forget_the_last_write(self, rank):
         """As if this rank alone had seen it end undecided."""

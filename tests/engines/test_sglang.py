@@ -116,6 +116,17 @@ def test_a_skipped_backup_fails_everywhere_and_ranks_get_back_in_step(a, b, skip
     assert a.backup([prompts[1]], pages, "a") == [[pages]] * RANKS
 
 
+def test_a_backup_that_one_rank_skipped_is_not_paired_with_the_next_of_its_pages(node):
+    with Replica(node.address, ranks=2) as replica:
+        prompt = new_prompt()
+        replica.start("backup", [prompt], 4, "a", skip=(1, prompt))
+        replica.start("finish_request", "computes the pages again")
+        replica.start("backup", [prompt], 4, "b")
+        first, _, second = (replica.results() for _ in range(3))
+        assert (first, second) == ([[0]] * 2, [[4]] * 2)
+        assert replica.prefetch(prompt, 4, "ab") == [["b"] * 4] * 2
+
+
 def test_ranks_that_remember_different_writes_get_back_in_step(node):
     with Replica(node.address, ranks=2) as replica:
         assert replica.backup([new_prompt()], 4, "a") == [[4]] * 2

@@ -42,8 +42,8 @@ def test_a_successor_reports_what_the_peers_do(
         os.kill(pid, signal.SIGUSR1)
         replica.run("lookup", [b"absent"])  # by now it has handled the signal
         replica.fill(0, point)
-        op_id = next(replica.ids) if with_ids else None
-        done = agreed([e.offload(op_id, [key], [0]) for e in replica.ranks])
+        op_id, label = (next(replica.ids), None) if with_ids else (None, point)
+        done = agreed([e.offload(op_id, [key], [0], label=label) for e in replica.ranks])
         eventually(lambda: executor.stats().executor_pid != pid)  # noqa: B023
         all_ready(replica)
         assert not done.undecided

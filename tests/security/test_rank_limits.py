@@ -109,9 +109,7 @@ def test_a_peer_that_talks_nonsense_never_stops_an_executor(cluster, victim, rou
         roster=lambda: roster,
         operation=lambda: rng.choice([(0, op_id), (0, op_id), (7, 1), (5, rng.randrange(3))]),
         codes=lambda: bytes(rng.choices([2, 3, 4, 17], k=rng.randint(1, 3))),
-        offers=lambda: [
-            Offer(rng.randrange(3), b"", rng.randrange(2), handle=rng.choice([5, None]))
-        ],
+        offers=lambda: [Offer(rng.randrange(3), b"", handle=rng.choice([5, None]))],
         pairings=lambda: [Pairing((rng.choice([5, 7]), 1), [None, rng.randrange(1 << 14)])],
         seen=lambda: [op_id] * SERIES,
         floors=lambda: [0] * SERIES,
@@ -132,7 +130,7 @@ def test_a_peer_that_talks_nonsense_never_stops_an_executor(cluster, victim, rou
                 eventually(lambda: executor.stats().epoch == epoch_id(roster))  # noqa: B023
                 op_id = next(replica.ids)
                 executor.offload(op_id, [b"a", b"b"], [0, 0])
-                executor.lookup(None, [b"a"])
+                executor.lookup(None, [b"a"], label=op_id)
                 batch = [messages.message() for _ in range(30)]
                 rng.shuffle(batch)
                 batch.sort(key=lambda message: message[1] not in (1, 2))  # before any seal

@@ -60,11 +60,7 @@ CASES = {
         "recovery",
         under("long_partition", long_faults=True, backs_off=True, fault_clusters=1),
     ),
-    bugs.refusal_without_id_is_no_vote: (
-        "one outcome",
-        CALM | {"without_id": 1, "mischief": 0.3, "slips": ["refuse"]},
-    ),
-    bugs.skipped_call_raises_no_doubt: (
+    bugs.labels_are_ignored: (
         "one outcome",
         CALM | {"without_id": 1, "mischief": 0.3, "slips": ["skip"]},
     ),
@@ -95,11 +91,6 @@ CASES = {
     bugs.incomplete_write_drops_the_stored_one: (
         "saved means readable",
         under("crash_now", without_id=1, keys=8, own_keys=0, replicas=2, skew_s=0.01, delay_s=0.02),
-    ),
-    bugs.doubt_is_forgotten_after_a_fault: (
-        "one outcome",
-        under("reset_peer_link", without_id=1, mischief=0.3, slips=["skip"], keys=1, own_keys=0)
-        | {"fault_clusters": 1},
     ),
     bugs.served_before_publish: ("one write", CALM | {"mischief": 0.3, "replicas": 2}),
     bugs.expiry_uncovers_old_write: ("one write", under("crash_at_verdict", keys=8, replicas=2)),

@@ -47,7 +47,7 @@ class Leader:
         self._log = log
         self._failed: OrderedDict[Operation, tuple[int, int]] = OrderedDict()  # index and code
         self._tally = Tally(size, peer_timeout_s)
-        self._pairer = Pairer(size, peer_timeout_s, self._append)
+        self._pairer = Pairer(size, peer_timeout_s)
         self._accepted = [0] * size  # by rank: how many entries it holds
         self._applied = [0] * size  # by rank: how many it has acted on
         self._round_trips_s = [0.0] * size  # by rank: the latest
@@ -76,23 +76,22 @@ class Leader:
         self._round_trip_s = max(self._round_trip_s, round_trip_s)
         self._tally.seen[rank] = report.seen
         self._tally.floors[rank] = report.floors
-        self._pairer.met_s = max(self._pairer.met_s, self._tally.met_s)
-        for offer in report.offers:  # before the votes, which they may put in doubt
-            self._pairer.take(rank, offer, now)
+        for offer in report.offers:
+            self._pairer.take(rank, offer, now - round_trip_s, now)
         for vote in report.votes:
             if failure := self._failed.get(vote.operation):
                 # A late voter that has applied the entry, and forgotten it, is answered again.
                 if report.applied > failure[0] and codes.any_yes(vote.codes):
                     self._append(Entry(vote.operation, codes.whole(failure[1])))
             elif entry := self._tally.add(rank, vote, now):
-                self._pairer.conclude(entry, now)
+                self._append(entry)
 
     def tick(self, now: float) -> None:
         # A call comes in one hop, and its verdict takes three to be committed and known.
         transit_s = 2 * max(self._round_trips_s)
         for entry in self._tally.close_hopeless(now, transit_s):
-            self._pairer.conclude(entry, now)
-        self._pairer.expire(now, transit_s)
+            self._append(entry)
+        self._pairer.expire(now)
 
     def laggard(self, now: float, limit_s: float) -> int | None:
         """A rank that has left an entry unacknowledged for too long, though it may still talk."""

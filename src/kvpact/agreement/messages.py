@@ -55,14 +55,8 @@ class Offer(Plain):
     """A call that came without an id."""
 
     kind: int
-    keys: bytes  # a digest of them, and of the call's label
-    repeats: int  # how often the rank's scheduler has made this call before, refusals included
-    before_opening: int = 0  # those of them that came before the newest rank opened
-    before_fading: int = 0  # those of them that other ranks may have forgotten
-    age: float = 0.0  # of the first of the rest, where a call fades at 1 unless it is made again
-    rested: bool = False  # none of the rest came in the last few peer timeouts
+    name: bytes  # a digest of its keys and its label
     handle: int | None = None  # None if the rank refused the call
-    labelled: bool = False
 
 
 class Pairing(Plain):

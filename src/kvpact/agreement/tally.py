@@ -11,7 +11,6 @@ from operator import lt
 
 from kvpact import codes
 from kvpact.agreement.messages import (
-    KINDS,
     NO_ID,
     SERIES,
     STAMP_BYTES,
@@ -64,7 +63,6 @@ class _Count:
 
 class Tally:
     def __init__(self, size: int, peer_timeout_s: float) -> None:
-        self.met_s = 0.0  # the first vote on the latest call with an id that all ranks voted on
         self._size = size
         self._peer_timeout_s = peer_timeout_s
         self.open: dict[Operation, _Count] = {}
@@ -92,8 +90,6 @@ class Tally:
             del self.open[vote.operation]
             return Entry(vote.operation, codes.whole(code))
         del self.open[vote.operation]
-        if vote.operation[0] < KINDS:
-            self.met_s = max(self.met_s, count.opened_s)
         votes = list(count.votes.values())
         verdict = combine(votes)
         plan = max(v.plan for v in votes) if codes.any_yes(verdict) else b""

@@ -76,7 +76,7 @@ def _add_load(group: argparse._ArgumentGroup) -> None:
     add(
         "--ids",
         choices=("all", "matches", "none"),
-        help="the calls that have an op_id; default: matches, or all with plain keys",
+        help="calls with an op_id, not a label; default: matches, or all with plain keys",
     )
     add("--patience", type=number(0, 1e4), default=1.0, help="seconds that work waits for slots")
     add("--if-absent", action="store_true", help="offload plain keys with if_absent=True")

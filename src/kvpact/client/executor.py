@@ -23,9 +23,9 @@ from kvpact.client.arguments import (
 )
 from kvpact.client.calls import OpenCalls
 from kvpact.client.generations import check_name
+from kvpact.client.names import UsedNames
 from kvpact.client.pool import HostPool
 from kvpact.client.process import Linux
-from kvpact.client.repeats import TABLES, Repeats
 from kvpact.client.results import (
     KINDS,
     ChainEnd,
@@ -38,7 +38,7 @@ from kvpact.client.stats import Stats, read_stats
 from kvpact.client.system import Options, System
 from kvpact.identity import Namespace
 from kvpact.ipc import records
-from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, RANK_OPENED_NS, SHARES, TURNED_AWAY
+from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, SHARES, TURNED_AWAY
 from kvpact.ipc.records import (
     LOOKUP,
     MATCH,
@@ -81,8 +81,9 @@ class Executor:
     `cpus` keeps the executor process on those cores. `metrics`, a port or HOST:PORT, is where that
     process serves Prometheus metrics.
 
-    Calls with the same `op_id` on all ranks are one operation. With `op_id=None` they are paired by
-    their kind, their keys and their `label`, such as a request's name, and may come in any order.
+    Calls with the same `op_id` on all ranks are one operation. With `op_id=None` a call is named by
+    its kind, its keys and its `label`, and calls may come in any order. A name, like an id, stands
+    for one attempt.
     See docs/api.md.
     """
 
@@ -142,7 +143,7 @@ class Executor:
         self._switch_lock = threading.Lock()
         self._switching = False
         self._last_ids: list[int | None] = [None] * len(KINDS)
-        self._repeats = [Repeats(peer_timeout_s) for _ in range(TABLES)]
+        self._used_names = UsedNames()
         self._last_readiness = Readiness()
         self._patient_until_ns = system.now_ns() + STARTING_NODES_NS
         _open_executors.add(self)
@@ -293,46 +294,54 @@ class Executor:
     ) -> Submission:
         keys, lengths, joined, runs, placed_under = checked
         slots, packed = checked_slots(slots, len(keys) if kind <= RELOAD else 0, self.pool.slots)
-        pairing = b""  # for a call without an id: what the peers' calls must have in common with it
-        if op_id is None:
-            pairing = keys_digest(
-                lengths, joined, runs, checked_label(label) + (placed_under or b"")
-            )
-        elif label is not None:
-            raise TypeError("label= is for calls whose op_id is None")
+        name = self._name(kind, op_id, label, checked)
         calls, words, generations = self._calls, self._calls.words, self._generations
         with calls.lock:
             self._require_open()
             if op_id is not None:
                 op_id = checked_id(op_id, self._last_ids[kind])
+            elif label is not None:
+                self._used_names.check(name)
             calls.slots.take(packed, kind == RELOAD)
-            # From here on the call counts, whether it is accepted or refused.
-            repeats = (0, 0, 0, 0.0, False)
-            if op_id is None:
-                repeats = self._repeats[pairing[0] % TABLES].count(
-                    kind, pairing, self._system.now_ns(), words[RANK_OPENED_NS]
-                )
-            else:
+            # From here on the id or the name is used up, whether the call is accepted or refused.
+            if op_id is not None:
                 self._last_ids[kind] = op_id
-            name = generations.in_use if self._switching else generations.use()
-            submission = Submission(calls, KINDS[kind], op_id, keys, slots, name or "")
-            pressure = self._pressure() if name else self._pressure() or Pressure.REPLICA_INCOMPLETE
+            elif label is not None:
+                self._used_names.add(name)
+            generation = generations.in_use if self._switching else generations.use()
+            submission = Submission(calls, KINDS[kind], op_id, keys, slots, generation or "")
+            pressure = self._pressure() or (None if generation else Pressure.REPLICA_INCOMPLETE)
             if pressure is None:
                 pressure = self._objection(placed_under, computed_under)
             # Under overload new requests are turned away, so that those begun are served whole.
             if words[TURNED_AWAY] and kind in (MATCH, OFFLOAD) and placed_under is None:
-                number = int.from_bytes(pairing[:7]) + repeats[0] if op_id is None else op_id
+                number = int.from_bytes(name[:7]) if op_id is None else op_id
                 if number * _GOLDEN % SHARES < words[TURNED_AWAY]:
                     pressure = pressure or Pressure.OVERLOADED
             if pressure is None and self._has_room(kind, len(keys)):
                 call = (generations.id, lengths, joined, runs, packed, if_absent, after)
-                submit = Submit(kind, op_id, repeats, pairing, *call, label is not None)
+                submit = Submit(kind, op_id, name, *call)
                 if calls.accept(submission, submit):
                     return submission
             calls.slots.release(packed, kind == RELOAD)
-            refusal = Refused(kind, op_id, repeats, pairing)
+            refusal = Refused(kind, op_id, name)
             calls.refuse(submission, refusal, pressure or Pressure.QUEUE_FULL)
             return submission
+
+    def _name(self, kind: int, op_id: int | None, label: Label, keys: Keys) -> bytes:
+        """A digest of the kind, the keys and the label. It is empty for a call with an id."""
+        if op_id is not None:
+            if label is not None:
+                raise TypeError("label= is for calls whose op_id is None")
+            return b""
+        if label is None and len(self.ranks) > 1:
+            raise ValueError(
+                "in a replica of several ranks a call needs an op_id or a label=, such as the "
+                "request's name, that is the same on every rank"
+            )
+        generation = (keys.generation or b"") if keys.runs else b""  # is part of a placed key
+        rest = kind.to_bytes() + checked_label(label) + generation
+        return keys_digest(keys.lengths, keys.joined, keys.runs, rest)
 
     def _objection(self, placed_under: bytes | None, computed_under: str | None) -> Pressure | None:
         generations = self._generations

@@ -60,7 +60,7 @@ class Reason(StrEnum):
     RETIRED = auto()  # the store refuses this generation
     NODE_UNHEALTHY = auto()  # its node is sick, or did not answer
     CHECKSUM = auto()  # the bytes were damaged; the write has been dropped
-    PEER_LATE = auto()  # a rank did not make the call in time, or its pairing was in doubt
+    PEER_LATE = auto()  # a rank did not make the call in time
     PEER_SKIPPED = auto()  # a rank went on to later calls
     PEER_REFUSED = auto()  # a rank's submit was refused
     PEER_MISMATCH = auto()  # ranks gave other keys, generations or, for one shard, slices

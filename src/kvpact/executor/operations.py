@@ -105,7 +105,7 @@ class Operations:
         self.gate.join(self._member.epoch)
 
     def take(self, handle: int, submit: Submit) -> None:
-        keys = submit.pairing or keys_digest(submit.lengths, submit.keys, submit.runs)
+        keys = submit.name or keys_digest(submit.lengths, submit.keys, submit.runs)
         call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after)
         digest = xxh3_128_digest(_encode(call))
         self.open[handle] = _Operation(submit, digest, self._member.epoch, self._loop.now)
@@ -116,8 +116,7 @@ class Operations:
         elif submit.kind == RELOAD and submit.runs:
             self._prompts.reloaded(submit.keys[: submit.lengths[0]])
         if submit.op_id is None:
-            offer = Offer(submit.kind, keys, *submit.repeats, labelled=submit.labelled)
-            self._member.open(handle, offer, self._loop.now)
+            self._member.open(handle, Offer(submit.kind, submit.name), self._loop.now)
             # A read harms nothing, so it overlaps with its pairing, unless it may be shed.
             may_begin = submit.kind != RELOAD or self.gate.is_open
             if submit.kind != OFFLOAD and may_begin and self._member.phase is Phase.RUNNING:

@@ -46,9 +46,7 @@ from kvpact.ipc.channel import (
     APPLIED,
     HEARTBEAT_NS,
     LOAD,
-    RANK_OPENED_NS,
     RETRY_AFTER_US,
-    SCHEDULERS,
     SHARES,
     TURNED_AWAY,
     Channel,
@@ -269,8 +267,6 @@ class Service:
         self._readiness_due = True
         schedulers = [greeting.scheduler for greeting in greetings]
         self._break_log.joined(self.member.epoch, schedulers)
-        if (latest := int.from_bytes(digest(*schedulers, size=8))) != self._words[SCHEDULERS]:
-            self._words[RANK_OPENED_NS], self._words[SCHEDULERS] = self._now_ns(), latest
 
     def _on_request(self, handle: int, request: Request) -> None:
         match request:
@@ -281,7 +277,7 @@ class Service:
             case Refused(kind, int(op_id), by_all=True):
                 self.member.skip((kind, op_id))
             case Refused(kind, op_id):
-                offer = Offer(kind, request.pairing, *request.repeats)
+                offer = Offer(kind, request.name)
                 self.member.decline(offer if op_id is None else (kind, op_id))
             case Cancel():
                 for call in self.operations.open if request.handle is None else [request.handle]:

@@ -14,7 +14,6 @@ LOAD = 7  # in thousandths: how near the replica is to shedding work
 RETRY_AFTER_US = 8  # for an operation that was shed
 TURNED_AWAY = 9  # of SHARES: how many new requests every rank is to refuse
 SHARES = 1 << 16
-SCHEDULERS, RANK_OPENED_NS = 10, 11  # a digest of `Config.scheduler`s, and when it last changed
 # The scheduler's side writes these:
 RESULTS_READ, REQUEST_BYTES = 12, 13
 GENERATION_PRIVATE, GENERATION_RETIRED = 14, 15  # 0 or 1

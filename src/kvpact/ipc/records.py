@@ -13,9 +13,6 @@ OFFLOAD, RELOAD, LOOKUP, MATCH = range(4)
 DOWN, INCOMPLETE, UNHEALTHY, READY = range(4)
 """The executor's state. Only READY takes work."""
 
-RepeatCount = tuple[int, int, int, float, bool]
-"""An `Offer`'s `repeats`, `before_opening`, `before_fading`, `age` and `rested`."""
-
 
 def keys_digest(lengths: bytes, keys: bytes, runs: bytes, label: bytes = b"") -> bytes:
     sizes = len(lengths).to_bytes(2) + len(label).to_bytes(1)
@@ -29,8 +26,7 @@ class Record(Struct, array_like=True, gc=False, tag=True):
 class Submit(Record, tag=0):
     kind: int
     op_id: int | None
-    repeats: RepeatCount  # without an id
-    pairing: bytes  # without an id: the digest of its keys and label
+    name: bytes  # without an id: the digest of its keys and label
     generation: bytes
     lengths: bytes  # of the plain keys or block hashes
     keys: bytes  # those, end to end
@@ -38,14 +34,12 @@ class Submit(Record, tag=0):
     slots: bytes  # four bytes each
     if_absent: bool
     after: Cursor | None = None
-    labelled: bool = False
 
 
 class Refused(Record, tag=1):
     kind: int
     op_id: int | None
-    repeats: RepeatCount
-    pairing: bytes
+    name: bytes
     by_all: bool = False  # the peers are expected to refuse it too
 
 

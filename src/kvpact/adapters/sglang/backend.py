@@ -1,7 +1,7 @@
 """SGLang's HiCacheStorage calls, as kvpact operations.
 
 SGLang calls from its own storage threads, never from the scheduler's, and each call waits for
-its verdict. It gives no operation ids, so the ranks' calls are paired by kind, keys and request.
+its verdict. It gives no operation ids, so calls have labels: see `hooks.name_attempts`.
 """
 
 import contextlib
@@ -25,6 +25,7 @@ from kvpact.adapters.sglang import config, hooks, identity, pool
 from kvpact.adapters.sglang.pages import Pages, Stretch
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.sglang.weights import Version
+from kvpact.client.names import NameUsedError
 
 READY_TIMEOUT_S = 10.0
 SWITCH_TIMEOUT_S = 2.0
@@ -48,6 +49,7 @@ class KvpactStorage(HiCacheStorage):
         self._config = storage_config
         self._weights = hooks.watch_weights()
         hooks.pass_whole_prefixes()
+        hooks.name_attempts()
         self._switching = threading.Lock()
         self._executor: Executor | None = None
         self._pool: HostPool | None = None
@@ -90,20 +92,20 @@ class KvpactStorage(HiCacheStorage):
 
     def batch_exists(self, keys: Sequence[str], extra_info: ExtraInfo = None) -> int:
         """Count the leading pages that every rank agrees are stored."""
-        return self._run(keys, extra_info, 0, lambda s: self._pages.count(s, _request(extra_info)))
+        return self._run(keys, extra_info, 0, lambda s: self._pages.count(s, _attempt(extra_info)))
 
     def batch_get_v1(
         self, keys: Sequence[str], host_indices: torch.Tensor, extra_info: ExtraInfo = None
     ) -> list[bool]:
         slots = pool.slots(host_indices, self.mem_pool_host.page_size)
-        read = partial(self._pages.read, slots=slots, request=_request(extra_info))
+        read = partial(self._pages.read, slots=slots, attempt=_attempt(extra_info))
         return self._run(keys, extra_info, [False] * len(keys), read)
 
     def batch_set_v1(
         self, keys: Sequence[str], host_indices: torch.Tensor, extra_info: ExtraInfo = None
     ) -> list[bool]:
         slots = pool.slots(host_indices, self.mem_pool_host.page_size)
-        write = partial(self._pages.write, slots=slots)
+        write = partial(self._pages.write, slots=slots, attempt=_attempt(extra_info))
         return self._run(keys, extra_info, [False] * len(keys), write)
 
     def exists(self, key: str) -> bool:
@@ -137,7 +139,8 @@ class KvpactStorage(HiCacheStorage):
         version = self._weights.current
         if keys and version is not None and self._switch_to(version):
             prefix = (extra_info and extra_info.prefix_keys) or ()
-            with contextlib.suppress(GenerationError):  # another thread switched meanwhile
+            # Another thread may switch meanwhile, and a client may give two requests one id.
+            with contextlib.suppress(GenerationError, NameUsedError):
                 answer = call(Stretch(version, prefix, keys))
                 if self._weights.current == version:
                     return answer
@@ -156,5 +159,5 @@ class KvpactStorage(HiCacheStorage):
             return version.number == self._generation_number
 
 
-def _request(extra_info: ExtraInfo) -> str:
-    return str(((extra_info and extra_info.extra_info) or {}).get("request_id", ""))
+def _attempt(extra_info: ExtraInfo) -> str:
+    return str(((extra_info and extra_info.extra_info) or {}).get("attempt", ""))

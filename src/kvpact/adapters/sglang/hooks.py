@@ -14,6 +14,7 @@ from typing import Any
 from sglang.srt.managers import mm_schedule
 from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
+from sglang.srt.mem_cache.hybrid_cache import hybrid_cache_controller
 from sglang.srt.mem_cache.unified_cache.storage_attachment import StorageAttachment
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.runtime_context import get_parallel, is_control_broadcast_local
@@ -69,7 +70,35 @@ def pass_whole_prefixes() -> None:
     _wrap(UnifiedRadixCache, "get_prefix_hash_values", list_prefix)
 
 
-def _wrap(owner: type, name: str, around: Callable[..., Any]) -> None:
+@functools.cache
+def name_attempts() -> None:
+    """Give each backup and prefetch a name that all ranks share, as `extra_info["attempt"]`.
+
+    A backup has no request, and the same pages may be backed up twice with other bytes. But they
+    must have been computed again in between, and so some request has entered SGLang's tree. So an
+    attempt is named after the last request that did, and a prefetch after its own request too.
+    """
+    latest = ""
+
+    def enter_tree(method: Callable[..., None], cache: Any, req: Any, **options: Any) -> None:
+        nonlocal latest
+        latest = f"{req.cache_request_handle} up to {options['up_to']}"
+        method(cache, req, **options)
+
+    def create(method: Callable[..., None], operation: Any, *args: Any, **options: Any) -> None:
+        method(operation, *args, **options)
+        operation.kvpact_after = latest
+
+    def describe(method: Callable[..., Any], operation: Any, *args: Any, **options: Any) -> Any:
+        attempt = f"{getattr(operation, 'handle', '')} after {operation.kvpact_after}"
+        return method(operation, *args, **options) | {"attempt": attempt}
+
+    _wrap(UnifiedRadixCache, "_checkpoint_into_tree", enter_tree)
+    _wrap(hybrid_cache_controller.StorageOperation, "__init__", create)
+    _wrap(hybrid_cache_controller, "_storage_trace_extra", describe)
+
+
+def _wrap(owner: object, name: str, around: Callable[..., Any]) -> None:
     """`around` is given the method, and then the call's arguments."""
     method = getattr(owner, name)
 

@@ -43,15 +43,15 @@ class Pages:
 
     def __init__(self, executor: Executor) -> None:
         self._executor = executor
-        self._found: dict[tuple[Version, str], dict[str, bytes]] = {}  # by request, then by page
+        self._found: dict[tuple[Version, str], dict[str, bytes]] = {}  # by attempt, then by page
         # The last page of a write that SGLang may be about to continue, and its chain's end.
         self._unfinished: tuple[Version, str, ChainEnd] | None = None
         self._written: tuple[Version, str] | None = None  # the last page of the last good write
         self._failures = 0  # of writes, since then
 
-    def count(self, stretch: Stretch, request: str) -> int:
+    def count(self, stretch: Stretch, attempt: str) -> int:
         """How many of the leading pages are stored."""
-        label = f"count {request}"
+        label = f"count {attempt}"
         placement = self._place(stretch, label)
         if placement is None:
             return 0
@@ -61,14 +61,14 @@ class Pages:
             hits = lookup.result().leading_hits
         if hits:
             found = dict(zip(stretch.pages[:hits], placement.keys, strict=False))
-            self._found[stretch.version, request] = found
+            self._found[stretch.version, attempt] = found
             for forgotten in list(self._found)[:-MAX_REQUESTS]:
                 self._found.pop(forgotten, None)
         return hits
 
-    def read(self, stretch: Stretch, slots: Sequence[int], request: str) -> list[bool]:
-        label = f"read {request}"
-        found = self._found.get((stretch.version, request), {})
+    def read(self, stretch: Stretch, slots: Sequence[int], attempt: str) -> list[bool]:
+        label = f"read {attempt}"
+        found = self._found.get((stretch.version, attempt), {})
         try:
             keys: Sequence[bytes] = [found[page] for page in stretch.pages]
         except KeyError:  # SGLang took the pages for stored without asking
@@ -77,17 +77,14 @@ class Pages:
             keys = placement.keys
         ok = list(self._executor.reload(None, keys, slots, label=label).result().ok)
         if found and ok[-1] and stretch.pages[-1] == next(reversed(found)):
-            self._found.pop((stretch.version, request), None)
+            self._found.pop((stretch.version, attempt), None)
         return ok
 
-    def write(self, stretch: Stretch, slots: Sequence[int]) -> list[bool]:
-        """A write has no request, so it is labelled by the last one that succeeded.
-
-        Every rank took part in that, so no call made before it can be meant. Without the label, a
-        write that one rank has skipped would leave all its repeats in doubt.
-        """
+    def write(self, stretch: Stretch, slots: Sequence[int], attempt: str) -> list[bool]:
+        """The label also names the last write that succeeded, in which every rank took part. So
+        pages may be written again while no request is being served."""
         version, last_page = self._written or (None, "")
-        label = f"write after {last_page if version == stretch.version else ''}"
+        label = f"write {attempt} and {last_page if version == stretch.version else ''}"
         ok = self._write(stretch, slots, label)
         if all(ok):
             self._written, self._failures = (stretch.version, stretch.pages[-1]), 0
@@ -127,6 +124,7 @@ class Pages:
     def _place(self, stretch: Stretch, label: str) -> _Placement | None:
         """None if the match failed."""
         hashes = _hashes(stretch.version, [*stretch.prefix, *stretch.pages])
+        label += stretch.pages[-1]  # the stretches of a long chain match the same first part
         keys: list[bytes] = []
         hits, end, skipped = 0, None, len(stretch.prefix)
         for start in range(0, len(hashes), MAX_KEYS):

@@ -113,26 +113,19 @@ class Driver:
         operation = self._due.head(kind)
         if operation is None:
             return False
-        if kind in self._free:
-            return len(operation.blocks) <= len(self._free[kind])
-        if self._plan.ids != "none":
-            return True
-        reload = self._due.head(t.RELOAD)  # one that cannot be given up holds new requests back
-        return not (reload and self._due.overdue(reload, self._clock.now_s()))
+        return kind not in self._free or len(operation.blocks) <= len(self._free[kind])
 
     def _has_id(self, kind: int) -> bool:
         return self._plan.ids == "all" or (self._plan.ids == "matches" and kind not in self._free)
 
     def _submit_due(self, kind: int, generation: int) -> None:
-        """Peers cannot tell that a call with no id or label was skipped, if the next has the same
-        keys. So such a reload waits for as long as it takes, and an offload is given up aloud."""
         while operation := self._due.head(kind):
             # A request that arrived before a switch was computed under the old weights.
             stale = bisect.bisect(self._switch_times, operation.request.due_s) != generation
             overdue = self._due.overdue(operation, self._clock.now_s())
             if stale or self._lacks_match(operation):
                 self._give_up(operation, generation, t.TOO_LATE if stale else t.NO_MATCH)
-            elif overdue and (self._plan.ids != "none" or kind != t.RELOAD):
+            elif overdue:
                 self._give_up(operation, generation, t.TOO_LATE, aloud=kind == t.OFFLOAD)
             elif self._can_submit(kind):
                 self._submit(operation, generation)
@@ -178,7 +171,7 @@ class Driver:
     def _call(self, operation: Operation, computed_under: str | None = None) -> Submission:
         executor, slots, if_absent = self._executor, operation.slots, self._plan.if_absent
         op_id = operation.op_id if self._has_id(operation.kind) else None
-        label = operation.op_id if op_id is None and self._plan.ids != "none" else None
+        label = operation.op_id if op_id is None else None  # the request and its part
         keys = operation.keys or list(map(block_hash, operation.blocks))
         self._meter.start()
         if operation.kind == t.OFFLOAD:
@@ -188,10 +181,10 @@ class Driver:
         elif operation.kind == t.RELOAD:
             submission = executor.reload(op_id, keys, slots, label=label)
         elif operation.kind == t.LOOKUP:
-            submission = executor.lookup(op_id, keys)
+            submission = executor.lookup(op_id, keys, label=label)
         else:
             earlier = operation.after.completion if operation.after else None
-            submission = executor.match(op_id, keys, after=earlier)
+            submission = executor.match(op_id, keys, after=earlier, label=label)
         self._meter.stop(t.SUBMIT)
         return submission
 

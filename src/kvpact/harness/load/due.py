@@ -1,8 +1,8 @@
 """A rank's operations that are due, in the same order on every rank. No I/O and no clock.
 
-Ids must rise within a kind, and calls without ids pair up by their keys and their order. So each
-kind is a queue. In request order, an operation that depends on a verdict holds its queue until the
-verdict is in. Verdicts are agreed, so every rank then derives the same keys.
+Ids must rise within a kind, so each kind is a queue. In request order, an operation that depends on
+a verdict holds its queue until the verdict is in. Verdicts are agreed, so every rank then derives
+the same keys.
 
 A reload or an offload that follows a match and has no id need not wait for earlier requests. It
 joins its queue when the match completes: matches that give keys do so in their log's order.
@@ -27,7 +27,7 @@ RETRY_AFTER_S = 1.5
 @dataclass(slots=True)
 class Operation:
     kind: int
-    op_id: int  # in the history, and in the call if that has one
+    op_id: int  # in the history, and in the call as its id or its label
     request: Request
     blocks: Sequence[int] = ()
     position: int = 0  # of its first block in the request's chain
