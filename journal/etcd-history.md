@@ -86,11 +86,30 @@ that is exactly an outage, after which it must keep its blocks. Only another nod
 | **One serving node vouches; with none, a roll call** | Chosen. A restart costs one more transaction |
 
 A serving node has seen etcd at least every 5 s since it was itself vouched for, so its word carries
-the whole history. In a roll call a majority is not enough at once: two of three nodes may have been
-evicted, and return before the third. So absent members get a lease's time, which also ends any lease
-from the lost etcd. The cost is that after an etcd outage during which a member died, the whole store
-is back about 5 s later than otherwise. If half or fewer remember, the store starts empty, even when
-nothing was restored: a store of two whose one node dies while the other is paused for 6 s loses both.
+the whole history.
+
+A roll call needs the word of **every** member. We first took a majority, after a lease's wait for the
+others. But two of three nodes can be paused and evicted, the third can take their writes and die, and
+the two then agree that nothing happened. They served replaced writes, on real processes and in the
+`restore` story. Any one absent member may be that third node, and so may one that has come back
+without its memory.
+
+| Option for an absent member | Verdict |
+|---|---|
+| A majority is enough | Wrong, as above. Now a planted bug |
+| The record that it left at a planned stop counts as its word | The backup may hold that record, and the node may have run since |
+| Excuse it if the break was too short for an eviction | Widens the restore that goes unnoticed from 5 s to 11 s |
+| The same Raft term proves that etcd was only paused | A restored snapshot starts counting terms again, and a lost quorum changes the term anyway |
+| **Start empty** | Chosen |
+
+The cost: if etcd is away for over 5 s, and a member dies or forgets in that time, the store starts empty
+although nothing was restored.
+
+A member that had stopped for a planned restart used to be awaited for its whole 60 s. That is right when
+the whole store restarts, since nobody is being served. It is wrong when a pause of etcd has interrupted
+nodes that were serving: one stopped node then cost the others a minute. So each answer says whether its
+process has served, and one such answer ends that wait. With two real nodes and a 7 s pause, the first
+block is stored 7 s after etcd returns (one run, on a busy machine).
 
 Versions alone miss a fork, where the restored etcd has moved on to the same number. So each version has
 a random stamp, and the map keeps the last 256. Retirements are counted too, and a machine that takes
@@ -108,8 +127,8 @@ may hold a lease.
 
 What no design here closes:
 
-- More than half of the members missed everything that was lost, and no node that knows returns within
-  the wait. All that is left is then consistent with an outage.
+- Every member of the backup missed everything that was lost, because later nodes had replaced them all.
+  All that is left is then consistent with an outage.
 - etcd is replaced in under a lease, and the backup lacks only what a serving node had not yet seen.
 
 ## Another store

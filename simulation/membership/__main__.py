@@ -12,9 +12,9 @@ from functools import partial
 
 from simulation.checks import Violation
 from simulation.membership import simulate
-from simulation.membership.stories import breaks, comeback, nuisance, restore, storm
+from simulation.membership.stories import breaks, comeback, nuisance, restore, storm, straggler
 
-STORIES = {story.__name__: story for story in (storm, restore, nuisance, breaks, comeback)}
+STORIES = {s.__name__: s for s in (storm, restore, nuisance, breaks, comeback, straggler)}
 
 
 def _outcome(story, seed):

@@ -98,7 +98,7 @@ def _strike(world):
 
 def restore(world):
     """Some nodes leave after a backup, their blocks are written anew, and etcd is put back to the
-    backup. Then they return, while the nodes that know better may be late, or dead."""
+    backup. Then they return, while the nodes that know better may be late, forgetful or dead."""
     clock, rng = world.clock, world.rng
     empty = world.etcd.backup()
     clock.run(FORMED_S)
@@ -125,16 +125,14 @@ def restore(world):
     world.retired_s.clear()  # the operator must retire them again
     world.restore(backup, down_s)
     stayers = [node for node in world.living() if node not in leavers]
-    fate = rng.choice(["run", "late", "restart", "dead"])
-    if fate == "dead" and 2 * len(leavers) > len(nodes):
-        fate = "late"  # nothing that is left could tell this from an outage
+    fate = rng.choice(["run", "late", "restart", "forget", "dead"])
     clock.note("fault", "restore", f"{down_s:.1f}", "empty" * (backup is empty), fate)
     for node in stayers:
-        late_s = down_s + rng.choice([rng.random(), 1]) * (LEASE_OVER_S - 1.25)
+        late_s = down_s + rng.uniform(0, rng.choice([LEASE_OVER_S, 2 * BREAK_S]))
         if fate == "dead" or node.address in [leaver.address for leaver in leavers]:
             node.alive = False
-        elif fate == "restart":
-            world.restart(node, late_s, with_blocks=True)
+        elif fate in ("restart", "forget"):
+            world.restart(node, late_s, with_blocks=fate == "restart")
         elif fate == "late":
             node.cut_until_s = clock.now + late_s
     for node in leavers:
@@ -183,6 +181,19 @@ def nuisance(world):
     clock.run(clock.now + FAILOVER_S)
     if world.snapshot().map != before or not world.everywhere(world.read, 0):
         raise Violation("steady map", "a nuisance changed the map or lost a block")
+
+
+def straggler(world):
+    """A node crashes during an outage of etcd, and is back a few seconds after it."""
+    clock, rng = world.clock, world.rng
+    clock.run(FORMED_S)
+    before, down_s = world.snapshot().map, rng.uniform(6, 20)
+    _require_service(world, "the store did not form")
+    world.restore(world.etcd.backup(), down_s)  # nothing is lost, and leases start again
+    world.restart(rng.choice(world.living()), down_s + rng.uniform(0, 4.5), with_blocks=True)
+    clock.run(clock.now + down_s + RECOVERY_S)
+    if world.snapshot().map != before or not world.everywhere(world.read, 0):
+        raise Violation("steady map", "a restart during an outage changed the map or lost a block")
 
 
 def breaks(world):

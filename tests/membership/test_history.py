@@ -39,6 +39,29 @@ def test_a_restored_etcd_brings_back_no_replaced_write(store_alone, tmp_path):
     assert leaver.stats().slices_in
 
 
+def test_a_majority_that_slept_through_the_lost_changes_starts_empty(store_alone, tmp_path):
+    """The only node that saw them is dead, so the others cannot tell the restore from an outage."""
+    store, (member,) = store_alone, store_alone.members
+    *sleepers, witness = store.nodes(3)
+    replica, backup = store.replica(), tmp_path / "backup"
+    store_all(replica, "old")
+    member.pause()
+    shutil.copytree(tmp_path / "etcd-0", backup)
+    member.resume()
+    for node in sleepers:
+        node.pause()
+    store_all(replica, "new", 30)
+
+    witness.kill()
+    member.kill()
+    shutil.rmtree(tmp_path / "etcd-0")
+    backup.rename(tmp_path / "etcd-0")
+    member.start()
+    for node in sleepers:
+        node.resume()
+    assert settled_hits(replica, "new", 30) == 0
+
+
 @pytest.mark.parametrize("same_name", [False, True], ids=["another name", "another etcd"])
 def test_a_node_of_another_store_at_a_members_address_is_not_used(
     store, store_alone, cluster, same_name, capsys

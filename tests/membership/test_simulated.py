@@ -7,14 +7,22 @@ from math import inf
 from unittest.mock import patch
 
 import pytest
-from msgspec import json, msgpack
+from msgspec import json, msgpack, structs
 from planted import assert_caught
 
 from kvpact.membership import editor, fence, history, lease, probes, silences, storemap
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.registry import MAP, NODES, WAITING, Change, Snapshot
 from simulation.membership import World, simulate
-from simulation.membership.stories import breaks, comeback, nuisance, restore, storm
+from simulation.membership.stories import (
+    RECOVERY_S,
+    breaks,
+    comeback,
+    nuisance,
+    restore,
+    storm,
+    straggler,
+)
 
 SEEDS_TO_CATCH_A_BUG = 400
 
@@ -33,6 +41,10 @@ def test_the_promises_hold_through_membership_faults(seeds):
 )
 def test_evicted_nodes_stay_out_while_they_flap_and_then_serve_their_shares_in_time(seeds):
     assert all(simulate(seed, story=comeback)["maps"] > 2 for seed in seeds)
+
+
+def test_a_node_that_restarts_during_an_outage_costs_no_block():
+    assert all(simulate(seed, story=straggler)["hit"] for seed in range(10))
 
 
 def test_a_drain_does_not_wait_for_a_node_whose_probation_never_ends():
@@ -97,6 +109,20 @@ def test_a_read_from_before_a_restore_is_not_believed(seed):
         world.restore(backup, 0)
         world.clock.run(60)
         assert world.everywhere(world.write)
+    finally:
+        for node in world.nodes:
+            node.end()
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_stopped_node_does_not_keep_the_others_waiting_after_a_pause_of_etcd(seed):
+    world = World(seed)
+    try:
+        world.clock.run(3)
+        world.rng.choice(world.living()).stop_for_restart()
+        world.etcd.down_until_s = healed_s = 11
+        world.clock.run(healed_s + RECOVERY_S)
+        assert all(node.fence.leased for node in world.living())
     finally:
         for node in world.nodes:
             node.end()
@@ -195,17 +221,23 @@ def roll_call_does_not_wait_for_the_absent():
     return patch.object(history, "LEASE_OVER_S", -1)
 
 
-def a_minority_may_keep_the_era():
-    def same_era(real, old, rng, keep_blocks=False):
-        return storemap.next_version(old, rng) if old.era and not restored else real(old, rng)
-
+def a_majority_may_keep_the_era():
     def call(real, snapshot, *rest):
-        restored[:] = [True] * snapshot.restored
-        with around(storemap, "begin_era", same_era):
-            return real(snapshot, *rest)
+        change, members = real(snapshot, *rest), snapshot.map.nodes if snapshot.map else ()
+        witnesses = [n for n, answer in snapshot.waiting.items() if answer.remembers]
+        if change and not snapshot.restored and 2 * len(witnesses) > len(members) > 0:
+            return replace(change, put={})
+        return change
 
-    restored = []
     return around(lease, "close_roll_call", call)
+
+
+def any_answer_vouches():
+    return around(
+        lease.LeaseKeeper,
+        "_answer",
+        lambda real, *args: structs.replace(real(*args), remembers=True),
+    )
 
 
 def steps_are_a_second_apart():
@@ -272,8 +304,9 @@ def slow(*case):
         slow(planned_restart_counts_as_a_crash, nuisance, "steady map"),
         (going_back_is_not_noticed, restore, "one write"),
         slow(returning_node_trusts_etcd, restore, "one write"),
-        slow(roll_call_does_not_wait_for_the_absent, restore, "one write"),
-        slow(a_minority_may_keep_the_era, restore, "one write"),
+        (roll_call_does_not_wait_for_the_absent, straggler, "steady map"),
+        slow(a_majority_may_keep_the_era, restore, "one write"),
+        slow(any_answer_vouches, restore, "one write"),
         slow(steps_are_a_second_apart, comeback, "recovery"),
         slow(there_is_no_probation, comeback, "steady map"),
         slow(first_to_return_takes_the_others_shares, comeback, "no storm"),

@@ -7,8 +7,9 @@ that was away all along it looks like an etcd that was merely down, so only othe
   that finds etcd without that map stops the store, and a new era begins with every range empty.
 - A node that starts, or was out of touch for a whole lease, serves nothing until a node that holds
   a lease has vouched for this etcd.
-- If none holds a lease, the first waiting node calls the roll. The era goes on only if more than
-  half of the members remember it and miss nothing.
+- If none holds a lease, the first waiting node calls the roll. The era goes on only if every member
+  remembers it and misses nothing. Any one of them may have evicted the others and taken their
+  writes, so no majority is enough.
 """
 
 from collections.abc import Collection
@@ -55,19 +56,21 @@ def close_roll_call(
 ) -> Change | None:
     """The change that lets `caller` serve, and so vouch for the others; None while it must wait.
 
-    Absent members get a whole lease to appear, since they may be the only ones that know better.
-    By then any lease from a lost etcd has ended too. If the store would start empty for want of
-    their word, they get as long as they would before an eviction.
+    Absent members get a whole lease to appear. That is time to restart, and any lease from a lost
+    etcd ends within it. They get longer if they may be behind a short break, or if the whole store
+    is being restarted.
     """
     waited_s = silences.alive_s(caller)
     current, call = snapshot.map, snapshot.records[caller].incarnation
-    present = {node for node, answer in snapshot.waiting.items() if answer.caller == call}
+    answers = {node: answer for node, answer in snapshot.waiting.items() if answer.caller == call}
     members = current.nodes if current else ()
-    absent = [node for node in members if node not in present]
+    absent = [node for node in members if node not in answers]
     patience_s = UPGRADE_S if current and not current.era else LEASE_OVER_S
-    if not present >= snapshot.alive or ((absent or snapshot.restored) and waited_s <= patience_s):
+    if not answers.keys() >= snapshot.alive:
         return None
-    witnesses = [node for node in members if node in present and snapshot.waiting[node].remembers]
+    if (absent or snapshot.restored) and waited_s <= patience_s:
+        return None
+    all_vouch = not absent and all(answers[node].remembers for node in members)
     expect = snapshot.unchanged(MAP, RESTORED, NODES + caller)
     delete = (WAITING + caller, RESTORED, *(() if current else (OPENED,)))
     if snapshot.restored:
@@ -75,20 +78,23 @@ def close_roll_call(
         if current:
             new = storemap.begin_era(current, rng)
         else:
-            new = storemap.first_map(snapshot.capacities(sorted(present)), rng)
-    elif current is None or (2 * len(witnesses) > len(members) and current.era):
+            new = storemap.first_map(snapshot.capacities(sorted(answers)), rng)
+    elif current is None or (all_vouch and current.era):
         return Change(expect, delete=delete)
-    elif 2 * len(witnesses) > len(members):
+    elif all_vouch:
         new, cause = storemap.begin_era(current, rng, keep_blocks=True), "the map is upgraded"
-    elif waited_s <= _expected_s(snapshot, absent) or silences.awaited().intersection(absent):
+    elif silences.awaited().intersection(absent) or waited_s <= _restart_s(snapshot, absent):
         return None
     else:
         new = storemap.begin_era(current, rng)
-        cause = "too few nodes can show that etcd is current, so every range starts empty"
+        cause = "not every member can show that etcd is current, so every range starts empty"
     return Change(expect, {MAP: storemap.encode_map(new)}, delete, f"map {new.version}: {cause}")
 
 
-def _expected_s(snapshot: Snapshot, absent: Collection[str]) -> float:
-    """How long nodes that stopped for a planned restart may take to come back."""
+def _restart_s(snapshot: Snapshot, absent: Collection[str]) -> float:
+    """How long to wait for members that stopped for a planned restart. Not at all if the roll call
+    has interrupted a node's service: that would turn one node's restart into everyone's outage."""
+    if any(answer.interrupted for answer in snapshot.waiting.values()):
+        return -1
     records = [snapshot.records[node] for node in absent if node in snapshot.records]
     return max((record.away_s for record in records), default=-1)

@@ -136,7 +136,7 @@ class LeaseKeeper:
             record = Record(self._incarnation, socket_id, contents_id, version, capacity_bytes)
             if snapshot.map and address in snapshot.map.lost:
                 record = structs.replace(record, on_probation=True)
-            put[WAITING + address] = json.encode(Waiting("", self._remembers(snapshot)))
+            put[WAITING + address] = json.encode(self._answer("", snapshot))
         put[NODES + address] = json.encode(record)
         self.probation_ends_s = now + PROBATION_S if record.on_probation else -inf
         if takes_over and snapshot.map:  # so that a backup from before it is noticed
@@ -153,7 +153,7 @@ class LeaseKeeper:
         self.obstacle = "it waits for other nodes to confirm that etcd is current"
         calls = address == first and snapshot.whole and snapshot.alive.issubset(snapshot.waiting)
         caller = self._incarnation if calls else snapshot.waiting[first].caller
-        answer = Waiting(caller, self._remembers(snapshot))
+        answer = self._answer(caller, snapshot)
         if caller and answer != snapshot.waiting[address]:
             key = WAITING + address
             return Change(snapshot.unchanged(key, NODES + address), {key: json.encode(answer)})
@@ -161,9 +161,10 @@ class LeaseKeeper:
             return close_roll_call(snapshot, address, self._silences, self._rng)
         return None
 
-    def _remembers(self, snapshot: Snapshot) -> bool:
+    def _answer(self, caller: str, snapshot: Snapshot) -> Waiting:
         era = snapshot.map.era if snapshot.map else None
-        return self._resumed if era == "" else self.memory.eras[-1:] == (era,)
+        remembers = self._resumed if era == "" else self.memory.eras[-1:] == (era,)
+        return Waiting(caller, remembers, self._has_served)
 
     def _serve(
         self, snapshot: Snapshot, record: Record, asked_s: float, now: float

@@ -38,6 +38,7 @@ class Record(Struct, frozen=True, rename={"socket_id": "seat", "contents_id": "l
 class Waiting(Struct, frozen=True):
     caller: str  # the incarnation whose roll call this answers, if any
     remembers: bool  # it has served in this era, and finds nothing missing from etcd
+    interrupted: bool = False  # this process has served, so it is not just starting
 
 
 @dataclass(frozen=True)
