@@ -90,12 +90,17 @@ class AsyncExecutor:
     async def lookup(self, keys: Iterable[bytes], *, label: Label = None) -> Completion:
         return await self._result(self.executor.lookup(None, keys, label=label))
 
-    async def switch_generation(self, name: str | None, timeout_s: float = 10) -> None:
+    async def switch_generation(
+        self, name: str | None, timeout_s: float = 10, *, same_weights: bool = False
+    ) -> None:
         """Open calls end first. One whose hit is from the old weights raises GenerationError."""
         loop = asyncio.get_running_loop()
 
         def switch() -> None:  # it goes on, and wakes those calls, even if this task is cancelled
-            loop.call_soon_threadsafe(self._wake, self.executor.switch_generation(name, timeout_s))
+            loop.call_soon_threadsafe(
+                self._wake,
+                self.executor.switch_generation(name, timeout_s, same_weights=same_weights),
+            )
 
         await asyncio.to_thread(switch)
 

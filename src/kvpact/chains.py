@@ -21,10 +21,13 @@ from kvpact.sizes import MAX_KEY_BYTES
 MAX_RUN_BLOCKS = 256
 PLACES = 1 << 32
 
-# A placed key is this mark, the generation's id, the place and the hash. The first three fill as
-# many bytes as the longest plain key has, so no plain key can equal it.
-MARK = b"kvpact placed key 1".ljust(MAX_KEY_BYTES - ID_BYTES - 4, b"\0")
-NO_GENERATION = bytes(ID_BYTES)
+# A placed key is this mark, an origin, the place and the hash. The first three fill as many bytes
+# as the longest plain key has, so no plain key can equal it. The origin is the number of the visit
+# in which it was matched (see `client/generations.py`), and the generation's id.
+VISIT_BYTES = 4
+ORIGIN_BYTES = VISIT_BYTES + ID_BYTES
+MARK = b"kvpact placed key 1".ljust(MAX_KEY_BYTES - ORIGIN_BYTES - 4, b"\0")
+NO_ORIGIN = bytes(ORIGIN_BYTES)
 """Stands in the keys of a match that placed nothing."""
 
 Run = tuple[int, int]

@@ -127,8 +127,6 @@ def test_a_switch_leaves_the_old_generation_for_good(cluster, name):
         assert [(d.ok, d.generation) for d in executor.switch_generation(name)] == [((True,), "g1")]
         with pytest.raises(GenerationError):
             submission.result()
-        with pytest.raises(ValueError, match="was left"):
-            executor.switch_generation("g1")
     assert replica.run("reload", [b"a"], [1]).reasons == (Reason.ABSENT,)
     stale = replica.submit("offload", [b"a"], [0], generation="g1")
     assert {submission.pressure for submission in stale} == {Pressure.WRONG_GENERATION}

@@ -10,7 +10,7 @@ import numpy
 import pytest
 
 from kvpact import HostPool, Namespace, Span, derive_key
-from kvpact.chains import RUN, hash_of
+from kvpact.chains import ORIGIN_BYTES, RUN, hash_of
 from kvpact.client.arguments import checked_keys, checked_slots, placed_keys
 from kvpact.client.slots import SlotClaims
 from kvpact.ipc.ring import Ring
@@ -112,7 +112,7 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
     assert checked_keys(map(kind, keys)) == (tuple(keys), lengths, joined, b"", None)
     cuts = sorted({0, len(keys), *rng.choices(range(len(keys)), k=3)})
     runs = [(rng.getrandbits(32), end - start) for start, end in pairwise(cuts)]
-    generation = rng.randbytes(16)
+    generation = rng.randbytes(ORIGIN_BYTES)
     placed = placed_keys(generation, runs, tuple(keys))
     packed_runs = b"".join(RUN.pack(*run) for run in runs)
     assert checked_keys(map(kind, placed)) == (

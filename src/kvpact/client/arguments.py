@@ -5,9 +5,9 @@ import os
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from kvpact.chains import MARK, Run, hash_of, is_placed
+from kvpact.chains import MARK, ORIGIN_BYTES, Run, hash_of, is_placed
 from kvpact.client._pack import pack_keys, pack_slots, prefix_keys
-from kvpact.identity import ID_BYTES, digest
+from kvpact.identity import digest
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
 MAX_ID = (1 << 63) - 1
@@ -28,7 +28,7 @@ class Keys(NamedTuple):
     lengths: bytes
     joined: bytes
     runs: bytes
-    generation: bytes | None  # that placed keys belong to; empty if they differ in that
+    origin: bytes | None  # of placed keys; empty if they differ in that
 
 
 def checked_keys(keys: Iterable[bytes]) -> Keys:
@@ -44,7 +44,7 @@ def checked_keys(keys: Iterable[bytes]) -> Keys:
         return packed
     if not all(map(is_placed, keys)):
         raise ValueError("an operation takes placed keys or plain ones, not both")
-    return checked_keys(map(hash_of, keys))._replace(keys=keys, generation=b"")
+    return checked_keys(map(hash_of, keys))._replace(keys=keys, origin=b"")
 
 
 def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
@@ -59,13 +59,11 @@ def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
     return hashes
 
 
-def placed_keys(
-    generation: bytes, runs: Sequence[Run], hashes: tuple[bytes, ...]
-) -> tuple[bytes, ...]:
+def placed_keys(origin: bytes, runs: Sequence[Run], hashes: tuple[bytes, ...]) -> tuple[bytes, ...]:
     """The reverse of what `checked_keys` does to them."""
     keys: list[bytes] = []
     for place, count in runs:
-        prefix = MARK + generation + place.to_bytes(4, "little")
+        prefix = MARK + origin + place.to_bytes(4, "little")
         if count == len(hashes):
             return prefix_keys(prefix, hashes)
         keys += prefix_keys(prefix, hashes[len(keys) : len(keys) + count])
@@ -74,7 +72,7 @@ def placed_keys(
 
 def _pack(keys: tuple[bytes, ...]) -> Keys | None:
     first = keys[0]
-    prefix = first[: len(MARK) + ID_BYTES] if type(first) is bytes and is_placed(first) else b""
+    prefix = first[: len(MARK) + ORIGIN_BYTES] if type(first) is bytes and is_placed(first) else b""
     packed = pack_keys(keys, MAX_KEY_BYTES, prefix)
     return packed and Keys(keys, *packed, prefix[len(MARK) :] or None)
 

@@ -174,7 +174,7 @@ class OpenCalls:
             if handle in self._ready or handle in self._awaited:
                 self._take(submission)
                 self._announce()
-            stale = submission.generation in self.generations.left
+            stale = self.generations.has_left(submission.generation, submission._visit)
         if stale and submission.kind is not Kind.OFFLOAD and codes.HIT in submission._codes:
             raise GenerationError(
                 f"{submission!r} hit under generation {submission.generation!r}, which has been "

@@ -10,7 +10,7 @@ from typing import Self
 
 from msgspec import msgpack
 
-from kvpact.chains import NO_GENERATION, Cursor
+from kvpact.chains import NO_ORIGIN, Cursor
 from kvpact.client.arguments import (
     PLACED_HASH,
     Keys,
@@ -174,11 +174,10 @@ class Executor:
         with calls.lock:
             readiness = self._readiness()
             if calls.words[GENERATION_RETIRED]:
-                name = self._generations.name
-                raise ReplicaError(f"the store has retired generation {name!r}; switch to another")
+                raise ReplicaError(self._obstacle())
             if formed() and not self._switching:
                 return
-            obstacle = readiness.obstacle or self._pressure()
+            obstacle = readiness.obstacle or self._obstacle()
         if readiness.turned_away:
             raise ReplicaError(f"rank {self.rank} was turned away: {obstacle}")
         raise TimeoutError(f"rank {self.rank} is not ready: {obstacle}")
@@ -194,13 +193,13 @@ class Executor:
         """Find the stored prefix of a chain of block hashes. The completion's `keys` say where each
         block is, or is to go. `after` is an earlier match, whose chain this one continues."""
         chain, cursor = checked_keys(hashes), None
-        if chain.generation is not None:
+        if chain.origin is not None:
             raise ValueError(PLACED_HASH)
         if after is not None:
             end = after.end if isinstance(after, Completion) else after
             if not isinstance(end, ChainEnd):
                 raise TypeError("after= takes the completion of a match, or its end")
-            chain, cursor = chain._replace(generation=end._generation_id), end._cursor
+            chain, cursor = chain._replace(origin=end._origin), end._cursor
         return self._submit(MATCH, op_id, label, chain, (), after=cursor)
 
     def offload(
@@ -238,16 +237,23 @@ class Executor:
         """A descriptor that is readable when `poll` is worth calling."""
         return self._calls.fileno()
 
-    def switch_generation(self, name: str | None, timeout_s: float = 10) -> list[Completion]:
-        """Move to new weights, and return the completions of all earlier operations."""
+    def switch_generation(
+        self, name: str | None, timeout_s: float = 10, *, same_weights: bool = False
+    ) -> list[Completion]:
+        """Move to new weights, and return the completions of all earlier operations.
+
+        The current name and names once left are refused, unless `same_weights` says that the name
+        means the weights that it meant before. After a switch that was refused or timed out, work
+        is refused until one succeeds.
+        """
         check_name(name)
         calls, generations = self._calls, self._generations
         with self._switch_lock:
             with calls.lock:
                 self._require_open()
-                if name in generations.left:
-                    raise ValueError(f"generation {name!r} was left; a rollback takes a new name")
-                self._switching = True
+                self._switching = True  # even if the name is refused, the weights may have changed
+                if not same_weights:
+                    generations.check_fresh(name)
             if not calls.cancel_all(timeout_s):
                 raise TimeoutError(
                     f"earlier operations have no verdict after {timeout_s:g} s; work is refused "
@@ -267,9 +273,9 @@ class Executor:
 
     def stats(self) -> Stats:
         with self._calls.lock:
-            ready = not self._calls.closed and self._pressure() is None
-            words, readiness = self._calls.words, self._readiness()
-            return read_stats(words, readiness, ready, self._limit, self._generations.name)
+            words, name = self._calls.words, self._generations.name
+            obstacle = self._obstacle()
+            return read_stats(words, self._readiness(), not obstacle, self._limit, name, obstacle)
 
     def close(self) -> list[Completion]:
         """Cancel what is open and end the executor process. Returns the completions not taken."""
@@ -309,7 +315,8 @@ class Executor:
             elif label is not None:
                 self._used_names.add(name)
             generation = generations.in_use if self._switching else generations.use()
-            submission = Submission(calls, KINDS[kind], op_id, keys, slots, generation or "")
+            visit = generations.visit
+            submission = Submission(calls, KINDS[kind], op_id, keys, slots, generation or "", visit)
             pressure = self._pressure() or (None if generation else Pressure.REPLICA_INCOMPLETE)
             if pressure is None:
                 pressure = self._objection(placed_under, computed_under)
@@ -320,7 +327,7 @@ class Executor:
                     pressure = pressure or Pressure.OVERLOADED
             if pressure is None and self._has_room(kind, len(keys)):
                 call = (generations.id, lengths, joined, runs, packed, if_absent, after)
-                submit = Submit(kind, op_id, name, *call)
+                submit = Submit(kind, op_id, name, *call, visit if kind == MATCH else 0)
                 if calls.accept(submission, submit):
                     return submission
             calls.slots.release(packed, kind == RELOAD)
@@ -339,15 +346,15 @@ class Executor:
                 "in a replica of several ranks a call needs an op_id or a label=, such as the "
                 "request's name, that is the same on every rank"
             )
-        generation = (keys.generation or b"") if keys.runs else b""  # is part of a placed key
-        rest = kind.to_bytes() + checked_label(label) + generation
+        origin = (keys.origin or b"") if keys.runs else b""  # is part of a placed key
+        rest = kind.to_bytes() + checked_label(label) + origin
         return keys_digest(keys.lengths, keys.joined, keys.runs, rest)
 
     def _objection(self, placed_under: bytes | None, computed_under: str | None) -> Pressure | None:
         generations = self._generations
-        if placed_under == NO_GENERATION:
+        if placed_under == NO_ORIGIN:
             return Pressure.NOT_PLACED
-        current = placed_under in (None, generations.id)
+        current = placed_under is None or generations.is_current(placed_under)
         if current and computed_under in (None, generations.in_use):
             return None
         return Pressure.WRONG_GENERATION
@@ -368,7 +375,25 @@ class Executor:
             return pressure
         if self._switching:
             return Pressure.WRONG_GENERATION
-        return None if self._generations.name else Pressure.REPLICA_INCOMPLETE
+        if self._generations.name:
+            return None
+        return (
+            Pressure.AWAITING_SWITCH if self._generations.awaited else Pressure.REPLICA_INCOMPLETE
+        )
+
+    def _obstacle(self) -> str:
+        """Why work would be refused or fail, in words. Empty if it would not."""
+        if self._calls.closed:
+            return "the executor is closed"
+        if self._calls.words[GENERATION_RETIRED]:
+            return f"the store has retired generation {self._generations.name!r}; switch to another"
+        pressure = self._pressure()
+        if pressure is Pressure.WRONG_GENERATION:
+            return "a call of switch_generation has yet to succeed"
+        if pressure is Pressure.AWAITING_SWITCH:
+            ranks = ", ".join(map(str, self._generations.awaited))
+            return f"a new private generation waits for switch_generation(None) on rank {ranks}"
+        return (self._readiness().obstacle or pressure) if pressure else ""
 
     def _readiness(self) -> Readiness:
         if data := self._calls.channel.readiness.get():

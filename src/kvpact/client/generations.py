@@ -3,12 +3,17 @@
 A private name is a digest of one random token from each rank, drawn when the rank opened or last
 switched. Once any rank has made a call under a name, its tokens are spent and make no other name.
 So the next name forms only after every rank has switched or opened again, and nothing is counted.
+
+A replica may return to a name that it has left. The keys that it matched before must stay refused,
+so placed keys carry the number of the replica's *visit*, which rises at every return. It is the
+highest that any rank knows, so a restarted rank learns it from its peers.
 """
 
 from collections.abc import Callable
 
 from msgspec import msgpack, structs
 
+from kvpact.chains import VISIT_BYTES
 from kvpact.identity import ID_BYTES, digest, generation_id
 from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, Channel
 from kvpact.ipc.records import PrivateName, Token
@@ -25,6 +30,11 @@ def check_name(name: str | None) -> None:
         raise ValueError(f"a generation's name has 1 to {MAX_NAME_CHARS} characters")
 
 
+def origin_of(name: str, visit: int) -> bytes:
+    """What a placed key says of when it was matched."""
+    return visit.to_bytes(VISIT_BYTES) + generation_id(name)
+
+
 class Generations:
     def __init__(
         self, channel: Channel, random_bytes: Callable[[int], bytes], changed: Callable[[], object]
@@ -32,7 +42,7 @@ class Generations:
         """`changed` tells the executor to read the token again."""
         self.in_use: str | None = None  # None until a private name has formed and been used
         self.id = b""  # of that name
-        self.left: set[str] = set()
+        self._left_in: dict[str, int] = {}  # the visit in which each name was last left
         self._channel = channel
         self._random_bytes = random_bytes
         self._changed = changed
@@ -54,22 +64,49 @@ class Generations:
         """Whether the ranks have told each other all that a private name depends on."""
         return self.in_use is not None or self._offered().known
 
+    @property
+    def visit(self) -> int:
+        return self._token.visit
+
+    @property
+    def awaited(self) -> tuple[int, ...]:
+        """The ranks that must switch before a private name can form."""
+        return self._offered().awaited
+
+    def has_left(self, name: str, visit: int) -> bool:
+        return visit <= self._left_in.get(name, -1)
+
+    def is_current(self, origin: bytes) -> bool:
+        """Whether placed keys with this origin may be used."""
+        visit, named = int.from_bytes(origin[:VISIT_BYTES]), origin[VISIT_BYTES:]
+        return named == self.id and not self.has_left(self.in_use or "", visit)
+
+    def check_fresh(self, name: str | None) -> None:
+        if name is not None and (name == self.in_use or name in self._left_in):
+            raise ValueError(
+                f"generation {name!r} {'is the current one' if name == self.in_use else 'was left'}"
+                ", so new weights would hit its old blocks. Give them a new name, or pass "
+                "same_weights=True if it means the weights that it meant before. Work is refused "
+                "until switch_generation succeeds"
+            )
+
     def use(self) -> str | None:
         """The same as `name`, for a call that is being made. It spends a private name's tokens."""
         name = self.name
         if name and name != self.in_use:
             self._enter(name, structs.replace(self._token, spent=self._offer.tokens))
+        if (visit := self._offered().visit) > self.visit:
+            self._enter(self.in_use, structs.replace(self._token, visit=visit))
         return name
 
     def switch(self, name: str | None) -> None:
-        if name is not None and name == self.in_use:
-            return
         if self.in_use is not None:
-            self.left.add(self.in_use)
+            self._left_in[self.in_use] = self.visit
+        visit = self.visit + self.has_left(name or "", self.visit)
         self._channel.words[GENERATION_PRIVATE] = name is None
         self._channel.words[GENERATION_RETIRED] = 0
         own = b"" if name else self._random_bytes(ID_BYTES)
-        self._enter(name, structs.replace(self._token, own=own))
+        self._enter(name, structs.replace(self._token, own=own, visit=visit))
 
     def _enter(self, name: str | None, token: Token) -> None:
         self.in_use, self.id = name, generation_id(name or "")

@@ -7,9 +7,9 @@ from functools import lru_cache
 from typing import TYPE_CHECKING, NoReturn
 
 from kvpact import codes
-from kvpact.chains import NO_GENERATION, Cursor, Plan, Run
+from kvpact.chains import NO_ORIGIN, Cursor, Plan, Run
 from kvpact.client.arguments import checked_hashes, placed_keys
-from kvpact.identity import generation_id
+from kvpact.client.generations import origin_of
 
 if TYPE_CHECKING:
     from kvpact.client.calls import OpenCalls
@@ -82,6 +82,7 @@ class Pressure(StrEnum):
     WRONG_GENERATION = auto()
     NOT_PLACED = auto()  # the keys come from a match that was refused, failed or undecided
     OVERLOADED = auto()
+    AWAITING_SWITCH = auto()  # a private name cannot form until more ranks call switch_generation
 
 
 KINDS = tuple(Kind)
@@ -107,6 +108,7 @@ class ChainEnd:
 
     generation: str
     _cursor: Cursor | None
+    _visit: int = 0
 
     @property
     def placed(self) -> bool:
@@ -124,14 +126,14 @@ class ChainEnd:
             return self._keys(hashes, []), self
         runs = self._cursor.tail.runs(hashes)
         cursor = Cursor.at_end(self._cursor, hashes, self._cursor.tail.after(runs))
-        return self._keys(hashes, runs), ChainEnd(self.generation, cursor)
+        return self._keys(hashes, runs), ChainEnd(self.generation, cursor, self._visit)
 
     @property
-    def _generation_id(self) -> bytes:
-        return generation_id(self.generation) if self.placed else NO_GENERATION
+    def _origin(self) -> bytes:
+        return origin_of(self.generation, self._visit) if self.placed else NO_ORIGIN
 
     def _keys(self, hashes: tuple[bytes, ...], runs: list[Run]) -> tuple[bytes, ...]:
-        return placed_keys(self._generation_id, runs or [(0, len(hashes))], hashes)
+        return placed_keys(self._origin, runs or [(0, len(hashes))], hashes)
 
 
 class Completion:
@@ -154,7 +156,7 @@ class Completion:
         if self._keys is None:
             hashes, plan = self.submission.keys, self.submission._plan
             self._keys = (
-                placed_keys(generation_id(self.generation), plan.runs, hashes)
+                placed_keys(origin_of(self.generation, self.submission._visit), plan.runs, hashes)
                 if plan
                 else self.end.extend(hashes)
             )
@@ -168,7 +170,8 @@ class Completion:
         match = self.submission
         if match._plan is None:
             return ChainEnd(self.generation, None)
-        return ChainEnd(self.generation, Cursor.at_end(match._after, match.keys, match._plan.tail))
+        cursor = Cursor.at_end(match._after, match.keys, match._plan.tail)
+        return ChainEnd(self.generation, cursor, match._visit)
 
     def extend(self, hashes: Iterable[bytes]) -> tuple[bytes, ...]:
         """Placed keys for blocks that follow a match's chain. Give them from the first that
@@ -233,6 +236,7 @@ class Submission:
         "_packed_slots",
         "_plan",
         "_retry_after_s",
+        "_visit",
         "generation",
         "keys",
         "kind",
@@ -249,6 +253,7 @@ class Submission:
         keys: tuple[bytes, ...],
         slots: tuple[int, ...],
         generation: str,
+        visit: int,
     ) -> None:
         self.kind = kind
         self.op_id = op_id
@@ -257,6 +262,7 @@ class Submission:
         self.generation = generation
         self.pressure: Pressure | None = None
         self._calls = calls
+        self._visit = visit
         self._handle = 0
         self._packed_slots = b""
         self._operation: tuple[int, int, int] | None = None  # as `Named` gave it

@@ -23,6 +23,7 @@ from kvpact.ipc.records import MATCH, Readiness
 @dataclass(frozen=True, slots=True)
 class Stats:
     ready: bool
+    obstacle: str  # what the rank waits for, if it is not ready
     pressure: float  # 0 when idle and healthy, 1 when work is refused
     queued_blocks: dict[Kind, int]
     max_queued_blocks: int
@@ -42,7 +43,12 @@ class Stats:
 
 
 def read_stats(
-    words: Sequence[int], readiness: Readiness, ready: bool, limit: int, generation: str | None
+    words: Sequence[int],
+    readiness: Readiness,
+    ready: bool,
+    limit: int,
+    generation: str | None,
+    obstacle: str = "",
 ) -> Stats:
     verdicts: Counter[str] = Counter()
     reasons: Counter[str] = Counter()
@@ -59,6 +65,7 @@ def read_stats(
     matched = words[OUTCOMES + MATCH * CODES : OUTCOMES + (MATCH + 1) * CODES]
     return Stats(
         ready=ready,
+        obstacle=obstacle,
         pressure=min(max(fullest, sick, words[LOAD] / 1000), 1.0) if ready else 1.0,
         queued_blocks=queued,
         max_queued_blocks=limit,

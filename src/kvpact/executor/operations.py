@@ -106,7 +106,7 @@ class Operations:
 
     def take(self, handle: int, submit: Submit) -> None:
         keys = submit.name or keys_digest(submit.lengths, submit.keys, submit.runs)
-        call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after)
+        call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after, submit.visit)
         digest = xxh3_128_digest(_encode(call))
         self.open[handle] = _Operation(submit, digest, self._member.epoch, self._loop.now)
         moved_bytes = len(submit.slots) // 4 * self._pool.slice_bytes

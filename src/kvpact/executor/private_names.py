@@ -4,11 +4,14 @@
 nothing else, since a verdict needs the same generation in every vote.
 """
 
+import logging
 from collections.abc import Callable, Sequence
 
 from msgspec import Struct, msgpack
 
 from kvpact.ipc.records import PrivateName, Token
+
+log = logging.getLogger(__name__)
 
 
 class TokenNews(Struct, array_like=True, tag=31):
@@ -55,6 +58,7 @@ class PrivateNames:
 
     def _update(self) -> None:
         own, name = self.token.own, PrivateName(self.token.own)
+        name.visit = max((news.token.visit for news in self._news.values()), default=0)
         if own and len(self._news) == self._size - 1:
             name.known = all(news.seen == own for news in self._news.values())
             ranks = [
@@ -62,8 +66,14 @@ class PrivateNames:
             ]
             tokens = tuple(token.own for token in ranks)
             spent = {t for token in ranks if token.spent != tokens for t in token.spent}
-            if name.known and all(tokens) and spent.isdisjoint(tokens):
-                name.tokens = tokens
+            if name.known:
+                name.awaited = tuple(r for r, t in enumerate(tokens) if not t or t in spent)
+                name.tokens = () if name.awaited else tokens
+        if self._rank in name.awaited and self._published and not self._published.known:
+            log.warning(
+                "a rank has restarted, so the private generation is over: work is refused until "
+                "this rank calls switch_generation(None)"
+            )
         if name != self._published:
             self._published = name
             self._publish(msgpack.encode(name))

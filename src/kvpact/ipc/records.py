@@ -34,6 +34,7 @@ class Submit(Record, tag=0):
     slots: bytes  # four bytes each
     if_absent: bool
     after: Cursor | None = None
+    visit: int = 0  # that a match's keys will carry, so it must be the same on all ranks
 
 
 class Refused(Record, tag=1):
@@ -116,6 +117,7 @@ class Token(Struct, array_like=True):
     name: str = ""  # empty until a private name has been used
     own: bytes = b""  # random, and new at each switch to a private generation; else empty
     spent: tuple[bytes, ...] = ()  # every rank's token, in the private name that was last used
+    visit: int = 0  # see `client/generations.py`
 
 
 class PrivateName(Struct, array_like=True):
@@ -124,3 +126,5 @@ class PrivateName(Struct, array_like=True):
     own: bytes = b""  # the token that this is about
     known: bool = False  # every rank has it, and this rank has theirs
     tokens: tuple[bytes, ...] = ()  # every rank's, if they make a name
+    awaited: tuple[int, ...] = ()  # or else the ranks that have yet to switch
+    visit: int = 0  # the highest of any peer, under public names too
