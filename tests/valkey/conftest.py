@@ -1,15 +1,18 @@
 """Real Valkey servers. `scripts/install-valkey` provides the program."""
 
+import os
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
-from valkey import Valkey
+from valkey import ResponseError, Valkey
 
 from kvpact.harness.cluster import local_store
 from kvpact.wire.address import split_address
 
-BINARY = Path(__file__).parents[2] / "vendor/valkey/bin/valkey-server"
+VENDORED = Path(__file__).parents[2] / "vendor/valkey/bin/valkey-server"
+BINARY = Path(os.environ.get("KVPACT_TEST_VALKEY", VENDORED))
 
 
 class ValkeyServer:
@@ -20,7 +23,14 @@ class ValkeyServer:
         self.host, self.port = split_address(node.address)
         self._client = Valkey(self.host, self.port, password=password)
         self._client.response_callbacks.clear()
-        self.ask = self._client.execute_command
+
+    def ask(self, *words):
+        try:
+            return self._client.execute_command(*words)
+        except ResponseError as error:
+            if re.match(r"unknown subcommand '(MIGRATESLOTS|GETSLOTMIGRATIONS)", str(error)):
+                pytest.skip("atomic migrations came with Valkey 9")
+            raise
 
     def __getattr__(self, name):
         return getattr(self._node, name)
@@ -46,11 +56,20 @@ def binary(request):
 
 
 @pytest.fixture
-def rules():
-    """The ACL rules that the manual gives."""
+def version(binary):
+    said = subprocess.check_output([binary, "--version"], text=True)
+    return int(re.search(r"v=(\d+)", said)[1])
+
+
+@pytest.fixture
+def rules(version):
+    """The ACL rules that the manual gives for this version."""
     manual = (Path(__file__).parents[2] / "docs/valkey.md").read_text()
     lists = [words.split() for words in re.findall(r"`\n?([~+][^`]*)`", manual)]
-    return dict(zip(("server", "cluster", "retire"), lists, strict=True))
+    rules = dict(zip(("server", "cluster", "retire"), lists, strict=True))
+    if version >= 9:
+        rules["cluster"] += re.search(r"`ACL SETUSER USER ([^`]*)`", manual)[1].split()
+    return rules
 
 
 @pytest.fixture

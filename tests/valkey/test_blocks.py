@@ -8,6 +8,7 @@ from functools import partial
 import pytest
 from cluster import agreed, eventually
 from proxy import DOWN, UP, Proxy
+from secret_memory import reopen_over_secret_memory
 
 from kvpact import HostPool, Reason, Span, Verdict, codes
 from kvpact.backends.valkey.keys import write_key
@@ -57,6 +58,13 @@ def test_a_slice_of_several_spans_is_the_same_block(cluster, start, tmp_path, le
     assert writer.wait_ready().run("offload", [b"a"], [0]).ok == (True,)
     assert reader.run("reload", [b"a"], [1]).ok == writer.run("reload", [b"a"], [1]).ok == (True,)
     assert reader.pools[0][1] == b"".join(pool.views(1)) == b"k" * length + b"v" * length
+
+
+def test_a_pool_that_sendfile_refuses_offloads(cluster, start):
+    replica = cluster.replica(ranks=1, store=start().url, slice_bytes=64 << 10)
+    reopen_over_secret_memory(replica)
+    assert all(offload(replica, "kept").ok)
+    assert reloads(replica, "kept")
 
 
 def test_the_longest_operation_and_a_repeated_key(cluster, start):
@@ -149,6 +157,23 @@ def test_a_write_whose_replica_died_keeps_nobody_out_for_long(cluster, start):
     again = partial(offload, replica, "mine", [b"a"], if_absent=True)
     eventually(lambda: again().verdicts == (Verdict.STORED,), 10)
     server.ask("FCALL", FUNCTION, 0, "publish", key, f"{1:016x}")  # its verdict, after all
+    assert replica.run("reload", [b"a"], [1]).ok == (True,)
+    assert replica.holds(1, ("mine", 0))
+
+
+def test_a_replica_that_is_stuck_keeps_nobody_out_for_long(cluster, start):
+    """It holds a complete write without end, as one does that has lost its majority."""
+    store = start()
+    replica = cluster.replica(store=store.url)
+    server, key = absent_block(store, replica)
+    server.ask("HSET", write_key(key, 1), "slice", "bytes")
+    assert server.ask("FCALL", FUNCTION, 0, "put", key, f"{1:016x}", 1, "g")[0] == codes.STORED
+
+    def is_stored():
+        assert server.ask("FCALL", FUNCTION, 0, "hold", key, f"{1:016x}")[0] == codes.STAGED
+        return offload(replica, "mine", [b"a"], if_absent=True).verdicts == (Verdict.STORED,)
+
+    eventually(is_stored, 10)
     assert replica.run("reload", [b"a"], [1]).ok == (True,)
     assert replica.holds(1, ("mine", 0))
 

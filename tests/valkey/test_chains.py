@@ -1,17 +1,16 @@
 """`match` and placed keys. The walk is also checked against the rules of kvpact's own nodes."""
 
 import random
-import time
 
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed
 from racing import Race
 
 from kvpact import Verdict
-from kvpact.backends.valkey.keys import block_keys, write_key
+from kvpact.backends.valkey.keys import block_keys, key_in_slot, write_key
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.chains import hash_of
-from kvpact.store.forks import Branches, Walks
+from kvpact.store.forks import Branches
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 
@@ -55,8 +54,6 @@ def test_another_replica_finds_a_conversation_turn_by_turn(cluster, start, serve
 
 def test_a_run_stays_on_one_server_and_chats_behind_a_prompt_scatter(cluster, start):
     store = start(3)
-    for server in store:  # one that looked busy would be avoided for the whole of so short a test
-        server.ask("FUNCTION", "LOAD", LIBRARY.replace(b"load_bytes = 1024 *", b"load_bytes = 0 *"))
     replica = cluster.replica(store=store.url, slots=64, slice_bytes=64)
     store_chain(replica, chain(("alone", 50)))
     assert reloaded(replica, chain(("alone", 50))) == 50
@@ -66,22 +63,6 @@ def test_a_run_stays_on_one_server_and_chats_behind_a_prompt_scatter(cluster, st
         store_chain(replica, chat)
     assert [reloaded(replica, chat) for chat in chats] == [24] * 40
     assert min(server.ask("DBSIZE") for server in store) >= 40
-
-
-@pytest.mark.parametrize("one_is_busy", [False, True])
-def test_new_runs_follow_the_load_that_servers_report(cluster, start, one_is_busy):
-    """For longer than the 1.6 s over which Valkey averages its load."""
-    store = start(3)
-    replica = cluster.replica(ranks=1, store=store.url, slots=64, slice_bytes=4096)
-    for turn in range(-50, 200):
-        if one_is_busy:
-            store[0].ask("ECHO", bytes(1 << 20))
-        if turn >= 0:
-            store_chain(replica, chain((f"chat {turn}", 20)))
-        time.sleep(0.02)
-    first, *others = [server.ask("DBSIZE") // 20 for server in store]
-    assert min(others) >= 40
-    assert first == 0 if one_is_busy else first >= 40
 
 
 def test_racing_writers_leave_every_chain_whole(cluster, start):
@@ -98,38 +79,31 @@ def test_long_chains_are_found_whole_however_replicas_raced(cluster, start):
     Race(cluster, start(3).url, seed=0).run(trees=12)
 
 
-def test_a_shared_prompt_outlives_its_server(cluster, start):
-    store = start(3)
-    url = "valkey://" + ",".join(server.address for server in store)
-    replica, prompt = cluster.replica(store=url, slots=32, slice_bytes=64), chain(("prompt", 16))
-    store_chain(replica, prompt)
-    assert reloaded(replica, prompt) == 16
-    home = store.held()[0][0]
+def test_a_walk_counts_leading_blocks_in_any_of_a_servers_hash_slots(start):
+    server = start(2)[0]  # it has the lower half
+    server.ask("FUNCTION", "LOAD", LIBRARY)
+    own, other, absent, foreign = (key_in_slot(slot, b"0") for slot in (1, 2, 3, 9000))
+    for key in (own, other):
+        write(server, key, 1)
 
-    def has_a_copy():
-        replica.run("match", prompt + chain((str(random.random()), 1)))
-        blocks = [key for server, key in store.held() if server is not home and len(key) == 45]
-        return len(blocks) >= 16
+    def walk(*keys):
+        return server.ask("FCALL", FUNCTION, 0, "walk", b" ".join(keys), "go")
 
-    eventually(has_a_copy)
-    home.kill()
-    eventually(lambda: reloaded(replica, prompt) == 16, 10)
-    for n in range(10):
-        store_chain(replica, chain((f"new while one is down {n}", 8)))
+    assert walk(own, other, absent, own)[:2] == [2, 256 << 20]
+    assert walk(own, foreign) == [0]
+
+
+def write(server, key, stamp):
+    server.ask("HSET", write_key(key, stamp), "slice", "bytes")
+    for step in ("put", "publish"):
+        server.ask("FCALL", FUNCTION, 0, step, key, f"{stamp:016x}", 1, "generation")
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_the_library_walks_as_a_node_does(start, seed):
     server, rng = start()[0], random.Random(seed)
     server.ask("FUNCTION", "LOAD", LIBRARY)
-    stored, walks, seen = {}, Walks(), set()
-
-    def write(key):
-        stamp = rng.getrandbits(62)
-        server.ask("HSET", write_key(key, stamp), "slice", "bytes")
-        for step in ("put", "publish"):
-            server.ask("FCALL", FUNCTION, 0, step, key, f"{stamp:016x}", 1, "generation")
-
+    stored, seen = {}, set()
     for _ in range(400):
         path = [rng.choice(b"aaaaaaaaaaaabbcdefghijklm") for _ in range(rng.randint(1, 4))]
         ids = [bytes(path[: n + 1]).rjust(16) for n in range(len(path))]
@@ -137,14 +111,12 @@ def test_the_library_walks_as_a_node_does(start, seed):
         held = next((n for n, block in enumerate(ids) if block not in stored), len(ids))
         if held:
             stored[ids[held - 1]].stopped(ids[held] if held < len(ids) else None, 0, 0.0)
-        forks = [(n + 1, stored[ids[n]]) for n in range(held) if stored[ids[n]].is_fork]
-        expected = walks.reach(ids, held, forks, 0.0)
+        forks = [n + 1 for n in range(held) if stored[ids[n]].is_fork]
         answer = server.ask("FCALL", FUNCTION, 0, "walk", b" ".join(keys), "go")
-        assert (answer[0], answer[6:]) == (held, expected.forks)
-        assert answer[1] == expected.shared >= answer[2]
-        seen |= {n for n in range(4) if answer[n]}
+        assert (answer[0], answer[2:]) == (held, forks)
+        seen.add(len(forks))
         for block, key in zip(ids, keys, strict=True):
             if rng.random() < 0.5:  # which may be a second write of the block
-                write(key)
+                write(server, key, rng.getrandbits(62))
                 stored.setdefault(block, Branches())
-    assert seen == {0, 1, 2, 3}
+    assert seen >= {0, 1, 2}

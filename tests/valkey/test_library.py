@@ -1,8 +1,6 @@
 """The library against a model, with steps in any order and any key evicted at any time."""
 
-import hashlib
 import random
-import re
 from dataclasses import dataclass
 
 import pytest
@@ -118,19 +116,17 @@ def test_any_number_of_failed_rivals_leaves_the_stored_write(start):
     assert model.script("get") == (codes.HIT, 1)
 
 
-def test_blocks_that_the_first_release_stored_stay_readable_until_the_era_ends(start):
-    """It ran a script, and named the era after the replication id."""
-    server, key = start()[0], b"kvpact:{%b}" % (b"ab" * 16)
-    server.ask("EVALSHA", server.ask("SCRIPT", "LOAD", "return 1"), 0)
-    replid = re.search(rb"master_replid:(\w+)", server.ask("INFO", "replication"))[1]
-    server.ask("HSET", key, "state", f"{hashlib.sha1(replid).hexdigest()[:16]}{7:016x}")
+def test_an_abort_that_overtakes_its_slices_leaves_the_stored_write(start):
+    model = Model(start()[0], 0, evictions=0)
 
-    def get():
-        return server.ask("FCALL", FUNCTION, 0, "get", key, "")[0]
+    def put(stamp, ranks):
+        for rank in ranks:
+            model.ask("HSET", write_key(model.key, stamp), rank, stamp)
+        return model.script("put", stamp)[0]
 
-    server.ask("FUNCTION", "LOAD", LIBRARY)
-    assert get() == codes.HIT
-    assert server.ask("FCALL", FUNCTION, 0, "check", 60_000) == 1
-    assert get() == codes.ABSENT
-    server.ask("FUNCTION", "LOAD", "REPLACE", LIBRARY)
-    assert get() == codes.ABSENT
+    put(1, range(RANKS))
+    model.script("publish", 1)
+    model.script("abort", 2)
+    assert put(2, range(RANKS)) == codes.CANCELLED
+    assert model.script("get") == (codes.HIT, 1)
+    assert model.ask("KEYS", "*") == [model.key]

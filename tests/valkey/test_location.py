@@ -81,4 +81,3 @@ def test_a_clusters_topology_is_read():
     )
     assert topology.owners()[9:13] == ["seed:7000", "[::1]:7001", "seed:7000", "[::1]:7001"]
     assert (topology.unassigned, topology.replicas) == (1, ("10.0.0.3:7002",))
-    assert [*map(topology.destination, (9, 11, 16383))] == ["seed:7000", "[::1]:7001", None]

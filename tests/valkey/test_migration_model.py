@@ -5,6 +5,7 @@ The tests play the executors' part themselves, so they decide what each server g
 
 import os
 import random
+from binascii import crc_hqx
 from contextlib import ExitStack, suppress
 
 import pytest
@@ -13,24 +14,18 @@ from valkey.exceptions import ResponseError
 
 from kvpact import codes
 from kvpact.backends.valkey import library
-from kvpact.backends.valkey.bequests import carry_bequests
-from kvpact.backends.valkey.keys import block_keys, key_slot, write_key
+from kvpact.backends.valkey.keys import HASH_SLOTS, block_keys, write_key
 from kvpact.backends.valkey.location import parse_location
-from kvpact.backends.valkey.reclaim import reclaim_slots
+from kvpact.backends.valkey.reclaim import concedes, reclaim_slots
 from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.backends.valkey.topology import Topology
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 SEEDS = int(os.environ.get("KVPACT_MIGRATION_SEEDS", "500"))
-# The library's clock, with a way to put it forward, so that nobody need wait out its pauses.
-CLOCK = b"math.floor(clock[2] / 1000)"
-SKEWED = (
-    library.LIBRARY.replace(CLOCK, CLOCK + b" + skew_ms")
-    .replace(b"local function start()", b"local skew_ms = 0 local function start()")
-    .replace(
-        b"\nreturn requests\n", b"\nfunction requests.skew(a) skew_ms = a[2] end return requests\n"
-    )
-)
+
+
+def key_slot(key):
+    return crc_hqx(key[key.index(b"{") + 1 : key.index(b"}")], 0) % HASH_SLOTS
 
 
 class Rig:
@@ -40,9 +35,9 @@ class Rig:
         self.servers, self.location = list(store), parse_location(store.url)
         self.names = {server: server.ask("CLUSTER", "MYID") for server in store}
         self.links = {s: stack.enter_context(Server(self.location, s.address)) for s in store}
-        self.latest, self.stamp, self.skew_ms, self.runs = {}, 0, 0, 0
+        self.latest, self.stamp, self.runs = {}, 0, 0
         for server in store:
-            server.ask("FUNCTION", "LOAD", SKEWED)
+            server.ask("FUNCTION", "LOAD", library.LIBRARY)
             self.call(server, "check")
 
     def blocks(self, owner, count=1):
@@ -70,11 +65,6 @@ class Rig:
     def call(self, server, *words):
         return server.ask("FCALL", library.FUNCTION, 0, *words)
 
-    def wait(self):
-        self.skew_ms += 2100
-        for server in self.servers:
-            self.call(server, "skew", self.skew_ms)  # which looks at nothing
-
     def write(self, server, key):
         self.stamp += 1 << 20
         stamp = f"{self.stamp:016x}"
@@ -88,14 +78,8 @@ class Rig:
             self.latest[key] = self.stamp
         return stored
 
-    def insist(self, server, key):
-        if not self.write(server, key):
-            self.wait()
-            return self.write(server, key)
-        return True
-
     def replace_and_evict(self, server, key):
-        assert self.insist(server, key)
+        assert self.write(server, key)
         server.ask("DEL", key)
 
     def read(self, server, key):
@@ -104,14 +88,13 @@ class Rig:
             assert int(answer[1:], 16) == self.latest[key], "a replaced write was served"
         return answer[0] == codes.HIT
 
-    def carry(self, *givers):
-        for server in givers or self.servers:
-            carry_bequests(self.links[server], urgent=True)
+    def visit(self, *servers):
+        """As an executor's follower does."""
+        for server in servers or self.servers:
             reclaim_slots(self.links[server])
 
     def settled_read(self, server, key):
-        self.carry()
-        self.wait()
+        self.visit()
         return self.read(server, key)
 
     def order(self, server, key, state, other=None):
@@ -160,14 +143,21 @@ class Rig:
         eventually(lambda: any(state in job for job in latest()))
         return latest()[0][1]
 
+    def wait_until_no_migration_runs(self):
+        def states():
+            jobs = [job for s in self.servers for job in s.ask("CLUSTER", "GETSLOTMIGRATIONS")]
+            return {job[job.index(b"state") + 1] for job in jobs}
+
+        eventually(lambda: states() <= {b"success", b"failed", b"cancelled"})
+
     def agree(self, owner, key):
         """Waits for gossip. The next move would be undone if its target missed an epoch."""
 
         def view(server):
             nodes = server.ask("CLUSTER", "NODES").decode()
             epochs = sorted((words[0], words[6]) for words in map(str.split, nodes.splitlines()))
-            topology = Topology.of_cluster(nodes, server.address)
-            return topology.destination(key_slot(key)), *epochs
+            owners = Topology.of_cluster(nodes, server.address).owners()
+            return owners[key_slot(key)], *epochs
 
         def agreed():
             views = set(map(view, self.servers))
@@ -197,14 +187,13 @@ def test_a_migration_is_abandoned_while_others_finish_untold(rig):
 @pytest.mark.parametrize("options", [(), ("COPY",)])
 def test_keys_are_sent_unannounced_during_another_slots_move(rig, options):
     a, b, _ = rig.servers
-    (key, kept), (other,) = rig.blocks(a, 2), rig.blocks(a)
-    assert rig.write(a, key) and rig.write(a, kept)
+    (key,), (other,) = rig.blocks(a), rig.blocks(a)
+    assert rig.write(a, key)
     rig.leave_copies(a, b, [key], *options, marked=False)
     rig.move(a, b, other)
     rig.replace_and_evict(a, key)
     rig.move(a, b, key)
     assert not rig.settled_read(b, key)
-    assert rig.read(b, kept)
 
 
 def test_an_old_copy_is_sent_back_to_its_owner(rig):
@@ -217,16 +206,16 @@ def test_an_old_copy_is_sent_back_to_its_owner(rig):
     assert not rig.settled_read(a, key)
 
 
-@pytest.mark.parametrize("bequest_first", [False, True])
-def test_an_old_copy_reaches_the_heir_after_its_own_write(rig, bequest_first):
+@pytest.mark.parametrize("visited", [False, True])
+def test_an_old_copy_reaches_the_target_after_its_own_write(rig, visited):
     a, b, c = rig.servers
     (key,) = rig.blocks(a)
     assert rig.write(a, key)
     rig.leave_copies(a, c, [key], "COPY", marked=False)
     rig.move(a, b, key)
-    if bequest_first:
-        rig.carry()
-    assert rig.insist(b, key)
+    if visited:
+        rig.visit()
+    assert rig.write(b, key)
     rig.send_back(c, b, key)
     assert not rig.settled_read(b, key)
 
@@ -258,27 +247,35 @@ def test_a_slot_is_written_on_a_round_trip_before_it_moves_to_its_old_copy(rig):
     rig.replace_and_evict(c, key)
     rig.move(c, a, key)
     rig.move(c, a, other)
-    rig.wait()
     rig.call(a, "check")
     rig.move(a, b, key)
     assert not rig.settled_read(b, key)
 
 
-def test_a_server_keeps_its_word_and_the_heir_takes_it_only_while_it_holds(rig):
-    a, b, c = rig.servers
-    (key,), (own,) = rig.blocks(a), rig.blocks(c)
-    assert rig.call(c, "vouch", rig.names[c], 0, f"{key_slot(own)} - {2**50}", 2000) == []
-    assert not rig.write(c, own)
-    rig.wait()
-    assert rig.write(c, own)
-
+def test_a_slot_is_written_on_a_round_trip_that_its_source_never_hears_of(rig):
+    a, b, _ = rig.servers
+    (key,) = rig.blocks(a)
     assert rig.write(a, key)
-    rig.move(a, b, key)
-    _, (heir, terms) = rig.call(a, "bequests", "urgent")
-    for left_ms, later in ((-1, [key_slot(key)]), (60_000, [])):
-        until_ms = rig.call(b, "clock") + left_ms
-        assert rig.call(b, "inherit", heir, 0, terms, rig.names[a], until_ms) == later
-        assert rig.read(b, key) == (not later)
+    a.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)
+    rig.order(b, key, "IMPORTING", a)
+    rig.order(a, key, "MIGRATING", b)
+    rig.order(b, key, "NODE", b)
+    rig.replace_and_evict(b, key)
+    rig.order(b, key, "NODE", a)
+    rig.order(a, key, "STABLE")
+    assert rig.keys(a, key) == [key]
+    assert not rig.read(a, key)
+
+
+def test_a_source_serves_nothing_of_a_slot_that_its_target_may_have_taken(rig):
+    a, b, _ = rig.servers
+    key, other = rig.blocks(a, 2)
+    a.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)
+    rig.order(b, key, "IMPORTING", a)
+    rig.order(a, key, "MIGRATING", b)
+    rig.order(b, key, "NODE", b)
+    assert rig.write(b, key)
+    assert rig.call(a, "put", other, f"{1:016x}", 0, "g")[0] == codes.NODE_UNHEALTHY
 
 
 def test_resetting_the_statistics_hides_no_migration(rig):
@@ -294,7 +291,7 @@ def test_resetting_the_statistics_hides_no_migration(rig):
     assert not rig.settled_read(b, key)
 
 
-def test_a_failover_in_mid_migration_bequeaths_nothing(rig):
+def test_a_failover_in_mid_migration_brings_nothing_back(rig):
     a, b, c = rig.servers
     (key,) = rig.blocks(a)
     assert rig.write(a, key)
@@ -309,27 +306,25 @@ def test_a_failover_in_mid_migration_bequeaths_nothing(rig):
     c.ask("CLUSTER", "FAILOVER", "TAKEOVER")
     eventually(lambda: b"role:slave" in a.ask("INFO", "replication"))
     rig.move(c, b, key)
-    for giver in (a, c):
+    for server in (a, c):
         with pytest.raises(ServerError, match="replica"):
-            rig.carry(giver)
-    rig.call(b, "check")
-    rig.call(b, "skew", 2100)
+            rig.visit(server)
     assert key in rig.keys(b, key)
     assert not rig.read(b, key)
 
 
-def test_a_cancelled_export_costs_only_its_own_slots(rig):
+def test_a_cancelled_export_stops_only_its_own_slots_and_only_until_its_target_answers(rig):
     a, b, _ = rig.servers
-    (key,), (kept, other) = rig.blocks(a), rig.blocks(a, 2)
-    assert rig.write(a, key) and rig.write(a, kept)
+    (key,), (kept,) = rig.blocks(a), rig.blocks(a)
+    assert rig.write(a, key)
     b.pause()
     rig.export(a, b, key)
     a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
     reclaim_slots(rig.links[a])
     assert not rig.write(a, key)
-    assert rig.write(a, other) and rig.read(a, kept)
+    assert rig.write(a, kept) and rig.read(a, kept)
     b.resume()
-    rig.carry(a)
+    rig.visit(a)
     assert rig.write(a, key) and rig.read(a, key) and rig.read(a, kept)
 
 
@@ -338,11 +333,12 @@ def test_a_target_that_may_still_take_over_concedes_nothing(rig):
     (key,) = rig.blocks(a)
     b.ask("DEBUG", "SLOTMIGRATION", "PREVENT-FAILOVER", 1)
     rig.export(a, b, key)
-    question = "concede", rig.names[b], rig.wait_for(b, b"failover-granted"), rig.names[a]
-    assert rig.call(b, *question, key_slot(key)) == 0
+    migration = rig.wait_for(b, b"failover-granted")
+    question = rig.links[b], rig.names[b].decode(), migration, rig.names[a].decode()
+    assert not concedes(*question, 1 << key_slot(key))
     a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
     rig.wait_for(b, b"failed")
-    assert rig.call(b, *question, key_slot(key)) == 1
+    assert concedes(*question, 1 << key_slot(key))
 
 
 @pytest.mark.parametrize("winner", ["target", "source", "third"])
@@ -361,8 +357,8 @@ def test_an_export_is_cancelled_after_its_target_has_taken_over(rig, winner):
         for server in (c, b):
             rig.order(server, key, "NODE", c)
     assert rig.keys(a, key) == [key]
-    rig.carry()
-    assert not rig.read(a, key) and not rig.insist(a, key)
+    rig.visit()
+    assert not rig.read(a, key) and not rig.write(a, key)
 
     owner = {"target": b, "source": a, "third": c}[winner]
     if owner is a:
@@ -381,51 +377,49 @@ class Scenario:
         self.rig, self.rng = rig, random.Random(seed)
         self.owner = self.rng.choice(rig.servers)
         self.keys = rig.blocks(self.owner, 3)
-        self.written_on, self.inherited_hits = {}, 0
+        self.hits = 0
 
     def run(self):
         """Most runs leave copies early, since a replaced write can come back only from those."""
-        steps = {self.write: 6, self.move: 6, self.send_back: 2, self.abandon: 1, self.carry: 1}
+        steps = {self.write: 6, self.move: 6, self.send_back: 2, self.abandon: 1, self.visit: 1}
         steps |= {self.look: 1, self.read: 1, self.move_other: 1}
-        steps |= {self.move_atomically: 0.2, self.reset_statistics: 0.3}
+        steps |= {self.move_atomically: 0.2, self.cancel_export: 0.2, self.reset_statistics: 0.3}
         attention = self.rng.choice([0, 0, 0.5, 1])  # how often executors come by between steps
-        self.rig.carry()
+        self.rig.visit()
         for key in self.keys:
             self.write(key)
         chosen = self.rng.choices([*steps], [*steps.values()], k=self.rng.randint(2, 9))
         for step in (self.abandon, *chosen):
             step()
             if self.rng.random() < attention:
-                self.rig.carry()
+                self.rig.visit()
                 self.read()
-        self.rig.carry()
-        self.rig.wait()
+        self.rig.visit()
         self.read()
+        assert all(self.rig.write(self.owner, key) for key in self.keys)
+        assert all(self.rig.read(self.owner, key) for key in self.keys)
 
     def other(self):
         return self.rng.choice([s for s in self.rig.servers if s is not self.owner])
 
     def write(self, first_key=None):
         key = first_key or self.rng.choice(self.keys)
-        if self.rig.insist(self.owner, key):
-            self.written_on[key] = self.owner
-            if not first_key and self.rng.random() < 0.7:  # evicted
-                self.owner.ask("DEL", key)
+        if self.rig.write(self.owner, key) and not first_key and self.rng.random() < 0.7:
+            self.owner.ask("DEL", key)  # evicted
 
     def read(self):
         for key in self.keys:
-            if self.rig.read(self.owner, key):
-                self.inherited_hits += self.written_on[key] is not self.owner
+            self.hits += self.rig.read(self.owner, key)
 
-    def carry(self):
-        self.rig.carry(self.rng.choice(self.rig.servers))
+    def visit(self):
+        self.rig.visit(self.rng.choice(self.rig.servers))
 
     def look(self):
         self.rig.call(self.rng.choice(self.rig.servers), "check")
 
     def move(self):
         target, told = self.other(), self.rng.random() < 0.7
-        meanwhile = self.rng.choice([self.look, self.write, self.carry, lambda: None])
+        meanwhile = self.rng.choice([self.look, self.write, self.visit, lambda: None])
         self.rig.move(self.owner, target, self.keys[0], told, meanwhile)
         self.owner = target
 
@@ -434,9 +428,18 @@ class Scenario:
         if not self.rig.keys(target, self.keys[0]):
             self.rig.export(self.owner, target, self.keys[0])
             self.rig.agree(target, self.keys[0])
-            jobs = lambda: self.owner.ask("CLUSTER", "GETSLOTMIGRATIONS")  # noqa: E731
-            eventually(lambda: all(b"success" in job for job in jobs()))
+            self.rig.wait_until_no_migration_runs()
             self.owner = target
+
+    def cancel_export(self):
+        target = self.other()
+        if not self.rig.keys(target, self.keys[0]):
+            target.pause()
+            self.rig.export(self.owner, target, self.keys[0])
+            self.rng.choice([self.write, self.read, lambda: None])()
+            self.owner.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
+            target.resume()
+            self.rig.wait_until_no_migration_runs()
 
     def abandon(self):
         keys = self.rng.sample(self.keys, self.rng.randint(2, 3))
@@ -458,11 +461,10 @@ class Scenario:
 
 
 def test_no_sequence_of_migrations_brings_a_replaced_write_back(rig):
-    inherited_hits = 0
+    hits = 0
     for seed in range(SEEDS):
         print("seed", seed)
         scenario = Scenario(rig, seed)
         scenario.run()
-        inherited_hits += scenario.inherited_hits
-    print("hits on blocks that had moved:", inherited_hits)
-    assert inherited_hits > SEEDS / 10
+        hits += scenario.hits
+    assert hits > SEEDS / 50

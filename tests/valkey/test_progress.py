@@ -26,7 +26,8 @@ def test_only_what_the_server_reads_or_sends_is_progress():
             far.sendall(b"+")
             near.recv(1)
             near.setblocking(False)
-            progress = Progress(near)
+            progress = Progress()
+            progress.follow(near)
             before = progress.count()
             fill(near)
             assert progress.count() == before

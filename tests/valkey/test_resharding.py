@@ -1,12 +1,13 @@
-"""Hash slots that move between the servers of a cluster, key by key or atomically."""
+"""Hash slots that move between the servers of a cluster, key by key or atomically.
+
+A reshard costs only misses, and offloads are stored again within 10 s.
+"""
 
 import subprocess
-import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import agreed, eventually
-
-from kvpact import Verdict
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS = [b"%d" % n for n in range(24)]
@@ -108,48 +109,38 @@ def undecided_rewrite(cluster, store):
     return replica, Move(store, server, key), decide
 
 
-def assert_reloads(cluster, store, byte):
+def assert_misses_and_is_stored_again(cluster, store):
     reader = cluster.replica(ranks=2, store=store.url, shard=0)
+    assert found(reader) == {None}
+    for pool in reader.pools:
+        pool[0][:] = b"n" * 4096
+    eventually(lambda: reader.run("offload", [b"a"], [0], if_absent=True).ok == (True,), 10)
     assert reader.run("reload", [b"a"], [1]).ok == (True,)
-    assert reader.pools[0][1] == byte * 4096
+    assert reader.pools[0][1] == b"n" * 4096
 
 
 @pytest.mark.parametrize("stored", [True, False])
 @pytest.mark.parametrize("way", [Move.by_key, Move.atomic])
-def test_a_verdict_follows_its_slot(cluster, start, way, stored):
+def test_a_slot_moves_between_a_write_and_its_verdict(cluster, start, way, stored):
     store = start(2)
-    replica, move, decide = undecided_rewrite(cluster, store)
+    _, move, decide = undecided_rewrite(cluster, store)
     way(move)
     decide(stored)
-    replica.close()
-    assert_reloads(cluster, store, b"l" if stored else b"e")
-    assert store.held() == [(move.target, only_block(store)[1])]
+    assert_misses_and_is_stored_again(cluster, store)
 
 
+@pytest.mark.parametrize("end", [Move.finish, Move.abandon])
 @pytest.mark.parametrize("block_moved", [False, True])
 @pytest.mark.parametrize("write_moved", [False, True])
-def test_a_verdict_reaches_a_slot_that_is_half_migrated(cluster, start, block_moved, write_moved):
+def test_a_verdict_comes_to_a_half_migrated_slot(cluster, start, block_moved, write_moved, end):
     store = start(2)
     replica, move, decide = undecided_rewrite(cluster, store)
     move.begin()
     move.carry(lambda key: block_moved if is_block(key) else write_moved)
     decide(True)
     replica.close()
-    move.finish()
-    assert_reloads(cluster, store, b"l")
-
-
-def test_a_verdict_waits_for_the_migration_if_its_user_may_not_ask(cluster, start):
-    store = start(2)
-    replica, move, decide = undecided_rewrite(cluster, store)
-    move.target.ask("ACL", "SETUSER", "default", "-asking")
-    move.begin()
-    move.carry()
-    decide(True)
-    eventually(lambda: move.target.ask("ACL", "LOG"))
-    move.finish()
-    eventually(lambda: replica.run("lookup", [b"a"]).ok == (True,), 10)
-    assert_reloads(cluster, store, b"l")
+    end(move)
+    assert_misses_and_is_stored_again(cluster, store)
 
 
 def test_the_documented_permissions_suffice_for_a_migration(cluster, start, rules):
@@ -157,31 +148,29 @@ def test_the_documented_permissions_suffice_for_a_migration(cluster, start, rule
     for server in store:
         server.ask("ACL", "SETUSER", "ranks", "on", ">word", *rules["server"], *rules["cluster"])
     store.url = f"valkey://ranks:word@{store[0].address}"
-    replica, move, decide = undecided_rewrite(cluster, store)
+    _, move, decide = undecided_rewrite(cluster, store)
     move.begin()
     move.carry()
     decide(True)
-    replica.close()
     move.finish()
-    assert_reloads(cluster, store, b"l")
+    assert_misses_and_is_stored_again(cluster, store)
     write(cluster.replica(store=store.url, slots=32), "afterwards", KEYS)
     assert [server.ask("ACL", "LOG") for server in store] == [[]] * 3
 
 
-def test_a_verdict_goes_along_with_an_atomic_migration(cluster, start):
+def test_a_verdict_comes_during_an_atomic_migration(cluster, start):
     store = start(2)
     replica, move, decide = undecided_rewrite(cluster, store)
     move.target.ask("CLIENT", "PAUSE", 30_000, "WRITE")
     move.order()
     decide(True)
     replica.close()
-    assert not move.target.ask("DBSIZE")
     move.target.ask("CLIENT", "UNPAUSE")
     move.wait()
-    assert_reloads(cluster, store, b"l")
+    assert_misses_and_is_stored_again(cluster, store)
 
 
-def test_a_verdict_follows_the_last_slots_of_a_server(cluster, start):
+def test_a_server_gives_its_last_slots_away_before_a_verdict(cluster, start):
     store = start(2, "--cluster-allow-replica-migration", "no")
     replica, move, decide = undecided_rewrite(cluster, store)
     move.slot = 8192 * (move.slot // 8192)
@@ -189,60 +178,61 @@ def test_a_verdict_follows_the_last_slots_of_a_server(cluster, start):
     move.wait()
     assert found(replica, keys=KEYS) == {None}  # so both ranks have followed
     decide(True)
-    replica.close()
-    assert_reloads(cluster, store, b"l")
+    assert_misses_and_is_stored_again(cluster, store)
 
 
 @pytest.mark.parametrize("way", [Move.by_key, Move.atomic])
-def test_no_block_is_lost_as_a_slot_goes_round_the_cluster(cluster, start, way):
+def test_a_slot_goes_round_the_cluster(cluster, start, way):
     store = start(3)
     replica = cluster.replica(store=store.url, slots=32)
-    write(replica, "kept", KEYS)
+    write(replica, 0, KEYS)
     source, key = store.held()[0]
-    for target in (store[1], store[2], store[0], store[1]):
+    for turn, target in enumerate((store[1], store[2], store[0], store[1])):
         way(Move(store, source, key, target))
-        assert found(replica, "kept", keys=KEYS) == {"kept"}
+        assert found(replica, *range(turn + 1), keys=KEYS) <= {turn, None}
+        write(replica, turn + 1, KEYS)
+        assert target.ask("EXISTS", key)
         source = target
         eventually(lambda: len({str(sorted(s.ask("CLUSTER", "SLOTS"))) for s in store}) == 1)
-    assert set(replica.run("offload", KEYS, [0] * 24, if_absent=True).verdicts) == {Verdict.HIT}
 
 
 @pytest.mark.parametrize("atomic", [False, True])
 def test_a_slot_on_its_way_stops_no_other(cluster, start, atomic):
     store = start(3)
     replica = cluster.replica(store=store.url, slots=32)
-    write(replica, "kept", KEYS)
+    write(replica, "before", KEYS)
     move = Move(store, *store.held()[0], store[1])
     if atomic:
         move.target.ask("CLIENT", "PAUSE", 30_000, "WRITE")
         move.order()
     else:
         move.begin()
+    stored = 23 - atomic * move.target.ask("DBSIZE")
+    eventually(lambda: sum(replica.run("offload", KEYS, [0] * 24).ok) == stored, 10)
     for reader in (replica, cluster.replica(store=f"valkey://{move.source.address}", slots=32)):
-        hits = sum(reader.run("reload", KEYS, range(24)).ok)
-        assert hits == 23 - atomic * move.target.ask("DBSIZE")
+        assert sum(reader.run("reload", KEYS, range(24)).ok) == stored
 
 
-def test_an_offload_is_stored_though_its_slots_take_several_calls_to_relabel(cluster, start):
-    store = start(2)
-    replica = cluster.replica(ranks=1, store=store.url, slots=32)
-    write(replica, "before", KEYS)
-    source, other = store
-    for key in source.ask("KEYS", "*")[:4]:
-        source.ask("MSET", *[word for n in range(5000) for word in (b"%b-%d-" % (key, n), "")])
-    source.ask("MIGRATE", other.host, other.port, key + b"none", 0, 5000)  # it cannot tell which
-    replica.fill(0, "after")
-    assert all(replica.run("offload", KEYS, [0] * 24).ok)
-    assert found(replica, "before", "after", keys=KEYS) == {"after"}
+def test_an_atomic_migration_costs_other_servers_no_block(cluster, start):
+    store = start(3)
+    replica = cluster.replica(store=store.url, slots=32)
+    write(replica, "kept", KEYS)
+    Move(store, *store.held()[0], store[1]).atomic()
+    assert found(replica, "kept", keys=KEYS) == {"kept", None}
+    assert sum(replica.run("lookup", KEYS).ok) == store[2].ask("DBSIZE")
 
 
-def test_a_placed_chain_follows_its_slot(cluster, start):
+def test_a_placed_chain_is_stored_again_after_its_slot_has_moved(cluster, start):
     store = start(2)
     replica = cluster.replica(store=store.url, slots=32)
-    assert all(replica.run("offload", replica.run("match", KEYS).keys, range(24)).ok)
-    assert replica.run("match", KEYS).leading_hits == 24
+
+    def is_stored_and_found():
+        stored = replica.run("offload", replica.run("match", KEYS).keys, range(24)).ok
+        return all(stored) and replica.run("match", KEYS).leading_hits == 24
+
+    assert is_stored_and_found()
     Move(store, *store.held()[0]).by_key()
-    eventually(lambda: replica.run("match", KEYS).leading_hits == 24, 10)
+    eventually(is_stored_and_found, 10)
 
 
 @pytest.mark.parametrize("restarted", ["source", "target"])
@@ -253,7 +243,7 @@ def test_what_an_old_file_brings_back_stays_dead_when_its_slot_moves(cluster, st
     server, key = only_block(store)
     if restarted == "target":
         Move(store, server, key).by_key()
-        assert found(replica, "replaced") == {"replaced"}
+        write(replica, "replaced")
         server, key = only_block(store)
     server.ask("SAVE")
     write(replica, "lost")
@@ -263,21 +253,6 @@ def test_what_an_old_file_brings_back_stays_dead_when_its_slot_moves(cluster, st
     Move(store, server, key).by_key()  # in the second case, back to where it was written
     assert only_block(store)[0] is not server
     assert found(cluster.replica(ranks=1, store=store.url), "replaced") == {None}
-
-
-def test_a_bequest_that_comes_after_its_heir_has_restarted_counts_for_nothing(cluster, start):
-    """The heir cannot know which writes it took between its file and its restart."""
-    store = start(2)
-    replica = cluster.replica(ranks=1, store=store.url)
-    write(replica, "perhaps replaced")
-    replica.close()
-    move = Move(store, *only_block(store))
-    move.by_key()
-    move.target.ask("SAVE")
-    move.target.kill()
-    move.target.start()
-    assert only_block(store)[0] is move.target
-    assert found(cluster.replica(ranks=1, store=store.url), "perhaps replaced") == {None}
 
 
 @pytest.mark.parametrize("seen", ["while migrating", "afterwards", "after another move"])
@@ -304,29 +279,30 @@ def test_what_an_abandoned_migration_left_behind_stays_dead(cluster, start, seen
 
 
 @pytest.mark.parametrize("way", [Move.by_key, Move.atomic])
-def test_every_stored_write_is_read_back_while_slots_move_under_load(cluster, start, way):
+def test_every_hit_is_the_latest_write_while_slots_move_under_load(cluster, start, way):
     store = start(2)
     replica = cluster.replica(store=store.url, slots=32)
     write(replica, 0, KEYS)
     moves, latest = [Move(store, *held) for held in store.held() if held[0] is store[0]], [0] * 24
-    mover = threading.Thread(target=lambda: [way(move) for move in moves])
-    mover.start()
+    mover = cluster.enter_context(ThreadPoolExecutor(1)).submit(list, map(way, moves))
     turn = 0
-    while mover.is_alive():
+    while not mover.done():
         replica.fill(0, turn := turn + 1)
         stored = replica.run("offload", KEYS, [0] * 24).ok
         latest = [turn if ok else earlier for ok, earlier in zip(stored, latest, strict=True)]
-    eventually(lambda: all(replica.run("reload", KEYS, range(1, 25)).ok), 10)
-    assert all(replica.holds(slot, label) for slot, label in enumerate(latest, 1))
+        hits = replica.run("reload", KEYS, range(1, 25)).ok
+        assert all(replica.holds(n + 1, latest[n]) for n in range(24) if hits[n])
+    mover.result()
+    write(replica, "afterwards", KEYS)
     assert store[0].ask("DBSIZE") == 0
 
 
-def test_an_ordinary_reshard_and_its_reverse_keep_every_block(cluster, start, binary):
+def test_an_ordinary_reshard_and_its_reverse_cost_only_misses(cluster, start, binary):
     store = start(3)
     replica = cluster.replica(store=store.url, slots=1001, slice_bytes=64)
     keys, busy_keys = ([b"%b %d" % (kind, n) for n in range(1000)] for kind in (b"kept", b"busy"))
-    write(replica, "kept", keys)
-    for source, target in (store[:2], store[1::-1]):
+    write(replica, 0, keys)
+    for turn, (source, target) in enumerate((store[:2], store[1::-1])):
         held = set(source.ask("KEYS", "*"))
         command = [binary.with_name("valkey-cli"), "--cluster", "reshard", source.address]
         command += ["--cluster-from", name(source), "--cluster-to", name(target)]
@@ -336,4 +312,5 @@ def test_an_ordinary_reshard_and_its_reverse_keep_every_block(cluster, start, bi
                 replica.run("offload", busy_keys, [0] * 1000)
         assert reshard.returncode == 0
         assert len(held & set(target.ask("KEYS", "*"))) > 10
-        assert found(replica, "kept", keys=keys) == {"kept"}
+        assert found(replica, *range(turn + 1), keys=keys) <= {turn, None}
+        write(replica, turn + 1, keys)

@@ -1,11 +1,16 @@
 """Servers that lose writes, change hands, or are set up so that they could."""
 
+import os
+import re
+import signal
 import subprocess
+import time
 
 import pytest
 from cluster import eventually
 
 from kvpact import ReplicaError
+from kvpact.backends.valkey.link import IDLE_S
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.retire import idle_times, retire
 from kvpact.backends.valkey.server import Server
@@ -104,6 +109,39 @@ def test_separate_servers_are_not_taken_for_a_cluster(cluster, start):
     assert "not in a cluster" in refusal(cluster, f"{start().url},{start()[0].address}")
 
 
+@pytest.mark.parametrize("slice_bytes", [4096, 1 << 20])  # with one link, and with two
+def test_a_server_that_closes_idle_connections_costs_no_block(cluster, start, slice_bytes):
+    store = start(1, "--timeout", 1)
+    replica = cluster.replica(store=store.url, slice_bytes=slice_bytes)
+    write(replica, "kept")
+
+    def connections():
+        return int(re.search(rb"connections_received:(\d+)", store[0].ask("INFO", "stats"))[1])
+
+    before, until_s = connections(), time.monotonic() + 4
+    while time.monotonic() < until_s:  # only the link for offloads is idle
+        assert read(replica, "kept")
+    for _ in range(250):
+        time.sleep(0.01)
+        assert all(executor.stats().ready for executor in replica.ranks)
+    assert replica.run("offload", [b"a"], [0]).ok == (True,)
+    assert read(replica, "kept")
+    assert connections() >= before + 3
+
+
+def test_work_that_meets_the_close_of_an_idle_connection_succeeds(cluster, start):
+    """The executor learns of both at once."""
+    store = start()
+    replica = cluster.replica(ranks=1, store=store.url)
+    write(replica, "kept")
+    time.sleep(IDLE_S)
+    os.kill(pid := replica.ranks[0].stats().executor_pid, signal.SIGSTOP)
+    (offload,) = replica.submit("offload", [b"a"], [0])
+    assert store[0].ask("CLIENT", "KILL", "TYPE", "normal")
+    os.kill(pid, signal.SIGCONT)
+    assert offload.result(10).ok == (True,)
+
+
 def test_an_idle_replica_reconnects_by_itself(cluster, start):
     store = start()
     replica = cluster.replica(ranks=1, store=store.url)
@@ -163,8 +201,7 @@ def test_a_slot_that_migrates_misses_meanwhile_and_is_followed_after(cluster, st
     assert not read(replica, "before")
     for server in (target, source):
         server.ask("CLUSTER", "SETSLOT", slot, "NODE", name(target))
-    assert settled_read(replica) is None
-    assert replica.holds(1, "before")
+    assert settled_read(replica) == "absent"
     write(replica, "after")
     assert {server.address for server, _ in store.held()} == {target.address}
 
@@ -257,9 +294,9 @@ def test_a_cluster_needs_the_documented_permissions_and_skips_no_check(cluster, 
         for server in store:
             server.ask("ACL", "SETUSER", "ranks", "on", f">{PASSWORD}", *words)
 
-    for command in ("getslotmigrations", "getkeysinslot"):
-        allow(*rules["server"], *rules["cluster"], f"-cluster|{command}")
-        assert command in refusal(cluster, url)
+    for rule in rules["cluster"]:
+        allow(*rules["server"], *rules["cluster"], f"-{rule[1:]}")
+        assert re.search(f"permission|{rule.partition('|')[2]}", refusal(cluster, url))
     allow(*rules["cluster"])
     replica = cluster.replica(store=url)
     write(replica, "allowed")

@@ -1,14 +1,13 @@
 """One Valkey server or a cluster, behind the backend interface."""
 
 import logging
-import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import cache, partial
 
 from kvpact import codes
 from kvpact.backends.base import Batch, Context, Step, Task
-from kvpact.backends.valkey.courier import Courier, Verdict
+from kvpact.backends.valkey.follower import Follower
 from kvpact.backends.valkey.jobs import (
     JOBS,
     MOVED,
@@ -19,7 +18,7 @@ from kvpact.backends.valkey.jobs import (
     keys_at,
     own_stamps,
 )
-from kvpact.backends.valkey.keys import hash_slot, key_slot
+from kvpact.backends.valkey.keys import hash_slot
 from kvpact.backends.valkey.link import Link, start_thread
 from kvpact.backends.valkey.location import Location
 from kvpact.backends.valkey.server import ServerError, Setup
@@ -29,7 +28,6 @@ from kvpact.backends.valkey.visits import Visit, Visits
 from kvpact.wire.loop import Loop
 
 SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
-DRAINED_S = 20.0
 
 log = logging.getLogger(__name__)
 
@@ -49,8 +47,7 @@ class ValkeyBackend:
         self._servers: dict[str, _ServerLinks] = {}
         self._slices = cache(Slices)  # by pool and rank
         self._visits = Visits(context.notes)
-        self._served_s: dict[str, float] = {}  # by server, when it last had hash slots
-        self._courier = Courier(location, context.network.loop, self._worth_asking, self._adopt)
+        self._follower = Follower(location, context.network.loop, self._worth_asking, self._adopt)
 
     def places(self, task: Task) -> Sequence[int]:
         if len(self.nodes) == 1:
@@ -85,24 +82,8 @@ class ValkeyBackend:
             if code != codes.HIT:
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
         calls = [(step, keys_at(task, at), own_stamps(task, at)) for step, at in steps.items()]
-        server, job = self._servers[node], WriteSteps(calls)
-
-        def answered() -> None:
-            late = [
-                Verdict(step, key, key_slot(key), stamp, node)
-                for (step, keys, stamps), answer in zip(calls, job.codes, strict=True)
-                if MOVED in answer
-                for key, stamp, code in zip(keys, stamps, answer, strict=True)
-                if code == MOVED
-            ]
-            if not late:
-                return done()
-            self._courier.redirected(node)
-            self._courier.forward(
-                late, lambda: done() if self._servers.get(node) is server else None
-            )
-
-        server.links[0].add(job, answered)
+        # A write whose hash slot has left needs no verdict: it will count on no server.
+        self._servers[node].links[0].add(WriteSteps(calls), done)
 
     def hold(self, node: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         calls = []
@@ -159,7 +140,7 @@ class ValkeyBackend:
         batch = job.batch
         del server.jobs[batch]
         if MOVED in job.codes or (isinstance(job, Walk) and not job.reach):
-            self._courier.redirected(batch.node)
+            self._follower.redirected(batch.node)
         if isinstance(job, Walk):
             return self.context.listener.reached(batch, job.reach)
         if codes.CHECKSUM in job.codes:
@@ -185,29 +166,15 @@ class ValkeyBackend:
         if topology.unassigned:
             return
         if self._topology is None and topology.clustered:
-            start_thread(partial(self._courier.run, topology))
-        moved = self._topology is None or topology.ranges != self._topology.ranges
-        now = time.monotonic()
-        if moved:
-            self._served_s |= dict.fromkeys(self._topology.servers if self._topology else (), now)
-            self._topology, self.owners = topology, topology.owners()
+            start_thread(self._follower.run)
+        if self._topology is None or topology.ranges != self._topology.ranges:
+            self._topology, self.owners, self.nodes = topology, topology.owners(), topology.servers
             self._visits.follow(topology)
-        # A server that has given its last slots away still says where their verdicts are to go.
-        self._served_s = {
-            node: at_s
-            for node, at_s in self._served_s.items()
-            if now - at_s < DRAINED_S and node in self._answering()
-        }
-        nodes = sorted({*topology.servers, *self._served_s})
-        if moved or nodes != self.nodes:
-            self.nodes = nodes
             self.context.listener.nodes_changed()
 
-    def _answering(self) -> list[str]:
-        return [node for node, server in list(self._servers.items()) if server.visit]
-
     def _worth_asking(self) -> list[str]:
-        return self._answering() or [*self.nodes, *self.location.seeds]
+        answering = [node for node, server in list(self._servers.items()) if server.visit]
+        return answering or [*self.nodes, *self.location.seeds]
 
 
 class _ServerLinks:

@@ -30,7 +30,8 @@ function requests.idle(arguments)
 end
 
 local function awaited(in_doubt)
-  return in_doubt ~= '' and age_ms(heard_ms, sub(in_doubt, -ENTRY)) < AWAITED_MS
+  local latest = sub(in_doubt, -ENTRY)
+  return latest ~= '' and age_ms(heard_ms, latest) < AWAITED_MS and not is_stuck(latest)
 end
 
 -- The published write's stamp, and the stamps and times of the writes in doubt, oldest first.
@@ -78,7 +79,12 @@ function steps.publish(block, stamp)
   end
 end
 
+-- A verdict can overtake the slices, which come on another link or from another rank. Were their
+-- write to become complete then, it would hide the published one with no verdict to follow.
+local aborted = bounded_table(16384)
+
 function steps.abort(block, stamp)
+  aborted.set(block .. stamp, true)
   call('DEL', block .. stamp)
   if call('GET', block .. '?') == stamp then call('DEL', block .. '?') end
   local published, in_doubt = read_state(block)
@@ -86,23 +92,8 @@ function steps.abort(block, stamp)
   if at then save(block, published, sub(in_doubt, 1, at - 1) .. sub(in_doubt, at + ENTRY)) end
 end
 
--- The block's state, after any verdicts that `remit` has left for it.
-local function load(block)
-  local published, in_doubt = read_state(block)
-  if in_doubt == '' or label_of(block) == era then return published, in_doubt end
-  for at = 1, #in_doubt, ENTRY do
-    local stamp = sub(in_doubt, at, at + STAMP - 1)
-    local verdict = call('GET', block .. stamp .. '!')
-    if verdict then
-      steps[verdict](block, stamp)
-      call('DEL', block .. stamp .. '!')
-    end
-  end
-  return read_state(block)
-end
-
 function steps.get(block)
-  local published, in_doubt = load(block)
+  local published, in_doubt = read_state(block)
   if in_doubt ~= '' then
     return awaited(in_doubt) and RIVAL_WRITE or ABSENT
   end
@@ -115,7 +106,11 @@ function steps.put(block, stamp, arguments)
   local write = block .. stamp
   call('EXPIRE', write, STAGING_LIFE_S)
   if call('HLEN', write) ~= tonumber(arguments[4]) then return STAGED end
-  local published, in_doubt = load(block)
+  if aborted.get(write) then
+    call('DEL', write)
+    return CANCELLED
+  end
+  local published, in_doubt = read_state(block)
   local code = arguments[6] == 'if_absent' and objection(stamp, published, in_doubt)
   if code == HIT then call('DEL', write) end
   if code then return code end
@@ -123,8 +118,7 @@ function steps.put(block, stamp, arguments)
     if age_ms(heard_ms, sub(in_doubt, 1, ENTRY)) < VERDICT_LOST_MS then return GIVE_UP end
     published, in_doubt = NO_STAMP, sub(in_doubt, ENTRY + 1)
   end
-  local admitted, out_of_time = admit_write(block)
-  if not admitted then return out_of_time and ASK_AGAIN or MOVED end
+  has_written = true
   save(block, published, in_doubt .. stamp .. string.format('%013d', now_ms))
   call('HSET', write, 'generation', arguments[5])
   written_ms.set(arguments[5], now_ms)
@@ -137,7 +131,7 @@ function steps.claim(block, stamp)
   local note = block .. stamp .. '?'
   local present = call('GET', note)
   if not present then
-    local published, in_doubt = load(block)
+    local published, in_doubt = read_state(block)
     local code = objection(stamp, published, in_doubt)
     if code and code ~= HIT then return code end
     if not code then
@@ -157,24 +151,9 @@ function steps.hold(block, stamp)
   if claimed + staged == 0 then return ABSENT end
 end
 
--- A verdict for a slot that has moved, or is moving. The write and its block may be on different
--- servers for now, so the verdict is left for `load` to find once they are together.
-function steps.remit(block, stamp, arguments)
-  local write, verdict = block .. stamp, arguments[4]
-  check_once()
-  if verdict == 'publish' then call('EXPIRE', write, BLOCK_LIFE_S) end
-  local state = call('HGET', block, 'state')
-  local may_yet_come = not state and owners[slot_of(block)] ~= myself
-  if may_yet_come or find(state or '', stamp, 2 * STAMP + 1, true) then
-    call('SET', write .. '!', verdict, 'EX', BLOCK_LIFE_S)
-  else
-    call('DEL', write)
-  end
-end
-
 -- The write failed its checksum.
 function steps.drop(block, stamp)
-  local published, in_doubt = load(block)
+  local published, in_doubt = read_state(block)
   if published == stamp then save(block, NO_STAMP, in_doubt) end
 end
 
@@ -196,9 +175,7 @@ local function for_each_block(arguments)
     local done, code, stamp = pcall(step, block, own, arguments)
     if not done then
       excuse(block, code)
-      local is_verdict = step == steps.publish or step == steps.abort
-      local left_here = is_verdict and pcall(steps.remit, block, own, {[4] = arguments[1]})
-      code = not left_here and MOVED -- an atomic migration takes along what is left here
+      code = MOVED
     end
     codes[i], found[i] = code or STAGED, stamp or NO_STAMP
   end

@@ -2,7 +2,7 @@
 --
 -- A block's state names the era in which it was written, and state of another era counts as none.
 -- So ending the era empties the server as far as kvpact is concerned, at once and for every reader.
--- It ends at a restart, at a promotion, when hash slots are assigned by hand, and when an executor
+-- It ends at a restart, at a promotion, when hash slots or keys change hands, and when an executor
 -- reports that another server has answered in this one's place.
 --
 -- The era lives in this library's variables, since Valkey could evict a key. Losing the variables
@@ -14,6 +14,8 @@ local STAMP = 16 -- characters
 
 local era -- nil once it has ended, until the next call starts another
 local era_began_ms
+local eras, has_written = 0, false -- since the library was loaded
+local inherited_labels -- by hash slot, what stands for the era there; see upgrade.lua
 local now_ms -- as of the last `read_clock`
 
 local seen_replid -- what the last check found
@@ -63,25 +65,11 @@ local function check_replication(info)
   end
 end
 
-local follow_slots, forget_slots -- see slots.lua
-local slot_history = ''
-
--- kvpact 0.1 ran a script, which named the era after the replication id and the slots alone. The
--- first function call on a server that has run scripts carries that era on, and its blocks with it.
-local inherits, unused = (function(used)
-  local scripts, functions = count_calls(used, 'evalsha'), count_calls(used, 'fcall')
-  local is_first = functions + count_calls(used, 'config|resetstat') == 0
-  return is_first and scripts > 0, is_first and scripts == 0
-end)(call('INFO', 'commandstats'))
+local follow_slots -- see slots.lua
 
 local function begin_era(clock)
-  local name = seen_replid .. slot_history
-  era_began_ms = 0
-  if not inherits then
-    name, era_began_ms = table.concat({name, clock[1], clock[2]}, ' '), now_ms
-  end
-  forget_slots(unused and past_replications == 0, inherits)
-  era, inherits, unused = sub(redis.sha1hex(name), 1, STAMP), false, false
+  era = sub(redis.sha1hex(table.concat({seen_replid, clock[1], clock[2], eras}, ' ')), 1, STAMP)
+  era_began_ms, eras, inherited_labels = now_ms, eras + 1, {}
 end
 
 -- Raises if the server is unsafe. Otherwise `era` and `now_ms` are up to date afterwards.

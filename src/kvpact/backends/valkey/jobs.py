@@ -24,8 +24,6 @@ PATIENCE_S = 0.2  # of a writer, for a rival's verdict
 # be late. A reader waits longer, but not until its lane would count as stalled.
 READER_PATIENCE_S = 0.8
 MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way
-ASK_AGAIN = 254  # the library's code for a write that it had no time for in this call
-ASK_AGAIN_S = 0.4
 GIVE_UP = 255  # the library's code for a rival that is not worth waiting for
 ANSWER_BYTES = 17  # a code, and a stamp in hex
 
@@ -236,18 +234,11 @@ class Put(BatchJob):
                     refused[i] = MOVED
                 elif not line.startswith(b":"):
                     raise stream.unexpected(line)
-            self._staged_s = time.monotonic()
-            self._patient_until_s = self._staged_s + PATIENCE_S * self._task.patient
+            self._patient_until_s = time.monotonic() + PATIENCE_S * self._task.patient
         self._read_answer(stream)
         for i, code in refused.items():
             self.codes[i] = code
         self._read_retirement(stream)
-        if ASK_AGAIN in self.codes:
-            if self._asked_s < self._staged_s + ASK_AGAIN_S and not self._task.cancelled:
-                undecided = (ASK_AGAIN, GIVE_UP, codes.RIVAL_WRITE)
-                self._open = [i for i in self._open if self.codes[i] in undecided]
-                return False
-            self.codes = self.codes.replace(codes.whole(ASK_AGAIN), codes.whole(MOVED))
         return self._done_waiting()
 
 
@@ -262,8 +253,8 @@ class Walk(_Read):
     def receive(self, stream: Stream) -> bool:
         numbers = [stream.number(b":") for _ in range(stream.number(b"*"))]
         if len(numbers) > 1:
-            held, shared, viral, copy, load, capacity_bytes, *forks = numbers
-            self.reach = Reach(0, held, forks, shared, viral, bool(copy), load, capacity_bytes)
+            held, capacity_bytes, *forks = numbers
+            self.reach = Reach(0, held, forks, capacity_bytes=capacity_bytes)
         self.batch.deferred = not numbers
         return bool(numbers)
 

@@ -13,8 +13,7 @@ def block_keys(blocks: Iterable[bytes], placed: bool) -> list[bytes]:
     """A placed block lies with its whole run, in the hash slot that the run's place names."""
     if not placed:
         return [b"kvpact:{%b}" % hexlify(block) for block in blocks]
-    tags = _hash_tags()
-    return [b"kvpact:{%b}%b" % (tags[hash_slot(block, placed)], hexlify(block)) for block in blocks]
+    return [key_in_slot(hash_slot(block, placed), hexlify(block)) for block in blocks]
 
 
 def write_key(block_key: bytes, stamp: int) -> bytes:
@@ -29,8 +28,8 @@ def hash_slot(block: bytes, placed: bool = False) -> int:
     return crc_hqx(hexlify(block), 0) % HASH_SLOTS
 
 
-def key_slot(key: bytes) -> int:
-    return crc_hqx(key[key.index(b"{") + 1 : key.index(b"}")], 0) % HASH_SLOTS
+def key_in_slot(slot: int, name: bytes) -> bytes:
+    return b"kvpact:{%b}%b" % (_hash_tags()[slot], name)
 
 
 def retirement(generation: bytes) -> bytes:

@@ -4,7 +4,7 @@ from hashlib import blake2b
 from importlib.resources import files
 
 # Each may use the names that earlier ones define.
-_FILES = ("era", "labels", "slots", "bequests", "reclaim", "rivals", "blocks", "walk")
+_FILES = ("era", "slots", "upgrade", "rivals", "blocks", "walk")
 
 # Valkey lets a library call nothing while it loads, so the files run at the first call. Their
 # local variables then last from call to call. The function is not declared read-only even for

@@ -1,4 +1,9 @@
-"""One connection to a server, and the thread that works it."""
+"""One connection to a server, and the thread that works it.
+
+Valkey's `timeout`, or a proxy, may close a connection that is idle. That is no failure, so the link
+opens another to the same process. No job is ever sent twice for it: a connection that has been idle
+must answer a check before it is given any.
+"""
 
 import os
 import socket
@@ -12,7 +17,6 @@ from queue import Empty, SimpleQueue
 from select import EPOLLRDHUP
 from typing import Protocol
 
-from kvpact.backends.valkey.bequests import carry_bequests
 from kvpact.backends.valkey.jobs import Check, Job
 from kvpact.backends.valkey.location import Location
 from kvpact.backends.valkey.progress import Progress
@@ -22,6 +26,7 @@ from kvpact.wire.loop import Loop
 
 FIRST_WAIT_S = 0.001  # before asking again for a block that awaits a verdict
 LONGEST_WAIT_S = 0.016
+IDLE_S = 0.5  # Valkey's shortest `timeout` is 1 s
 MAX_WAITING_TURNS = 4096  # of the loop; batches have windows and a timeout, but verdicts do not
 REPORT_BYTES = 1 << 20  # waking the loop costs more than reading a little further
 
@@ -49,15 +54,15 @@ def start_thread(work: Callable[[], None]) -> None:
 
 
 class Link:
-    _progress: Progress  # once it has opened
-
     def __init__(self, location: Location, address: str, loop: Loop, owner: Owner) -> None:
         self._loop, self._owner = loop, owner
         self._jobs: SimpleQueue[list[Job]] = SimpleQueue()
         self._added: list[Job] = []
         self.looking_up = True  # until the server's name has led to its last address
-        self._closed = self._watched = False
-        self._sock: socket.socket | None = None
+        self._closed = False
+        self._sock: socket.socket | None = None  # the thread's connection
+        self._watched: socket.socket | None = None  # the loop's, which follows a moment later
+        self._progress = Progress()
         self._at_work = threading.Lock()  # held while slots may be touched
         start_thread(partial(self._run, location, address))
 
@@ -89,20 +94,21 @@ class Link:
         if self._jobs.qsize() > MAX_WAITING_TURNS:
             self._report(partial(self._owner.broke, "it takes no verdicts", False))
 
-    def _watch(self) -> None:
+    def _watch(self, sock: socket.socket) -> None:
         """An idle link would otherwise learn of a restart only by failing an operation."""
-        assert self._sock
-        self._loop.watch(self._sock.fileno(), EPOLLRDHUP, self._on_hangup)
-        self._watched = True
+        self._unwatch()
+        self._progress.follow(sock)
+        self._loop.watch(sock.fileno(), EPOLLRDHUP, self._on_hangup)
+        self._watched = sock
 
     def _on_hangup(self, _: int) -> None:
         self._unwatch()
         self.add(Check())
 
     def _unwatch(self) -> None:
-        if self._watched and self._sock:
-            self._watched = False
-            self._loop.forget(self._sock.fileno())
+        if self._watched:
+            self._loop.forget(self._watched.fileno())
+            self._watched = None
 
     def _found(self) -> None:
         self.looking_up = False
@@ -112,26 +118,36 @@ class Link:
             with Server(location, address, on_last_address=self._found) as server:
                 self._found()
                 setup = server.prepare()
-                if setup.topology.clustered:  # so that the first reload finds what has just moved
-                    carry_bequests(server, urgent=True)
-                self._sock = server.sock.dup()  # `close` must not meet a reused descriptor
-                self._progress = Progress(self._sock)
-                self._report(self._watch, partial(self._owner.opened, setup))
-                self._serve(Stream(server.sock))
+                stream = self._open(server)
+                self._report(partial(self._owner.opened, setup))
+                jobs = self._serve(stream, [])
+            while jobs:
+                with Server(location, address) as server:
+                    if server.process() != setup.process:
+                        raise ServerError("it has restarted, or another server has its address")
+                    jobs = self._serve(self._open(server), jobs)
         except OSError as error:
             final = isinstance(error, ServerError) and error.final
             self._report(partial(self._owner.broke, error.strerror or str(error), final))
 
-    def _serve(self, stream: Stream) -> None:
-        waiting: list[Job] = []
-        wait_s = FIRST_WAIT_S
-        while True:
+    def _open(self, server: Server) -> Stream:
+        self._sock = server.sock.dup()  # `close` must not meet a reused descriptor
+        self._report(partial(self._watch, self._sock))
+        return Stream(server.sock)
+
+    def _serve(self, stream: Stream, waiting: list[Job]) -> list[Job]:
+        """Until the link is closed, or returns jobs that found their connection closed."""
+        wait_s, used_s = 0.0, time.monotonic()
+        while not self._closed:
             jobs = self._take(wait_s if waiting else None) + waiting
-            wait_s = min(2 * wait_s, LONGEST_WAIT_S) if waiting else FIRST_WAIT_S
+            wait_s = min(max(2 * wait_s, FIRST_WAIT_S), LONGEST_WAIT_S) if waiting else FIRST_WAIT_S
+            if time.monotonic() - used_s > IDLE_S and not _answers(stream):
+                return [] if self._closed else jobs
             with self._at_work:
-                if self._closed:
-                    return
-                waiting = self._exchange(stream, jobs)
+                if not self._closed:
+                    waiting = self._exchange(stream, jobs)
+            used_s = time.monotonic()
+        return []
 
     def _exchange(self, stream: Stream, jobs: list[Job]) -> list[Job]:
         """One round trip. Returns the jobs that want another."""
@@ -164,3 +180,13 @@ class Link:
                     call()
 
         self._loop.call_from_thread(deliver)
+
+
+def _answers(stream: Stream) -> bool:
+    check = Check()
+    try:
+        check.send(stream)
+        stream.flush()
+        return check.receive(stream)
+    except OSError:
+        return False

@@ -15,11 +15,20 @@ class Progress:
     by as much as it takes, so what counts is how far the window's end has moved.
     """
 
-    def __init__(self, sock: socket.socket) -> None:
-        self._sock = sock
+    def __init__(self) -> None:
+        self._sock: socket.socket | None = None
         self._acked = self._window_end = self._read = 0
 
+    def follow(self, sock: socket.socket) -> None:
+        """Go on counting on a new connection. The one before is closed."""
+        self._read, self._acked, self._window_end = self.count(), 0, 0
+        if self._sock:
+            self._sock.close()
+        self._sock = sock
+
     def count(self) -> int:
+        if self._sock is None:
+            return 0
         info = self._sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
         # Linux before 5.4 gives no window.
         acked, received, window = TCP_INFO.unpack(info.ljust(TCP_INFO.size, b"\0"))

@@ -1,17 +1,17 @@
 -- Who writes a block that several `if_absent` offloads want to. The rules are those of
 -- store/claims.py: the first to ask writes, and the others wait for its verdict. A rival that goes
 -- quiet may be overtaken until its write is complete. From then on it may have been reported
--- `stored`, so those who cannot wait any longer fail.
+-- `stored`, so those who cannot wait any longer fail, until it counts as stuck.
 
--- As in codes.py, and jobs.py for the last three.
+-- As in codes.py, and jobs.py for MOVED and GIVE_UP.
 local STAGED, STORED, HIT, ABSENT, RIVAL_WRITE = '\1', '\2', '\3', '\4', '\5'
-local MOVED, ASK_AGAIN, GIVE_UP = '\9', '\254', '\255'
+local MOVED, CANCELLED, GIVE_UP = '\9', '\15', '\255'
 
 -- Two offloads may each wait for the other, so the lower stamp has more patience with a complete
 -- write and less with a claim. A server sees progress only when a batch has arrived in full.
 local OVERTAKE_LOWER_MS, OVERTAKE_HIGHER_MS = 400, 700
 local GIVE_UP_LOWER_MS, GIVE_UP_HIGHER_MS = 1250, 500
-local ORPHANED_MS = 7000 -- as in store/staging.py
+local STUCK_MS = 7000 -- without progress; leaves time to store the block within promise 2's 10 s
 
 local TIME = 13 -- characters
 local ENTRY = STAMP + TIME -- a write in doubt: its stamp, and when it became complete
@@ -51,11 +51,16 @@ local function age_ms(times, write)
   return math.abs(now_ms - latest_ms)
 end
 
+-- Holds do not count, since a replica that has lost its majority sends them for as long as it lives.
+local function is_stuck(write)
+  return age_ms(progress_ms, write) >= STUCK_MS
+end
+
 -- Why an `if_absent` write may not be made, or become complete, in a block's present state.
 local function objection(stamp, published, in_doubt)
   for at = 1, #in_doubt, ENTRY do
     local rival = sub(in_doubt, at, at + ENTRY - 1)
-    if are_rivals(stamp, rival) and age_ms(heard_ms, rival) < ORPHANED_MS then
+    if are_rivals(stamp, rival) and not is_stuck(rival) then
       local quiet_ms = age_ms(progress_ms, rival)
       -- A rival that is rewriting the block leaves it here whether it is stored or fails.
       if published ~= NO_STAMP and quiet_ms < GIVE_UP_HIGHER_MS then return HIT end

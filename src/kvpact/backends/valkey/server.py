@@ -14,6 +14,7 @@ from valkey import Connection, exceptions
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import Location
 from kvpact.backends.valkey.topology import Topology
+from kvpact.backends.valkey.upgrade import inherit_blocks
 from kvpact.wire.address import split_address
 
 PASSWORD_VARIABLE = "KVPACT_VALKEY_PASSWORD"
@@ -132,17 +133,20 @@ class Server:
 
     def prepare(self) -> Setup:
         """Check the setup and load the library, which repeats at each call what can change."""
-        about = self.info("server")
-        version = about.get("redis_version", "0")
+        version = self.info("server").get("redis_version", "0")
         if tuple(int(part) for part in version.split(".")[:2] if part.isdigit()) < OLDEST_VERSION:
             raise ServerError("it is too old; use Valkey 7.2 or later", final=True)
         topology = self.topology()
         self.load_library()
         self.call("check")
-        process = about["run_id"]
+        inherit_blocks(self.ask, topology)
+        process = self.process()
         return Setup(
             topology, process, self._eviction_advice(), self._ask_witnesses(topology, process)
         )
+
+    def process(self) -> str:
+        return self.info("server")["run_id"]
 
     def call(self, *arguments: bytes | str | int) -> Any:
         return self.ask("FCALL", FUNCTION, 0, *arguments)

@@ -1,73 +1,53 @@
--- Follows a cluster's hash slots as they come and go, and says in which of them blocks are served.
+-- In which of a cluster's hash slots this server serves blocks.
+--
+-- The library runs only when called, so between two calls a slot may have left, been written
+-- elsewhere and come back, or old copies of its keys may have arrived. Every way to do that leaves a
+-- sign on this server, and any sign ends the era. Blocks that arrive name another era anyway.
+--
+-- That leaves two servers that serve one slot at once. A migration's target takes over before its
+-- source hears of it, so a source serves no slot that is on its way out. This goes on after an
+-- atomic migration has failed, until its target has conceded: see reclaim.py.
 
-local AWAIT_MS = 2000 -- for the bequest of a slot that has come, since a write would forfeit it
+local SIGNS = { -- the commands by which slots or keys change hands
+  'cluster|setslot', 'cluster|migrateslots', 'cluster|addslots', 'cluster|addslotsrange',
+  'cluster|delslots', 'cluster|delslotsrange', 'cluster|flushslots', 'migrate', 'restore-asking',
+}
 
-local myself, owners = nil, {} -- servers' names in the cluster; by slot
-local leaving = {} -- the slots that are on their way out
-local awaited_ms = {} -- by slot, since when its bequest has been awaited
-local barred_until_ms = {} -- by slot: this server has promised not to write there
-local slot_written_ms = {} -- by slot, when a write last became complete there
-local whole_since_ms -- this server has missed nothing since then
-local seen, checked_ms = nil, 0 -- the signs of change at the last check, and its time
-local uncounted_calls = 0 -- this library's calls less the server's count of all, at that check
-local any_moves = false -- until then, readers need not work out a block's slot
-local bequests -- by slot; see bequests.lua
-local atomic_migrations, reclaimed = {}, {} -- by name; see reclaim.lua for the second
+local served -- true by slot; nil on a server that stands alone
+local any_leaving = false -- until one is, Valkey itself refuses every slot that is not served
+local migrations, reclaimed = {}, {} -- atomic ones, by name
+local seen_signs
+local uncounted_calls = 0 -- this library's calls less the server's count of all, at the last check
 
-local function is_in_transit(slot)
-  return leaving[slot] or (awaited_ms[slot] and math.abs(now_ms - awaited_ms[slot]) < AWAIT_MS)
+local CRC = {}
+for byte = 0, 255 do
+  local crc = byte * 256
+  for _ = 1, 8 do crc = crc < 32768 and crc * 2 or bit.bxor(crc * 2, 0x11021) end
+  CRC[byte] = crc
 end
 
--- The label that counts for a block. Raises while its slot is in transit.
-local function label_of(block)
-  if not any_moves then return era end
-  local slot = slot_of(block)
-  if is_in_transit(slot) then error({err = 'ERR the hash slot is in transit'}) end
-  return labels[slot] or era
+local last_block, last_slot
+
+local function slot_of(block)
+  if not served then return 0 end
+  if block ~= last_block then
+    local tag, crc, xor = match(block, '{(.-)}'), 0, bit.bxor
+    for i = 1, #tag do
+      crc = xor(crc % 256 * 256, CRC[xor((crc - crc % 256) / 256, string.byte(tag, i))])
+    end
+    last_block, last_slot = block, crc % 16384
+  end
+  return last_slot
 end
 
--- Whether the block's slot was another server's at the last check, or in transit.
 local function is_elsewhere(block)
-  local slot = slot_of(block)
-  return owners[slot] ~= myself or is_in_transit(slot)
+  return served and not served[slot_of(block)]
 end
 
--- A write is about to become complete, which outdates every copy of its block. False if it may not,
--- and then whether another call could admit it at once.
-local function admit_write(block)
-  if not myself then return true end
-  local slot = slot_of(block)
-  if now_ms < (barred_until_ms[slot] or 0) then return false, false end
-  if not disown_copies(slot) then return false, true end
-  slot_written_ms[slot] = now_ms
-  return true
-end
-
--- `ranges` reads like '5 7-9'. Other words are passed over.
-local function each_range(ranges, act)
-  for first, last in string.gmatch(' ' .. ranges, ' (%d+)%-?(%d*)') do
-    act(tonumber(first), tonumber(last) or tonumber(first))
-  end
-end
-
-local function count_all(used, ...)
-  local total = 0
-  for _, command in ipairs({...}) do total = total + count_calls(used, command) end
-  return total
-end
-
-function forget_slots(is_first_use, is_inherited)
-  forget_labels()
-  bequests, whole_since_ms = {}, now_ms
-  if not seen then return end
-  if is_inherited and seen.sent > 0 then
-    end_period(0)
-    any_moves = true
-  end
-  if is_first_use and seen.removals + seen.forgotten == 0 then -- a new server gets slots uncalled
-    local uptime_s = match(call('INFO', 'server'), 'uptime_in_seconds:(%d+)')
-    whole_since_ms = now_ms - 1000 * math.max(uptime_s - 1, 0)
-  end
+-- What the block's state must start with in order to count. Raises while its slot is leaving.
+local function label_of(block)
+  if any_leaving and is_elsewhere(block) then error({err = 'ERR the hash slot is leaving'}) end
+  return next(inherited_labels) and inherited_labels[slot_of(block)] or era
 end
 
 -- Whether an atomic migration is taking slots from this server, or may have without its knowing.
@@ -76,120 +56,74 @@ local function is_open_export(migration)
     and not reclaimed[migration.name]
 end
 
--- Brings `atomic_migrations` up to date. Returns their states by direction, and the slots of the
--- open exports.
+-- Brings `migrations` up to date, and returns their names and states as one string.
 local function read_migrations()
-  local jobs, ranges = redis.pcall('CLUSTER', 'GETSLOTMIGRATIONS'), {}
-  local states = {IMPORT = '', EXPORT = ''}
+  local jobs, states = redis.pcall('CLUSTER', 'GETSLOTMIGRATIONS'), {}
   -- Before Valkey 9 there is neither the command nor such a migration.
   if jobs.err and not find(string.lower(jobs.err), 'unknown', 1, true) then error(jobs) end
-  atomic_migrations = {}
-  for _, job in ipairs(jobs) do
+  migrations = {}
+  for i, job in ipairs(jobs) do
     local fields = {}
-    for i = 1, #job, 2 do fields[job[i]] = job[i + 1] end
-    atomic_migrations[fields.name] = fields
-    states[fields.operation] = states[fields.operation] .. fields.name .. fields.state
-    if is_open_export(fields) then ranges[#ranges + 1] = fields.slot_ranges end
+    for at = 1, #job, 2 do fields[job[at]] = job[at + 1] end
+    migrations[fields.name], states[i] = fields, fields.name .. fields.state
   end
-  return states, table.concat(ranges, ' ')
+  return table.concat(states)
 end
 
--- Brings `owners` and `leaving` up to date. Returns the slots that have left, those that have come,
--- and those that were leaving and have stayed.
-local function read_layout(exports)
-  local lost, gained, stayed, was_leaving = {}, {}, {}, leaving
-  local nodes = call('CLUSTER', 'NODES')
-  myself, leaving = match(nodes, '(%x+) %S+ myself'), {}
-  for name, ranges in string.gmatch(nodes, '(%x+) [^\n]* %a*connected([^\n]*)') do
-    each_range(ranges, function(first, last)
-      for slot = first, last do
-        if owners[slot] ~= name then
-          if owners[slot] == myself then lost[#lost + 1] = slot end
-          if name == myself then gained[#gained + 1] = slot end
-          owners[slot] = name
-        end
-      end
-    end)
-    for slot in string.gmatch(ranges, '%[(%d+)%->') do leaving[tonumber(slot)] = true end
-  end
-  each_range(exports, function(first, last)
-    for slot = first, last do leaving[slot] = true end
-  end)
-  for slot in pairs(was_leaving) do
-    if owners[slot] == myself and not leaving[slot] then stayed[#stayed + 1] = slot end
-  end
-  any_moves = any_moves or next(leaving) ~= nil
-  return lost, gained, stayed
-end
-
-local function is_served(slot)
-  return owners[slot] == myself and not leaving[slot]
-end
-
--- Any number of things may have happened since the last check. The signs say only of which kinds.
-local function judge_changes(signs, exports, counts_were_reset)
-  local lost, gained, stayed = read_layout(exports)
-  if not (seen and era) then return end
-  local sent = signs.sent ~= seen.sent
-  -- A slot that comes back raises the epoch. Keys outlive the deletion of their slot by hand.
-  local may_have_returned = signs.epoch ~= seen.epoch and (sent or #gained == 0)
-  local by_hand = signs.additions ~= seen.additions or signs.removals ~= seen.removals
-  if counts_were_reset or may_have_returned or by_hand then
-    era = nil
-    return
-  end
-  if signs.forgotten ~= seen.forgotten then whole_since_ms = now_ms end -- for want of a witness
-  if sent then end_period(checked_ms) end
-
-  local fresh = new_label()
-  for _, slot in ipairs(lost) do
-    local since_ms = copied_after_ms(slot) or checked_ms
-    bequests[slot] = {heir = owners[slot], label = labels[slot] or era, since_ms = since_ms}
-    set_label(slot, fresh)
-  end
-  for _, slot in ipairs(gained) do
-    bequests[slot], awaited_ms[slot] = nil, now_ms
-    set_label(slot, fresh)
-  end
-  for _, slot in ipairs(stayed) do set_label(slot, fresh) end
-  -- A slot may have been away unseen and been written there, and now an old copy may have come.
-  local received = signs.received ~= seen.received or signs.imports ~= seen.imports
-  if received and period ~= first_period then
-    for slot = 0, 16383 do
-      if is_served(slot) and copied_after_ms(slot) then set_label(slot, fresh) end
+local function read_served()
+  local own = match(call('CLUSTER', 'NODES'), ' myself[^\n]* %a*connected([^\n]*)')
+  served, any_leaving = {}, false
+  local function mark(ranges, is_served) -- `ranges` reads like ' 5 7-9'
+    for first, last in string.gmatch(ranges, ' (%d+)%-?(%d*)') do
+      for slot = tonumber(first), tonumber(last) or tonumber(first) do served[slot] = is_served end
+      any_leaving = any_leaving or not is_served
     end
   end
-  any_moves = any_moves or sent or #lost + #gained > 0
+  mark(own, true)
+  for slot in string.gmatch(own, '%[(%d+)%->') do mark(' ' .. slot, false) end
+  for _, migration in pairs(migrations) do
+    if is_open_export(migration) then mark(' ' .. migration.slot_ranges, false) end
+  end
 end
 
 function follow_slots(look_anyway)
-  local migrations, exports = read_migrations()
-  local info = call('CLUSTER', 'INFO')
+  local states, info = read_migrations(), call('CLUSTER', 'INFO')
   if not find(info, 'cluster_state:ok', 1, true) then
     error({err = 'ERR the cluster is starting, or is down as this server sees it'})
   end
-  if not seen then call('CLUSTER', 'GETKEYSINSLOT', 0, 0) end -- a user who may not is told now
   local used = call('INFO', 'commandstats')
-  local signs = {
-    epoch = match(info, 'cluster_my_epoch:(%d+)'),
-    additions = count_calls(used, 'cluster|addslots') .. ' '
-      .. count_calls(used, 'cluster|addslotsrange'),
-    removals = count_all(used, 'cluster|delslots', 'cluster|delslotsrange', 'cluster|flushslots'),
-    forgotten = count_calls(used, 'cluster|forget'),
-    orders = count_calls(used, 'cluster|setslot'),
-    sent = count_all(used, 'migrate', 'cluster|migrateslots'),
-    received = count_calls(used, 'restore-asking'),
-    imports = migrations.IMPORT,
-    exports = migrations.EXPORT,
-  }
+  local signs = {states, match(info, 'cluster_my_epoch:(%d+)')}
+  for _, command in ipairs(SIGNS) do signs[#signs + 1] = count_calls(used, command) end
+  signs = table.concat(signs, ' ')
   -- After CONFIG RESETSTAT those counts may climb back to what they were. This one falls behind.
   local uncounted = calls - count_calls(used, 'fcall')
-  local counts_were_reset = uncounted > uncounted_calls
-  local changed = look_anyway or counts_were_reset or not seen
-  for sign, value in pairs(seen or {}) do changed = changed or signs[sign] ~= value end
-  if changed then
-    judge_changes(signs, exports, counts_were_reset)
-    slot_history = signs.epoch .. string.gsub(' ' .. signs.additions, ' 0', ' ')
+  if signs ~= seen_signs or uncounted > uncounted_calls then era = nil end
+  if look_anyway or not era then read_served() end
+  seen_signs, uncounted_calls = signs, uncounted
+end
+
+-- Answers the name, the target and the slots of each export that waits for its target to concede.
+function requests.failed_exports()
+  check_setup()
+  local answer = {}
+  for name, export in pairs(migrations) do
+    if is_open_export(export) and (export.state == 'failed' or export.state == 'cancelled') then
+      answer[#answer + 1] = {name, export.target_node, export.slot_ranges}
+    end
   end
-  seen, checked_ms, uncounted_calls = signs, now_ms, uncounted
+  return answer
+end
+
+-- Answers the state of migration `arguments[2]`, or '' if this server does not list it.
+function requests.migration_state(arguments)
+  check_setup()
+  return migrations[arguments[2]] and migrations[arguments[2]].state or ''
+end
+
+-- The target of migration `arguments[2]` has conceded. The era ended when the export was first
+-- seen, and its slots have taken no write since, so they start empty.
+function requests.reclaim(arguments)
+  reclaimed[arguments[2]] = true
+  check_setup(true)
+  return 0
 end

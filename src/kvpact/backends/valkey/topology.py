@@ -1,6 +1,7 @@
 """Which server holds each hash slot. A wrong topology costs misses only: servers refuse what is
 not theirs."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from kvpact.backends.valkey.keys import HASH_SLOTS
@@ -16,7 +17,6 @@ class Topology:
     # A bit for each hash slot, by the name of every server in the cluster.
     slots: dict[str, int] = field(default_factory=lambda: {"": (1 << HASH_SLOTS) - 1})
     addresses: dict[str, str] = field(default_factory=dict)  # by name
-    heirs: dict[int, str] = field(default_factory=dict)  # of the slots that `myself` is migrating
 
     @classmethod
     def of_one(cls, address: str) -> "Topology":
@@ -26,25 +26,19 @@ class Topology:
     def of_cluster(cls, cluster_nodes: str, asked: str) -> "Topology":
         """From the answer that the server at `asked` gave to CLUSTER NODES."""
         ranges, replicas = [], []
-        myself, masks, addresses, heirs = "", {}, {}, {}
+        myself, masks, addresses = "", {}, {}
         for line in cluster_nodes.splitlines():
             name, endpoint, flags, _, _, _, _, _, *slots = line.split()
             host, _, port = endpoint.partition("@")[0].rpartition(":")
             address = join_address(host or split_address(asked)[0], int(port))
-            masks[name], addresses[name] = 0, address
             if "myself" in flags.split(","):
                 myself = name
             if "slave" in flags.split(","):
                 replicas.append(address)
-            for item in slots:
-                slot, leaving, heir = item.strip("[]").partition("->-")
-                if leaving:
-                    heirs[int(slot)] = heir
-                elif not item.startswith("["):
-                    first, _, last = item.partition("-")
-                    ranges.append((int(first), int(last or first), address))
-                    masks[name] |= (2 << int(last or first)) - (1 << int(first))
-        return cls(tuple(sorted(ranges)), True, tuple(replicas), myself, masks, addresses, heirs)
+            slots = [item for item in slots if not item.startswith("[")]  # those are migrations
+            ranges += [(*_first_and_last(item), address) for item in slots]
+            masks[name], addresses[name] = slot_mask(slots), address
+        return cls(tuple(sorted(ranges)), True, tuple(replicas), myself, masks, addresses)
 
     @property
     def servers(self) -> list[str]:
@@ -54,12 +48,16 @@ class Topology:
     def unassigned(self) -> int:
         return HASH_SLOTS - sum(last + 1 - first for first, last, _ in self.ranges)
 
-    def destination(self, slot: int) -> str | None:
-        """The server that has a hash slot, or that the one asked is migrating it to."""
-        if slot in self.heirs:
-            return self.addresses.get(self.heirs[slot])
-        return next((server for first, last, server in self.ranges if first <= slot <= last), None)
-
     def owners(self) -> list[str]:
         """By hash slot, if none is unassigned."""
         return [server for first, last, server in self.ranges for _ in range(first, last + 1)]
+
+
+def slot_mask(ranges: Iterable[str]) -> int:
+    """A bit for each hash slot of ranges that read like "5" or "7-9"."""
+    return sum((2 << last) - (1 << first) for first, last in map(_first_and_last, ranges))
+
+
+def _first_and_last(slots: str) -> tuple[int, int]:
+    first, _, last = slots.partition("-")
+    return int(first), int(last or first)
