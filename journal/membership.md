@@ -57,6 +57,22 @@ end of the break, so the client now falls back on the last answer.
 The probe errs both ways. A firewall that rejects looks like a dead process, and a cut of 7 to 10 s then
 still loses the node's blocks. A proxy accepts for a dead node, which then takes the 12 s.
 
+## Retries
+
+Nodes used to retry every 50 ms for as long as their lease lasted, and to poll as fast while they waited
+to be vouched for. Now the gap doubles up to the usual 0.4 s, and in a large roll call only the caller
+hurries. Calls to etcd a second, from 48 simulated nodes through a 15 s outage, with one seed:
+
+| | Before | After |
+|---|---|---|
+| Calm | 235 | 237 |
+| The worst second while etcd refuses connections | 942 | 223 |
+| The 8 s after the healing, with all nodes alive | 339 | 299 |
+| The same, with one node dead | 937 | 402 |
+
+A frozen member still accepts connections. So a client that always tried a name's first address never
+reached the others, and the whole store lost its leases. It now takes the next address after any failure.
+
 ## Old blocks
 
 The plan was to drop a lost range's blocks by a scan of the index, and to keep the ranges' versions

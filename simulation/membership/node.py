@@ -98,6 +98,7 @@ class Node:
     def call(self, path, request, _):
         """A call that timed out may still take effect, much later."""
         world, clock, rng, replies = self.world, self.world.clock, self.world.rng, [None]
+        world.counts["calls to etcd"] += 1
         there_s, back_s = rng.uniform(0, 0.003), rng.uniform(0, 0.003)
         if clock.now < self.cut_until_s and self.cut_kind != "held":
             self._sleep(TIMEOUT_S if self.cut_kind == "lost" else there_s)

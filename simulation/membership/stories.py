@@ -184,13 +184,15 @@ def nuisance(world):
 
 
 def straggler(world):
-    """A node crashes during an outage of etcd, and is back a few seconds after it."""
+    """A node crashes as etcd goes away, and is back a few seconds after etcd."""
     clock, rng = world.clock, world.rng
     clock.run(FORMED_S)
     before, down_s = world.snapshot().map, rng.uniform(6, 20)
     _require_service(world, "the store did not form")
+    early_s, late_s = rng.uniform(0, 4), rng.uniform(0, 4.5)
+    world.restart(rng.choice(world.living()), early_s + down_s + late_s, with_blocks=True)
+    clock.run(clock.now + early_s)
     world.restore(world.etcd.backup(), down_s)  # nothing is lost, and leases start again
-    world.restart(rng.choice(world.living()), down_s + rng.uniform(0, 4.5), with_blocks=True)
     clock.run(clock.now + down_s + RECOVERY_S)
     if world.snapshot().map != before or not world.everywhere(world.read, 0):
         raise Violation("steady map", "a restart during an outage changed the map or lost a block")

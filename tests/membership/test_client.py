@@ -177,3 +177,79 @@ def test_a_look_up_that_hangs_holds_up_no_call_to_a_known_name(shared_etcd, clus
     with pytest.raises(EtcdError):
         client.call("kv/txn", {}, Transacted)
     assert client.call("kv/txn", {}, Transacted).header.revision and not timed_out.is_set()
+
+
+@pytest.mark.etcd
+def test_a_frozen_member_behind_a_name_is_left_for_another(shared_etcd, monkeypatch):
+    port, real = int(shared_etcd[0].address.rpartition(":")[2]), socket.getaddrinfo
+
+    def look_up(host, *args, **named):
+        hosts = ["127.0.0.2", "127.0.0.1"] if host == "etcd.test" else [host]
+        return [found for each in hosts for found in real(each, *args, **named)]
+
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    monkeypatch.setattr("kvpact.membership.client.TIMEOUT_S", 0.5)
+    monkeypatch.setattr("random.getrandbits", lambda _: 1)
+    with socket.create_server(("127.0.0.2", port)):  # the kernel accepts, and nobody answers
+        client = Client(parse_location(f"etcd://etcd.test:{port}/any"))
+        with pytest.raises(EtcdError, match="timed out"):
+            client.call("kv/txn", {}, Transacted)
+        assert client.call("kv/txn", {}, Transacted).header.revision
+
+
+@pytest.fixture(scope="module")
+def certificates(tmp_path_factory):
+    """An authority, and a certificate from it for each usage."""
+    folder = tmp_path_factory.mktemp("certificates")
+
+    def make(name, *more):
+        command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj"]
+        command += [f"/O={name}", "-keyout", f"{name}.key", "-out", f"{name}.pem", *more]
+        subprocess.run(command, cwd=folder, check=True, capture_output=True)
+
+    make("ca")
+    for use in ("serverAuth", "clientAuth"):
+        extensions = ["-addext", "subjectAltName=IP:127.0.0.1", "-addext"]
+        make(use, "-CA", "ca.pem", "-CAkey", "ca.key", *extensions, f"extendedKeyUsage={use}")
+    return folder
+
+
+@pytest.mark.etcd
+@pytest.mark.parametrize(
+    ("serves_tls", "authority", "certificate", "advice"),
+    [
+        (False, None, None, "--enable-grpc-gateway"),
+        (False, "ca", None, "Check that it serves TLS"),
+        (True, None, None, "set KVPACT_ETCD_CACERT"),
+        (True, "clientAuth", "clientAuth", "its certificate does not fit"),
+        (True, "ca", "serverAuth", "KVPACT_ETCD_CERT must name one"),
+        (True, "ca", "clientAuth", "gateway logs in with etcd's own certificate"),
+    ],
+)
+def test_a_set_up_that_cannot_work_says_what_to_change(
+    cluster, tmp_path, monkeypatch, certificates, serves_tls, authority, certificate, advice
+):
+    address = cluster.address()
+    member = cluster.add_etcd([address], tmp_path).members[0]
+    if serves_tls:
+        own = certificates / "serverAuth"
+        member.command = [
+            w.replace(f"http://{address}", f"https://{address}") for w in member.command
+        ]
+        member.command += [f"--cert-file={own}.pem", f"--key-file={own}.key", "--client-cert-auth"]
+        member.command += [f"--trusted-ca-file={certificates}/ca.pem"]
+    else:
+        member.command += ["--enable-grpc-gateway=false"]
+    member.start()
+    if authority:
+        monkeypatch.setenv("KVPACT_ETCD_CACERT", f"{certificates / authority}.pem")
+    if certificate:
+        monkeypatch.setenv("KVPACT_ETCD_CERT", f"{certificates / certificate}.pem")
+        monkeypatch.setenv("KVPACT_ETCD_KEY", f"{certificates / certificate}.key")
+
+    def explained():
+        with pytest.raises(EtcdError) as raised:
+            open_etcd(f"etcd://{address}/n").snapshot()
+        return advice in str(raised.value)
+
+    eventually(explained)

@@ -4,6 +4,7 @@ import zlib
 from dataclasses import replace
 from functools import partial
 from math import inf
+from statistics import mean
 from unittest.mock import patch
 
 import pytest
@@ -123,6 +124,36 @@ def test_a_stopped_node_does_not_keep_the_others_waiting_after_a_pause_of_etcd(s
         world.etcd.down_until_s = healed_s = 11
         world.clock.run(healed_s + RECOVERY_S)
         assert all(node.fence.leased for node in world.living())
+    finally:
+        for node in world.nodes:
+            node.end()
+
+
+@pytest.mark.parametrize("how", ["held", "reset"])
+@pytest.mark.parametrize("dead", [0, 1])
+def test_a_fleet_serves_again_soon_after_an_outage_and_does_not_storm_etcd(how, dead):
+    world, calls = World(1), []
+
+    def run(seconds):
+        for _ in range(seconds):
+            before = world.counts["calls to etcd"]
+            world.clock.run(world.clock.now + 1)
+            calls.append(world.counts["calls to etcd"] - before)
+
+    try:
+        while len(world.nodes) < 48:
+            world.join()
+        world.clock.run(5)
+        run(2)
+        usual = mean(calls)
+        world.restore(world.etcd.backup(), 15)
+        for node in world.nodes:
+            node.cut_until_s, node.cut_kind = world.etcd.down_until_s, how
+        world.nodes[7].alive = not dead
+        run(15 + int(RECOVERY_S))
+        assert all(node.fence.leased for node in world.living())
+        assert max(calls[2:17]) < usual
+        assert mean(calls[17:]) < 2 * usual  # each node must register again, and answer the roll
     finally:
         for node in world.nodes:
             node.end()

@@ -21,7 +21,9 @@ TIMEOUT_S = 1.0
 LOGIN_TIMEOUT_S = 5.0  # etcd hashes the password slowly, and a fleet may log in at once
 LOOK_UP_S = 0.05  # then a name is taken to lead where it last did
 MAX_REPLY_BYTES = 64 << 20
+MAX_CAUSE_CHARACTERS = 400
 
+_HANG_UPS = (ssl.SSLError, BrokenPipeError, ConnectionResetError)
 _FAILURES = (OSError, http.client.HTTPException, DecodeError, ValueError, RecursionError)
 
 Request = Mapping[str, Any]  # bytes in it go as base64
@@ -96,14 +98,18 @@ class _TokenError(http.client.HTTPException):
 
 
 class _Endpoint:
-    """One member. A look-up that begins while the link is down can hang for long after it has
-    healed, and the node would be evicted meanwhile. So only a name's first answer is waited for."""
+    """One member, or one name for several.
+
+    A look-up that begins while the link is down can hang for long after it has healed, and the node
+    would be evicted meanwhile. So only a name's first answer is waited for.
+    """
 
     def __init__(self, address: str) -> None:
         self.address = address
         self._host, self._port = split_address(address)
         self._is_name = ":" not in self._host and not self._host.replace(".", "").isdigit()
         self._found = [] if self._is_name else [self._host]
+        self._turn = random.getrandbits(16)  # picks one of those, so that a fleet spreads over them
         self._failure = "its name has no address"
         self._thread: threading.Thread | None = None
 
@@ -111,6 +117,10 @@ class _Endpoint:
         """Starts the first look-up, so that the name is known before it is needed."""
         if not self._thread:
             self._start_look_up()
+
+    def move_on(self) -> None:
+        """A frozen member still accepts connections, so any failure calls for the next address."""
+        self._turn += 1
 
     def connect(self) -> http.client.HTTPConnection:
         context = _tls_context()
@@ -133,17 +143,18 @@ class _Endpoint:
     def _look_up(self) -> None:
         try:
             found = socket.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM)
-            self._found = [str(target[0]) for *_, target in found]
+            self._found = sorted({str(target[0]) for *_, target in found})
         except (OSError, UnicodeError) as error:
             self._failure = str(getattr(error, "strerror", error))
 
     def _open_socket(self) -> socket.socket:
         if not (found := self._found):
             raise OSError(self._failure)
-        for host in found[:-1]:
+        for _ in found[1:]:
             with suppress(OSError):
-                return _open_socket(host, self._port)
-        return _open_socket(found[-1], self._port)
+                return _open_socket(found[self._turn % len(found)], self._port)
+            self.move_on()
+        return _open_socket(found[self._turn % len(found)], self._port)
 
 
 class Client:
@@ -151,6 +162,7 @@ class Client:
         self._endpoints = [_Endpoint(address) for address in location.endpoints]
         random.shuffle(self._endpoints)
         self._connection: http.client.HTTPConnection | None = None
+        self._answered = False  # on this connection
         self._login = login()
         self._token = ""
 
@@ -189,21 +201,21 @@ class Client:
         if not (self._connection and self._connection.sock):
             for endpoint in self._endpoints:
                 endpoint.prepare()
+            self._answered = False
             self._connection = self._endpoints[0].connect()
         connection = self._connection
         connection.sock.settimeout(timeout_s)
         headers = {"Authorization": self._token} if self._token else {}
         connection.request("POST", f"/v3/{path}", json.encode(request), headers)
         response = connection.getresponse()
+        self._answered = True
         if response.status == http.HTTPStatus.OK:
             return response
         message = _message(response)
         if self._token and ("auth token" in message or "auth store" in message):
             self._token = ""
             raise _TokenError(message)
-        if "user name is empty" in message:
-            message = "it wants a user: set KVPACT_ETCD_USER and KVPACT_ETCD_PASSWORD"
-        raise http.client.HTTPException(message)
+        raise http.client.HTTPException(_explain_reply(response.status, message))
 
     @contextmanager
     def _member(self) -> Iterator[None]:
@@ -215,13 +227,16 @@ class Client:
             cause = getattr(error, "strerror", None) or str(error)
             if isinstance(error, DecodeError):
                 cause = f"its reply is not etcd's ({cause})"
-            cause = "".join(filter(str.isprintable, cause))[:200]
+            elif isinstance(error, _HANG_UPS) and not self._answered:
+                cause = _explain_hang_up(error, cause)
+            cause = "".join(filter(str.isprintable, cause))[:MAX_CAUSE_CHARACTERS]
             raise EtcdError(f"etcd at {endpoint}: {cause}") from None
 
     def _next_member(self) -> None:
         if self._connection:
             self._connection.close()
         self._connection = None
+        self._endpoints[0].move_on()
         self._endpoints.append(self._endpoints.pop(0))
 
 
@@ -247,3 +262,34 @@ def _message(response: http.client.HTTPResponse) -> str:
         return json.decode(body, type=_Failure).message
     except (DecodeError, UnicodeError):  # from a proxy, or from the gateway itself
         return f"{response.status} {response.reason}: {body[:200].decode(errors='replace')}"
+
+
+def _explain_reply(status: int, message: str) -> str:
+    """`etcdctl` speaks gRPC, so it works with several set-ups in which the gateway does not."""
+    if "user name is empty" in message:
+        return "it wants a user: set KVPACT_ETCD_USER and KVPACT_ETCD_PASSWORD"
+    if message.startswith("etcdserver:"):
+        return message
+    if status == http.HTTPStatus.NOT_FOUND:
+        return (
+            "it has no JSON gateway. Run etcd 3.4 or later with --enable-grpc-gateway, or with "
+            "`enable-grpc-gateway: true` in its configuration file"
+        )
+    if status == http.HTTPStatus.SERVICE_UNAVAILABLE and any(tls_files()):
+        return (
+            f"its JSON gateway cannot reach it ({message[:150]}). The gateway logs in with etcd's "
+            "own certificate, so with --client-cert-auth that one needs the clientAuth usage too"
+        )
+    return message
+
+
+def _explain_hang_up(error: Exception, cause: str) -> str:
+    """A server that dislikes a client's TLS often just closes the connection."""
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return f"its certificate does not fit its address or KVPACT_ETCD_CACERT ({cause})"
+    if any(tls_files()):
+        return (
+            f"TLS failed ({cause}). Check that it serves TLS. If it wants a client certificate, "
+            "KVPACT_ETCD_CERT must name one from its authority, with the clientAuth usage"
+        )
+    return f"it hung up without a reply ({cause}). If it serves TLS, set KVPACT_ETCD_CACERT"

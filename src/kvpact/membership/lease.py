@@ -36,6 +36,7 @@ from kvpact.membership.silences import LEASE_S, Silences
 
 RESTART_S = 60.0  # how long a node that stops for a planned restart keeps its ranges
 PROBATION_S = 5.0  # how long an evicted node must stay alive to be let back in
+MAX_HURRIED = 4  # while more nodes wait to be vouched for, they ask etcd at their usual pace
 
 
 class Applicant(NamedTuple):
@@ -149,7 +150,9 @@ class LeaseKeeper:
     def _wait(self, snapshot: Snapshot) -> Change | None:
         """The first waiting node calls the roll once nobody is left to vouch; the others answer."""
         address, first = self._node.address, min(snapshot.waiting)
-        self.lease, self.registered, self.busy = Lease(), True, True
+        # One node in a hurry is enough to end a roll call. All of them would swamp a weak etcd.
+        self.lease, self.registered = Lease(), True
+        self.busy = address == first or len(snapshot.waiting) <= MAX_HURRIED
         self.obstacle = "it waits for other nodes to confirm that etcd is current"
         calls = address == first and snapshot.whole and snapshot.alive.issubset(snapshot.waiting)
         caller = self._incarnation if calls else snapshot.waiting[first].caller

@@ -35,15 +35,16 @@ class Rounds:
         self._probes = Probes(connect)
         self._kept_s = -inf
         self._crowd_gap_s = 0.0
+        self._retry_gap_s = BUSY_GAP_S  # doubles with each failure in a row
 
     def run_one(self) -> float:
         """Returns how long to wait until the next."""
         began_s = self._clock()
         try:
-            gap_s, lost_s = self._round(), 0.0
+            gap_s, lost_s, self._retry_gap_s = self._round(), 0.0, BUSY_GAP_S
         except EtcdError as error:
             self.trouble = str(error)
-            gap_s = BUSY_GAP_S if self._clock() < self._keeper.lease.until_s else IDLE_GAP_S
+            gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, IDLE_GAP_S)
             lost_s = self._clock() - began_s  # a timeout is gap enough, and the others are counting
         at_risk = self.trouble and self._clock() < self._keeper.lease.until_s
         hurry = 4 if at_risk or self._keeper.reads_all else 1
