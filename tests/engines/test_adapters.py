@@ -4,6 +4,7 @@ import copy
 import dataclasses
 import enum
 import random
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -60,6 +61,73 @@ def test_weights_and_ranks_that_swap_places_differ():
 def test_weights_that_cannot_be_read_match_nothing():
     model = torch.nn.Linear(4, 4, device="meta")
     assert fingerprint_of(model) != fingerprint_of(model)
+
+
+@pytest.mark.parametrize("bytes_left", [0, 63])
+def test_a_weight_whose_memory_was_freed_matches_nothing(bytes_left):
+    model = torch.nn.Linear(4, 4).requires_grad_(False)
+    model.weight.untyped_storage().resize_(bytes_left)
+    assert fingerprint_of(model) != fingerprint_of(model)
+
+
+class Slotted:
+    __slots__ = ("data",)
+
+    def __init__(self, data):
+        self.data = data
+
+
+def on_a_parameter(layer, weight):
+    layer.left = torch.nn.Parameter(torch.empty(0))
+    layer.left.quant_state = SimpleNamespace(absmax=weight)
+
+
+def in_a_hidden_layer(layer, weight):
+    layer.hidden = [torch.nn.Module()]
+    layer.hidden[0].register_buffer("w", weight)
+
+
+PLACES = {
+    "attribute": lambda layer, w: setattr(layer, "packed", w),
+    "tuple": lambda layer, w: setattr(layer, "mega", (None, [w])),
+    "dict": lambda layer, w: setattr(layer, "by_expert", {3: {"up": w}}),
+    "scheme": lambda layer, w: setattr(layer, "scheme", SimpleNamespace(of=layer, k=Slotted(w))),
+    "buffer that is not saved": lambda layer, w: layer.register_buffer("w", w, persistent=False),
+    "attribute of a parameter": on_a_parameter,
+    "layer that is not registered": in_a_hidden_layer,
+}
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_a_weight_counts_wherever_it_was_moved(place):
+    def model_with(value):
+        model = torch.nn.Sequential(torch.nn.Module())
+        PLACES[place](model[0], torch.full((2, 4), value, dtype=torch.uint8))
+        return model
+
+    assert fingerprint_of(model_with(1)) == fingerprint_of(model_with(1))
+    assert fingerprint_of(model_with(1)) != fingerprint_of(model_with(2))
+
+
+def test_a_layer_whose_kernel_keeps_its_weight_matches_nothing():
+    layer = torch.nn.Linear(64, 64)
+    layer.quant_method = SimpleNamespace(scales=torch.ones(64, 2, dtype=torch.uint8))
+    layer.input_size_per_partition = layer.output_size_per_partition = 64
+    assert fingerprint_of(layer) == fingerprint_of(layer)
+    layer.weight = None  # its bias and its scales are still there
+    assert fingerprint_of(layer) != fingerprint_of(layer)
+
+
+def test_scratch_does_not_count_if_it_is_known_or_declared():
+    def fingerprint_with(name, harmless=()):
+        model = torch.nn.Sequential(torch.nn.Module())
+        setattr(model[0], name, torch.rand(4, 4))
+        model[0].pointers = torch.tensor([id(model), random.getrandbits(40)])
+        return fingerprint_rank(weights_of(model, harmless))
+
+    assert fingerprint_with("kv_cache") == fingerprint_with("workspace")
+    assert fingerprint_with("out") != fingerprint_with("out")
+    assert fingerprint_with("out", ["weights.*.out"]) == fingerprint_with("kv_cache")
 
 
 class Layout(enum.Enum):

@@ -2,9 +2,12 @@
 
 import os
 import re
+import sys
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+import torch
 from engines.sglang_rig import Rank, RankError, Replica, store_node
 
 
@@ -89,6 +92,53 @@ class VectorizedRank(Rank):
             mock.patch.dict(os.environ, SGLANG_AITER_KV_CACHE_LAYOUT="vectorized_5d"),
         ):
             return super().make_cache_params(model)
+
+
+class QuarkRank(Rank):
+    """SGLang's own loading step moves its experts out of the parameters, as on an MI300X."""
+
+    def launch(self, *where, experts):
+        self.experts = experts
+        super().launch(*where)
+
+    def overwrite(self, weights):
+        from sglang.srt.layers.quantization.quark.schemes import quark_w4a4_mxfp4_moe as quark
+
+        super().overwrite(weights)
+        layer = self.runner.model.experts = torch.nn.Module()
+        for name in ("w13_weight", "w2_weight", "w13_weight_scale", "w2_weight_scale"):
+            values = torch.full((2, 4, 4), self.experts, dtype=torch.uint8)
+            layer.register_parameter(name, torch.nn.Parameter(values, requires_grad=False))
+        scheme = layer.scheme = object.__new__(quark.QuarkW4A4MXFp4MoE)
+        unset = dict.fromkeys(("gemm1_beta", "gemm1_alpha", "gemm1_clamp_limit", "swiglu_limit"))
+        scheme.moe_runner_config = SimpleNamespace(activation="silu", **unset)
+        scheme.is_checkpoint_mxfp4_serialized, scheme.dequantization_config = True, None
+        kernels = SimpleNamespace(FlexCtx=SimpleNamespace, PrecisionConfig=SimpleNamespace)
+        sys.modules["triton_kernels"] = sys.modules["triton_kernels.matmul"] = kernels
+        quark._swizzle_mxfp4 = lambda weight, scale, warps: (weight, None, scale)
+        scheme._process_weights_triton_w4a16(layer)
+        assert not list(layer.parameters())
+
+
+def test_experts_count_after_sglang_has_moved_them(store):
+    with Replica(store, ranks=1, rank_class=QuarkRank, experts=1) as replica:
+        assert replica.backup([4], 2, "a") == [[2]]
+    for experts, found in [(1, ["a", "a"]), (2, [])]:
+        with Replica(store, ranks=1, rank_class=QuarkRank, experts=experts) as replica:
+            assert replica.prefetch(4, 2, "a") == [found]
+
+
+def test_experts_that_ktransformers_keeps_are_not_shared(store):
+    with Replica(store, ranks=1, kt_weight_path="/experts") as replica:
+        assert replica.backup([5], 2, "a") == [[2]]
+    with Replica(store, ranks=1, kt_weight_path="/experts") as replica:
+        assert replica.prefetch(5, 2, "a") == [[]]
+
+
+def test_a_wrong_secret_ends_the_start_with_its_cause(monkeypatch):
+    monkeypatch.setenv("KVPACT_SECRET", "a" * 64)
+    with store_node() as node, pytest.raises(RankError, match="wrong secret"):
+        Replica(node.address, ranks=2, environment={"KVPACT_SECRET": "b" * 64})
 
 
 def test_an_adapter_given_at_launch_is_known_by_its_weights(store):

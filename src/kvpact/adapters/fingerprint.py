@@ -1,8 +1,8 @@
 """A fingerprint of the weights that an engine has loaded, for every rank of a replica.
 
 A path or a version name does not prove what a model holds, so the adapters read it. Every byte is
-hashed, since a sample would miss a sparse update. The fingerprint goes into each block's key and
-not into the generation's name: weights may come back (A, B, then A), and a name once left may not.
+hashed, since a sample would miss a sparse update. The fingerprint goes into each block's key, so
+a key means one set of weights in whatever generation it is used.
 """
 
 import logging
@@ -13,7 +13,10 @@ import torch
 import xxhash
 from torch.utils._python_dispatch import is_traceable_wrapper_subclass
 
+from kvpact.adapters.tensors import weights_of
 from kvpact.identity import digest
+
+__all__ = ["fingerprint_rank", "fingerprint_replica", "keys_under", "share_nothing", "weights_of"]
 
 logger = logging.getLogger(__name__)
 
@@ -23,15 +26,6 @@ _CHUNK_BYTES = 16 << 20  # copied from a device at a time
 NamedTensors = Iterable[tuple[str, torch.Tensor]]
 
 
-def weights_of(model: torch.nn.Module) -> Iterator[tuple[str, torch.Tensor]]:
-    """Parameters and persistent buffers. Other buffers are scratch or follow from the settings."""
-    yield from model.named_parameters()
-    for prefix, module in model.named_modules():
-        for name, buffer in module.named_buffers(recurse=False):
-            if name not in module._non_persistent_buffers_set:
-                yield f"{prefix}.{name}", buffer
-
-
 def fingerprint_rank(weights: NamedTensors) -> bytes:
     """Hash one rank's weights. The caller sees to it that they are resident and not changing.
 
@@ -39,14 +33,20 @@ def fingerprint_rank(weights: NamedTensors) -> bytes:
     """
     hashes: list[bytes] = []
     for name, tensor in _unwrapped(weights):
-        if tensor.is_meta or tensor.layout != torch.strided:
-            logger.warning("kvpact cannot read the weight %s, so it shares no blocks", name)
-            return os.urandom(FINGERPRINT_BYTES)
+        if not _is_readable(tensor):
+            return share_nothing(f"the weight {name}")
         state = xxhash.xxh3_128()
         for chunk in _chunks(tensor.detach().as_subclass(torch.Tensor)):
             state.update(chunk.cpu().view(torch.uint8).numpy())
         hashes.append(digest(name, str(tensor.dtype), *tensor.shape, state.digest()))
+        logger.debug("kvpact: the weight %s has digest %s", name, hashes[-1].hex())
     return digest("weights", *sorted(hashes), size=FINGERPRINT_BYTES)
+
+
+def share_nothing(unreadable: str) -> bytes:
+    """A fingerprint that no other weights have."""
+    logger.warning("kvpact cannot read %s, so it shares no blocks", unreadable)
+    return os.urandom(FINGERPRINT_BYTES)
 
 
 def fingerprint_replica(ranks: Iterable[bytes]) -> bytes:
@@ -67,6 +67,17 @@ def _unwrapped(weights: NamedTensors) -> Iterator[tuple[str, torch.Tensor]]:
             yield from _unwrapped((f"{name}.{part}", getattr(tensor, part)) for part in inner)
         else:
             yield name, tensor
+
+
+def _is_readable(tensor: torch.Tensor) -> bool:
+    """Some kernels free a weight's memory once they have a copy, and leave it its shape."""
+    if tensor.is_meta or tensor.layout != torch.strided or tensor.is_quantized:
+        return False
+    if not tensor.numel():
+        return True
+    steps = zip(tensor.shape, tensor.stride(), strict=True)
+    last = tensor.storage_offset() + sum((size - 1) * stride for size, stride in steps)
+    return bool((last + 1) * tensor.itemsize <= tensor.untyped_storage().nbytes())
 
 
 def _chunks(tensor: torch.Tensor) -> Iterator[torch.Tensor]:

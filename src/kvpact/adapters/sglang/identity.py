@@ -13,7 +13,12 @@ from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
 from sglang.srt.runtime_context import get_context
 
 from kvpact import Namespace
-from kvpact.adapters.fingerprint import FINGERPRINT_BYTES, fingerprint_rank, weights_of
+from kvpact.adapters.fingerprint import (
+    FINGERPRINT_BYTES,
+    fingerprint_rank,
+    share_nothing,
+    weights_of,
+)
 from kvpact.adapters.identity import digest_settings, list_settings
 from kvpact.adapters.sglang.config import argument
 from kvpact.adapters.sglang.ranks import gather
@@ -106,6 +111,8 @@ def describe_device(pool: Any) -> str:
 
 def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
     """All that one rank has loaded: each model with its configuration and its LoRA adapters."""
+    if argument("kt_weight_path"):
+        return share_nothing("the experts that KTransformers keeps")
     parts: list[bytes | str] = [device]
     for role, runner in runners:
         parts += [role, fingerprint_rank(weights_of(runner.model))]
