@@ -337,3 +337,13 @@ def test_a_server_starts_without_its_store_but_not_with_an_unsafe_option(cluster
     offload(alone, new_prompt())
     assert "serving without the store" in alone.log
     assert "store_unhealthy" in requests.get(f"http://{metrics}/metrics", timeout=10).text
+
+
+@pytest.mark.parametrize("ranks", ["1", "2"])
+def test_a_wrong_secret_ends_the_server_with_its_cause(cluster, tmp_path, monkeypatch, ranks):
+    monkeypatch.setenv("KVPACT_SECRET", "a" * 64)
+    settings = {"store": cluster.node().address, "generation": "first", "pool_size": "64MiB"}
+    monkeypatch.setenv("KVPACT_SECRET", "b" * 64)
+    server = Server(cluster, MODEL, transfer_config(settings), tmp_path / "log", "-tp", ranks)
+    assert server.process.wait(300) != 0
+    assert "wrong secret" in server.log

@@ -25,9 +25,9 @@ from kvpact.adapters.sglang import config, hooks, identity, pool
 from kvpact.adapters.sglang.pages import Pages, Stretch
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.sglang.weights import Version
+from kvpact.adapters.startup import await_store
 from kvpact.client.names import NameUsedError
 
-READY_TIMEOUT_S = 10.0
 SWITCH_TIMEOUT_S = 2.0
 
 Answer = TypeVar("Answer")
@@ -77,10 +77,7 @@ class KvpactStorage(HiCacheStorage):
             peer_timeout_s=self._options.peer_timeout_s,
         )
         self._pages = Pages(self._executor)
-        try:
-            self._executor.wait_ready(READY_TIMEOUT_S)
-        except TimeoutError as cause:
-            log.warning("kvpact is not ready, so pages are recomputed until it is: %s", cause)
+        await_store(self._executor, log)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
         if host_pool is not self.mem_pool_host:

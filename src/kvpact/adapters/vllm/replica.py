@@ -10,14 +10,13 @@ from vllm.utils.network_utils import get_ip, join_host_port
 from vllm.v1.kv_cache_interface import KVCacheConfig
 
 from kvpact import Executor
+from kvpact.adapters.startup import await_store
 from kvpact.adapters.vllm.identity import describe_rank, namespace_of, namespace_of_replica
 from kvpact.adapters.vllm.operations import MAX_MATCH_BLOCKS
 from kvpact.adapters.vllm.pages import Pages
 from kvpact.adapters.vllm.settings import Settings
 
 logger = logging.getLogger("vllm.kvpact")
-
-READY_WAIT_S = 10.0
 
 
 def join_replica(
@@ -40,10 +39,7 @@ def join_replica(
         max_queued_blocks=max(pages.pool.slots, MAX_MATCH_BLOCKS),
         metrics=_metrics_address(config, settings, rank),
     )
-    try:
-        executor.wait_ready(READY_WAIT_S)
-    except TimeoutError as error:  # a cache that is down must not keep a server from starting
-        logger.warning("kvpact: serving without the store until it is ready: %s", error)
+    await_store(executor, logger)
     return executor
 
 
