@@ -6,20 +6,18 @@ from math import inf
 
 from kvpact import Kind, Reason, Verdict
 from kvpact.chains import hash_of, is_placed
-from simulation.checks import Violation
-from simulation.excuses import AFTERMATH_S, Excuses
+from simulation.checks import Violation, showing
+from simulation.excuses import Excuses
 from simulation.history import Write
 
 IN_STEP_S = 0.5  # ranks this close together cannot be late for each other
 
 
 class Audit:
-    def __init__(self, history, setup, calm_from_s):
-        """From `calm_from_s` all had healed."""
+    def __init__(self, history, setup):
         self._history = history
         self._deliveries = history.deliveries
         self._excuses = Excuses(history, setup)
-        self._calm_from_s = calm_from_s
         self._writes = defaultdict(list)  # by plain key or by hash, in the order meant
         for operation in history.operations:
             if operation.kind is Kind.OFFLOAD and operation.calls:
@@ -31,7 +29,8 @@ class Audit:
         self._check_order()
         for operation in self._history.operations:
             if operation.first and operation.unanimous and _one_generation(operation):
-                self._check_answers(operation)
+                with showing(operation):
+                    self._check_answers(operation)
 
     def _check_hits_were_stored(self):
         for (reload, _), write in self._history.hits.items():
@@ -39,9 +38,12 @@ class Audit:
             if offload.first is None and offload.unanimous:
                 continue  # every rank died or was left undecided before it could report
             if not write.stored:
-                raise Violation("one write", f"{reload} got {write}, which is {write.verdict}")
+                raise Violation(
+                    "one write", f"{reload} got {write}, which is {write.verdict}", reload
+                )
             if _generation(offload) != _generation(reload):
-                raise Violation("no old weights", f"{reload} got {write} of another generation")
+                detail = f"{reload} got {write} of another generation"
+                raise Violation("no old weights", detail, reload)
 
     def _check_order(self):
         """A block's writes must have one order, which agrees with time and with each replica's
@@ -112,7 +114,7 @@ class Audit:
         """A match finds all that an earlier offload made part of a stored prefix, also
         if it continues a match that found less."""
         done, start = match.first.completion, len(match.chain) - len(match.keys)
-        if not (self._calm(match) and done.end.placed):
+        if not done.end.placed or self._excuses.touched(match):
             return
         self._history.counts["continued matches judged" if start else "matches judged"] += 1
         missed = start + done.leading_hits
@@ -163,16 +165,9 @@ class Audit:
         """Whether nothing but what became of the block can explain a miss."""
         calls = reader.calls.values()
         return (
-            self._calm(reader)
+            not self._excuses.touched(reader)
             and reader.joined_s - reader.began_s < IN_STEP_S
             and not any(call.cancelled for call in calls)
-        )
-
-    def _calm(self, operation):
-        began_s, ended_s = operation.began_s, operation.first.ended_s
-        return began_s >= self._calm_from_s or not any(
-            fault.from_s < ended_s and began_s < fault.to_s + AFTERMATH_S
-            for fault in self._history.faults
         )
 
 

@@ -12,11 +12,13 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from kvpact import Executor, codes
+from kvpact import Executor, Kind, codes
 from kvpact.agreement import log, member, tally
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Phase, Tail
 from kvpact.agreement.seal import Seal
+from kvpact.chains import is_placed
+from kvpact.client.calls import OpenCalls
 from kvpact.client.generations import Generations
 from kvpact.client.names import UsedNames
 from kvpact.executor.dispatch import Dispatcher
@@ -28,7 +30,7 @@ from kvpact.executor.peers import Peers
 from kvpact.executor.scheduler import SchedulerLink
 from kvpact.executor.walk import Walk
 from kvpact.executor.watch import Watch
-from kvpact.ipc.records import Inherited, Named
+from kvpact.ipc.records import Cancel, Inherited, Named
 from kvpact.store import eviction
 from kvpact.store.claims import Claims
 from kvpact.store.index import Index
@@ -225,6 +227,54 @@ def continued_walk_ignores_earlier_forks():
     return _edit(Walk, "_answered", "(*reach.forks, reach.held)", forks)
 
 
+# Work that fails for no reason.
+
+
+@contextmanager
+def _failing(code, condition):
+    """Every call that meets the condition is voted down as it is made, with this code."""
+    doomed = set()
+
+    def doom(accept, calls, submission, submit):
+        accepted = accept(calls, submission, submit)
+        if accepted and condition(submission, submit):
+            doomed.add(submission)
+            calls.send(Cancel(submission._handle))
+        return accepted
+
+    def rename(decide, calls, handle, verdict, *rest):
+        if calls.undecided.get(handle) in doomed:
+            verdict = verdict.replace(codes.whole(codes.CANCELLED), codes.whole(code))
+        decide(calls, handle, verdict, *rest)
+
+    with _wrap(OpenCalls, "accept", doom), _wrap(OpenCalls, "_decide", rename):
+        yield
+
+
+def every_match_fails():
+    return _failing(codes.NODE_UNHEALTHY, lambda call, _: call.kind is Kind.MATCH)
+
+
+def every_call_without_an_id_fails():
+    return _failing(codes.PEER_LATE, lambda call, _: call.op_id is None)
+
+
+def every_placed_offload_fails():
+    return _failing(
+        codes.NODE_UNHEALTHY, lambda call, _: call.kind is Kind.OFFLOAD and is_placed(call.keys[0])
+    )
+
+
+def every_placed_reload_is_shed():
+    return _failing(
+        codes.OVERLOADED, lambda call, _: call.kind is Kind.RELOAD and is_placed(call.keys[0])
+    )
+
+
+def every_if_absent_offload_fails():
+    return _failing(codes.RIVAL_WRITE, lambda _, submit: submit.if_absent)
+
+
 # The node.
 
 
@@ -267,6 +317,10 @@ def later_doubt_hides_a_prefix():
         return reach if may_wait or not reach.held else Reach(0, 0)
 
     return _wrap(Index, "walk", timid)
+
+
+def nodes_find_nothing():
+    return patch.object(Index, "find", lambda _, ids, __: (bytes([codes.ABSENT]) * len(ids), []))
 
 
 def eviction_has_no_floor():

@@ -101,6 +101,7 @@ class _Request:
         if (kind, keys) not in self._operations:
             operation = self._source.new(kind, None, keys, kind is Kind.OFFLOAD, self._label)
             operation.chain, operation.basis = self._chain[:length], basis
+            operation.match = call.operation
             self._operations[kind, keys] = operation
         operation, slips = self._operations[kind, keys], ("skip", "refuse", "cancel")
         then = self.matched if kind is Kind.MATCH else None

@@ -1,6 +1,7 @@
 """The promises that can be judged as each rank reports. `audit.py` has the rest."""
 
 from collections import defaultdict
+from contextlib import contextmanager
 from math import inf
 
 from kvpact import Kind, Reason, Verdict
@@ -20,9 +21,20 @@ _POSSIBLE = {
 
 
 class Violation(AssertionError):
-    def __init__(self, promise, detail):
+    def __init__(self, promise, detail, operation=None):
         super().__init__(f"{promise}: {detail}")
         self.promise = promise
+        self.operation = operation  # that showed it, if one did
+
+
+@contextmanager
+def showing(operation):
+    """A violation that is found meanwhile is this operation's."""
+    try:
+        yield
+    except Violation as violation:
+        violation.operation = operation
+        raise
 
 
 def majority(size):
@@ -47,15 +59,19 @@ class Checks:
         self._able_since_s = defaultdict(lambda: inf)  # by rank: to talk with a majority
         self._calls = defaultdict(lambda: [0, 0])  # by name: made, and those that gave up the core
 
-    def fail(self, promise, detail):
-        raise Violation(promise, f"at {self._clock.now:.4f} s, {detail}")
+    def fail(self, promise, detail, operation=None):
+        raise Violation(promise, f"at {self._clock.now:.4f} s, {detail}", operation)
 
-    def require(self, condition, promise, detail):
+    def require(self, condition, promise, detail, operation=None):
         if not condition:
-            self.fail(promise, detail)
+            self.fail(promise, detail, operation)
 
     def report(self, call):
         """Judge a completion or a refusal, while its slots are still as the executor left them."""
+        with showing(call.operation):
+            self._report(call)
+
+    def _report(self, call):
         operation, done, counts = call.operation, call.completion, self._history.counts
         verdicts = done.verdicts
         self._clock.note(call.rank.name, "reports", operation.number, done)
@@ -178,4 +194,6 @@ class Checks:
         waited_s = until_s - max(fault_s, _due_s(call))
         self._history.longest_wait_s = max(self._history.longest_wait_s, waited_s)
         if waited_s > COMPLETION_BOUND_S:
-            self.fail("completion", f"{rank.name} waits {waited_s:.3f} s for {call}")
+            self.fail(
+                "completion", f"{rank.name} waits {waited_s:.3f} s for {call}", call.operation
+            )

@@ -9,6 +9,7 @@ from math import inf
 from msgspec import msgpack
 
 from kvpact import codes
+from kvpact.chains import hash_of
 from kvpact.identity import ID_BYTES
 from kvpact.wire.store_messages import PURPOSE, Answer, Put, Settle
 
@@ -55,6 +56,7 @@ class Deliveries:
         self._unanswered = {}  # puts, by the node's link and their id
         self._wholes = defaultdict(list)  # by id less its place, in the order they became whole
         self._by_write = defaultdict(list)  # by operation and position
+        self._names = defaultdict(dict)  # ids less their place, by plain key or hash
 
     def sent(self, link, frame):
         if link.purpose != PURPOSE:
@@ -97,6 +99,23 @@ class Deliveries:
     def of(self, write):
         return self._by_write[write]
 
+    def hosts_of(self, offload):
+        """The nodes on which one of its writes became complete."""
+        writes = (self._by_write[offload, position] for position in range(len(offload.keys)))
+        return {whole.delivery.node.host for wholes in writes for whole in wholes}
+
+    def of_key(self, key):
+        """The writes of a plain key or a hash, under any identity and at any place."""
+        return [whole for name in self._names[key] for whole in self._wholes[name]]
+
+    def unsettled_blocks(self, host, from_s, to_s):
+        """How many blocks the node was sent before this time, and had no verdict on as it began."""
+        return sum(
+            len(delivery.shards)
+            for delivery in self.on_host(host)
+            if delivery.began_s < to_s and min(delivery.verdict_s, delivery.node.died_s) > from_s
+        )
+
     def at_any_place(self, whole):
         return self._wholes[whole.block[PLACE_BYTES:]]
 
@@ -128,6 +147,7 @@ class Deliveries:
                 self._wholes[block[PLACE_BYTES:]].append(whole)
                 for operation in delivery.shipment.operations:
                     self._by_write[operation, position].append(whole)
+                    self._names[hash_of(operation.keys[position])][block[PLACE_BYTES:]] = None
 
 
 def _positions(put):

@@ -1,14 +1,15 @@
-"""Why promise 2 may let one write miss. Each reason names the write, the node and the fault."""
+"""Why one operation may fail, or one write miss. Each reason names the fault and where it fell."""
 
 from math import inf
 
 from kvpact import Verdict
 from kvpact.chains import hash_of
 from simulation.history import Write
+from simulation.places import nodes_of
 
 VERDICT_PATIENCE_S = 10.0  # a fault this long may keep a verdict from its node
 FLOOR_SHARE = 0.1  # of a node's capacity, that is written after a block before it may be evicted
-AFTERMATH_S = 10.0  # of a fault, in which a node may count as sick
+AFTERMATH_S = 10.0  # of a fault: promise 6 allows this long for recovery
 
 
 class Excuses:
@@ -16,6 +17,22 @@ class Excuses:
         self._history = history
         self._deliveries = history.deliveries
         self._setup = setup
+
+    def touched(self, operation):
+        """Whether a fault fell on its own ranks or nodes, or on a link between them."""
+        replica, span = operation.replica, (operation.began_s, operation.ended_s)
+        all_nodes = {node.name for node in replica.world.nodes}
+        return self.fault_among(replica, all_nodes, *span) and (  # which is quicker to rule out
+            self.fault_among(replica, nodes_of(operation), *span)
+        )
+
+    def fault_among(self, replica, nodes, from_s, to_s):
+        """Whether in this time a fault among these hosts alone was under way, or lately over."""
+        hosts = nodes | {rank.name for rank in replica.ranks}
+        return from_s < self._history.calm_from_s and any(
+            fault.from_s <= to_s and from_s < fault.to_s + AFTERMATH_S and fault.hosts <= hosts
+            for fault in self._history.faults
+        )
 
     def lost(self, whole, key, until_s):
         """Whether the store may have lost this write by then."""
@@ -37,9 +54,17 @@ class Excuses:
             rival.since_s < until_s
             and min(rival.delivery.verdict_s, rival.delivery.node.died_s) > reader.began_s
             and reader not in rival.delivery.shipment.operations
-            and (_in_progress(rival, reader.began_s) or self._verdict_withheld(rival, until_s))
+            and (
+                _in_progress(rival, reader.began_s)
+                or self._verdict_withheld(rival, until_s)
+                or self._verdict_delayed(rival.delivery, reader.began_s, until_s)
+            )
             for rival in self._deliveries.from_then_on(whole)
         )
+
+    def _verdict_delayed(self, delivery, from_s, to_s):
+        """By a fault among its writer's ranks and its node."""
+        return self.fault_among(delivery.shipment.replica, {delivery.node.host}, from_s, to_s)
 
     def _damaged(self, whole, key, until_s):
         """An executor's copy has the bytes of whichever write of the key it read."""
@@ -85,11 +110,7 @@ class Excuses:
     def _evicted(self, whole, until_s):
         """Counts all that its node was sent, or told to publish, from its first slice on."""
         host, from_s = whole.delivery.node.host, whole.delivery.began_s
-        blocks = sum(
-            len(delivery.shards)
-            for delivery in self._deliveries.on_host(host)
-            if delivery.began_s < until_s and min(delivery.verdict_s, delivery.node.died_s) > from_s
-        )
+        blocks = self._deliveries.unsettled_blocks(host, from_s, until_s)
         floor = FLOOR_SHARE * self._setup.capacity_blocks
         return host in self._history.evicting_hosts and blocks - 1 >= floor
 

@@ -274,7 +274,9 @@ class Faults:
         for replica in self._world.replicas:
             if all(host in replica.ranks or host in self._world.nodes for host in hosts):
                 checks.last_fault_s[replica] = now
-        history.faults.append(Fault({host.name for host in hosts}, now, now + seconds, orderly))
+        names = sorted({host.name for host in hosts})
+        self._clock.note("FAULT", "touches", *names, f"until {now + seconds:.4f} s")
+        history.faults.append(Fault(set(names), now, now + seconds, orderly))
         self.end_s = max(self.end_s, now + seconds)
         for rank in impaired:
             checks.impaired_until_s[rank] = max(checks.impaired_until_s[rank], now + seconds)

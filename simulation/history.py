@@ -37,6 +37,7 @@ class Operation:
     # that covers the blocks before the first.
     chain: tuple[bytes, ...] = ()
     basis: "Operation | None" = None
+    match: "Operation | None" = None  # that gave its keys, or that it continues
     calls: dict[int, "Call"] = field(default_factory=dict)  # by rank
     same_id: list["Operation"] = field(default_factory=list)  # if ranks strayed: all, and itself
     passed: int = 0  # ranks that have made or skipped it
@@ -88,6 +89,10 @@ class Call:
     generation: str = ""
     accepted: bool = True
     cancelled: bool = field(default=False, repr=False)
+    sabotaged: bool = field(default=False, repr=False)  # made so that it must be refused
+    early: bool = field(default=False, repr=False)  # the rank had never been ready
+    switches: int = field(default=0, repr=False)  # and openings, of the rank before this call
+    queued_blocks: int = field(default=0, repr=False)  # of the rank's open calls of this kind
     completion: object = None  # for a refusal, its result
     ok: tuple[bool, ...] = field(default=(), repr=False)
     ended_s: float = field(default=inf, repr=False)
@@ -137,6 +142,7 @@ class History:
         self.hits = {}  # the write that a reload got, by operation and position
         self.corrupted = {}  # writes with a slice that was damaged on its way, and when first
         self.faults = []
+        self.calm_from_s = inf  # when all had healed, and was seen to work again
         self.evicting_hosts = set()  # nodes that have evicted a block
 
     def new(self, replica, kind, op_id, keys, if_absent=False):

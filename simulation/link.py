@@ -7,12 +7,16 @@ ones from the sender's memory at the last moment, so memory that is reused too e
 import sys
 from array import array
 from collections import deque
+from functools import cache
 from math import inf
 
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 
+from kvpact.agreement.messages import NO_ID
+from kvpact.wire import store_messages
 from kvpact.wire._pump import gather, scatter
 from kvpact.wire.links import ProtocolError
+from kvpact.wire.store_messages import PURPOSE
 from simulation.checks import Violation
 
 PREFIX_BYTES = 12
@@ -217,8 +221,8 @@ class Link:
         assert len(frame.message) <= self.max_message, "oversized frame"
         if self._clock.trace:
             slices = f"+ {len(frame.sums)} slices" if frame.sums else ""
-            source = self.other.process.host
-            self._clock.note(self.process.host, "<-", source, _describe(frame.message), slices)
+            source, message = self.other.process.host, _describe(frame.message, self.purpose)
+            self._clock.note(self.process.host, "<-", source, message, slices)
         frame.take_sums()
         self.process.frames_read += 1
         self.process.heard_s[self.other.process.host] = frame.sent_s
@@ -238,12 +242,31 @@ class Link:
         scatter(payload.region.view, payload.extents, data)
 
 
-def _describe(message):
+def _describe(message, purpose):
     def brief(value):
         if isinstance(value, bytes):
             return value[:8].hex() + "~" * (len(value) > 8)
+        if value == NO_ID:
+            return "-"
         if isinstance(value, list):
             return f"[{' '.join(map(brief, value))}]"
         return f"{value:.4f}" if isinstance(value, float) else f"{value!s:.60}"
 
-    return brief(msgpack.decode(message)) if message else "(nothing)"
+    if not message:
+        return "(nothing)"
+    value = msgpack.decode(message)
+    if isinstance(value, list) and isinstance(value[0], int):
+        value[0] = _message_names(purpose == PURPOSE).get(value[0], value[0])
+    return brief(value)
+
+
+@cache
+def _message_names(of_store):
+    """By tag. The ranks' messages have tags of their own, which the store's may repeat."""
+    found, names = Struct.__subclasses__(), {}
+    for kind in found:
+        found += kind.__subclasses__()
+        module = kind.__module__
+        if (module == store_messages.__name__) == of_store and not module.startswith("kvpact.ipc"):
+            names[kind.__struct_config__.tag] = kind.__name__
+    return names

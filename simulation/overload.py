@@ -81,8 +81,8 @@ class _Load:
         """Let all end, and judge the promises."""
         world = self._world
         self._clock.run(self._clock.now + 3)
-        world.history.faults.append(Fault({"the load"}, 0, self._clock.now))
-        world.audit(self._clock.now)
+        world.history.faults += [Fault({node.name}, 0, self._clock.now) for node in world.nodes]
+        world.audit()
 
     def measure(self, start_s, end_s):
         calls = [o.calls[0] for o in self._world.history.operations if 0 in o.calls]

@@ -56,7 +56,8 @@ class Rank:
         self._clock, self._checks, self._setup = world.clock, world.checks, world.setup
         self.poll_lag_s = world.clock.rng.choice(world.setup.poll_lags_s)
         self._script = deque()  # when, what and with which arguments
-        self._latest_weights = 0
+        self._latest_weights = self._switches = 0
+        self._was_ready = False
         self.results_s = 0.0  # when its executor last said that it has some
         self._boot()
 
@@ -93,6 +94,9 @@ class Rank:
         now, epochs = self._clock.now, len(self.rosters)
         call = Call(operation, self, weights, now, slots, self.executor, epochs, then=then)
         operation.calls[self.index] = call
+        self._was_ready = self._was_ready or self.api.stats().ready
+        call.sabotaged = refuse and operation.kind is Kind.OFFLOAD
+        call.early, call.switches = not self._was_ready, self._switches
         submission = self._make(operation, slots, refuse, after)
         call.generation = submission.generation
         if all(rank._latest_weights == self._weights for rank in self.replica.ranks):
@@ -103,6 +107,8 @@ class Rank:
         else:
             self._world.history.counts[f"refused: {submission.pressure}"] += 1
             call.accepted = False
+            alike = (c for c in self.calls.values() if c.operation.kind is operation.kind)
+            call.queued_blocks = sum(len(other.operation.keys) for other in alike)
             self._end(call, self._at_once("result", submission.result))
         if self._calls_before_switch:
             self._calls_before_switch -= 1
@@ -160,6 +166,7 @@ class Rank:
         """Start with no memory, and with the latest weights."""
         setup, replica = self._setup, self.replica
         self.up, self.closing = True, False
+        self._switches += 1
         self.calls = {}  # by submission
         self.rosters, self.in_epoch = [], False  # the epochs that its executors have been in
         self.slots = Slots(self._checks, setup.slots, setup.slice_sizes[self.shard], setup.split)
@@ -253,6 +260,7 @@ class Rank:
 
     def _switch(self, system, api):
         self._clock.note(self.name, "switches to weights", self._latest_weights)
+        self._switches += 1
         for call in self.calls.values():
             call.cancelled = True
         while system.alive:

@@ -123,6 +123,7 @@ def stragglers(clock, ranks):
 
 
 SCENARIOS = {race: 72, conversations: 22, full: 2, long: 2, stragglers: 2}  # in percent
+BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS}
 
 
 def simulate(seed, trace=None, **given):
@@ -131,13 +132,21 @@ def simulate(seed, trace=None, **given):
     `given` fixes what the seed would draw, by the names in the calls of `Clock.draw`.
     """
     clock = Clock(seed, trace, given)
-    ranks = clock.draw("ranks", RANK_COUNTS, RANK_WEIGHTS)
-    scenario = clock.draw("scenario", list(SCENARIOS), SCENARIOS.values())
+    ranks, scenario = _draw_scenario(clock)
     history = scenario(clock, ranks)
     history.counts[f"runs of scenario {scenario.__name__}"] += 1
     if clock.unused:
         raise TypeError(f"the run draws nothing called {sorted(clock.unused)}")
     return history
+
+
+def scenario_of(seed, **given):
+    return _draw_scenario(Clock(seed, given=given))[1]
+
+
+def _draw_scenario(clock):
+    ranks = clock.draw("ranks", RANK_COUNTS, RANK_WEIGHTS)
+    return ranks, clock.draw("scenario", list(SCENARIOS), SCENARIOS.values())
 
 
 def _draw_setup(clock, ranks, capacity_blocks, slice_sizes):
@@ -190,8 +199,9 @@ def _conclude(world, chains=()):
     clock, history, setup = world.clock, world.history, world.setup
     deadline_s = clock.now + RECOVERY_BOUND_S
     clock.run(clock.now + AFTERSHOCK_S)
+    world.judge_work()
     world.wait(world.stores_everywhere, deadline_s, "recovery", "offloads are not stored again")
-    calm_from_s = clock.now
+    history.calm_from_s = clock.now
     for rank in world.ranks:
         rank.executor.survived = True
     _read_back(world)
@@ -202,7 +212,7 @@ def _conclude(world, chains=()):
         _match_again(world, chains)
     _fail_a_rival(world)
     _check_at_rest(world)
-    world.audit(calm_from_s)
+    world.audit()
     world.checks.check_waiting()
     history.counts[f"runs with {setup.ranks} ranks"] += 1
     return history
@@ -227,10 +237,7 @@ def _read_back(world):
 def _match_again(world, chains):
     for chain in dict.fromkeys(chains):
         reader = world.clock.rng.choice(world.replicas)
-        match = world.start(reader, Kind.MATCH, chain)
-        match.chain = chain
-        world.finish(match)
-        done = match.first.completion
+        done = world.match(reader, chain).first.completion
         if done.leading_hits and world.clock.chance(0.3):
             reload = world.start(reader, Kind.RELOAD, done.keys[: done.leading_hits])
             world.finish(reload)

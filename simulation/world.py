@@ -15,9 +15,11 @@ from simulation.history import History
 from simulation.network import Network
 from simulation.node import NodeHost
 from simulation.rank import Replica
+from simulation.success import Success
 
 WATCH_S = 0.1
 RECOVERY_BOUND_S = 10.0
+PROBES_A_NODE = 10  # fresh keys fall where they will, so a node may take several
 # Thresholds that a short run on a few nodes would never reach.
 HASTY = {
     "kvpact.executor.dispatch.WINS_BEFORE_OFFERS": 0,
@@ -75,6 +77,7 @@ class World:
         ]
         self.ranks = [rank for replica in self.replicas for rank in replica.ranks]
         self._fresh = count()
+        self._judged_s = -1.0
         clock.note("world", setup)
         self._watch()
 
@@ -126,27 +129,60 @@ class World:
         return operation
 
     def stores_everywhere(self):
-        """Whether every replica stores a block on every node now."""
-        return self.healthy() and all(map(self._stores_everywhere, self.replicas))
+        """Whether every replica stores a block on every node now, by plain and by placed keys."""
+        return self.healthy() and all(
+            self._stores_everywhere(replica, store)
+            for replica in self.replicas
+            for store in (self.store_plain, self.store_chain)
+        )
 
-    def _stores_everywhere(self, replica):
-        before = [node.stats().slices_in for node in self.nodes]
-        blocks = min(self.setup.capacity_blocks, 3)
-        while any(node.stats().slices_in == n for node, n in zip(self.nodes, before, strict=True)):
-            operation = self.run(replica, Kind.OFFLOAD, self.fresh_keys(blocks))
-            self.finish(operation)
-            if not operation.ok:
+    def store_plain(self, replica, keys):
+        return self.finish(self.run(replica, Kind.OFFLOAD, keys))
+
+    def match(self, replica, chain):
+        match = self.start(replica, Kind.MATCH, chain)
+        match.chain = match.keys
+        return self.finish(match)
+
+    def store_chain(self, replica, chain):
+        """Match it, and offload all of it. Returns the offload."""
+        match = self.match(replica, chain)
+        offload = self.start(replica, Kind.OFFLOAD, match.first.completion.keys, if_absent=True)
+        offload.chain, offload.match = match.chain, match
+        return self.finish(offload)
+
+    def _stores_everywhere(self, replica, store):
+        waiting, until_s = {node.name for node in self.nodes}, self.clock.now + RECOVERY_BOUND_S
+        for probes in count(1):
+            offload = store(replica, self.fresh_keys(min(self.setup.capacity_blocks, 3)))
+            if not offload.ok or self.clock.now > until_s:
                 return False
-        return True
+            waiting -= self.history.deliveries.hosts_of(offload)
+            # New chains may all go past the busiest node, but never past the idlest.
+            if len(waiting) == 1 and probes > PROBES_A_NODE * len(self.nodes):
+                waiting &= waiting if store == self.store_plain else {self._idlest().name}
+            if not waiting:
+                return True
+
+    def _idlest(self):
+        return min(self.nodes, key=lambda node: node.stats().bytes_in + node.stats().bytes_out)
 
     def finish(self, operation):
         while operation.ended_s > self.clock.now:
             self.clock.step()
+        return operation
 
-    def audit(self, calm_from_s):
-        """From `calm_from_s` all had healed."""
+    def judge_work(self):
+        """Promise 7, for the operations that have ended since this was last called."""
+        now = self.clock.now
+        ended = [o for o in self.history.operations if self._judged_s < o.ended_s <= now]
+        self._judged_s = now
+        Success(self.history, self.setup).check(ended)
+
+    def audit(self):
         self.history.evicting_hosts |= {node.name for node in self.nodes if node.stats().evicted}
-        Audit(self.history, self.setup, calm_from_s).run()
+        Audit(self.history, self.setup).run()
+        self.judge_work()
 
     def _watch(self):
         for replica in self.replicas:

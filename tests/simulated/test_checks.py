@@ -2,13 +2,11 @@
 
 from math import inf
 from types import SimpleNamespace
-from unittest.mock import patch
 
 import pytest
 
 from kvpact import Kind
-from kvpact.codes import ABSENT
-from kvpact.store.index import Index
+from simulation import bugs
 from simulation.chains import Chains, Conversations
 from simulation.checks import Violation
 from simulation.clock import Clock
@@ -61,7 +59,7 @@ def without_verdict(faults=(), killed_s=inf):
     executor = Host(host="rank0", killed=killed_s < inf, survived=killed_s == inf, died_s=killed_s)
     replica = SimpleNamespace(ranks=[SimpleNamespace(name=f"rank{n}") for n in range(2)])
     delivery = Delivery(Shipment(replica, {executor: 1}), Host(host="node0", died_s=99))
-    history = History(SimpleNamespace(from_then_on=lambda whole: [whole], on_host=lambda host: []))
+    history = History(SimpleNamespace(from_then_on=lambda w: [w], unsettled_blocks=lambda *_: 0))
     history.faults = [Fault(set(hosts.split()), from_s, to_s) for hosts, from_s, to_s in faults]
     return history, Whole(delivery, 0, b"", 1)
 
@@ -127,10 +125,10 @@ def test_a_nodes_death_excuses_no_short_match_of_a_chain_that_was_stored_again()
         node.start()
         clock.run(clock.now + 1)
         serve()
-        calm_from_s = clock.now
+        world.history.calm_from_s = clock.now
         serve()
-        world.audit(calm_from_s)
-        with patch.object(Index, "find", lambda _, ids, __: (bytes([ABSENT]) * len(ids), [])):
+        world.audit()
+        with bugs.nodes_find_nothing():
             serve()
         with pytest.raises(Violation, match=r"saved means readable.*finds 0 blocks"):
-            world.audit(calm_from_s)
+            world.audit()

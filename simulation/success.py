@@ -1,0 +1,132 @@
+"""Promise 7: work succeeds, unless a fault touched its own ranks, links or nodes.
+
+A miss that is `absent`, or behind a rival's write or a damaged one, is an answer and no failure.
+Promise 2 says when those may come: see `audit.py`.
+"""
+
+from kvpact import Kind, Pressure, Reason
+from kvpact.chains import hash_of
+from simulation.checks import PEER_TIMEOUT_S, Violation
+from simulation.excuses import FLOOR_SHARE, Excuses
+from simulation.history import Write
+from simulation.places import nodes_of
+
+IN_TIME_S = 0.9 * PEER_TIMEOUT_S  # the rest is for the messages that say a call was made
+STUCK_RIVAL_S = 10.0  # for which a write without a verdict may keep others from storing its block
+
+_ANSWERS = {None, Reason.ABSENT, Reason.RIVAL_WRITE, Reason.CHECKSUM}
+
+
+class Success:
+    def __init__(self, history, setup):
+        self._history = history
+        self._setup = setup
+        self._excuses = Excuses(history, setup)
+
+    def check(self, operations):
+        for operation in operations:
+            if operation.first and _in_step(operation):
+                self._check(operation)
+
+    def _check(self, operation):
+        counts = self._history.counts
+        causes = set(self._causes(operation))
+        if not causes:
+            counts["work that succeeded"] += 1
+        elif self._excuses.touched(operation):
+            counts["failed work that a fault touched"] += 1
+        else:
+            self.fail(operation, causes)
+
+    def fail(self, operation, causes):
+        cause = ", ".join(sorted(causes))
+        detail = f"{cause} at {operation.first.ended_s:.4f} s with no fault, in {operation}"
+        raise Violation("work succeeds", detail, operation)
+
+    def _causes(self, operation):
+        """Why it was refused, shed or failed, less what the load or a rival accounts for."""
+        if refused := [call for call in operation.calls.values() if not call.accepted]:
+            if not any(map(self._may_refuse, refused)):
+                yield f"refused: {refused[0].completion.pressure}"
+            return
+        # One rank may name a cause, and another its consequence.
+        by_rank = {call.completion.reasons for call in operation.calls.values() if call.completion}
+        for position, reasons in enumerate(zip(*by_rank, strict=True)):
+            if not any(self._accounts_for(reason, operation, position) for reason in reasons):
+                yield from map(str, reasons)
+
+    def _accounts_for(self, reason, operation, position):
+        if reason is None or operation.kind is not Kind.OFFLOAD:
+            return reason in _ANSWERS
+        if reason is Reason.RIVAL_WRITE:
+            return self._rival_is_stuck(Write(operation, position), operation, set())
+        return reason is Reason.STORE_FULL and self._overfills(operation)
+
+    def _may_refuse(self, call):
+        operation, pressure = call.operation, call.completion.pressure
+        if pressure is Pressure.QUEUE_FULL:
+            limit = self._setup.max_queued_blocks
+            return limit is not None and call.queued_blocks + len(operation.keys) > limit
+        if not (match := operation.match and operation.match.calls[call.rank.index]):
+            return False
+        if pressure is Pressure.NOT_PLACED:  # the match is judged by itself
+            return not match.completion.end.placed
+        return pressure is Pressure.WRONG_GENERATION and match.switches != call.switches
+
+    def _rival_is_stuck(self, write, victim, passed):
+        """Whether a complete write of the block was waiting for a verdict that was held up, and
+        had not yet waited for as long as promise 2 allows."""
+        return any(
+            rival.since_s < victim.first.ended_s
+            and victim.began_s < min(rival.delivery.verdict_s, rival.since_s + STUCK_RIVAL_S)
+            and self._held_up(rival.delivery, victim, passed)
+            for rival in self._history.deliveries.of_key(hash_of(write.key))
+        )
+
+    def _held_up(self, delivery, victim, passed):
+        """By a fault, by a rank that is out of step, or by a rival that is held up in turn."""
+        offloads = delivery.shipment.operations
+        if victim in offloads or delivery in passed:
+            return False
+        passed.add(delivery)
+        nodes = {delivery.node.host}.union(*(nodes_of(o) for o in offloads if o.first))
+        span = delivery.began_s, victim.first.ended_s
+        return (
+            not all(map(_in_step, offloads))
+            or self._excuses.fault_among(delivery.shipment.replica, nodes, *span)
+            or any(
+                self._rival_is_stuck(Write(offload, position), victim, passed)
+                for offload in offloads
+                if offload.if_absent
+                for position in range(len(offload.keys))
+            )
+        )
+
+    def _overfills(self, offload):
+        """Whether one of its nodes was asked to hold more than it can. It may not evict the writes
+        that lack a verdict, the blocks that are being read, or the newest."""
+        history, began_s, ended_s = self._history, offload.began_s, offload.first.ended_s
+        room = (1 - FLOOR_SHARE) * self._setup.capacity_blocks
+        busy = sum(
+            len(other.keys)
+            for other in history.operations
+            if other.kind in (Kind.OFFLOAD, Kind.RELOAD)
+            and other.began_s < ended_s
+            and other.ended_s > began_s
+        )
+        return any(
+            busy + history.deliveries.unsettled_blocks(host, began_s, ended_s) > room
+            for host in nodes_of(offload)
+        )
+
+
+def _in_step(operation):
+    """Whether all ranks made the call in time and under one generation, and left it to run."""
+    calls = operation.calls.values()
+    return (
+        len(calls) == operation.replica.size
+        and operation.joined_s - operation.began_s < IN_TIME_S
+        and not any(call.cancelled or call.sabotaged or call.early for call in calls)
+        and len({(call.weights, call.generation) for call in calls}) == 1
+        and all(call.generation for call in calls)
+    )

@@ -1,0 +1,143 @@
+"""Promise 7's check: what it notices, and how far its excuses reach."""
+
+from contextlib import contextmanager
+from unittest.mock import patch
+
+import pytest
+from planted import assert_caught
+
+from kvpact import Kind
+from simulation import bugs
+from simulation.checks import Violation
+from simulation.clock import Clock
+from simulation.faults import Faults
+from simulation.history import Fault, Write
+from simulation.places import nodes_of
+from simulation.scenarios import conversations, race, simulate
+from simulation.world import Setup, World, running
+
+FAILURES = [
+    bugs.every_match_fails,
+    bugs.every_call_without_an_id_fails,
+    bugs.every_placed_offload_fails,
+    bugs.every_placed_reload_is_shed,
+    bugs.every_if_absent_offload_fails,
+]
+known = pytest.mark.xfail(strict=True, raises=Violation, reason="see conftest.py")
+
+
+@contextmanager
+def healthy(**setup):
+    with running(Clock(0), Setup(**setup)) as world:
+        world.wait_healthy()
+        yield world
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("bug", FAILURES)
+def test_work_that_fails_for_no_reason_is_caught_within_20_seeds(bug):
+    assert_caught(bug, "work succeeds", simulate, 20)
+
+
+@pytest.mark.parametrize("bug", [bugs.every_match_fails, bugs.every_placed_offload_fails])
+def test_recovery_is_proved_with_placed_keys_too(bug):
+    with bug(), patch.object(World, "judge_work"), pytest.raises(Violation, match="recovery"):
+        simulate(0, scenario=race, ranks=1, fault_clusters=0)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "ago_s", "excused"),
+    [
+        ("replica0-1", 0, True),
+        ("node0", 9.9, True),
+        ("replica0-0 node0", 0, True),
+        ("node0", 10.1, False),
+        ("replica0-1", -1, False),  # it came after the failure
+        ("node1", 0, False),
+        ("replica1-0", 0, False),
+        ("replica0-0 node1", 0, False),
+        ("replica1-0 node0", 0, False),
+    ],
+)
+def test_only_a_recent_fault_of_its_own_ranks_links_or_nodes_excuses_a_failure(
+    hosts, ago_s, excused
+):
+    with healthy(replicas=2, nodes=2) as world:
+        keys = world.keys_on(world.nodes[0], 1)
+        at_s = world.clock.now - ago_s
+        world.history.faults.append(Fault(set(hosts.split()), at_s, at_s))
+        with bugs.every_if_absent_offload_fails():
+            world.finish(world.run(world.replicas[0], Kind.OFFLOAD, keys, if_absent=True))
+        if excused:
+            world.judge_work()
+        else:
+            with pytest.raises(Violation, match="work succeeds"):
+                world.judge_work()
+
+
+def test_a_fault_in_another_replica_excuses_no_short_match():
+    with healthy(replicas=2) as world:
+        replica, other = world.replicas
+        world.store_chain(replica, (b"a", b"b"))
+        Faults(world).pause(other.ranks[0], 1)
+        with bugs.nodes_find_nothing():
+            world.match(replica, (b"a", b"b"))
+        with pytest.raises(Violation, match=r"saved means readable.*finds 0 blocks"):
+            world.audit()
+
+
+@pytest.mark.parametrize("scenario", [race, conversations])
+def test_an_offloads_nodes_are_those_that_the_network_saw_it_reach(scenario):
+    calm = {"fault_clusters": 0, "mischief": 0, "switching": 0, "capacity": 1000}
+    history = simulate(1, scenario=scenario, ranks=2, nodes=5, **calm)
+    stored = [
+        operation
+        for operation in history.operations
+        if all(Write(operation, position).stored for position in range(len(operation.keys)))
+    ]
+    assert len(stored) > 10
+    for offload in stored:
+        assert nodes_of(offload) == history.deliveries.hosts_of(offload)
+
+
+@known
+def test_work_on_a_healthy_node_goes_on_while_most_nodes_are_away():
+    with healthy(nodes=3) as world:
+        *away, left = world.nodes
+        keys = world.keys_on(left, 1)
+        for node in away:
+            node.crash()
+            world.history.faults.append(Fault({node.name}, world.clock.now, 60))
+        for _ in range(20):
+            world.clock.run(world.clock.now + 0.1)
+            world.store_plain(world.replicas[0], keys)
+        world.judge_work()
+
+
+@known
+def test_a_queue_at_one_node_sheds_no_work_of_another():
+    with healthy(nodes=2, slice_sizes=(16 << 10,), slots=400) as world:
+        slow = world.nodes[0]
+        keys = zip(*(world.keys_on(node, 100) for node in world.nodes), strict=True)
+        world.network.throttle([slow.name], 10 * world.setup.block_bytes)
+        world.history.faults.append(Fault({slow.name}, world.clock.now, 60))
+        world.checks.throttled_until_s = 60
+        for pair in keys:
+            for key in pair:
+                world.start(world.replicas[0], Kind.OFFLOAD, [key])
+            world.clock.run(world.clock.now + 0.02)
+        world.judge_work()
+
+
+@known
+def test_a_writer_waits_for_a_rival_that_is_only_just_in_time():
+    with healthy(replicas=2, ranks_a_shard=2) as world:
+        slow, other = world.replicas
+        for key in world.fresh_keys(8):  # which of two writers waits for longer is drawn
+            rival = world.history.new(slow, Kind.OFFLOAD, next(slow.ids), [key], if_absent=True)
+            slow.ranks[0].submit(rival)
+            world.clock.after(0.8, slow.ranks[1].submit, rival)
+            world.clock.run(world.clock.now + 0.05)
+            world.start(other, Kind.OFFLOAD, [key], if_absent=True)
+            world.clock.run(world.clock.now + 2)
+        world.judge_work()
