@@ -1,5 +1,6 @@
 """Builds histories by hand, through the same recorder that a rank writes."""
 
+import math
 import os
 import subprocess
 from collections import defaultdict
@@ -12,6 +13,7 @@ from kvpact.harness.checks import check_history
 from kvpact.harness.faults.schedule import read_schedule
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History, Life
+from kvpact.harness.history.places import Owners
 from kvpact.harness.history.tables import DTYPES, Recorder, Table, read_tables
 from kvpact.harness.load.recording import CAUSES
 from kvpact.harness.plan import Plan
@@ -40,6 +42,7 @@ class Story:
 
     def __init__(self):
         self.plan, self.faults, self.crashes, self.dead = PLAN, [], [], set()
+        self._cores = []
         self._rows, self._nodes, self._next_id = defaultdict(list), [], 0
 
     def offload(self, at, keys, verdict=t.STORED, replica=0, **more):
@@ -69,11 +72,13 @@ class Story:
     def _on_rank(
         self, who, kind, at, keys, verdict, took=0.01, generation=0, cause="", writes=(), **more
     ):
-        """`more` has `stamped`, `place`, `keys_digest`, `request` and `wanted`."""
+        """`more` has `stamped`, `place`, `node`, `keys_digest`, `request` and `wanted`."""
         op = t.op_number(kind, self._next_id)
         for key in keys:
             self.add(who, Table.KEYS, op, key, 1)
-        if "place" in more:
+        if "node" in more:
+            self.add(who, Table.PLACES, op, len(keys), 3 + 2 * more["node"], more["node"] + 1)
+        elif "place" in more:
             self.add(who, Table.PLACES, op, len(keys), more["place"])
         wanted = more.get("wanted", (0, 0 if kind == t.OFFLOAD else len(keys)))
         request = more.get("request", self._next_id)
@@ -97,6 +102,14 @@ class Story:
             row[name] = value
         self._nodes.append(row)
 
+    def cores(self, busy=lambda at_s: 0.3, machine=0):
+        """Samples for the whole run. Where `busy` gives None, the machine stood still."""
+        before = 0
+        for at_us in range(250_000, us(self.plan.seconds) + 1, 250_000):
+            if (share := busy(at_us / 1e6)) is not None:
+                self._cores.append((at_us, machine, at_us - before, round(1000 * share)))
+                before = at_us
+
     def fault(self, text):
         self.faults += read_schedule(text, self.plan)
 
@@ -110,7 +123,10 @@ class Story:
             for rank in range(self.plan.ranks)
         ]
         nodes = np.array(self._nodes, DTYPES[Table.NODES])
-        return History(self.plan, [""], CAUSES, lives, nodes, self.faults, self.crashes)
+        history = History(self.plan, [""], CAUSES, lives, nodes, self.faults, self.crashes)
+        history.cores = np.array(self._cores, DTYPES[Table.CORES])
+        history.owners = [Owners(-math.inf, math.inf, [*range(self.plan.store_nodes)])]
+        return history
 
     def _tables(self, who):
         with os.fdopen(memfd_create("recorder"), "r+b") as file:

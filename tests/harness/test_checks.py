@@ -434,3 +434,95 @@ def test_the_load_on_a_recovering_node(story, load, expected):
         blocks = round(half * 100 * load)
         story.node(half / 2, published=blocks, slices_in=blocks * story.plan.ranks)
     assert story.broken() == expected
+
+
+def two_nodes(story, faults=""):
+    story.change_plan(store_nodes=2, replicas=3, capacity_bytes=100 * 512)
+    if faults:
+        story.fault(faults)
+    for node in range(2):
+        story.node(0, node=node)
+
+
+def until_the_end(story):
+    for node in range(2):
+        story.node(50, node=node)
+
+
+@pytest.mark.parametrize(
+    ("faults", "excused"),
+    [
+        ("2 restart node:0", True),
+        ("2 restart node:1", False),
+        ("2 pause node:0 for=11", True),
+        ("2 pause node:1 for=11", False),
+        ("2 pause rank:0.1 for=11", True),
+        ("2 pause rank:2.1 for=11", False),
+        ("2 restart rank:0.0; 2 restart rank:0.1", True),
+        ("2 restart rank:2.0; 2 restart rank:2.1", False),
+        ("2 pause rank:0.1 for=6; 8 pause node:1 for=6", False),
+    ],
+)
+@pytest.mark.parametrize("rule", ["unreadable", "unmatched"])
+def test_only_a_loss_of_its_own_node_or_writer_excuses_a_miss(story, faults, excused, rule):
+    two_nodes(story, faults)
+    story.offload(1, [1], node=0)
+    if rule == "unreadable":
+        story.reload(30, [1], node=0)
+    else:
+        story.match(30, [1], 0)
+    until_the_end(story)
+    assert story.broken() == (set() if excused else {rule})
+
+
+@pytest.mark.parametrize(("evicting", "expected"), [(0, set()), (1, {"unreadable"})])
+def test_only_its_own_nodes_evictions_excuse_a_miss(story, evicting, expected):
+    two_nodes(story)
+    story.offload(1, [1], node=0)
+    story.reload(30, [1], node=0)
+    for at_s in (9, 50):
+        story.node(at_s, node=evicting, evicted=500, slices_in=1500)
+        story.node(at_s, node=1 - evicting)
+    assert story.broken() == expected
+
+
+def test_a_match_may_miss_what_hung_on_a_lost_part_of_its_prefix(story):
+    two_nodes(story, "3 restart node:1")
+    story.offload(1, [1], node=1)
+    story.match(2, [1, 2], 1, node=1, request=90, replica=0)
+    story.offload(2, [2], node=0, request=90)
+    story.match(30, [1, 2], 1)
+    until_the_end(story)
+    assert story.broken() == set()
+
+
+@pytest.mark.parametrize(
+    ("fault", "excused"),
+    [("node:0", True), ("rank:0.1", True), ("node:1", False), ("rank:2.1", False)],
+)
+def test_a_match_is_judged_during_a_fault_elsewhere(story, fault, excused):
+    two_nodes(story, f"1.005 pause {fault} for=5")
+    story.offload(1, [1], node=0)
+    story.match(3, [1], 0)
+    until_the_end(story)
+    assert story.broken() == (set() if excused else {"unmatched"})
+
+
+@pytest.mark.parametrize(
+    ("back", "other_fault", "expected"),
+    [
+        ((0, 1), "", set()),
+        ((0,), "", {"node_unused"}),
+        ((), "; 5 pause rank:0.1 for=1", {"node_unused"}),
+        ((0,), "; 5 pause rank:1.1 for=1", set()),
+    ],
+)
+def test_each_replica_must_place_keys_on_a_healed_node(story, back, other_fault, expected):
+    two_nodes(story, "1 pause node:0 for=1" + other_fault)
+    for n in range(240):
+        replica = n % 2
+        node = n // 2 % 2 if replica in back else 1
+        story.offload(1 + n / 20, [n], node=node, replica=replica)
+    story.node(3, published=5)  # a backlog proves nothing
+    story.node(11, published=9)
+    assert story.broken() == expected

@@ -245,4 +245,4 @@ def test_the_drill_of_a_rank_crash():
 def test_the_demo():
     output = kvpact("demo").stdout
     assert "pause node:1" in output and "kill rank:0.5" in output
-    assert output.count(" kept ") == 6
+    assert output.count(" kept ") == 7

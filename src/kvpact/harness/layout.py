@@ -7,7 +7,14 @@ import msgspec
 
 from kvpact.harness.cluster import LocalStore, Node, Process
 from kvpact.harness.cluster.etcd import LocalEtcd
-from kvpact.harness.cluster.network import SWITCH_ADDRESS, Host, Link, Switch, cap_device
+from kvpact.harness.cluster.network import (
+    SWITCH_ADDRESS,
+    Host,
+    Link,
+    Switch,
+    cap_device,
+    cap_loopback,
+)
 from kvpact.harness.cluster.process import reserve_port, start_all, stop_all
 from kvpact.harness.cluster.relay import Relay
 from kvpact.harness.errors import HarnessError
@@ -51,6 +58,8 @@ class Layout:
     def __init__(self, plan: Plan, machine: str, store: LocalStore) -> None:
         """Leaving `store` ends all the processes."""
         self.plan, self._machine, self._store, self._context = plan, machine, store, store.context
+        if plan.loopback_link:
+            cap_loopback(plan.loopback_link)
         self._switch = Switch(store, store.context) if plan.makes_links else None
         if self._switch:
             store.host = SWITCH_ADDRESS
@@ -74,7 +83,7 @@ class Layout:
         self.node_addresses = list(named.nodes) if isinstance(named, FixedStore) else node_addresses
         self.etcd = self._add_etcd() if plan.etcd_members else None
         store.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
-        self._system_cores = self._set_cores_aside(plan.system_cores)
+        self.system_cores = self._set_cores_aside(plan.system_cores)
         self._add_nodes(node_addresses)
         if plan.cap_device and plan.node_link and self.nodes:
             rate = plan.node_link.bytes_per_s * len(self.nodes)
@@ -151,7 +160,7 @@ class Layout:
                 if self.plan.valkey and self._switch:  # no other machine can reach it
                     flags += ["--protected-mode", "no"]
                 node = self._store.add_node(self.plan.capacity_bytes, *flags, address=listen)
-                node.name, node.cores = f"node {index}", self._system_cores
+                node.name, node.cores = f"node {index}", self.system_cores
                 node.inside = self._node_hosts[index].entrance if self._node_hosts else ()
                 self.nodes[index] = node
 
@@ -159,7 +168,7 @@ class Layout:
         store = self._store_for("replica", replica)
         for rank, listen in enumerate(self._behind_relay("replica", replica, addresses)):
             if self._is_local(listen):
-                cores = self._cores.pop() if self._cores else None, self._system_cores or None
+                cores = self._cores.pop() if self._cores else None, self.system_cores or None
                 config = RankConfig(self.plan, replica, rank, store, addresses, listen, *cores)
                 config.nodes = self.node_addresses
                 process = self.ranks[replica, rank] = Rank(self._context, config)

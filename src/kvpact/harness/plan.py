@@ -12,6 +12,7 @@ from kvpact.store_option.locator import EtcdStore, FixedStore, ValkeyStore, pars
 
 RELAYED_ACTIONS = ("partition", "slow")
 RANK_TARGETS = ("rank", "scheduler", "executor", "leader")
+STORE_LINGER_S = 5.0  # after the load, for which a machine's nodes serve the others' last work
 RECOMPUTE_BYTES_PER_S = 6 * 10**9
 
 
@@ -85,6 +86,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     # The calls that have an id. With "matches", lookups have one too, and the others a label.
     ids: Literal["all", "matches", "none"] = "all"
     prompt_cache: bool = False  # replicas hold the shared prompts, and never reload them
+    deadline_s: float | None = None  # of matches and reloads
     if_absent: bool = False
     naive_retries: bool = False
     own_cores: bool = False
@@ -95,8 +97,15 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     spread: Spread | None = None
     node_link: Link | None = None  # of each node
     replica_link: Link | None = None  # of each replica, between all its ranks and the store
+    loopback_link: Link | None = None  # one that all traffic shares, the ranks' own included
     cap_device: str | None = None  # on each store machine, the device to cap to its nodes' links
     recompute_bytes_per_s: int = RECOMPUTE_BYTES_PER_S  # sets the time that a reload may take
+
+    @property
+    def machines(self) -> list[str]:
+        if not (spread := self.spread):
+            return [""]
+        return sorted({*spread.rank_machines, *spread.store_machines, *spread.etcd_machines})
 
     @property
     def makes_links(self) -> bool:

@@ -7,7 +7,7 @@ import signal
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -26,13 +26,13 @@ from kvpact.harness.layout import Layout, spread_addresses
 from kvpact.harness.load.driver import DRAIN_TIMEOUT_S
 from kvpact.harness.load.meter import Clock, usage_of
 from kvpact.harness.load.recording import CAUSES
-from kvpact.harness.plan import Plan
+from kvpact.harness.plan import STORE_LINGER_S, Plan
+from kvpact.harness.watchers import watch_cores, watch_owners
 from kvpact.store_option.locator import FixedStore
 from kvpact.wire.query import node_stats
 
 START_DELAY_NS = 200_000_000  # for every rank to learn the origin before it has passed
 CLOSE_TIMEOUT_S = DRAIN_TIMEOUT_S + 20
-STORE_LINGER_S = 5.0  # a machine's nodes outlast the other machines' last operations
 NODES_STARTING_S = 3.0
 NODE_QUERY_TIMEOUT_S = 0.5
 MAX_SAMPLERS = 64  # threads; a silent node holds one until its timeout
@@ -125,10 +125,12 @@ class _Run:
         self._layout, self._plan, self._history = layout, layout.plan, history
         self._crash_dir, self._say = crash_dir, say
         self._node_rows: list[tuple[int, ...]] = []
+        self._core_rows: list[tuple[int, ...]] = []
 
     def make(self) -> None:
         asyncio.run(self._play(self._start()))
         self._history.nodes = np.array(self._node_rows, DTYPES[Table.NODES])
+        self._history.cores = np.array(self._core_rows, DTYPES[Table.CORES])
         self._note_executor_deaths()
 
     def _start(self) -> Clock:
@@ -151,8 +153,7 @@ class _Run:
         nodes = self._watched_nodes()
         with ThreadPoolExecutor(min(max(1, len(nodes)), MAX_SAMPLERS)) as threads:
             async with asyncio.TaskGroup() as group:
-                watchers = [group.create_task(self._show_progress(clock))]
-                watchers.append(group.create_task(self._poll_processes()))
+                watchers = [group.create_task(watcher) for watcher in self._watchers(clock)]
                 for index, address in nodes.items():
                     watchers.append(group.create_task(self._watch(index, address, clock, threads)))
                 await injector.run()
@@ -162,6 +163,14 @@ class _Run:
             for index, address in nodes.items():  # so that the counts are whole
                 threads.submit(self._sample_node, index, address, clock)
         self._history.faults = sorted(injector.done, key=lambda fault: fault.at_s)
+
+    def _watchers(self, clock: Clock) -> Iterator[Coroutine[None, None, None]]:
+        yield self._show_progress(clock)
+        yield self._poll_processes()
+        machine = self._plan.machines.index(self._history.machines[0])
+        yield watch_cores(self._layout, clock, machine, self._core_rows)
+        if (0, 0) in self._layout.ranks:
+            yield watch_owners(self._layout, clock, self._history.owners)
 
     async def _wait_for_ranks(self, clock: Clock) -> None:
         end_s = self._plan.seconds

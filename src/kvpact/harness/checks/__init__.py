@@ -1,13 +1,14 @@
-"""Holds a history against the six promises.
+"""Holds a history against the seven promises.
 
 `agreement` compares the ranks of each replica, `writes` compares reloads with offloads across
-replicas, `readable` looks for stored blocks that were not found, and `liveness` and `recovery`
-judge time, memory and load against the recorded faults.
+replicas, `readable` looks for stored blocks that were not found, `liveness` and `recovery`
+judge time, memory and load against the recorded faults, and `success` looks for failed work.
 """
 
-from kvpact.harness.checks import agreement, liveness, readable, recovery, writes
+from kvpact.harness.checks import agreement, liveness, readable, recovery, success, writes
 from kvpact.harness.checks.events import renumber
 from kvpact.harness.checks.findings import Findings
+from kvpact.harness.checks.footprints import Footprints
 from kvpact.harness.history.file import History
 from kvpact.harness.history.outcomes import Outcomes, concatenate, join_replicas
 
@@ -31,7 +32,9 @@ def check_history(
         keys = renumber(outcomes.blocks["key"], outcomes.of_blocks("generation"))
         writes.check(history, outcomes, keys, findings)
         if not history.missing_ranks:
-            readable.check(history, outcomes, keys, findings)
+            reach = Footprints(outcomes, keys)
+            lost_prefix = readable.check(history, outcomes, keys, reach, findings)
+            success.check(history, outcomes, keys, reach, lost_prefix, findings)
     liveness.check(history, findings)
     recovery.check(history, outcomes, findings)
     return findings, outcomes

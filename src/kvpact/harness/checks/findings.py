@@ -15,6 +15,7 @@ PROMISES = {
     4: "No waiting",
     5: "No old weights",
     6: "Recovery",
+    7: "Work succeeds",
 }
 RULES = {
     "damaged": (1, "a hit has wrong bytes"),
@@ -40,6 +41,8 @@ RULES = {
     "replica_stuck": (6, "a replica did not store again within 10 s of the healing"),
     "node_unused": (6, "a node got no write within 10 s of its healing"),
     "storm": (6, "a recovering node was sent over 1.1 times its usual load"),
+    "failed": (7, "an operation was refused, shed or failed with no fault or overload of its own"),
+    "taken_for_sick": (7, "a node was taken for sick with no fault on it or on the way to it"),
 }
 
 

@@ -1,14 +1,16 @@
 """Until when the store is bound to keep a write, as far as the history tells.
 
-The history does not say which node holds a block. So a loss or an eviction on any node releases
-the store from every block, and nothing else does.
+It is released by a loss or an eviction on the write's own nodes, by a lost verdict of a replica
+that wrote the same blocks, and by a change of the map. Nothing else releases it.
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 
+from kvpact.harness.checks.footprints import Span
 from kvpact.harness.checks.moves import possible_moves
 from kvpact.harness.faults.actions import ACTIONS
 from kvpact.harness.history import History
@@ -21,18 +23,40 @@ VERDICT_WAIT_S = 10.0  # a fault that keeps a verdict from its node for less mus
 RECONNECT_S = 1.0  # faults less than this apart may leave a link no time to work
 SETTLE_S = 2.0  # after a fault's end, in which work that it caught may still be ending
 
-Span = tuple[float, float]
+
+class _Loss(NamedTuple):
+    """In this span blocks or verdicts may have been lost. None stands for any."""
+
+    begin_s: float
+    end_s: float
+    node: int | None = None
+    replica: int | None = None
 
 
-def kept_until_us(history: History, written_us: Array) -> Array:
-    """For writes that began at these times. One that began during a loss gets an earlier time."""
-    spans = sorted(_losses(history), key=lambda span: span[1])
-    begins_us, ends_us = (np.array(spans).reshape(-1, 2).T * 1e6).clip(None, NEVER_US)
-    first_begin_us = np.minimum.accumulate(np.append(begins_us, NEVER_US)[::-1])[::-1]
-    until_us: Array = first_begin_us[np.searchsorted(ends_us, written_us)].astype(np.int64)
+def kept_until_us(
+    history: History,
+    written_us: Array,
+    uses: Callable[[int], Array],
+    shares: Callable[[int], Array],
+) -> Array:
+    """For writes that began at these times. One that began during a loss gets an earlier time.
+
+    `uses(node)` marks the writes that rest on a node, and `shares(replica)` those of blocks that
+    the replica offloaded too, so that its lost verdict could hide them.
+    """
+    until_us = np.full(len(written_us), NEVER_US)
+    for loss in _losses(history):
+        lost = written_us <= loss.end_s * 1e6
+        if loss.node is not None:
+            lost &= uses(loss.node)
+        if loss.replica is not None:
+            lost &= shares(loss.replica)
+        until_us[lost] = until_us[lost].clip(None, round(loss.begin_s * 1e6))
     for node in range(history.plan.store_nodes):
         if node not in history.plan.late_nodes() or node in history.nodes["node"]:
-            until_us = np.minimum(until_us, _unevicted_until_us(history, node, written_us))
+            own = uses(node)
+            unevicted_us = _unevicted_until_us(history, node, written_us[own])
+            until_us[own] = np.minimum(until_us[own], unevicted_us)
     return until_us
 
 
@@ -61,25 +85,25 @@ def gains(counter: Array) -> Array:
     return np.where(steps < 0, counter, steps)
 
 
-def _losses(history: History) -> Iterator[Span]:
-    """The spans in which a node lost its blocks or its ranges, or verdicts may have been lost."""
+def _losses(history: History) -> Iterator[_Loss]:
     plan, faults = history.plan, [f for f in history.faults if f.action != "switch"]
-    yield from ((move.begin_s, move.end_s) for move in possible_moves(history))
-    on_nodes = {fault.index: list[Fault]() for fault in faults if fault.target == "node"}
+    yield from (_Loss(move.begin_s, move.end_s) for move in possible_moves(history))
+    on_nodes: dict[int | None, list[Fault]] = {None: []}
+    in_replicas: dict[int | None, list[Fault]] = {None: []}
     for fault in faults:
         if fault.target == "node" and ACTIONS[fault.action].fatal:
-            yield fault.at_s, fault.until_s + SETTLE_S
-        elif fault.target == "node":
-            on_nodes[fault.index].append(fault)
+            yield _Loss(fault.at_s, fault.until_s + SETTLE_S, fault.index)
+        elif fault.target != "etcd":
+            group = on_nodes if fault.target == "node" else in_replicas
+            group.setdefault(fault.index, []).append(fault)
     of_etcd = [fault for fault in faults if fault.target == "etcd"]  # nodes stop answering
-    for replica in range(plan.replicas):
-        own = [f for f in faults if f.target not in ("node", "etcd") and f.index == replica]
-        yield from _without_majority(own, plan.ranks)
-        for of_node in [[], *on_nodes.values()] if own or replica == 0 else ():
+    for replica, own in in_replicas.items():
+        yield from (_Loss(*span, None, replica) for span in _without_majority(own, plan.ranks))
+        for node, of_node in on_nodes.items():
             cuts = [f for f in own + of_node + of_etcd if not ACTIONS[f.action].gradual]
             for begin_s, end_s in joined((fault.at_s, fault.until_s) for fault in cuts):
                 if end_s - begin_s >= VERDICT_WAIT_S:
-                    yield begin_s, end_s + SETTLE_S
+                    yield _Loss(begin_s, end_s + SETTLE_S, node, replica)
 
 
 def _without_majority(faults: list[Fault], ranks: int) -> Iterator[Span]:

@@ -3,42 +3,54 @@
 Only a miss as `absent` is judged. Any other cause says that the node could not be asked.
 """
 
+import functools
+from collections import defaultdict
+from collections.abc import Callable
+
 import numpy as np
 
 from kvpact.harness.checks.events import Blocks, Timeline, renumber
 from kvpact.harness.checks.findings import Findings
+from kvpact.harness.checks.footprints import Footprints, Span, overlaps
 from kvpact.harness.checks.kept import SETTLE_S, kept_until_us
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.outcomes import NEVER_US, Array, Outcomes
 
 
-def check(history: History, outcomes: Outcomes, keys: Array, findings: Findings) -> None:
-    """`keys` has a number for each block, which differs between generations."""
-    rules = _Rules(history, outcomes, keys, findings)
-    rules.check_plain_keys()
-    if outcomes.blocks["place"].any():
-        rules.check_placed_keys()
-        rules.check_matches()
+def check(
+    history: History, outcomes: Outcomes, keys: Array, reach: Footprints, findings: Findings
+) -> Array:
+    """`keys` has a number for each block, which differs between generations.
+
+    Returns for each operation whether it is a match that missed a block which the store was bound
+    to hold, for whatever reason.
+    """
+    rules = _Rules(history, outcomes, keys, reach, findings)
+    rules.check_reads()
+    if not outcomes.blocks["place"].any():
+        return np.zeros(len(outcomes.operations), bool)
+    rules.check_written_once()
+    return rules.check_matches()
 
 
 class _Rules:
     def __init__(
-        self, history: History, outcomes: Outcomes, keys: Array, findings: Findings
+        self,
+        history: History,
+        outcomes: Outcomes,
+        keys: Array,
+        reach: Footprints,
+        findings: Findings,
     ) -> None:
-        self._history, self._outcomes, self._keys, self._findings = (
-            history,
-            outcomes,
-            keys,
-            findings,
-        )
+        self._history, self._outcomes, self._keys = history, outcomes, keys
+        self._reach, self._findings = reach, findings
+        self._placed_keys = renumber(keys, outcomes.blocks["place"])
         self._skew_us = findings.clock_skew_us
         self._kinds, self._verdicts = outcomes.of_blocks("kind"), outcomes.blocks["verdict"]
         absent = outcomes.blocks["cause"] == history.causes.index("absent")
         self._absent = absent & (self._verdicts == t.MISS)
-        # From when it was due, since a write under placed keys rests on its request's match.
-        due_us = outcomes.operations["due_us"] - self._skew_us
-        self._kept_until_us = kept_until_us(history, due_us)
+        self._shares = functools.cache(lambda r: outcomes.count(reach.offloaded_by(r)) > 0)
         offloads = Blocks(outcomes, keys, self._kinds == t.OFFLOAD)
         ended = offloads["first_report_us"] < NEVER_US
         ended_us = np.where(ended, offloads["last_report_us"], NEVER_US)
@@ -47,11 +59,13 @@ class _Rules:
     def _window_us(self, asked: Blocks) -> tuple[Array, Array]:
         return asked["first_submit_us"] - self._skew_us, asked["last_report_us"] + self._skew_us
 
-    def _promised(self, stored: Blocks, asked: Blocks) -> Array:
+    def _promised(self, stored: Blocks, asked: Blocks, uses: Callable[[int], Array]) -> Array:
         """Whether a write was reported before each was asked for, and must outlast the asking."""
         begin_us, end_us = self._window_us(asked)
-        until_us = self._kept_until_us[stored.rows["operation"]]
-        kept = Timeline(stored.key, stored["first_report_us"], until_us)
+        # From when it was due, since a write under placed keys rests on its request's match.
+        due_us = self._outcomes.operations["due_us"] - self._skew_us
+        until_us = kept_until_us(self._history, due_us, uses, self._shares)
+        kept = Timeline(stored.key, stored["first_report_us"], until_us[stored.rows["operation"]])
         promised: Array = kept.highest_before(asked.key, begin_us) >= end_us
         return promised
 
@@ -63,23 +77,26 @@ class _Rules:
     def _blocks(self, mask: Array) -> Blocks:
         return Blocks(self._outcomes, self._keys, mask)
 
-    def check_plain_keys(self) -> None:
-        stored = self._blocks((self._verdicts == t.STORED) & (self._outcomes.blocks["place"] == 0))
-        reads = (self._kinds == t.RELOAD) | (self._kinds == t.LOOKUP)
-        self._judge_reads(stored, self._blocks(reads & (self._verdicts > t.UNDECIDED)))
+    def _under_own_keys(self, mask: Array) -> Blocks:
+        return Blocks(self._outcomes, self._placed_keys, mask)
 
-    def _judge_reads(self, stored: Blocks, asked: Blocks) -> None:
-        cases = self._promised(stored, asked) & self._unrivalled(asked)
+    def check_reads(self) -> None:
+        """A read of the very key that was stored needs only that write's nodes. One under another
+        key, such as that of a copy, may need any."""
+        stored = self._verdicts == t.STORED
+        reads = np.isin(self._kinds, (t.RELOAD, t.LOOKUP)) & (self._verdicts > t.UNDECIDED)
+        asked, everywhere = self._blocks(reads), np.ones(len(self._outcomes.operations), bool)
+        cases = self._promised(self._blocks(stored), asked, lambda _: everywhere)
+        own = self._under_own_keys(stored), self._under_own_keys(reads)
+        cases |= self._promised(*own, self._reach.uses)
+        cases &= self._unrivalled(asked)
         self._findings.judge("unreadable", cases, self._absent[asked.at], asked.name)
 
-    def check_placed_keys(self) -> None:
-        places = self._outcomes.blocks["place"]
-        stored = (self._verdicts == t.STORED) & (places != 0)
-        reloads = (self._kinds == t.RELOAD) & (self._verdicts > t.UNDECIDED)
-        self._judge_reads(self._blocks(stored), self._blocks(reloads))
-        placed = renumber(self._keys, places)
-        again = Blocks(self._outcomes, placed, (self._verdicts >= t.STORED) & (places != 0))
-        cases = self._promised(Blocks(self._outcomes, placed, stored), again)
+    def check_written_once(self) -> None:
+        placed = (self._kinds == t.OFFLOAD) & (self._outcomes.blocks["place"] != 0)
+        stored = self._under_own_keys(placed & (self._verdicts == t.STORED))
+        again = self._under_own_keys(placed & (self._verdicts >= t.STORED))
+        cases = self._promised(stored, again, self._reach.uses)
         self._findings.judge("rewritten", cases, again.rows["verdict"] == t.STORED, again.name)
 
     def _in_whole_prefix(self, mask: Array, and_next: bool = False) -> Array:
@@ -89,29 +106,40 @@ class _Rules:
         inside: Array = outcomes.positions() < lengths[outcomes.blocks["operation"]]
         return inside
 
-    def check_matches(self) -> None:
+    def check_matches(self) -> Array:
         """A match must not end before a block whose writer left its whole prefix stored."""
         positive = self._in_whole_prefix(self._verdicts >= t.STORED)
         stored = self._blocks(positive & (self._verdicts == t.STORED))
         reached = self._in_whole_prefix(self._verdicts == t.HIT, and_next=True)
         asked = self._blocks(reached & (self._kinds == t.MATCH) & (self._verdicts > t.UNDECIDED))
-        cases = self._promised(stored, asked) & self._unrivalled(asked) & ~self._during_fault(asked)
-        ended = cases & self._absent[asked.at]
-        if ended.any() and self._history.nodes["evicted"].any():
-            cases[ended] = ~self._prefix_stored_again(asked, np.flatnonzero(ended))
-        self._findings.judge("unmatched", cases, ended, asked.name)
+        owed = self._promised(stored, asked, self._reach.request_uses) & self._unrivalled(asked)
+        missed = asked.rows["verdict"] != t.HIT
+        if (ends := np.flatnonzero(owed & missed)).size:
+            owed[ends] = ~self._prefix_stored_again(asked, ends)
+        cases = owed & ~self._during_fault(asked)
+        self._findings.judge("unmatched", cases, self._absent[asked.at], asked.name)
+        return self._outcomes.count(asked.at[owed & missed]) > 0
 
     def _during_fault(self, asked: Blocks) -> Array:
-        """A match cannot tell a block whose verdict a fault is holding up from an absent one."""
-        spans_s = [(f.at_s, f.until_s + SETTLE_S) for f in self._history.faults if f.for_s != 0]
-        spans_us = (np.array(spans_s).reshape(-1, 2) * 1e6).clip(None, NEVER_US).astype(np.int64)
-        faults = Timeline(np.zeros(len(spans_s), np.int64), *spans_us.T)
-        begin_us, end_us = self._window_us(asked)
-        during: Array = faults.highest_before(np.zeros_like(end_us), end_us) >= begin_us
+        """A match cannot tell a block whose verdict a fault is holding up from an absent one. Such
+        a fault is on the block's node, or in a replica that wrote the block."""
+        spans: dict[tuple[str, int], list[Span]] = defaultdict(list)
+        for fault in self._history.faults:
+            if fault.for_s != 0:
+                group = fault.target if fault.target in ("node", "etcd") else "replica"
+                spans[group, fault.index].append((fault.at_s, fault.until_s + SETTLE_S))
+        during, nodes = np.zeros(len(asked.at), bool), self._outcomes.blocks["node"]
+        for (group, index), own in spans.items():
+            held = overlaps(own, *self._window_us(asked))
+            if group == "node":
+                held &= self._reach.offloaded_among(np.isin(nodes, (index, t.NO_NODE)))[asked.at]
+            elif group == "replica":
+                held &= self._reach.offloaded_by(index)[asked.at]
+            during |= held
         return during
 
     def _prefix_stored_again(self, asked: Blocks, ends: Array) -> Array:
-        """An older part of the prefix may be evicted and stored again, in a run of another name."""
+        """An older part of the prefix may be lost and stored again, in a run of another name."""
         stored = self._blocks(self._verdicts == t.STORED)
         writes = Timeline(stored.key, stored["first_submit_us"], stored["first_submit_us"])
         requests, end_us = (

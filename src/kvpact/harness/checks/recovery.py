@@ -85,12 +85,41 @@ def _check_nodes_recover(
                 continue
             rows = rows[(rows["at_us"] >= healed_s * 1e6) & (rows["at_us"] <= until_s * 1e6)]
             _check_node_load(history, node, rows, offloads, lump, moves, findings)
-            share = _share_of_blocks(history, offloads, healed_s, until_s, set())
-            if share / lump >= MIN_DRAWS_TO_JUDGE and not during(faults, healed_s + 1e-6, until_s):
-                unused = len(rows) < 2 or rows["published"][-1] == rows["published"][0]
-                findings.judge_one(
-                    "node_unused", unused, f"node {node}, healed at {healed_s:.1f} s"
-                )
+            if not any(f.target == "etcd" for f in during(faults, healed_s + 1e-6, until_s)):
+                _check_node_used(history, outcomes, node, healed_s, rows, lump, findings)
+
+
+def _check_node_used(
+    history: History,
+    outcomes: Outcomes,
+    node: int,
+    healed_s: float,
+    rows: Rows,
+    lump: float,
+    findings: Findings,
+) -> None:
+    """The replicas that no fault touched must store on it: all together, and each by itself if it
+    offloads enough. Placed keys can go around a node for ever without a failure, so theirs are
+    asked which node they name. Otherwise the node's own count must do."""
+    operations, blocks = outcomes.operations, outcomes.blocks
+    until_s = healed_s + RECOVERY_LIMIT_S
+    faults = during(known_faults(history), healed_s + 1e-6, until_s)
+    touched = [fault.index for fault in faults if fault.target != "node"]
+    offloads = (operations["kind"] == t.OFFLOAD) & ~np.isin(operations["replica"], touched)
+    offloads &= (operations["due_us"] >= healed_s * 1e6) & (operations["due_us"] <= until_s * 1e6)
+    stored = blocks["verdict"] == t.STORED
+    used = outcomes.count(stored & (blocks["node"] == node)) > 0
+    groups = {"any replica": offloads}
+    if outcomes.count(stored & (blocks["node"] == t.NO_NODE))[offloads].any() or not stored.any():
+        used |= len(rows) > 1 and rows["published"][-1] != rows["published"][0]
+    else:
+        replicas = np.unique(operations["replica"][offloads]).tolist()
+        groups |= {f"replica {r}": offloads & (operations["replica"] == r) for r in replicas}
+    for name, group in groups.items():
+        share = _share_of_blocks(history, operations[group], healed_s, until_s, set())
+        if share / lump >= MIN_DRAWS_TO_JUDGE:
+            description = f"node {node}, healed at {healed_s:.1f} s, from {name}"
+            findings.judge_one("node_unused", not used[group].any(), description)
 
 
 def _share_of_blocks(

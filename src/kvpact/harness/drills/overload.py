@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from kvpact.harness.cluster.network import Link, cap_loopback, enter_private_network
+from kvpact.harness.cluster.network import Link, enter_private_network
 from kvpact.harness.drills.common import MAIN_JOB, Measure, Result, Setting
 from kvpact.harness.drills.window import Window
 from kvpact.harness.errors import HarnessError
@@ -42,8 +42,8 @@ SLOW_WAIT_FACTOR = 1.25
 def full_link(setting: Setting) -> list[Measure]:
     """All traffic, the ranks' own included, shares one loopback link in a private namespace."""
     enter_private_network()
-    cap_loopback(Link(setting.link_bytes_per_s))
-    return _overload(setting, setting.link_bytes_per_s / setting.block_bytes)
+    link = Link(setting.link_bytes_per_s)
+    return _overload(setting, link.bytes_per_s / setting.block_bytes, loopback_link=link)
 
 
 def starved_cores(setting: Setting) -> list[Measure]:

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from kvpact.harness.errors import HarnessError
+from kvpact.harness.history.places import Owners
 from kvpact.harness.history.tables import (
     COLUMNS,
     DTYPES,
@@ -54,6 +55,8 @@ class History:
     nodes: Rows = field(default_factory=lambda: np.empty(0, DTYPES[Table.NODES]))
     faults: list[Fault] = field(default_factory=list)  # as they happened
     crashes: list[str] = field(default_factory=list)  # deaths that no fault asked for
+    cores: Rows = field(default_factory=lambda: np.empty(0, DTYPES[Table.CORES]))
+    owners: list[Owners] = field(default_factory=list)
 
     def rows(self, table: Table) -> Rows:
         """One table of all ranks together."""
@@ -74,6 +77,8 @@ class _File(msgspec.Struct):
     lives: list[tuple[int, int, bool, list[int]]]  # replica, rank, closed, rows in each table
     tables: list[list[list[bytes]]]  # for each table and column, its byte planes
     nodes: list[list[bytes]]
+    cores: list[list[bytes]] = msgspec.field(default_factory=lambda: [[b""]])
+    owners: list[Owners] = []
 
 
 def save(history: History, path: Path) -> None:
@@ -90,6 +95,8 @@ def save(history: History, path: Path) -> None:
         lives,
         [_pack(table, history.rows(table)) for table in Table],
         _pack(Table.NODES, history.nodes),
+        _pack(Table.CORES, history.cores),
+        history.owners,
     )
     path.write_bytes(MAGIC + lzma.compress(msgspec.msgpack.encode(content), preset=_LZMA_PRESET))
 
@@ -148,6 +155,8 @@ def _unfold(content: _File) -> History:
         nodes,
         content.faults,
         content.crashes,
+        _unpack(Table.CORES, content.cores),
+        content.owners,
     )
 
 
@@ -177,7 +186,7 @@ def load_all(paths: Iterable[Path]) -> History:
     """One history from each machine's file. A folder stands for every history below it."""
     files = [file for path in paths for file in (_histories_in(path) if path.is_dir() else [path])]
     merged = load(files[0])
-    nodes = [merged.nodes]
+    nodes, cores = [merged.nodes], [merged.cores]
     for file in files[1:]:
         part = load(file)
         if (part.plan, part.causes) != (merged.plan, merged.causes):
@@ -188,8 +197,10 @@ def load_all(paths: Iterable[Path]) -> History:
         merged.lives += part.lives
         merged.faults += part.faults
         merged.crashes += part.crashes
+        merged.owners += part.owners
         nodes.append(part.nodes)
-    merged.nodes = np.concatenate(nodes)
+        cores.append(part.cores)
+    merged.nodes, merged.cores = np.concatenate(nodes), np.concatenate(cores)
     merged.faults.sort(key=lambda fault: fault.at_s)
     return merged
 

@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History, Life
+from kvpact.harness.history.places import nodes_of
 from kvpact.harness.history.tables import Rows, Table
-from kvpact.harness.plan import Plan
 
 Array = NDArray[Any]
 NEVER_US = 1 << 36  # 19 hours, which is longer than any run
@@ -24,15 +24,17 @@ _OPERATION = np.dtype(
             *("replica", "op", "kind", "generation", "start", "size", "due_us"),
             *("first_submit_us", "last_submit_us", "first_report_us", "last_report_us"),
             *("request", "position", "wanted_from", "wanted_to", "keys_digest", "retry_after_us"),
+            "submitters",  # the ranks that made the call, and did not skip it
         )
     ]
 )
 # `write`: an offloaded block's own number, or that of the write which a reload's bytes came from.
 # `place`: 0 for a plain key. Two placed keys are equal if their `key` and their `place` are.
+# `node`: the one that a placed key names, or NO_NODE.
 _BLOCK = np.dtype(
     [
         *(("operation", "i4"), ("verdict", "u1"), ("cause", "u1")),
-        *(("key", "i8"), ("place", "i4"), ("write", "i8")),
+        *(("key", "i8"), ("place", "i4"), ("write", "i8"), ("node", "i2")),
     ]
 )
 
@@ -119,7 +121,8 @@ def _starts_within_operation(rows: Rows) -> Array:
 
 
 class _Join:
-    def __init__(self, plan: Plan, replica: int, lives: list[Life]) -> None:
+    def __init__(self, history: History, replica: int, lives: list[Life]) -> None:
+        self._history, plan = history, history.plan
         self._ops = np.unique(np.concatenate([life.tables[Table.SUBMITS]["op"] for life in lives]))
         operations = np.zeros(len(self._ops), _OPERATION)
         operations["replica"], operations["op"] = replica, self._ops
@@ -130,6 +133,7 @@ class _Join:
         operations["start"] = np.cumsum(operations["size"]) - operations["size"]
         blocks = np.zeros(operations["size"].sum(), _BLOCK)
         blocks["operation"] = np.repeat(np.arange(len(operations)), operations["size"])
+        blocks["node"] = t.NO_NODE
         self.outcomes = Outcomes(operations, blocks)
         op_ids = self.outcomes.of_blocks("op") & (1 << t.ID_BITS) - 1
         own = plan.first_write(replica, op_ids) + self.outcomes.positions()  # type: ignore[arg-type]
@@ -145,6 +149,9 @@ class _Join:
             operations[column][at] = submits[column]
         submitted_us = submits["due_us"] + submits["lag_us"]
         _widen(operations, at, "submit_us", submitted_us)
+        verdicts, causes = life.tables[Table.VERDICTS], self._history.causes
+        skips = np.isin(np.array(causes)[verdicts["cause"]], (t.TOO_LATE, t.NO_MATCH))
+        operations["submitters"][at] += ~np.isin(submits["op"], verdicts["op"][skips])
         reports = life.tables[Table.REPORTS]
         reported_us = submitted_us[np.searchsorted(submits["op"], reports["op"])]
         at = self._find(reports)
@@ -186,7 +193,13 @@ class _Join:
 
         rows = tables[Table.PLACES]
         at = self._blocks_of(rows, _starts_within_operation(rows))
-        blocks["place"][at] = np.repeat(rows["place"], rows["count"])
+        blocks["place"][at] = np.maximum(
+            blocks["place"][at], np.repeat(rows["place"], rows["count"])
+        )
+        operations = self.outcomes.operations[["due_us", "last_submit_us"]][self._find(rows)]
+        times_us = operations["due_us"], operations["last_submit_us"]
+        nodes = nodes_of(rows["home"] - 1, *times_us, self._history.owners)
+        blocks["node"][at] = np.maximum(blocks["node"][at], np.repeat(nodes, rows["count"]))
 
         rows = tables[Table.KEYS]
         at = self._blocks_of(rows, _starts_within_operation(rows))
@@ -220,7 +233,7 @@ def join_replicas(history: History) -> Iterator[tuple[Outcomes, list[RankRecord]
     for life in history.lives:
         replicas[life.replica][life.rank].append(life)
     for replica, ranks in sorted(replicas.items()):
-        join = _Join(history.plan, replica, [life for lives in ranks.values() for life in lives])
+        join = _Join(history, replica, [life for lives in ranks.values() for life in lives])
         yield join.outcomes, [join.read_rank(rank, lives) for rank, lives in sorted(ranks.items())]
 
 

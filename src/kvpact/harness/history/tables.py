@@ -25,6 +25,7 @@ CALLS = ("submit", "poll")
 SUBMIT, POLL = range(2)
 ID_BITS = 40  # the `op` column holds the kind above the id
 DAMAGED = -1  # in place of a read's generation
+SOME_PLACE = 1  # the least digest
 NO_NODE = -1  # in place of a node whose number is not known
 TOO_LATE = "driver_too_late"  # among the causes: the driver skipped the operation
 NO_MATCH = "match_failed"  # and this: it had no keys for it
@@ -45,6 +46,7 @@ class Table(enum.IntEnum):
     PLACES = enum.auto()
     EPOCHS = enum.auto()
     SICK = enum.auto()
+    CORES = enum.auto()
 
 
 COLUMNS = {
@@ -53,7 +55,9 @@ COLUMNS = {
     # in the request's chain. `wanted_from` and `wanted_to` bound those of its own blocks that count
     # towards the hit ratio.
     Table.SUBMITS: "op due_us lag_us generation request position wanted_from wanted_to",
-    Table.PLACES: "op count place",  # a number for what its placed keys hold beside the hash
+    # `place` is a digest of what its placed keys hold beside the hash, and `home` is one more than
+    # the place that they name. Keys are agreed, so ranks other than 0 say only SOME_PLACE.
+    Table.PLACES: "op count place home",
     Table.VERDICTS: "op count verdict cause",
     # `keys_digest` is of the placed keys that a match gave.
     Table.REPORTS: "op wait_us refused generation keys_digest retry_after_us",
@@ -69,6 +73,8 @@ COLUMNS = {
     "executor_pid executor_cpu_ms executor_kib executor_fds epoch sick_nodes",
     Table.NODES: "at_us node pid cpu_ms kib fds staged_bytes slices_in slices_out published "
     "evicted requests capacity_bytes",
+    # In the time `for_us` before `at_us`: the busiest of the run's groups of cores, or its relays.
+    Table.CORES: "at_us machine for_us busy_permille",
 }
 DTYPES = {
     table: np.dtype([(name, "<i8") for name in names.split()]) for table, names in COLUMNS.items()

@@ -32,6 +32,7 @@ class Driver:
         self,
         plan: Plan,
         replica: int,
+        rank: int,
         executor: Executor,
         slices: Slices,
         recorder: Recorder,
@@ -43,7 +44,7 @@ class Driver:
         self._plan, self._replica, self._executor = plan, replica, executor
         self._slices, self._recorder, self._clock = slices, recorder, clock
         self._meter = meter
-        self._recording = Recording(recorder, clock)
+        self._recording = Recording(recorder, clock, rank)
         self._due = DueOperations(plan, plan.workload.requests(replica, plan.replicas, from_s))
         self._free = {
             t.OFFLOAD: deque(range(plan.slots)),

@@ -90,7 +90,9 @@ def main() -> None:
         from_s = 0.0 if config.origin_ns is None else clock.now_s()
         recorder = Recorder(config.record_fd)
         meter = Meter(recorder, clock, config.nodes)
-        driver = Driver(plan, config.replica, executor, slices, recorder, meter, clock, from_s)
+        driver = Driver(
+            plan, config.replica, config.rank, executor, slices, recorder, meter, clock, from_s
+        )
         driver.run(on_tick=lambda: _announce(executor, driver.blocks))
 
 

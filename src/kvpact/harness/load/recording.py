@@ -9,6 +9,7 @@ import xxhash
 
 from kvpact import Completion, Pressure, Reason
 from kvpact.harness.history import tables as t
+from kvpact.harness.history.places import place_of
 from kvpact.harness.history.tables import Recorder, Table, op_number
 from kvpact.harness.load.due import Operation
 from kvpact.harness.load.meter import Clock
@@ -27,15 +28,15 @@ def generation_number(name: str) -> int:
 
 
 class Recording:
-    def __init__(self, recorder: Recorder, clock: Clock) -> None:
-        self._recorder, self._clock = recorder, clock
+    def __init__(self, recorder: Recorder, clock: Clock, rank: int) -> None:
+        self._recorder, self._clock, self._rank = recorder, clock, rank
         self.blocks: Counter[str] = Counter()  # offloaded or reloaded, by verdict, so far
 
     def submitting(self, operation: Operation, generation: int) -> None:
         op, request = op_number(operation.kind, operation.op_id), operation.request
         self._recorder.add_keys(op, operation.blocks)
-        if operation.kind == t.OFFLOAD and operation.keys:
-            self._add_places(op, operation)
+        if operation.keys:
+            self._add_places(op, operation.keys, operation.blocks)
         due_us, operation.submitted_us = int(request.due_s * 1e3) * 1000, self._clock.now_us()
         self._recorder.add(
             Table.SUBMITS,
@@ -43,12 +44,17 @@ class Recording:
             *(request.number, operation.position, *operation.wanted),
         )
 
-    def _add_places(self, op: int, operation: Operation) -> None:
-        """A placed key is opaque, but less its hash it is the same along a run."""
-        pairs = zip(operation.keys, map(block_hash, operation.blocks), strict=True)
+    def _add_places(self, op: int, keys: Sequence[bytes], blocks: Sequence[int]) -> None:
+        """Neighbours share a row while their keys differ only in the hash."""
+        if self._rank:
+            self._recorder.add(Table.PLACES, op, len(keys), t.SOME_PLACE)
+            return
+        pairs = zip(keys, map(block_hash, blocks), strict=True)
+        start = 0
         for rest, same in itertools.groupby(key.rpartition(hashed)[::2] for key, hashed in pairs):
-            place = xxhash.xxh32_intdigest(b"".join(rest)) >> 1 | 1
-            self._recorder.add(Table.PLACES, op, len(list(same)), place)
+            digest, count = xxhash.xxh32_intdigest(b"".join(rest)) >> 1 | 1, len(list(same))
+            self._recorder.add(Table.PLACES, op, count, digest, place_of(keys[start]) + 1)
+            start += count
 
     def refused(
         self, operation: Operation, cause: str, generation: int, retry_after_s: float = 0.0
@@ -62,6 +68,8 @@ class Recording:
 
     def completed(self, operation: Operation, done: Completion, now_us: int) -> None:
         op = op_number(operation.kind, operation.op_id)
+        if operation.kind == t.MATCH and done.end.placed:
+            self._add_places(op, done.keys, operation.blocks)
         outcomes = zip(done.verdicts, done.reasons, strict=True)
         for (verdict, reason), same in itertools.groupby(outcomes):
             count, code = len(list(same)), _VERDICT_CODES[verdict]

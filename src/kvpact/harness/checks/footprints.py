@@ -1,0 +1,55 @@
+"""The nodes and replicas that each operation depends on. Only their faults can excuse it."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from kvpact.harness.history import tables as t
+from kvpact.harness.history.outcomes import NEVER_US, Array, Outcomes
+
+Span = tuple[float, float]
+_OPERATION_BITS = 32
+
+
+class Footprints:
+    """A block whose node is not known, as under a plain key, may be on any."""
+
+    def __init__(self, outcomes: Outcomes, keys: Array) -> None:
+        """`keys` has a number for each block, which differs between generations."""
+        self._outcomes, self._keys, self._requests = outcomes, keys, outcomes.requests()
+        self._offloaded = outcomes.of_blocks("kind") == t.OFFLOAD
+        nodes = outcomes.blocks["node"].astype(np.int64)
+        self._pairs = np.unique(nodes << _OPERATION_BITS | outcomes.blocks["operation"])
+
+    def uses(self, node: int) -> Array:
+        """For each operation, whether one of its keys is of that node."""
+        using = np.zeros(len(self._requests), bool)
+        for number in (node, t.NO_NODE):
+            first, last = np.searchsorted(
+                self._pairs, np.array([number, number + 1]) << _OPERATION_BITS
+            )
+            using[self._pairs[first:last] & (1 << _OPERATION_BITS) - 1] = True
+        return using
+
+    def request_uses(self, node: int) -> Array:
+        """The same for any operation of its request, and so for the whole of its chain."""
+        using: Array = np.bincount(self._requests, self.uses(node))[self._requests] > 0
+        return using
+
+    def offloaded_among(self, offloads: Array) -> Array:
+        """For each block, whether its key is that of an offloaded block in the mask."""
+        marked = np.zeros(self._keys.max() + 1, bool)
+        marked[self._keys[offloads & self._offloaded]] = True
+        among: Array = marked[self._keys]
+        return among
+
+    def offloaded_by(self, replica: int) -> Array:
+        return self.offloaded_among(self._outcomes.of_blocks("replica") == replica)
+
+
+def overlaps(spans_s: Iterable[Span], begin_us: Array, end_us: Array) -> Array:
+    """For each stretch of time, whether one of the spans meets it."""
+    spans_us = (np.array(sorted(spans_s)).reshape(-1, 2) * 1e6).clip(-NEVER_US, NEVER_US)
+    latest_end_us = np.append(-np.inf, np.maximum.accumulate(spans_us[:, 1]))
+    met: Array = latest_end_us[np.searchsorted(spans_us[:, 0], end_us, "right")] >= begin_us
+    return met
