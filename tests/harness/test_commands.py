@@ -10,12 +10,16 @@ import subprocess
 import sys
 import time
 
+import msgspec
+import numpy as np
 import psutil
 import pytest
 from cluster import reserved_address
 
 from kvpact.crashpoints import EXECUTOR_POINTS, NODE_POINTS
+from kvpact.harness.checks import check_history
 from kvpact.harness.cluster.process import is_running
+from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import load
 
 KVPACT = [sys.executable, "-m", "kvpact"]
@@ -233,6 +237,41 @@ def test_faults_are_recorded_as_they_really_held(tmp_path):
 def test_random_faults_break_no_promise():
     report = bench("--replicas 2 --ranks 5 --seconds 42 --faults random:2")
     assert report["faults"] > 10 and report["checks"]["replica_stuck"]["checked"] > 0
+
+
+@pytest.mark.parametrize("store", ["", pytest.param("--etcd", marks=pytest.mark.etcd)])
+def test_the_history_names_the_node_that_really_holds_each_block(tmp_path, store):
+    words = f"--store-nodes 5 --seconds 2 --prompt-share 0 {store} --history"  # a prompt has copies
+    bench(words, tmp_path / "h")
+    history = load(tmp_path / "h")
+    blocks = check_history(history)[1].blocks
+    named = np.bincount(blocks["node"][blocks["verdict"] == t.STORED], minlength=5).tolist()
+    nodes = history.nodes
+    assert named == [nodes["published"][nodes["node"] == node].max() for node in range(5)]
+
+
+@pytest.mark.slow
+def test_a_real_failure_is_excused_only_by_a_fault_on_its_own_node(tmp_path):
+    words = "--store-nodes 5 --seconds 6 --rate 200 --history"
+    bench(words, tmp_path / "h", "--faults", "2 pause node:0 for=3")
+    history = load(tmp_path / "h")
+    history.faults = [msgspec.structs.replace(history.faults[0], index=1)]
+    history.cores["busy_permille"] = 0
+    rules = check_history(history)[0].rules
+    assert rules["failed"].violations > 0 < rules["taken_for_sick"].violations
+
+
+@pytest.mark.slow
+@pytest.mark.etcd
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nodes stop when their leases end")
+def test_placed_keys_do_not_depend_on_etcd():
+    words = f"bench --json {SMALL} --etcd --seconds 10 --rate 100 --faults".split()
+    run = subprocess.run([*KVPACT, *words, "1 pause etcd:0-2 for=8"], capture_output=True)
+    checks = json.loads(run.stdout)["checks"].values()
+    broken = {tally["promise"] for tally in checks if tally["violations"]}
+    if broken == {7}:
+        raise TimeoutError
+    assert not broken
 
 
 @pytest.mark.slow
