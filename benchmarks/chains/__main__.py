@@ -1,4 +1,4 @@
-"""What keeping a conversation on a few nodes gains and costs. Each measure prints one line.
+"""What keeping a conversation on a few nodes gains and costs. Each measure prints JSON.
 
     python -m benchmarks.chains away --workload agents [--prompt-cache] [--plain-keys]
 
@@ -13,6 +13,7 @@ The trace is Mooncake's conversation_trace.jsonl, with each block split in ten.
 
 import argparse
 import contextlib
+import json
 import os
 import statistics
 from collections.abc import Iterator
@@ -48,12 +49,16 @@ def filled(args: argparse.Namespace, etcd_members: int = 0) -> Iterator[tuple[Lo
         yield store, plan
 
 
+def figures(source: object, *names: str) -> dict:
+    return {name: getattr(source, name) for name in names}
+
+
 def prefix_hits(plan: Plan, requests: list[Request]) -> int:
     with Probe(plan) as probe:
         return probe.prefix_hits(requests)
 
 
-def away(args: argparse.Namespace) -> str:
+def away(args: argparse.Namespace) -> dict:
     with filled(args) as (store, plan):
         requests, kept = sample(plan), []
         calm = prefix_hits(plan, requests)
@@ -66,13 +71,17 @@ def away(args: argparse.Namespace) -> str:
         with Probe(plan) as probe:
             store.nodes[kept.index(min(kept)) * args.every].kill()
             dead, whole = probe.prefix_hits(requests), probe.stored_whole(sample(plan, later=1))
-    return (
-        f"of {calm:,} hits kept {statistics.mean(kept) / calm:.1%} mean, {min(kept) / calm:.1%} "
-        f"worst of {len(kept)}; that node dead: {dead / calm:.1%}, stored whole {whole:.1%}"
-    )
+    return {
+        "hits": calm,
+        "nodes_paused": len(kept),
+        "kept_mean": statistics.mean(kept) / calm,
+        "kept_worst": min(kept) / calm,
+        "kept_worst_dead": dead / calm,
+        "stored_whole_worst_dead": whole,
+    }
 
 
-def map_changes(args: argparse.Namespace) -> str:
+def map_changes(args: argparse.Namespace) -> dict:
     with filled(args, etcd_members=1) as (store, plan):
         assert store.etcd
         requests, admin = sample(plan), store.etcd.admin()
@@ -83,22 +92,19 @@ def map_changes(args: argparse.Namespace) -> str:
         admin.start_drain(store.nodes[0].address)
         admin.wait_drained(store.nodes[0].address, 120)
         drained = prefix_hits(plan, requests)
-    return f"of {calm:,} hits kept {joined / calm:.1%} at a join, {drained / joined:.1%} at a drain"
+    return {"hits": calm, "kept_at_join": joined / calm, "kept_at_drain": drained / joined}
 
 
-def balance(args: argparse.Namespace) -> str:
+def balance(args: argparse.Namespace) -> dict:
     faults = f"0 slow node:* delay=0 rate={args.link_rate}" if args.link_rate else ""
     report = play(plan_for(args, workload_for(args), faults))
     moved, requests, cpu = (report.busiest_node[name] for name in ("bytes", "requests", "cpu_s"))
-    return (
-        f"busiest {moved.over_mean:.2f}x bytes, {requests.per_s:.0f} requests/s, "
-        f"{cpu.per_s:.3f} cores; copies {report.extra_copy_ratio or 0:.1%}; "
-        f"reload p50/p99 {report.reload_p50_ms:.1f}/{report.reload_p99_ms:.1f} ms; "
-        f"hits {report.hit_ratio:.1%}, stored {report.stored_ratio:.1%}"
-    )
+    names = "extra_copy_ratio", "reload_p50_ms", "reload_p99_ms", "hit_ratio", "stored_ratio"
+    busiest = {"over_mean": moved.over_mean, "requests_per_s": requests.per_s, "cores": cpu.per_s}
+    return {f"busiest_{name}": value for name, value in busiest.items()} | figures(report, *names)
 
 
-def eviction(args: argparse.Namespace) -> str:
+def eviction(args: argparse.Namespace) -> dict:
     """The whole trace, from an empty store. Checking so many blocks would take minutes."""
     trace = workload_for(args)
     distinct = max(sum(request.stretches[-1]) for request in trace.recorded) * SPLIT * args.copies
@@ -106,15 +112,11 @@ def eviction(args: argparse.Namespace) -> str:
     whole = {"seconds": trace.seconds, "warmup_s": 0}
     capacity_bytes = blocks * args.ranks * args.slice_bytes
     report = play(plan_for(args, trace, capacity_bytes=capacity_bytes, **whole), checked=False)
-    return (
-        f"{blocks} blocks a node: "
-        f"hits {report.hit_ratio:.2%}, LRU {report.ideal_hit_ratio:.2%}, "
-        f"{report.hit_ratio / report.ideal_hit_ratio:.2f}x; stored {report.stored_ratio:.1%}, "
-        f"copies {report.extra_copy_ratio or 0:.1%}"
-    )
+    names = "hit_ratio", "ideal_hit_ratio", "stored_ratio", "extra_copy_ratio"
+    return {"blocks_a_node": blocks} | figures(report, *names)
 
 
-def match(args: argparse.Namespace) -> str:
+def match(args: argparse.Namespace) -> dict:
     """Chains behind one short prompt are stored, and then each is matched and not reloaded."""
     prompt = prompt_keys(0, SPLIT)
     chains = [[*prompt, *turn_keys(n, MATCH_BLOCKS - SPLIT)] for n in range(MATCH_CHAINS)]
@@ -126,7 +128,7 @@ def match(args: argparse.Namespace) -> str:
     more = {"replicas": 1, "prompt_cache": True, "warmup_s": stored_s + 1, "seconds": 3 * stored_s}
     report = play(plan_for(args, Script(requests), **more))
     assert not report.stored_per_s, "a chain was not found whole"
-    return f"{args.ranks} ranks: p50 {report.match_p50_ms:.2f} ms, p99 {report.match_p99_ms:.2f} ms"
+    return figures(report, "match_p50_ms", "match_p99_ms")
 
 
 MEASURES = {
@@ -168,9 +170,8 @@ def main() -> None:
         parser.error("a node counts a block in units of 512 bytes, so make it a multiple")
     if args.workload == "trace" and args.measure != "match" and not args.trace:
         parser.error("give --trace, or another --workload")
-    words = [args.measure, args.workload * (args.measure != "match")]
-    words += ["cached" * args.prompt_cache, "plain" * args.plain_keys, args.link_rate]
-    print(f"{' '.join(filter(None, words))}: {MEASURES[args.measure](args)}")
+    run = figures(args, "measure", "workload", "prompt_cache", "plain_keys", "link_rate")
+    print(json.dumps(run | MEASURES[args.measure](args)))
 
 
 if __name__ == "__main__":

@@ -13,12 +13,14 @@ from kvpact.harness.options import LONG_PROMPT, default_slots, fresh_name
 from kvpact.harness.plan import Plan
 from kvpact.harness.report.figures import Report, summarize
 from kvpact.harness.run import run
-from kvpact.harness.workloads import Agents, Chat, Race, Workload
+from kvpact.harness.workloads import Agents, Chat, Race, Request, Script, Workload
+from kvpact.harness.workloads.requests import draw, prompt_keys, turn_keys
 from kvpact.harness.workloads.trace_file import read_trace
 
-WORKLOADS = ("trace", "agents", "prompt", "race")
+WORKLOADS = ("trace", "agents", "forks", "prompt", "race")
 SPLIT = 10  # Mooncake's blocks have 512 tokens
 AGENT_SESSIONS = 241
+FORKED_PREFIXES, FORKED_BLOCKS, FORK_TURNS, FORK_TURN_BLOCKS = 3, 1000, 4, 8
 
 
 def workload_for(args: argparse.Namespace) -> Workload:
@@ -26,9 +28,26 @@ def workload_for(args: argparse.Namespace) -> Workload:
     if args.workload == "trace":
         trace = replace(read_trace(args.trace), split=SPLIT, copies=args.copies)
         return replace(trace, speed=args.rate * trace.seconds / trace.blocks)
+    if args.workload == "forks":
+        return forks(args)
     if args.workload == "agents":
         return Agents(1, each, AGENT_SESSIONS)
     return Race(1, each) if args.workload == "race" else Chat(1, each, think_s=3, **LONG_PROMPT)
+
+
+def forks(args: argparse.Namespace) -> Script:
+    """Agents that each fork from one of a few long prefixes, and take a few short turns a second
+    apart. It goes on beyond the run, for a probe."""
+    per_s = round(args.rate / FORKED_BLOCKS)
+    requests = []
+    for number in range(round((args.warmup + args.seconds + 20) * per_s)):
+        second, seat = divmod(number, per_s)
+        earlier, turn = divmod(second + seat, FORK_TURNS)
+        agent = earlier * per_s + seat
+        prefix = prompt_keys(int(draw(1, agent)[0] * FORKED_PREFIXES), FORKED_BLOCKS)
+        chain = [*prefix, *turn_keys(agent, (turn + 1) * FORK_TURN_BLOCKS)]
+        requests.append(Request(0, number / per_s, (), (), chain, len(prefix), FORK_TURN_BLOCKS))
+    return Script(requests)
 
 
 def plan_for(args: argparse.Namespace, workload: Workload, faults: str = "", **more: Any) -> Plan:

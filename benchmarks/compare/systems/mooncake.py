@@ -33,15 +33,30 @@ ENVIRONMENT = {  # the caller's own values win
 LOCAL_BUFFER_BYTES = 16 << 20
 
 
+def start_master(stores: Processes) -> list[int]:
+    """Returns its port, and that of its metrics."""
+    os.environ.update(ENVIRONMENT | os.environ)
+    ports = free_ports(2)
+    flags = MASTER_FLAGS | {"rpc_port": ports[0], "metrics_port": ports[1]}
+    program = Path(mooncake.__file__).with_name("mooncake_master")
+    master = stores.spawn(program, *(f"--{name}={value}" for name, value in flags.items()))
+    wait_listening(master, ports[0])
+    return ports
+
+
+def join(host: str, master: str, segment_bytes: int):
+    from mooncake.store import MooncakeDistributedStore  # starts threads: only after the fork
+
+    store = MooncakeDistributedStore()
+    if store.setup(host, "P2PHANDSHAKE", segment_bytes, LOCAL_BUFFER_BYTES, "tcp", "", master):
+        raise RuntimeError("cannot join the Mooncake store")
+    return store
+
+
 class Mooncake:
     def __init__(self, config: Config, stores: Processes, scratch: Path):
         self.config = config
-        os.environ.update(ENVIRONMENT | os.environ)
-        self._port, self._metrics_port = free_ports(2)
-        flags = MASTER_FLAGS | {"rpc_port": self._port, "metrics_port": self._metrics_port}
-        program = Path(mooncake.__file__).with_name("mooncake_master")
-        master = stores.spawn(program, *(f"--{name}={value}" for name, value in flags.items()))
-        wait_listening(master, self._port)
+        self._port, self._metrics_port = start_master(stores)
         mounted = Queue()
         for _ in range(config.stores):
             stores.fork(self._lend, mounted)
@@ -65,12 +80,7 @@ class Mooncake:
         with_memory.close()
 
     def _join(self, segment_bytes: int):
-        from mooncake.store import MooncakeDistributedStore  # starts threads: only after the fork
-
-        store, master = MooncakeDistributedStore(), f"{HOST}:{self._port}"
-        if store.setup(HOST, "P2PHANDSHAKE", segment_bytes, LOCAL_BUFFER_BYTES, "tcp", "", master):
-            raise RuntimeError("cannot join the Mooncake store")
-        return store
+        return join(HOST, f"{HOST}:{self._port}", segment_bytes)
 
 
 class MooncakeClient(BlockingClient):
@@ -87,8 +97,14 @@ class MooncakeClient(BlockingClient):
     def send(self, operation: Operation) -> None:
         """One call, in `receive`, does it all."""
 
+    def _own(self, keys: list[bytes]) -> list[str]:
+        return [f"{key.decode()}@{self._rank}" for key in keys]
+
+    def holds(self, keys: list[bytes]) -> list[bool]:
+        return [answer == 1 for answer in self._store.batch_is_exist(self._own(keys))]
+
     def receive(self, operation: Operation) -> bytes:
-        keys = [f"{key.decode()}@{self._rank}" for key in operation.keys]
+        keys = self._own(operation.keys)
         addresses = self._addresses[operation.slots.start : operation.slots.stop]
         sizes = [self._size] * len(keys)
         if operation.kind == OFFLOAD:

@@ -7,6 +7,7 @@ Valkey's LRU clock ticks once a second, so a store that turns over as quickly as
 almost at random. With `volatile-ttl` and one long expiry for all keys it evicts the oldest.
 """
 
+import copy
 import os
 import socket
 from abc import abstractmethod
@@ -24,6 +25,8 @@ from .base import BlockingClient, Operation, group
 MAX_BUFFERS_A_CALL = os.sysconf("SC_IOV_MAX")
 READ_BUFFER_BYTES = 64 << 10
 EXPIRY = (b"EX", b"3600")
+
+Address = tuple[str, int]
 
 
 class Valkey:
@@ -50,17 +53,17 @@ class Valkey:
 
     def connect(self, replica: int, rank: int) -> "ValkeyClient":
         client = DirectClient if self.config.client == "direct" else RedisPyClient
-        return client(self.config, self._ports, rank)
+        return client(self.config, [(HOST, port) for port in self._ports], rank)
 
     def evicting(self) -> bool:
         return all(redis.Redis(HOST, port).info("stats")["evicted_keys"] for port in self._ports)
 
 
 class ValkeyClient(BlockingClient):
-    def __init__(self, config: Config, ports: list[int], rank: int):
+    def __init__(self, config: Config, addresses: list[Address], rank: int):
         staged = config.staged or config.client == "redis-py"
         super().__init__(config, config.depth, staged)
-        self._config, self._rank = config, rank
+        self._config, self._rank, self._addresses = config, rank, addresses
         self._pieces = [[view] for view in self.views]  # by slot
         if config.spans > 1 and not staged:
             size, step = config.slice_bytes // config.spans, len(self.memory) // config.spans
@@ -68,14 +71,20 @@ class ValkeyClient(BlockingClient):
                 [self.memory[at : at + size] for at in range(slot * size, len(self.memory), step)]
                 for slot in range(config.slots)
             ]
-        self._links = [self.open(port) for port in ports]
+        self._links = [self.open(address) for address in addresses]
         self._expiring = config.policy == "volatile-ttl"
         self._suffix = b"@%d" % rank
         self._slice_head = b"\r\n$%d\r\n" % config.slice_bytes
         self._placed: deque[dict[int, list[int]]] = deque()  # positions by server
 
+    def with_own_links(self) -> "ValkeyClient":
+        """For another thread, on the same pool."""
+        twin = copy.copy(self)
+        twin._links, twin._placed = list(map(self.open, self._addresses)), deque()
+        return twin
+
     @abstractmethod
-    def open(self, port: int): ...
+    def open(self, address: Address): ...
 
     @abstractmethod
     def command(self, link, words: list) -> None:
@@ -118,8 +127,8 @@ class ValkeyClient(BlockingClient):
 
 
 class DirectClient(ValkeyClient):
-    def open(self, port: int):
-        connection = socket.create_connection((HOST, port))
+    def open(self, address: Address):
+        connection = socket.create_connection(address)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         return connection, open(connection.fileno(), "rb", READ_BUFFER_BYTES, closefd=False)
 
@@ -134,6 +143,16 @@ class DirectClient(ValkeyClient):
         buffers.append(b"\r\n")
         for first in range(0, len(buffers), MAX_BUFFERS_A_CALL):
             link[0].sendmsg(buffers[first : first + MAX_BUFFERS_A_CALL])  # blocks until all is sent
+
+    def holds(self, keys: list[bytes]) -> list[bool]:
+        groups, held = group(self._config, keys, self._rank, len(self._links)), [False] * len(keys)
+        for server, positions in groups.items():
+            questions = (b"EXISTS %b%b\r\n" % (keys[p], self._suffix) for p in positions)
+            self._links[server][0].sendall(b"".join(questions))
+        for server, positions in groups.items():
+            for position in positions:
+                held[position] = self._links[server][1].readline() == b":1\r\n"
+        return held
 
     def read_stored(self, link) -> bool:
         return link[1].readline() in (b"+OK\r\n", b":1\r\n")
@@ -151,8 +170,9 @@ class DirectClient(ValkeyClient):
 
 
 class RedisPyClient(ValkeyClient):
-    def open(self, port: int):
-        return redis.Connection(host=HOST, port=port, socket_read_size=1 << 20, socket_timeout=None)
+    def open(self, address: Address):
+        host, port = address
+        return redis.Connection(host=host, port=port, socket_read_size=1 << 20, socket_timeout=None)
 
     def command(self, link, words: list) -> None:
         link.send_command(*[w[0] if type(w) is list else w for w in words], check_health=False)
