@@ -16,6 +16,7 @@ import psutil
 import pytest
 from cluster import reserved_address
 
+from kvpact import Reason
 from kvpact.crashpoints import EXECUTOR_POINTS, NODE_POINTS
 from kvpact.harness.checks import check_history
 from kvpact.harness.cluster.process import is_running
@@ -53,6 +54,7 @@ def started(words, *more):
     ("keys", "rules"),
     [
         ("", ("damaged", "unreadable", "unmatched", "other_keys")),
+        ("--ids none", ("damaged", "unreadable", "unmatched", "other_keys", "taken_for_sick")),
         ("--plain-keys --ids none", ("damaged", "replaced", "unreadable")),
     ],
 )
@@ -234,8 +236,9 @@ def test_faults_are_recorded_as_they_really_held(tmp_path):
 
 
 @pytest.mark.slow
-def test_random_faults_break_no_promise():
-    report = bench("--replicas 2 --ranks 5 --seconds 42 --faults random:2")
+@pytest.mark.parametrize("ids", ["matches", "none"])
+def test_random_faults_break_no_promise(ids):
+    report = bench(f"--replicas 2 --ranks 5 --seconds 42 --faults random:2 --ids {ids}")
     assert report["faults"] > 10 and report["checks"]["replica_stuck"]["checked"] > 0
 
 
@@ -272,6 +275,13 @@ def test_placed_keys_do_not_depend_on_etcd():
     if broken == {7}:
         raise TimeoutError
     assert not broken
+
+
+@pytest.mark.slow
+@pytest.mark.xfail("deadline" not in list(Reason), strict=True, reason="calls take no deadline yet")
+def test_a_deadline_ends_reads_that_a_paused_node_holds_up():
+    report = bench("--seconds 4 --rate 200 --deadline 0.05 --faults", "2 pause node:0 for=0.3")
+    assert report["causes"]["deadline"] > 0 and report["on_time_ratio"] < 1
 
 
 @pytest.mark.slow

@@ -79,6 +79,7 @@ def _add_load(group: argparse._ArgumentGroup) -> None:
         help="calls with an op_id, not a label; default: matches, or all with plain keys",
     )
     add("--patience", type=number(0, 1e4), default=1.0, help="seconds that work waits for slots")
+    add("--deadline", type=number(1e-3, 1e4), metavar="SECONDS", help="of each match and reload")
     add("--if-absent", action="store_true", help="offload plain keys with if_absent=True")
     add("--naive-retries", action="store_true", help="offload failed plain keys again, for ever")
     add("--seed", type=count(0, 1 << 62), default=0, help="of the workload and of random faults")

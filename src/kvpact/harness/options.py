@@ -73,6 +73,7 @@ def plan_from(args: argparse.Namespace) -> Plan:
         prompt_cache=args.prompt_cache,
         node_sample_s=_node_sample_s(args.store_nodes, spread),
         max_queued_blocks=args.max_queued_blocks,
+        deadline_s=args.deadline,
         if_absent=args.if_absent,
         naive_retries=args.naive_retries,
         own_cores=args.own_cores,

@@ -86,7 +86,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     # The calls that have an id. With "matches", lookups have one too, and the others a label.
     ids: Literal["all", "matches", "none"] = "all"
     prompt_cache: bool = False  # replicas hold the shared prompts, and never reload them
-    deadline_s: float | None = None  # of matches and reloads
+    deadline_s: float | None = None  # of matches, lookups and reloads
     if_absent: bool = False
     naive_retries: bool = False
     own_cores: bool = False

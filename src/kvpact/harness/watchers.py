@@ -15,7 +15,7 @@ from kvpact.harness.load.meter import Clock, usage_of
 from kvpact.store_option.locator import FixedStore, parse_store
 
 CORES_GAP_S = 0.25
-MAP_GAP_S = 1.0
+MAP_GAP_S = 0.5
 
 
 async def watch_cores(
@@ -59,10 +59,11 @@ async def watch_owners(layout: Layout, clock: Clock, tables: list[Owners]) -> No
         tables.append(Owners(-math.inf, math.inf, [numbers.get(n, NO_NODE) for n in store.nodes]))
     while layout.etcd:
         with contextlib.suppress(ConnectionError):
+            asked_s = clock.now_s()
             seen = (await asyncio.to_thread(layout.etcd.admin().snapshot)).map
             nodes = [numbers.get(seen.nodes[n], NO_NODE) for n in seen.owners] if seen else []
             if tables and tables[-1].nodes == nodes:
                 tables[-1] = tables[-1]._replace(end_s=clock.now_s())
             elif nodes:
-                tables.append(Owners(clock.now_s(), clock.now_s(), nodes))
+                tables.append(Owners(asked_s, clock.now_s(), nodes))
         await asyncio.sleep(MAP_GAP_S)

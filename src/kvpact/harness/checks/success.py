@@ -157,7 +157,7 @@ class _Rules:
             failed &= ~self._with_cause("refused_queue_full", "peer_refused")
         cases = ~excused & ~capacity.overloaded(history, outcomes, self._keys, self._reach)
         if history.plan.deadline_s:
-            cases &= np.isin(self._operations["kind"], (t.OFFLOAD, t.LOOKUP))
+            cases &= self._operations["kind"] == t.OFFLOAD
         first = self._operations["start"] + outcomes.leading(~failed)
 
         def describe(operation: int) -> str:

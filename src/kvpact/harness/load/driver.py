@@ -4,6 +4,7 @@ import bisect
 import select
 from collections import deque
 from collections.abc import Callable, Sequence
+from typing import Any
 
 from kvpact import Completion, Executor, Submission
 from kvpact.harness.history import tables as t
@@ -174,18 +175,21 @@ class Driver:
         op_id = operation.op_id if self._has_id(operation.kind) else None
         label = operation.op_id if op_id is None else None  # the request and its part
         keys = operation.keys or list(map(block_hash, operation.blocks))
+        reading: dict[str, Any] = {"label": label}
+        if self._plan.deadline_s:
+            reading["deadline_s"] = self._plan.deadline_s
         self._meter.start()
         if operation.kind == t.OFFLOAD:
             submission = executor.offload(
                 op_id, keys, slots, if_absent=if_absent, generation=computed_under, label=label
             )
         elif operation.kind == t.RELOAD:
-            submission = executor.reload(op_id, keys, slots, label=label)
+            submission = executor.reload(op_id, keys, slots, **reading)
         elif operation.kind == t.LOOKUP:
-            submission = executor.lookup(op_id, keys, label=label)
+            submission = executor.lookup(op_id, keys, **reading)
         else:
             earlier = operation.after.completion if operation.after else None
-            submission = executor.match(op_id, keys, after=earlier, label=label)
+            submission = executor.match(op_id, keys, after=earlier, **reading)
         self._meter.stop(t.SUBMIT)
         return submission
 
