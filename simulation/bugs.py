@@ -111,7 +111,7 @@ def successor_invents_failed():
 
 def silence_goes_unnoticed():
     """Neither a silent rank nor an operation that it holds up ends the epoch."""
-    return patch.multiple(member, SUSPECT_S=60, OVERDUE_S=60)
+    return patch.object(member, "SUSPECT_S", 60)
 
 
 def silent_links_are_kept():

@@ -64,13 +64,23 @@ class AsyncExecutor:
         *,
         after: Completion | ChainEnd | None = None,
         label: Label = None,
+        deadline_s: float | None = None,
     ) -> Completion:
-        return await self._result(self.executor.match(None, hashes, after=after, label=label))
+        return await self._result(
+            self.executor.match(None, hashes, after=after, label=label, deadline_s=deadline_s)
+        )
 
     async def reload(
-        self, keys: Iterable[bytes], slots: Iterable[int], *, label: Label = None
+        self,
+        keys: Iterable[bytes],
+        slots: Iterable[int],
+        *,
+        label: Label = None,
+        deadline_s: float | None = None,
     ) -> Completion:
-        return await self._result(self.executor.reload(None, keys, slots, label=label))
+        return await self._result(
+            self.executor.reload(None, keys, slots, label=label, deadline_s=deadline_s)
+        )
 
     async def offload(
         self,
@@ -80,15 +90,26 @@ class AsyncExecutor:
         if_absent: bool = False,
         generation: str | None = None,
         label: Label = None,
+        deadline_s: float | None = None,
     ) -> Completion:
         return await self._result(
             self.executor.offload(
-                None, keys, slots, if_absent=if_absent, generation=generation, label=label
+                None,
+                keys,
+                slots,
+                if_absent=if_absent,
+                generation=generation,
+                label=label,
+                deadline_s=deadline_s,
             )
         )
 
-    async def lookup(self, keys: Iterable[bytes], *, label: Label = None) -> Completion:
-        return await self._result(self.executor.lookup(None, keys, label=label))
+    async def lookup(
+        self, keys: Iterable[bytes], *, label: Label = None, deadline_s: float | None = None
+    ) -> Completion:
+        return await self._result(
+            self.executor.lookup(None, keys, label=label, deadline_s=deadline_s)
+        )
 
     async def switch_generation(
         self, name: str | None, timeout_s: float = 10, *, same_weights: bool = False

@@ -79,7 +79,7 @@ class Plan(Struct, array_like=True, gc=False):
     hits: int
     runs: list[Run]  # they cover every block of the chain, in order
     tail: Tail
-    all_answered: bool  # so the first block that missed is absent, and not just out of reach
+    miss: int  # the code that says why the first block that missed did so, such as ABSENT
 
 
 def owner(owners: Sequence[_Node], place: int) -> _Node:

@@ -27,6 +27,7 @@ EXECUTOR_DOWN: Final = 17
 UNDECIDED: Final = 18
 REFUSED: Final = 19
 OVERLOADED: Final = 20  # the leader shed the operation before its bytes moved
+DEADLINE: Final = 21  # the caller's deadline came first, so no node or peer is to blame
 
 
 def any_yes(codes: bytes | bytearray) -> bool:

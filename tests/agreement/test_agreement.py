@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from kvpact import codes
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Decided, Learned, Offer, Phase, Sealed, Settled, Started, Vote
-from kvpact.agreement.tally import combine
+from kvpact.agreement.tally import Tally, combine
 
 NAMES = {value: name.lower() for name, value in vars(codes).items() if isinstance(value, int)}
 
@@ -327,6 +327,68 @@ def test_a_block_is_positive_exactly_when_all_say_yes_to_one_complete_write(rank
         said, writes = zip(*block, strict=True)
         agreed = codes.ABSENT not in said and len(set(writes)) == 1 and set(said) != {codes.STAGED}
         assert (code <= codes.HIT) == agreed
+
+
+@pytest.mark.parametrize("path", [(0, 2), (2, 0)])
+@pytest.mark.parametrize("after_s", [0, 0.5, 1.2, 3])
+def test_one_hiccup_does_not_end_an_old_operation_or_its_epoch(path, after_s):
+    replica = Replica(3)
+    epoch = replica.members[0].epoch
+    replica.open(range(3), 1)
+    replica.vote([0, 1], 1)
+    replica.wait(after_s)
+    replica.blocked = {path}
+    replica.wait(0.75)
+    replica.blocked = set()
+    assert replica.wait(3) == []
+    replica.vote([2], 1)
+    assert replica.wait() == ["0: stored", "1: stored", "2: stored"]
+    assert replica.members[0].epoch == epoch
+
+
+def test_a_rank_that_is_too_late_has_voted_no_even_if_no_peer_has_voted_yet():
+    replica = Replica(2)
+    replica.open([0, 1], 1)
+    replica.open([0], 2)
+    replica.wait(1.1)
+    replica.open([1], 2), replica.open([0, 1], 3)
+    replica.wait(0.1)
+    for op_id, said in ((1, STORED), (2, ["0: peer_late", "1: peer_late"]), (3, STORED)):
+        replica.vote([0, 1], op_id)
+        assert replica.wait(0.05) == said
+    assert not replica.members[0]._leader._tally._late
+
+
+def test_a_deadline_ends_only_a_call_that_the_rank_has_not_voted_on():
+    replica = Replica(2)
+    replica.open([0, 1], 1), replica.open([0, 1], 2)
+    replica.vote([0], 1), replica.vote([0], 2)
+    replica.members[0].expire(1)
+    replica.members[1].expire(2)
+    assert replica.wait() == ["0: deadline", "1: deadline"]
+    replica.vote([1], 1)
+    assert replica.wait() == STORED
+
+
+def test_a_peer_hears_that_a_named_call_met_its_deadline_before_it_was_paired():
+    replica = Replica(2)
+    replica.call([0], 1)
+    replica.members[0].expire(1)
+    assert replica.wait() == ["0: deadline"]
+    replica.call([1], 1)
+    assert replica.wait() == ["1: deadline"]
+
+
+@settings(derandomize=True)
+@given(st.lists(st.integers(0, 5), min_size=1, max_size=4))
+def test_ranks_that_meet_a_deadline_agree_on_the_shortest_of_their_prefixes(prefixes):
+    def prefix(hits):
+        return codes.whole(codes.HIT) * hits + codes.whole(codes.DEADLINE) * (5 - hits)
+
+    tally = Tally(len(prefixes), 1.0)
+    votes = [Vote((1, 1), b"keys", prefix(n), (b"write--1" * n).ljust(40, b"\0")) for n in prefixes]
+    entries = (tally.add(rank, vote) for rank, vote in enumerate(votes))
+    assert next(filter(None, entries)).codes == prefix(min(prefixes))
 
 
 @pytest.mark.parametrize("slow", [False, True])

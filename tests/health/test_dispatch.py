@@ -8,9 +8,9 @@ import pytest
 from health.stand_in import STEP_S, Rank
 
 from kvpact import codes
-from kvpact.agreement.member import HEARTBEAT_S
 from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT
 from kvpact.executor.nodes import IDLE_LINK_S
+from kvpact.timing import HEARTBEAT_S
 
 MB = 1 << 20
 

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from kvpact import Kind
+from kvpact import Kind, codes
 from kvpact.executor.prompts import Prompts
 from kvpact.executor.stalls import REVIEW_S, Stalls
 from kvpact.executor.walk import Walk
@@ -44,7 +44,9 @@ def test_a_walk_ends_with_what_it_has_found_however_many_nodes_are_silent():
     walk.tick(1.4)
     assert not results
     walk.tick(1.5)
-    assert [(result.plan.hits, result.plan.all_answered) for result in results] == [(4, False)]
+    assert [(result.plan.hits, result.plan.miss) for result in results] == [
+        (4, codes.NODE_UNHEALTHY)
+    ]
 
 
 @pytest.mark.parametrize(("still_of_ten", "ends"), [(10, True), (9, True), (5, False)])

@@ -35,6 +35,7 @@ class Calls:
         # an operation; of those, the ones that this rank has yet to vote on are also unvoted.
         self.opened_s: OrderedDict[int, float] = OrderedDict()
         self._unpaired: set[int] = set()
+        self._withdrawn: dict[int, int] = {}  # why each call ended that the leader may yet pair
         self._operations: dict[int, Operation] = {}
         self._handles: dict[Operation, int] = {}
         self._unvoted: list[OrderedDict[int, None]] = [OrderedDict() for _ in range(SERIES)]
@@ -64,9 +65,12 @@ class Calls:
 
     def paired(self, pairing: Pairing) -> None:
         handle = pairing.handles[self._rank]
-        if handle is None or handle not in self._unpaired:
+        if handle is None:
+            return
+        if handle not in self._unpaired:
+            code = self._withdrawn.pop(handle, codes.CANCELLED)
             if pairing.operation:
-                self.decline(pairing.operation, codes.CANCELLED)
+                self.decline(pairing.operation, code)
         elif pairing.operation:
             self._unpaired.remove(handle)
             self._start(handle, pairing.operation)
@@ -99,11 +103,15 @@ class Calls:
 
     def cancel(self, handle: int, code: int) -> None:
         if handle in self._unpaired:
+            self._withdrawn[handle] = code
             self._fail_unpaired(handle, code)
         elif operation := self._operations.get(handle):
             self.decline(operation, code)
             if operation[1] in self._unvoted[operation[0]]:
                 self._finish(operation, codes.whole(code))
+
+    def has_voted(self, handle: int) -> bool:
+        return handle in self._operations and self.voted_yes(self._operations[handle])
 
     def voted_yes(self, operation: Operation) -> bool:
         """Whether this rank has, and still awaits the verdict."""
@@ -143,6 +151,7 @@ class Calls:
             self._finish(operation, codes.whole(code))
         self._seen[KINDS:] = [NO_ID] * (SERIES - KINDS)
         self._closed.clear()
+        self._withdrawn.clear()
 
     def _start(self, handle: int, operation: Operation) -> None:
         self.pass_over(operation)

@@ -50,11 +50,10 @@ class Leader:
         self._pairer = Pairer(size, peer_timeout_s)
         self._accepted = [0] * size  # by rank: how many entries it holds
         self._applied = [0] * size  # by rank: how many it has acted on
-        self._round_trips_s = [0.0] * size  # by rank: the latest
         self._sent = 0  # entries
         self._sent_commit = 0
         self._awaited = 0  # the length of log that every rank should have held since `_awaited_s`
-        self._awaited_s = self._round_trip_s = 0.0
+        self._awaited_s = 0.0
 
     @property
     def waiting(self) -> bool:
@@ -72,24 +71,20 @@ class Leader:
     def take(self, rank: int, report: Report, now: float) -> None:
         self._accepted[rank] = report.accepted
         self._applied[rank] = report.applied
-        self._round_trips_s[rank] = round_trip_s = max(0.0, now - report.echo_s)
-        self._round_trip_s = max(self._round_trip_s, round_trip_s)
-        self._tally.seen[rank] = report.seen
-        self._tally.floors[rank] = report.floors
+        called_s = min(now, report.called_s)
+        self._tally.note_progress(rank, report, called_s, now)
         for offer in report.offers:
-            self._pairer.take(rank, offer, now - round_trip_s, now)
+            self._pairer.take(rank, offer, called_s, now)
         for vote in report.votes:
             if failure := self._failed.get(vote.operation):
                 # A late voter that has applied the entry, and forgotten it, is answered again.
                 if report.applied > failure[0] and codes.any_yes(vote.codes):
                     self._append(Entry(vote.operation, codes.whole(failure[1])))
-            elif entry := self._tally.add(rank, vote, now):
+            elif entry := self._tally.add(rank, vote):
                 self._append(entry)
 
     def tick(self, now: float) -> None:
-        # A call comes in one hop, and its verdict takes three to be committed and known.
-        transit_s = 2 * max(self._round_trips_s)
-        for entry in self._tally.close_hopeless(now, transit_s):
+        for entry in self._tally.close_hopeless(now):
             self._append(entry)
         self._pairer.expire(now)
 
@@ -109,8 +104,7 @@ class Leader:
         if not (heartbeat or end > self._sent or commit > self._sent_commit or pairings):
             return None
         entries = self._log.between(self._sent, end)
-        append = Append(self._epoch, self._sent, entries, pairings, commit, min(self._applied))
-        append.sent_s, append.round_trip_s, self._round_trip_s = now, self._round_trip_s, 0.0
+        append = Append(self._epoch, self._sent, entries, pairings, commit, min(self._applied), now)
         self._sent, self._sent_commit = end, commit
         return append
 

@@ -18,10 +18,12 @@ records `Joined`, `Settled` and `applied` where a successor finds them, before i
 """
 
 from hashlib import blake2b
+from math import inf
 from random import Random
 
 from kvpact import codes
 from kvpact.agreement.calls import Calls
+from kvpact.agreement.lag import Contact, LeaderClock
 from kvpact.agreement.log import LEADER, Leader, Log, majority
 from kvpact.agreement.messages import (
     NO_BALLOT,
@@ -50,15 +52,8 @@ from kvpact.agreement.messages import (
     Tail,
     Vote,
 )
-from kvpact.agreement.pace import OVERDUE_S, Pace
 from kvpact.agreement.seal import Seal
-
-HEARTBEAT_S = 0.15
-SUSPECT_S = 1.0
-GOSSIP_FRESH_S = 0.6
-PROPOSER_STAGGER_S = 0.01
-SEAL_RETRY_S = 0.2
-MAX_SEAL_RETRY_S = 1.0
+from kvpact.timing import GOSSIP_S, HEARTBEAT_S, OVERDUE_S, PROPOSER_STAGGER_S, SUSPECT_S
 
 
 def epoch_id(roster: Roster) -> int:
@@ -94,16 +89,17 @@ class Member:
         self._serial = 0  # of the ticket on offer; it rises once a roster has named that ticket
         self._calls = Calls(rank, self.events)
         self._log = Log()
-        self._pace = Pace()
+        self._leader_clock = LeaderClock()
         self._leader: Leader | None = None  # on the leading rank, while RUNNING
         self._seal: Seal | None = None  # while SEALING, unless the epoch is a predecessor's
         self._sealed: Sealed | None = None  # the last epoch's final log, for peers still in doubt
         self._statuses: dict[int, tuple[Status, float]] = {}  # each peer's last, and when it came
-        self._heard_s = [0.0] * size
+        self._contacts: dict[int, Contact] = {}  # with the watched ranks, in this epoch
+        self._called_s = inf  # when it took the first call that the leader has not been told of
         self._acknowledged = 0  # how much of the log the leader has been told of
         self._report_due = False
         self._heartbeat_s = self._propose_s = 0.0
-        self._retry_s = SEAL_RETRY_S
+        self._retry_s = OVERDUE_S
 
     @property
     def idle(self) -> bool:
@@ -116,6 +112,7 @@ class Member:
         """Take a call. It gets one `Decided`, after `Started` if it is worth any I/O."""
         if self.phase is Phase.RUNNING:
             self._calls.open(handle, call, now)
+            self._called_s = min(self._called_s, now)
         else:
             self.decline(call)
             self.events.append(Decided(handle, codes.whole(codes.REPLICA_INCOMPLETE)))
@@ -138,6 +135,11 @@ class Member:
     def cancel(self, handle: int, code: int = codes.CANCELLED) -> None:
         if self.phase is Phase.RUNNING:
             self._calls.cancel(handle, code)
+
+    def expire(self, handle: int) -> None:
+        """The call's deadline has come. A vote that this rank has cast stands."""
+        if self.phase is Phase.RUNNING and not self._calls.has_voted(handle):
+            self._calls.cancel(handle, codes.DEADLINE)
 
     def all_have_called(self, operation: Operation) -> bool:
         """Whether the leader knows that no rank is late for the operation."""
@@ -197,13 +199,12 @@ class Member:
         elif message.epoch != self.epoch or self.phase is Phase.SETTLED:
             return
         elif isinstance(message, Report):
-            self._heard_s[peer] = now
             if self._leader:
+                self._contacts[peer].hear(min(now, message.sent_s), now)
                 self._leader.take(peer, message, now)
         elif isinstance(message, Append):
-            self._heard_s[peer] = now
-            self._pace.heard(message.sent_s, now)
-            self._pace.observe(message.round_trip_s, now)
+            if contact := self._contacts.get(peer):
+                contact.hear(self._leader_clock.hear(message.sent_s, now), now)
             self._on_append(message)
         else:
             self._freeze(f"rank {peer} is sealing the epoch", now)
@@ -218,15 +219,15 @@ class Member:
         self._report_due = self._calls.unreported
         if self._leader:
             self._leader.tick(now)
-        for peer in self._watched:
-            self._pace.observe(now - self._heard_s[peer] - HEARTBEAT_S, now)
-            if now - self._heard_s[peer] > SUSPECT_S:
+        # Links that are slow but hold nothing up for long are left alone.
+        held_up = now - next(iter(self._calls.opened_s.values()), now) > SUSPECT_S
+        for peer, contact in self._contacts.items():
+            if now - contact.heard_s > SUSPECT_S:
                 self._freeze(f"rank {peer} has been silent for {SUSPECT_S:g} s", now)
+            elif contact.lags(now) and held_up:
+                self._freeze(f"the link from rank {peer} lags, and holds an operation up", now)
         if self._leader and (laggard := self._leader.laggard(now, SUSPECT_S)):
             self._freeze(f"rank {laggard} is more than {SUSPECT_S:g} s behind", now)
-        oldest_s = next(iter(self._calls.opened_s.values()), now)
-        if now - oldest_s > OVERDUE_S and self._pace.slow(now):
-            self._freeze("slow links between the ranks hold an operation up", now)
 
     def flush(self, now: float) -> None:
         """Turn all input since the last call into messages. Call it after every batch of input."""
@@ -247,14 +248,15 @@ class Member:
         if heartbeat or calls.urgent or self._report_due or end > self._acknowledged:
             self._acknowledged, self._report_due = end, False
             report = calls.report(self.epoch, end, self.applied)
+            called_s, self._called_s = min(self._called_s, now), inf
             if self._leader:
+                report.called_s = called_s
                 self._leader.take(self.rank, report, now)
             else:
-                report.echo_s = self._pace.echo(now)
+                report.sent_s, report.called_s = map(self._leader_clock.at, (now, called_s))
                 self.outbox.append(((LEADER,), report))
         if self._leader and (append := self._leader.news(heartbeat, now)):
             self.outbox.append((self._peers, append))
-            self._pace.observe(append.round_trip_s, now)
             self._follow(append)
 
     def _on_append(self, append: Append) -> None:
@@ -311,7 +313,7 @@ class Member:
             self.outbox.append(((peer,), Sealed(epoch_id(status.roster), Tail(0, []))))
 
     def _fresh_statuses(self, now: float) -> dict[int, Status]:
-        return {p: s for p, (s, at_s) in self._statuses.items() if now - at_s < GOSSIP_FRESH_S}
+        return {p: s for p, (s, at_s) in self._statuses.items() if now - at_s < GOSSIP_S}
 
     def _form_epoch(self, now: float) -> None:
         own = self._status()
@@ -333,9 +335,10 @@ class Member:
         assert not self._calls.opened_s, "no call outlives its epoch"
         self.phase, self.roster, self.epoch = Phase.RUNNING, roster, epoch_id(roster)
         self._serial += 1
-        self._log, self._sealed, self._pace = Log(), None, Pace()
+        self._log, self._sealed, self._leader_clock = Log(), None, LeaderClock()
         self.applied = self._acknowledged = 0
-        self._heard_s = [now] * self.size
+        self._contacts = {peer: Contact(now) for peer in self._watched}
+        self._called_s = inf
         self._heartbeat_s = now
         if self.rank == LEADER:
             self._leader = Leader(self.epoch, self.size, self._log, self._peer_timeout_s)
@@ -348,7 +351,7 @@ class Member:
         self._seal = Seal(self.epoch, self.rank, self._log)
         self._heartbeat_s = now
         self._propose_s = now + PROPOSER_STAGGER_S * self.rank
-        self._retry_s = SEAL_RETRY_S
+        self._retry_s = OVERDUE_S
         self.events.append(Frozen(cause))
         self._calls.fail_unvoted()
 
@@ -369,7 +372,7 @@ class Member:
         quorum = min(majority(self.size), len(members))
         if len(heard) + 1 >= quorum:
             self._propose_s = now + self._retry_s * self._rng.uniform(0.75, 1.5)
-            self._retry_s = min(self._retry_s * 1.25, MAX_SEAL_RETRY_S)
+            self._retry_s = min(self._retry_s * 1.25, SUSPECT_S)
             above = max((status.promised for status in heard), default=NO_BALLOT)
             self._tell_all(self._seal.propose(above, quorum), now)
 

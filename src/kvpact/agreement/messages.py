@@ -98,7 +98,9 @@ class Report(Tagged, tag=1):
     floors: list[int]  # for each series, no vote up to this id is still to come
     accepted: int  # how many log entries the rank holds
     applied: int  # how many it has acted on
-    echo_s: float = inf  # see `Pace.echo`
+    # On the leader's clock, as far as the rank knows it.
+    sent_s: float = inf
+    called_s: float = inf  # when it took the first call that it has not reported before
 
 
 class Append(Tagged, tag=2):
@@ -111,7 +113,6 @@ class Append(Tagged, tag=2):
     commit: int  # a majority holds this many entries, so their verdicts may be reported
     stable: int  # every rank has acted on this many, so they may be forgotten
     sent_s: float = inf  # on the leader's clock
-    round_trip_s: float = 0.0  # the slowest since the last message
 
 
 class Prepare(Tagged, tag=3):

@@ -32,9 +32,10 @@ class Pairer:
         self._peer_timeout_s = peer_timeout_s
         self._last_id = 0
 
-    def take(self, rank: int, offer: Offer, made_s: float, now: float) -> None:
+    def take(self, rank: int, offer: Offer, called_s: float, now: float) -> None:
+        """The rank made the call between the two times."""
         name = (offer.kind, offer.name)
-        attempt = self._failed.get(name) or self.waiting.setdefault(name, _Attempt(made_s))
+        attempt = self._failed.get(name) or self.waiting.setdefault(name, _Attempt(called_s))
         if not attempt.code:
             if offer.handle is None:
                 self._fail(name, codes.PEER_REFUSED)
@@ -43,7 +44,7 @@ class Pairer:
             elif attempt.handles and self._overdue(attempt, now):
                 self._fail(name, codes.PEER_LATE)
         attempt.handles[rank] = offer.handle
-        attempt.first_s = min(attempt.first_s, made_s)
+        attempt.first_s = min(attempt.first_s, called_s)
         if attempt.code:
             self._tell_failure({rank: offer.handle}, attempt.code)
             if len(attempt.handles) == self._size:

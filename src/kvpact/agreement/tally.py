@@ -5,9 +5,7 @@ entry an operation can get is its first.
 """
 
 from collections import deque
-from dataclasses import dataclass, field
-from itertools import takewhile
-from operator import lt
+from operator import gt
 
 from kvpact import codes
 from kvpact.agreement.messages import (
@@ -16,13 +14,9 @@ from kvpact.agreement.messages import (
     STAMP_BYTES,
     Entry,
     Operation,
+    Report,
     Vote,
 )
-
-# The leader hears of calls a little after they are made, so a rank that seems just in time may be
-# too late. It is let in, but its own waits must not take its peers past the promised 2 s.
-BORDERLINE_SHARE = 0.9  # of the peer timeout
-BORDERLINE_GRACE_S = 0.8  # after that timeout, less the time that messages spend in transit
 
 _UNPROVEN = bytes.maketrans(codes.whole(codes.STAGED), codes.whole(codes.INCOMPLETE_WRITE))
 
@@ -55,85 +49,84 @@ def _require_equal(verdict: bytes, lists: set[bytes], otherwise: int) -> bytes:
     )
 
 
-@dataclass(slots=True)
-class _Count:
-    opened_s: float
-    votes: dict[int, Vote] = field(default_factory=dict)
-
-
 class Tally:
+    """The peer timeout counts from when the first rank made a call, and not from when the leader
+    heard of it. So a rank that is too late is never let in, to add its own waits to its peers'."""
+
     def __init__(self, size: int, peer_timeout_s: float) -> None:
         self._size = size
         self._peer_timeout_s = peer_timeout_s
-        self.open: dict[Operation, _Count] = {}
+        self.open: dict[Operation, dict[int, Vote]] = {}  # the votes so far, by rank
         # By rank and series, as last reported.
         self.seen = [[NO_ID] * SERIES for _ in range(size)]
-        self.floors = [[NO_ID] * SERIES for _ in range(size)]
+        self._floors = [[NO_ID] * SERIES for _ in range(size)]
         # For each series, the highest id that any rank had taken: lately, and a peer timeout ago.
         self._furthest: deque[tuple[float, list[int]]] = deque()
         self._overdue = [NO_ID] * SERIES
-        # A deadline, and for each series the ids that it is for: above the first, up to the second.
-        self._borderline: deque[tuple[float, list[int], list[int]]] = deque()
+        # Stretches of ids that a rank took too late: by series and last id, the id before them.
+        self._late: dict[Operation, int] = {}
 
-    def add(self, rank: int, vote: Vote, now: float) -> Entry | None:
+    def note_progress(self, rank: int, report: Report, called_s: float, now: float) -> None:
+        """The rank took the ids that are new in its report between the two times."""
+        before, seen = self.seen[rank], report.seen
+        self.seen[rank], self._floors[rank] = seen, report.floors
+        if seen == before:
+            return
+        self._age(now)
+        if any(map(gt, self._overdue, before)):
+            for series, last in enumerate(map(min, seen, self._overdue)):
+                if last > before[series]:
+                    first = self._late.pop((series, before[series]), before[series])
+                    self._late[series, last] = min(first, self._late.get((series, last), first))
+        furthest = self._furthest[-1][1] if self._furthest else self._overdue
+        if any(map(gt, seen, furthest)):
+            self._furthest.append((called_s, list(map(max, seen, furthest))))
+
+    def add(self, rank: int, vote: Vote) -> Entry | None:
+        operation = vote.operation
         if not codes.any_yes(vote.codes):
-            self.open.pop(vote.operation, None)
-            return Entry(vote.operation, vote.codes)
-        count = self.open.get(vote.operation)
-        if count is None:
-            count = self.open[vote.operation] = _Count(now)
-        count.votes[rank] = vote
-        if len(count.votes) < self._size:
-            overdue = vote.operation[1] <= self._overdue[vote.operation[0]]
-            if not (overdue and (code := self._obstacle(vote.operation, count, now))):
-                return None
-            del self.open[vote.operation]
-            return Entry(vote.operation, codes.whole(code))
-        del self.open[vote.operation]
-        votes = list(count.votes.values())
-        verdict = combine(votes)
-        plan = max(v.plan for v in votes) if codes.any_yes(verdict) else b""
-        return Entry(vote.operation, verdict, plan)
+            self.open.pop(operation, None)
+            return Entry(operation, vote.codes)
+        votes = self.open.setdefault(operation, {})
+        votes[rank] = vote
+        overdue = operation[1] <= self._overdue[operation[0]]
+        if overdue and (code := self._obstacle(operation, votes)):
+            del self.open[operation]
+            return Entry(operation, codes.whole(code))
+        if len(votes) < self._size:
+            return None
+        del self.open[operation]
+        verdict = combine(list(votes.values()))
+        plan = max(v.plan for v in votes.values()) if codes.any_yes(verdict) else b""
+        return Entry(operation, verdict, plan)
 
-    def close_hopeless(self, now: float, transit_s: float = 0.0) -> list[Entry]:
+    def close_hopeless(self, now: float) -> list[Entry]:
         """Fail what a rank has skipped or is late for. One that is at work may take its time."""
-        furthest = [max(ids) for ids in zip(*self.seen, strict=True)]
-        if furthest != (self._furthest[-1][1] if self._furthest else self._overdue):
-            self._furthest.append((now, furthest))
-        self._note_borderline(now + transit_s / 2)
-        while self._furthest and now - self._furthest[0][0] > self._peer_timeout_s:
-            self._overdue = self._furthest.popleft()[1]
+        self._age(now)
         entries = [
             Entry(operation, codes.whole(code))
-            for operation, count in self.open.items()
-            if (code := self._obstacle(operation, count, now))
+            for operation, votes in self.open.items()
+            if (code := self._obstacle(operation, votes))
         ]
         for entry in entries:
             del self.open[entry.operation]
-        while self._borderline and now + transit_s >= self._borderline[0][0]:
-            _, lows, highs = self._borderline.popleft()
-            for operation in [(s, i) for s, i in self.open if lows[s] < i <= highs[s]]:
-                del self.open[operation]
-                entries.append(Entry(operation, codes.whole(codes.PEER_LATE)))
+        for series, last in list(self._late):
+            if all(floors[series] >= last for floors in self._floors):
+                del self._late[series, last]
         return entries
 
-    def _note_borderline(self, now: float) -> None:
-        since_s = now - BORDERLINE_SHARE * self._peer_timeout_s
-        if old := list(takewhile(lambda entry: entry[0] < since_s, self._furthest)):
-            taken_s, highs = old[-1]
-            lows = [min(ids) for ids in zip(*self.seen, strict=True)]
-            if any(map(lt, lows, highs)):
-                deadline_s = taken_s + self._peer_timeout_s + BORDERLINE_GRACE_S
-                self._borderline.append((deadline_s, lows, highs))
+    def _age(self, now: float) -> None:
+        while self._furthest and now - self._furthest[0][0] > self._peer_timeout_s:
+            self._overdue = self._furthest.popleft()[1]
 
-    def _obstacle(self, operation: Operation, count: _Count, now: float) -> int:
+    def _obstacle(self, operation: Operation, votes: dict[int, Vote]) -> int:
         series, op_id = operation
-        overdue = op_id <= self._overdue[series] or now - count.opened_s > self._peer_timeout_s
         for rank in range(self._size):
-            if rank in count.votes:
+            if rank in votes:
                 continue
-            if self.floors[rank][series] >= op_id:
+            if self._floors[rank][series] >= op_id:
                 return codes.PEER_SKIPPED
-            if overdue and self.seen[rank][series] < op_id:
+            if self.seen[rank][series] < op_id <= self._overdue[series]:
                 return codes.PEER_LATE
-        return 0
+        late = (s == series and first < op_id <= last for (s, last), first in self._late.items())
+        return codes.PEER_LATE if any(late) else 0

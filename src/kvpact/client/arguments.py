@@ -3,6 +3,7 @@
 import operator
 import os
 from collections.abc import Iterable, Sequence
+from numbers import Real
 from typing import NamedTuple
 
 from kvpact.chains import MARK, ORIGIN_BYTES, Run, hash_of, is_placed
@@ -11,6 +12,7 @@ from kvpact.identity import digest
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
 MAX_ID = (1 << 63) - 1
+MAX_DEADLINE_NS = 1 << 62
 PLACED_HASH = "a chain is block hashes, not the placed keys that a match gave"
 
 
@@ -113,6 +115,15 @@ def checked_label(label: Label) -> bytes:
     if not isinstance(label, (bytes, str, int)):
         raise TypeError(f"a label is bytes, str or int, not {type(label).__name__}")
     return digest(label)
+
+
+def checked_deadline(deadline_s: float, now_ns: int) -> int:
+    """The time at which it comes."""
+    if not isinstance(deadline_s, Real):
+        raise TypeError(f"deadline_s is a number of seconds, not {type(deadline_s).__name__}")
+    if not deadline_s >= 0:
+        raise ValueError(f"deadline_s counts from the submit, so it cannot be {deadline_s}")
+    return max(now_ns + int(min(float(deadline_s) * 1e9, MAX_DEADLINE_NS)), 1)
 
 
 def checked_cpus(cpus: Iterable[int] | None) -> set[int] | None:

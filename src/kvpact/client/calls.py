@@ -46,11 +46,10 @@ from kvpact.ipc.records import (
     Submit,
 )
 from kvpact.sizes import MAX_KEYS
+from kvpact.timing import HEARTBEAT_S, RETRY_AFTER_S, SUSPECT_S
 
 MAX_POLL_CALLS = 32
 MAX_POLL_BLOCKS = MAX_KEYS
-SILENCE_NS = 1_000_000_000  # an executor with no heartbeat for this long counts as down
-WAIT_STEP_S = 0.1
 
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Result).decode
@@ -87,7 +86,7 @@ class OpenCalls:
         self._fileno = -1
 
     def state(self) -> int:
-        if self._now_ns() - self.words[HEARTBEAT_NS] < SILENCE_NS:
+        if self._now_ns() - self.words[HEARTBEAT_NS] < SUSPECT_S * 1e9:
             return self.words[STATE]
         self._process.revive()
         return records.DOWN
@@ -127,7 +126,7 @@ class OpenCalls:
     def _retry_after_s(self, pressure: Pressure) -> float:
         if pressure in (Pressure.OVERLOADED, Pressure.QUEUE_FULL):
             return max(self.words[RETRY_AFTER_US] / 1e6, 0.01)
-        return 0.25
+        return RETRY_AFTER_S
 
     def poll(self, timeout_s: float | None) -> list[Completion]:
         if timeout_s == 0:
@@ -217,7 +216,7 @@ class OpenCalls:
                     if self._rung < self._written and self.words[REQUESTS_READ] < self._written:
                         self._rung = self._written
                         self.channel.request_bell.ring()
-                self._system.wait((self.channel.result_bell, bell), min(left_s, WAIT_STEP_S))
+                self._system.wait((self.channel.result_bell, bell), min(left_s, HEARTBEAT_S))
         finally:
             with self.lock:
                 if self._waiting_bells.pop(bell, False):
@@ -333,7 +332,7 @@ class OpenCalls:
             return
         count = len(submission.keys)
         if plan:
-            miss = codes.whole(codes.ABSENT if plan.all_answered else codes.NODE_UNHEALTHY)
+            miss = codes.whole(plan.miss)
             submission._plan, verdict = plan, _HIT * plan.hits + miss * (count - plan.hits)
         elif verdict[0] == codes.OVERLOADED or (
             verdict[0] in (codes.PEER_REFUSED, codes.PEER_SKIPPED) and self.words[LOAD] == 1000

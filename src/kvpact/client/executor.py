@@ -16,6 +16,7 @@ from kvpact.client.arguments import (
     Keys,
     Label,
     checked_cpus,
+    checked_deadline,
     checked_id,
     checked_keys,
     checked_label,
@@ -52,12 +53,9 @@ from kvpact.ipc.records import (
 )
 from kvpact.sizes import MAX_KEYS, MAX_RANKS
 from kvpact.store_option.locator import normalize_store
+from kvpact.timing import GOSSIP_S, PEER_TIMEOUT_S, STARTING_NODES_S, SUSPECT_S, VERDICT_S
 from kvpact.wire.address import resolve_secret
 
-CLOSE_VERDICTS_S = 2.5
-CLOSE_EXIT_S = 1.0
-ANNOUNCE_S = 0.5
-STARTING_NODES_NS = 5 * 10**9  # after opening, `wait_ready` also waits for nodes that refuse so far
 # Matches hold no slots, so their limits are these multiples of `max_queued_blocks`.
 MATCH_BLOCKS_FACTOR = 16
 MATCH_CALLS_FACTOR = 0.25
@@ -83,7 +81,7 @@ class Executor:
 
     Calls with the same `op_id` on all ranks are one operation. With `op_id=None` a call is named by
     its kind, its keys and its `label`, and calls may come in any order. A name, like an id, stands
-    for one attempt.
+    for one attempt. A call's `deadline_s` brings this rank's vote forward to that long after it.
     See docs/api.md.
     """
 
@@ -102,7 +100,7 @@ class Executor:
         listen: str | None = None,
         secret: str | bytes | None = None,
         shard: int | None = None,
-        peer_timeout_s: float = 1.0,
+        peer_timeout_s: float = PEER_TIMEOUT_S,
         max_queued_blocks: int | None = None,
         cpus: Iterable[int] | None = None,
         metrics: str | int | None = None,
@@ -145,7 +143,7 @@ class Executor:
         self._last_ids: list[int | None] = [None] * len(KINDS)
         self._used_names = UsedNames()
         self._last_readiness = Readiness()
-        self._patient_until_ns = system.now_ns() + STARTING_NODES_NS
+        self._patient_until_ns = system.now_ns() + STARTING_NODES_S * 1e9
         _open_executors.add(self)
 
     @property
@@ -189,6 +187,7 @@ class Executor:
         *,
         after: Completion | ChainEnd | None = None,
         label: Label = None,
+        deadline_s: float | None = None,
     ) -> Submission:
         """Find the stored prefix of a chain of block hashes. The completion's `keys` say where each
         block is, or is to go. `after` is an earlier match, whose chain this one continues."""
@@ -200,7 +199,7 @@ class Executor:
             if not isinstance(end, ChainEnd):
                 raise TypeError("after= takes the completion of a match, or its end")
             chain, cursor = chain._replace(origin=end._origin), end._cursor
-        return self._submit(MATCH, op_id, label, chain, (), after=cursor)
+        return self._submit(MATCH, op_id, label, deadline_s, chain, (), after=cursor)
 
     def offload(
         self,
@@ -211,23 +210,37 @@ class Executor:
         if_absent: bool = False,
         generation: str | None = None,
         label: Label = None,
+        deadline_s: float | None = None,
     ) -> Submission:
         """Store the slots' slices. `generation`, if given, is the one they were computed under."""
         checked = checked_keys(keys)
         if_absent = bool(if_absent or checked.runs)  # a placed key is written once
-        return self._submit(OFFLOAD, op_id, label, checked, slots, if_absent, generation)
+        return self._submit(
+            OFFLOAD, op_id, label, deadline_s, checked, slots, if_absent, generation
+        )
 
     def reload(
-        self, op_id: int | None, keys: Iterable[bytes], slots: Iterable[int], *, label: Label = None
+        self,
+        op_id: int | None,
+        keys: Iterable[bytes],
+        slots: Iterable[int],
+        *,
+        label: Label = None,
+        deadline_s: float | None = None,
     ) -> Submission:
         """Fill the slots. After a miss a slot's content is undefined."""
-        return self._submit(RELOAD, op_id, label, checked_keys(keys), slots)
+        return self._submit(RELOAD, op_id, label, deadline_s, checked_keys(keys), slots)
 
     def lookup(
-        self, op_id: int | None, keys: Iterable[bytes], *, label: Label = None
+        self,
+        op_id: int | None,
+        keys: Iterable[bytes],
+        *,
+        label: Label = None,
+        deadline_s: float | None = None,
     ) -> Submission:
         """Ask which blocks the store holds. It reserves nothing."""
-        return self._submit(LOOKUP, op_id, label, checked_keys(keys), ())
+        return self._submit(LOOKUP, op_id, label, deadline_s, checked_keys(keys), ())
 
     def poll(self, timeout_s: float | None = 0) -> list[Completion]:
         """Take some completions, waiting up to `timeout_s` for the first."""
@@ -265,7 +278,7 @@ class Executor:
             # Once the last rank's switch has returned, every rank then knows the private name.
             calls.wait(
                 lambda: generations.announced or calls.state() < records.UNHEALTHY,
-                min(timeout_s, ANNOUNCE_S),
+                min(timeout_s, GOSSIP_S),
             )
             with calls.lock:
                 self._switching = False
@@ -292,6 +305,7 @@ class Executor:
         kind: int,
         op_id: int | None,
         label: Label,
+        deadline_s: float | None,
         checked: Keys,
         slots: Iterable[int],
         if_absent: bool = False,
@@ -300,6 +314,9 @@ class Executor:
     ) -> Submission:
         keys, lengths, joined, runs, placed_under = checked
         slots, packed = checked_slots(slots, len(keys) if kind <= RELOAD else 0, self.pool.slots)
+        deadline_ns = (
+            0 if deadline_s is None else checked_deadline(deadline_s, self._system.now_ns())
+        )
         name = self._name(kind, op_id, label, checked)
         calls, words, generations = self._calls, self._calls.words, self._generations
         with calls.lock:
@@ -327,7 +344,9 @@ class Executor:
                     pressure = pressure or Pressure.OVERLOADED
             if pressure is None and self._has_room(kind, len(keys)):
                 call = (generations.id, lengths, joined, runs, packed, if_absent, after)
-                submit = Submit(kind, op_id, name, *call, visit if kind == MATCH else 0)
+                submit = Submit(
+                    kind, op_id, name, *call, visit if kind == MATCH else 0, deadline_ns
+                )
                 if calls.accept(submission, submit):
                     return submission
             calls.slots.release(packed, kind == RELOAD)
@@ -403,8 +422,8 @@ class Executor:
 
 def _shut(calls: OpenCalls) -> list[Completion]:
     try:
-        calls.cancel_all(CLOSE_VERDICTS_S)
-        calls.stop(CLOSE_EXIT_S)
+        calls.cancel_all(VERDICT_S + GOSSIP_S)
+        calls.stop(SUSPECT_S)
     finally:
         completions = calls.close()
     return completions

@@ -70,6 +70,7 @@ class Reason(StrEnum):
     UNDECIDED = auto()  # no verdict could be learned
     REFUSED = auto()  # this rank's submit was; see its pressure
     OVERLOADED = auto()  # it was shed
+    DEADLINE = auto()  # `deadline_s` came first, on this rank or another
 
 
 class Pressure(StrEnum):

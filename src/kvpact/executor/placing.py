@@ -8,6 +8,7 @@ from typing import Protocol
 
 from msgspec import Struct, msgpack
 
+from kvpact import codes
 from kvpact.chains import (
     MAX_RUN_BLOCKS,
     PLACES,
@@ -186,7 +187,8 @@ class Answers:
         if new_runs := lay_out(self._hashes[new:], tail, self._store.owners, self._store.usable):
             tail = tail.after(new_runs)
         answered = all(s.reach for head, asked in self.heads.items() if head <= hits for s in asked)
-        plan = Plan(hits - self.start, runs + new_runs, tail, answered)
+        miss = codes.ABSENT if answered else codes.NODE_UNHEALTHY
+        plan = Plan(hits - self.start, runs + new_runs, tail, miss)
         return MatchResult(plan, sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES])
 
     def _next_place(

@@ -11,7 +11,7 @@ from msgspec import msgpack
 
 from kvpact import codes, crashpoints
 from kvpact.agreement.log import LEADER
-from kvpact.agreement.member import GOSSIP_FRESH_S, HEARTBEAT_S, SUSPECT_S, Member
+from kvpact.agreement.member import Member
 from kvpact.agreement.messages import (
     Append,
     Decided,
@@ -53,6 +53,7 @@ from kvpact.ipc.channel import (
 )
 from kvpact.ipc.records import Cancel, Config, Done, Refused, Request, Result, Stop, Submit
 from kvpact.memory import Region
+from kvpact.timing import GOSSIP_S, HEARTBEAT_S, SUSPECT_S
 from kvpact.wire.links import Network, ProtocolError
 
 TICK_S = 0.025
@@ -191,7 +192,10 @@ class Service:
 
     def _tick(self) -> None:
         now, member = self._loop.now, self.member
-        self._words[HEARTBEAT_NS] = self._now_ns()
+        now_ns = self._words[HEARTBEAT_NS] = self._now_ns()
+        for handle, operation in self.operations.open.items():
+            if isinstance(operation.call, Submit) and 0 < operation.call.deadline_ns <= now_ns:
+                member.expire(handle)
         member.tick(now)
         self._peers.tick()
         self._dispatcher.tick()
@@ -201,7 +205,7 @@ class Service:
             self._readiness_due = True
             self._break_log.tick()
             # While an epoch runs, only links to the leader carry anything.
-            if now - self._frozen_s > GOSSIP_FRESH_S:
+            if now - self._frozen_s > GOSSIP_S:
                 self._peers.drop_silent(now - SUSPECT_S)
 
     def _advance(self) -> None:

@@ -21,8 +21,8 @@ from kvpact.executor.placing import decode_match_result
 
 MAX_ROUND = 1 << 48
 
-_VOTES = bytes(range(codes.STAGED, codes.UNDECIDED)) + codes.whole(codes.OVERLOADED)
-_VERDICTS = bytes(range(codes.STORED, codes.UNDECIDED)) + codes.whole(codes.OVERLOADED)
+_VOTES = bytes(range(codes.STAGED, codes.UNDECIDED)) + bytes((codes.OVERLOADED, codes.DEADLINE))
+_VERDICTS = bytes(range(codes.STORED, codes.UNDECIDED)) + bytes((codes.OVERLOADED, codes.DEADLINE))
 
 
 def is_valid(message: object, size: int) -> bool:

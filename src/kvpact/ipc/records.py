@@ -35,6 +35,7 @@ class Submit(Record, tag=0):
     if_absent: bool
     after: Cursor | None = None
     visit: int = 0  # that a match's keys will carry, so it must be the same on all ranks
+    deadline_ns: int = 0  # on the scheduler's clock; 0 for none
 
 
 class Refused(Record, tag=1):

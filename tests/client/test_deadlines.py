@@ -1,0 +1,32 @@
+"""`deadline_s=` brings a rank's vote forward."""
+
+import math
+
+import pytest
+from cluster import agreed
+
+from kvpact import Reason
+
+CALLS = {"offload": [[0]], "reload": [[0]], "lookup": [], "match": []}
+
+
+@pytest.mark.parametrize("kind", CALLS)
+def test_a_call_that_cannot_be_voted_on_ends_at_its_deadline(cluster, kind):
+    executor = cluster.replica(2, peer_timeout_s=60).ranks[0]  # its peer never makes the call
+    submission = getattr(executor, kind)(None, [b"key"], *CALLS[kind], label=1, deadline_s=0.05)
+    assert submission.result(20).reasons == (Reason.DEADLINE,)
+    assert executor.stats().reasons["deadline"] == 1
+
+
+@pytest.mark.parametrize("deadline_s", [30, math.inf])
+def test_a_distant_deadline_changes_nothing(cluster, deadline_s):
+    replica = cluster.replica(2)
+    assert all(agreed(replica.submit("offload", [b"key"], [0], deadline_s=deadline_s)).ok)
+
+
+def test_a_bad_deadline_raises_and_changes_nothing(cluster):
+    [executor] = cluster.replica(1).ranks
+    for bad, error in ((-1, ValueError), (math.nan, ValueError), ("1", TypeError)):
+        with pytest.raises(error, match="deadline_s"):
+            executor.reload(1, [b"key"], [0], deadline_s=bad)
+    assert executor.reload(1, [b"key"], [0]).result(20).reasons == (Reason.ABSENT,)
