@@ -38,6 +38,10 @@ class Clock:
         self.unused.discard(name)
         return self._given.get(name, drawn)
 
+    def prefer(self, values):
+        """Later draws of these names have these values, unless the run was given others."""
+        self._given = values | self._given
+
     def chance(self, probability):
         return self.rng.random() < probability
 

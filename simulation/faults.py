@@ -97,6 +97,9 @@ class Faults:
     def crash_executor(self, rank, seconds):
         self._doom_executor(rank, self._kill_executor)
 
+    def crash_executor_now(self, rank, seconds):
+        self._kill_executor(rank)
+
     def crash_keeper(self, rank, seconds):
         """The scheduler's side must start both processes again."""
         self._doom_executor(rank, self._kill_keeper)

@@ -12,6 +12,7 @@ from kvpact.chains import hash_of, is_placed
 from kvpact.sizes import MAX_KEY_BYTES
 
 MAX_SLICE_BYTES = 256 << 10
+KEYS_SHOWN = 6
 LABEL = struct.Struct("<IHH")  # a slice begins with its operation, position and shard
 
 _NOISE = Random(0).randbytes(MAX_SLICE_BYTES + 256)
@@ -66,7 +67,9 @@ class Operation:
         return max((call.ended_s for call in self.calls.values()), default=0.0)
 
     def __repr__(self):
-        keys = b" ".join(map(_short, self.keys)).decode()
+        keys = b" ".join(map(_short, self.keys[:KEYS_SHOWN])).decode()
+        if len(self.keys) > KEYS_SHOWN:
+            keys += f" and {len(self.keys) - KEYS_SHOWN} more"
         name = f"{self.kind}{' if absent' * self.if_absent} {self.op_id}"
         return f"operation {self.number} ({self.replica.name}: {name} of {keys})"
 
@@ -142,6 +145,7 @@ class History:
         self.hits = {}  # the write that a reload got, by operation and position
         self.corrupted = {}  # writes with a slice that was damaged on its way, and when first
         self.faults = []
+        self.overloads = []  # from when to when more was offered than the links carry
         self.calm_from_s = inf  # when all had healed, and was seen to work again
         self.evicting_hosts = set()  # nodes that have evicted a block
 

@@ -18,6 +18,7 @@ from kvpact.wire._pump import gather, scatter
 from kvpact.wire.links import ProtocolError
 from kvpact.wire.store_messages import PURPOSE
 from simulation.checks import Violation
+from simulation.switch import Port
 
 PREFIX_BYTES = 12
 WINDOW_BYTES = 1 << 20  # that the kernels hold for a process that does not read
@@ -159,9 +160,9 @@ class Link:
         """Nothing more that this end sends arrives for so long. Other links go on."""
         self._last_arrival_s = max(self._last_arrival_s, self._clock.now + seconds)
 
-    def depart(self, count):
+    def depart(self, count, queued_s=0.0):
         self._left += count
-        self._clock.at(self._next_arrival_s(), self._arrive, self._left)
+        self._clock.at(self._next_arrival_s(queued_s), self._arrive, self._left)
 
     def _transmit(self):
         count = self.ready_bytes
@@ -170,14 +171,17 @@ class Link:
         if pipe := self._network.pipe(self.process.host, self.other.process.host):
             pipe.join(self)
             return
+        if ports := self._network.ports(self.process.host, self.other.process.host):
+            Port.send(self, ports)
+            return
         if self._frames[-1].slice_bytes and self._clock.chance(SPLIT_CHANCE):
             self.depart(first := self._clock.rng.randrange(count))
             count -= first
         self.depart(count)
 
-    def _next_arrival_s(self):
+    def _next_arrival_s(self, queued_s=0.0):
         path = (self.process.host, self.other.process.host)
-        self._last_arrival_s = self._network.arrival_s(path, self._last_arrival_s)
+        self._last_arrival_s = self._network.arrival_s(path, self._last_arrival_s, queued_s)
         return self._last_arrival_s
 
     def _arrive(self, end):

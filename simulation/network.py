@@ -11,6 +11,7 @@ from msgspec import msgpack
 
 from kvpact.wire.links import Refusal
 from simulation.link import Link
+from simulation.switch import Port
 
 RETRANSMIT_S = 0.2
 HANDSHAKE_TRIPS = 2  # round trips before a caller's greeting leaves
@@ -78,6 +79,7 @@ class Network:
         self._slow = defaultdict(lambda: (0.0, 0.0))
         self._troubled_until_s = 0.0
         self._inward, self._outward = {}, {}  # pipes, by host
+        self._ports = {}  # inward and outward, by host
 
     def cut(self, source, target, seconds):
         """Nothing gets from one host to the other. The way back stays open."""
@@ -106,10 +108,22 @@ class Network:
     def pipe(self, source, target):
         return self._inward.get(target) or self._outward.get(source)
 
-    def arrival_s(self, path, not_before_s=0.0):
+    def cap(self, hosts, bytes_per_s, buffer_s):
+        """The hosts share one link to the switch, with this rate each way. What they say to each
+        other does not use it."""
+        inward, outward = (Port(self.clock, bytes_per_s, buffer_s) for _ in range(2))
+        self._ports |= dict.fromkeys(hosts, (inward, outward))
+
+    def ports(self, source, target):
+        near, far = self._ports.get(source), self._ports.get(target)
+        if near is far:
+            return None
+        return [end[way] for end, way in ((near, 1), (far, 0)) if end]
+
+    def arrival_s(self, path, not_before_s=0.0, queued_s=0.0):
         """When what is sent now arrives, behind what arrives at `not_before_s`."""
         now, random = self.clock.now, self.clock.rng.random
-        arrival_s = now + self.delay_s * random() ** 3
+        arrival_s = now + queued_s + self.delay_s * random() ** 3
         if now < self._troubled_until_s:
             arrival_s += self._hold_up_s(path, not_before_s)
         return max(arrival_s, not_before_s)

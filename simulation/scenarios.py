@@ -1,13 +1,13 @@
 """One run: faults under traffic, then healing, then proof that nothing is lost or left over."""
 
 from kvpact import Kind
-from kvpact.chains import is_placed
 from kvpact.store.index import EXPIRY_S
+from simulation.busy import busy, flooded
 from simulation.chains import Chains, Conversations
-from simulation.checks import PEER_TIMEOUT_S
 from simulation.clock import Clock
+from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import Faults
-from simulation.history import Write
+from simulation.rivals import failed_rival, stuck_replica
 from simulation.workload import Traffic
 from simulation.world import RECOVERY_BOUND_S, Setup, running
 
@@ -15,8 +15,6 @@ RANK_COUNTS = (1, 2, 3, 8, 16)
 RANK_WEIGHTS = (1, 4, 10, 4, 1)
 # Slices under 32 KiB are copied, and from 128 KiB offloads have a link of their own.
 SLICE_SIZES = ((24,), (24,), (700,), (16, 700, 100), (32 << 10,), (128 << 10,))
-AFTERSHOCK_S = 1.5  # what a fault held up can still arrive, and be noticed, after it ends
-SWEEP_S = 1.5  # for a node to notice what has expired
 
 
 def race(clock, ranks):
@@ -32,7 +30,7 @@ def race(clock, ranks):
         keys = [b"key%d" % i for i in range(clock.draw("keys", (1, 3, 8)))]
         traffic = [Traffic(replica, keys, until_s) for replica in world.replicas]
         _disturb(world, traffic, until_s)
-        return _conclude(world)
+        return conclude(world)
 
 
 def conversations(clock, ranks):
@@ -48,7 +46,7 @@ def conversations(clock, ranks):
         for source in traffic:
             source.rivals = [other for other in traffic if other is not source]
         _disturb(world, traffic, until_s)
-        return _conclude(world, chains.asked)
+        return conclude(world, chains.asked)
 
 
 def full(clock, ranks):
@@ -70,7 +68,7 @@ def full(clock, ranks):
             for keys in new:
                 world.finish(world.run(replica, Kind.OFFLOAD, keys))
             world.finish(world.run(replica, Kind.LOOKUP, new[0] + new[1]))
-        return _conclude(world)
+        return conclude(world)
 
 
 def long(clock, ranks):
@@ -92,7 +90,7 @@ def long(clock, ranks):
         for node in world.nodes:
             world.network.unthrottle(node.name)
         world.checks.throttled_until_s = clock.now
-        return _conclude(world)
+        return conclude(world)
 
 
 def stragglers(clock, ranks):
@@ -119,10 +117,12 @@ def stragglers(clock, ranks):
             clock.run(clock.now + 1)
             world.network.unthrottle(world.nodes[0].name)
         faults.disarm()
-        return _conclude(world)
+        return conclude(world)
 
 
-SCENARIOS = {race: 72, conversations: 22, full: 2, long: 2, stragglers: 2}  # in percent
+# In percent of the seeds. Those with none run only by name.
+SCENARIOS = {race: 72, conversations: 22, full: 2, long: 2, stragglers: 2}
+SCENARIOS |= {busy: 0, flooded: 0, stuck_replica: 0, failed_rival: 0}
 BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS}
 
 
@@ -193,93 +193,3 @@ def _disturb(world, traffic, until_s):
     for replica, source in zip(world.replicas, traffic, strict=True):
         if replica.unsettled if replica.private else replica.weights != weights:
             source.switch(weights)
-
-
-def _conclude(world, chains=()):
-    clock, history, setup = world.clock, world.history, world.setup
-    deadline_s = clock.now + RECOVERY_BOUND_S
-    clock.run(clock.now + AFTERSHOCK_S)
-    world.judge_work()
-    world.wait(world.stores_everywhere, deadline_s, "recovery", "offloads are not stored again")
-    history.calm_from_s = clock.now
-    for rank in world.ranks:
-        rank.executor.survived = True
-    _read_back(world)
-    _match_again(world, chains)
-    if history.deliveries.lack_verdicts():
-        clock.run(clock.now + EXPIRY_S + SWEEP_S)  # what an expired write hid must stay hidden
-        _read_back(world)
-        _match_again(world, chains)
-    _fail_a_rival(world)
-    _check_at_rest(world)
-    world.audit()
-    world.checks.check_waiting()
-    history.counts[f"runs with {setup.ranks} ranks"] += 1
-    return history
-
-
-def _read_back(world):
-    """Reload every block that was stored under a generation that some replica still has."""
-    stored = {}
-    for operation in world.history.operations:
-        for position, key in enumerate(operation.keys):
-            if Write(operation, position).stored:
-                stored.setdefault((operation.first.completion.generation, is_placed(key)), {})[
-                    key
-                ] = None
-    for (generation, _), keys in stored.items():
-        if readers := [r for r in world.replicas if r.ranks[0].api.generation == generation]:
-            reader, keys, step = world.clock.rng.choice(readers), list(keys), world.setup.slots
-            for start in range(0, len(keys), step):
-                world.finish(world.run(reader, Kind.RELOAD, keys[start : start + step]))
-
-
-def _match_again(world, chains):
-    for chain in dict.fromkeys(chains):
-        reader = world.clock.rng.choice(world.replicas)
-        done = world.match(reader, chain).first.completion
-        if done.leading_hits and world.clock.chance(0.3):
-            reload = world.start(reader, Kind.RELOAD, done.keys[: done.leading_hits])
-            world.finish(reload)
-
-
-def _fail_a_rival(world):
-    """A block is readable as soon as one rank has reported it, and a failed rewrite leaves it."""
-    rng = world.clock.rng
-    writer = rng.choice(world.replicas)
-    sharing = [writer] if writer.private else [r for r in world.replicas if not r.private]
-    reader, rival = rng.choice(sharing), rng.choice(sharing)
-    keys = world.fresh_keys(3)
-    offload = world.run(writer, Kind.OFFLOAD, keys)
-    reload = world.run(reader, Kind.RELOAD, keys)
-    world.finish(reload)
-    world.finish(offload)
-    world.run(rival, Kind.OFFLOAD, keys, refuser=rng.choice(rival.ranks))
-    again = world.run(reader, Kind.RELOAD, keys)
-    if world.setup.capacity_blocks >= 1000 and reload.unanimous:
-        world.checks.require(offload.ok and reload.ok, "saved means readable", f"{keys} missed")
-        world.checks.require(again.ok, "saved means readable", f"a failed rival hid {keys}")
-
-
-def _check_at_rest(world):
-    """Once every call is over, nothing of any operation is left."""
-    clock, checks = world.clock, world.checks
-    without_id = [o.joined_s for o in world.history.operations if o.op_id is None and o.calls]
-    # The leader waits for the peers of a call that one rank made, even if it was refused.
-    clock.run(max(clock.now, max(without_id, default=0) + PEER_TIMEOUT_S) + 0.7)
-    for rank in world.ranks:
-        queued = sum(rank.api.stats().queued_blocks.values())
-        at_rest = not (rank.calls or queued) and rank.executor.at_rest
-        checks.require(at_rest, "bounded state", f"{rank.name} is not at rest")
-    for rank in world.ranks:
-        rank.restart(None)
-    world.wait(lambda: not any(rank.up for rank in world.ranks), clock.now + 5, "close", "it hangs")
-    # TCP may deliver a dead rank's slices even now, and their expiry counts from then.
-    closed_s, deliveries = clock.now, world.history.deliveries
-    while clock.now < (rest_s := max(closed_s, deliveries.last_put_s) + EXPIRY_S + SWEEP_S):
-        clock.run(rest_s)
-    for node in world.nodes:
-        stats = node.stats()
-        clean = not (stats.staged_writes or stats.staged_bytes or stats.connections)
-        clean &= stats.used_bytes == stats.blocks * world.setup.block_bytes
-        checks.require(clean, "bounded state", f"{node.name} is not at rest: {stats}")

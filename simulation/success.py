@@ -15,6 +15,7 @@ IN_TIME_S = 0.9 * PEER_TIMEOUT_S  # the rest is for the messages that say a call
 STUCK_RIVAL_S = 10.0  # for which a write without a verdict may keep others from storing its block
 
 _ANSWERS = {None, Reason.ABSENT, Reason.RIVAL_WRITE, Reason.CHECKSUM}
+_PRESSURES = {"overloaded", "refused: overloaded", "refused: queue_full"}
 
 
 class Success:
@@ -33,6 +34,8 @@ class Success:
         causes = set(self._causes(operation))
         if not causes:
             counts["work that succeeded"] += 1
+        elif causes <= _PRESSURES and self._overloaded(operation):
+            counts["work shed or refused in an overload"] += 1
         elif self._excuses.touched(operation):
             counts["failed work that a fault touched"] += 1
         else:
@@ -42,6 +45,12 @@ class Success:
         cause = ", ".join(sorted(causes))
         detail = f"{cause} at {operation.first.ended_s:.4f} s with no fault, in {operation}"
         raise Violation("work succeeds", detail, operation)
+
+    def _overloaded(self, operation):
+        spans = self._history.overloads
+        return any(
+            from_s <= operation.ended_s and operation.began_s < to_s for from_s, to_s in spans
+        )
 
     def _causes(self, operation):
         """Why it was refused, shed or failed, less what the load or a rival accounts for."""
@@ -53,7 +62,7 @@ class Success:
         by_rank = {call.completion.reasons for call in operation.calls.values() if call.completion}
         for position, reasons in enumerate(zip(*by_rank, strict=True)):
             if not any(self._accounts_for(reason, operation, position) for reason in reasons):
-                yield from map(str, reasons)
+                yield from map(str, {Reason.OVERLOADED}.intersection(reasons) or reasons)
 
     def _accounts_for(self, reason, operation, position):
         if reason is None or operation.kind is not Kind.OFFLOAD:

@@ -44,6 +44,9 @@ class Setup:
     poll_lags_s: tuple[float, ...] = (0.0005,)  # each rank draws one
     delay_s: float = 0.001  # the most that a message takes
     backs_off: bool = True
+    node_bytes_per_s: float | None = None  # of each node's link, each way
+    replica_bytes_per_s: float | None = None  # of the link that a replica's ranks share
+    buffer_s: float = 0.02  # of the switch, in time on such a link
     hasty: bool = False  # see HASTY
 
     def __post_init__(self):
@@ -76,6 +79,11 @@ class World:
             for i in range(setup.replicas)
         ]
         self.ranks = [rank for replica in self.replicas for rank in replica.ranks]
+        for node in self.nodes if setup.node_bytes_per_s else ():
+            self.network.cap([node.name], setup.node_bytes_per_s, setup.buffer_s)
+        for replica in self.replicas if setup.replica_bytes_per_s else ():
+            hosts = [rank.name for rank in replica.ranks]
+            self.network.cap(hosts, setup.replica_bytes_per_s, setup.buffer_s)
         self._fresh = count()
         self._judged_s = -1.0
         clock.note("world", setup)

@@ -1,0 +1,101 @@
+"""How a run ends: all heals, and then comes the proof that nothing is lost or left over."""
+
+from kvpact import Kind
+from kvpact.chains import is_placed
+from kvpact.store.index import EXPIRY_S
+from simulation.checks import PEER_TIMEOUT_S
+from simulation.history import Write
+from simulation.world import RECOVERY_BOUND_S
+
+AFTERSHOCK_S = 1.5  # what a fault held up can still arrive, and be noticed, after it ends
+SWEEP_S = 1.5  # for a node to notice what has expired
+
+
+def conclude(world, chains=()):
+    clock, history, setup = world.clock, world.history, world.setup
+    deadline_s = clock.now + RECOVERY_BOUND_S
+    clock.run(clock.now + AFTERSHOCK_S)
+    world.judge_work()
+    world.wait(world.stores_everywhere, deadline_s, "recovery", "offloads are not stored again")
+    history.calm_from_s = clock.now
+    for rank in world.ranks:
+        rank.executor.survived = True
+    _read_back(world)
+    _match_again(world, chains)
+    if history.deliveries.lack_verdicts():
+        clock.run(clock.now + EXPIRY_S + SWEEP_S)  # what an expired write hid must stay hidden
+        _read_back(world)
+        _match_again(world, chains)
+    _fail_a_rival(world)
+    _check_at_rest(world)
+    world.audit()
+    world.checks.check_waiting()
+    history.counts[f"runs with {setup.ranks} ranks"] += 1
+    return history
+
+
+def _read_back(world):
+    """Reload every block that was stored under a generation that some replica still has."""
+    stored = {}
+    for operation in world.history.operations:
+        for position, key in enumerate(operation.keys):
+            if Write(operation, position).stored:
+                stored.setdefault((operation.first.completion.generation, is_placed(key)), {})[
+                    key
+                ] = None
+    for (generation, _), keys in stored.items():
+        if readers := [r for r in world.replicas if r.ranks[0].api.generation == generation]:
+            reader, keys, step = world.clock.rng.choice(readers), list(keys), world.setup.slots
+            for start in range(0, len(keys), step):
+                world.finish(world.run(reader, Kind.RELOAD, keys[start : start + step]))
+
+
+def _match_again(world, chains):
+    for chain in dict.fromkeys(chains):
+        reader = world.clock.rng.choice(world.replicas)
+        done = world.match(reader, chain).first.completion
+        if done.leading_hits and world.clock.chance(0.3):
+            reload = world.start(reader, Kind.RELOAD, done.keys[: done.leading_hits])
+            world.finish(reload)
+
+
+def _fail_a_rival(world):
+    """A block is readable as soon as one rank has reported it, and a failed rewrite leaves it."""
+    rng = world.clock.rng
+    writer = rng.choice(world.replicas)
+    sharing = [writer] if writer.private else [r for r in world.replicas if not r.private]
+    reader, rival = rng.choice(sharing), rng.choice(sharing)
+    keys = world.fresh_keys(3)
+    offload = world.run(writer, Kind.OFFLOAD, keys)
+    reload = world.run(reader, Kind.RELOAD, keys)
+    world.finish(reload)
+    world.finish(offload)
+    world.run(rival, Kind.OFFLOAD, keys, refuser=rng.choice(rival.ranks))
+    again = world.run(reader, Kind.RELOAD, keys)
+    if world.setup.capacity_blocks >= 1000 and reload.unanimous:
+        world.checks.require(offload.ok and reload.ok, "saved means readable", f"{keys} missed")
+        world.checks.require(again.ok, "saved means readable", f"a failed rival hid {keys}")
+
+
+def _check_at_rest(world):
+    """Once every call is over, nothing of any operation is left."""
+    clock, checks = world.clock, world.checks
+    without_id = [o.joined_s for o in world.history.operations if o.op_id is None and o.calls]
+    # The leader waits for the peers of a call that one rank made, even if it was refused.
+    clock.run(max(clock.now, max(without_id, default=0) + PEER_TIMEOUT_S) + 0.7)
+    for rank in world.ranks:
+        queued = sum(rank.api.stats().queued_blocks.values())
+        at_rest = not (rank.calls or queued) and rank.executor.at_rest
+        checks.require(at_rest, "bounded state", f"{rank.name} is not at rest")
+    for rank in world.ranks:
+        rank.restart(None)
+    world.wait(lambda: not any(rank.up for rank in world.ranks), clock.now + 5, "close", "it hangs")
+    # TCP may deliver a dead rank's slices even now, and their expiry counts from then.
+    closed_s, deliveries = clock.now, world.history.deliveries
+    while clock.now < (rest_s := max(closed_s, deliveries.last_put_s) + EXPIRY_S + SWEEP_S):
+        clock.run(rest_s)
+    for node in world.nodes:
+        stats = node.stats()
+        clean = not (stats.staged_writes or stats.staged_bytes or stats.connections)
+        clean &= stats.used_bytes == stats.blocks * world.setup.block_bytes
+        checks.require(clean, "bounded state", f"{node.name} is not at rest: {stats}")
