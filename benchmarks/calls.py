@@ -117,8 +117,8 @@ def behind(args: argparse.Namespace) -> dict:
 
 
 def deadline(args: argparse.Namespace) -> dict:
-    """`kept` is the share that came of the blocks before the troubled node's first. Those are
-    counted at the end, by the same calls with no deadline and that node dead."""
+    """Calls are made while the node is stopped. `kept` is the share that came of the blocks before
+    its first. Those are counted last, by the same calls with no deadline and the node dead."""
     with Rig(args, args.nodes or NODES, "256MiB") as rig:
         ranks = rig.replica(CHAIN_BLOCKS, args.slice_bytes or 1024)
         chains = [rig.store(ranks, CHAIN_BLOCKS) for _ in range(CHAINS)]
@@ -140,12 +140,14 @@ def deadline(args: argparse.Namespace) -> dict:
             return number, ms_since(began_s), hits
 
         seen = {"calm": [timed(next(order)) for _ in calls]}
+        stopped = threading.Event()
         for name, rhythm in TROUBLES.items():
-            stopper = threading.Thread(target=stop_and_go, args=(rig.nodes[0], *rhythm))
+            stopper = threading.Thread(target=stop_and_go, args=(rig.nodes[0], stopped, *rhythm))
             stopper.start()
             seen[name] = []
             while stopper.is_alive():
-                seen[name].append(timed(next(order)))
+                if stopped.wait(0.1):
+                    seen[name].append(timed(next(order)))
             time.sleep(HEAL_S if name != "pause" else 0)
         rig.nodes[0].kill()
         before = [rig.call(ranks, *call).leading_hits for call in calls * 2][len(calls) :]
@@ -166,10 +168,14 @@ def deadline(args: argparse.Namespace) -> dict:
     return figures
 
 
-def stop_and_go(node: subprocess.Popen, stopped_s: float, running_s: float, times: int) -> None:
+def stop_and_go(
+    node: subprocess.Popen, stopped: threading.Event, stopped_s: float, running_s: float, times: int
+) -> None:
     for _ in range(times):
         node.send_signal(signal.SIGSTOP)
+        stopped.set()
         time.sleep(stopped_s)
+        stopped.clear()
         node.send_signal(signal.SIGCONT)
         time.sleep(running_s)
 

@@ -11,8 +11,8 @@ import tempfile
 from . import rig
 
 LOADS = (0.8, 3, 10)
-RUNGS, RUNG_S, RUNG_FACTOR = 8, 3, 1.4
-FIRST_RUNG_BYTES_A_CORE_S = 40 << 20
+RUNGS, RUNG_S, RUNG_FACTOR = 7, 3, 1.5
+FIRST_RUNG_BYTES_A_CORE_S = 80 << 20
 STEP_BITS = 52  # a block's id has its step's number above these
 
 
@@ -63,10 +63,18 @@ def on_links(args: argparse.Namespace) -> dict:
 def on_cores(args: argparse.Namespace) -> dict:
     """The load generator shares the cores. A first run climbs until goodput rises no more."""
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: args.cores])
-    carried = args.carried
-    if not carried:
-        first = args.cores * FIRST_RUNG_BYTES_A_CORE_S / (args.ranks * args.slice_bytes)
-        ladder = play(args, False, [first * RUNG_FACTOR**rung for rung in range(RUNGS)], RUNG_S)
-        begins_s = range(0, RUNGS * RUNG_S, RUNG_S)
-        carried = max(goodput_per_s(ladder, at_s + 1, at_s + RUNG_S) for at_s in begins_s)
+    carried = args.carried or climb(args)
     return steps(args, False, carried) if carried else {"carried_per_s": 0}
+
+
+def climb(args: argparse.Namespace) -> float:
+    """The highest goodput on a ladder of rates, which goes on while its top rung is the best."""
+    rate = args.cores * FIRST_RUNG_BYTES_A_CORE_S / (args.ranks * args.slice_bytes)
+    while True:
+        rates = [rate * RUNG_FACTOR**rung for rung in range(RUNGS)]
+        ladder = play(args, False, rates, RUNG_S)
+        begins_s = range(0, RUNGS * RUNG_S, RUNG_S)
+        *lower, top = (goodput_per_s(ladder, at_s + 1, at_s + RUNG_S) for at_s in begins_s)
+        if top <= max(lower):
+            return max(lower)
+        rate = rates[-2]
