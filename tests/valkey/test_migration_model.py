@@ -252,10 +252,15 @@ def test_a_slot_is_written_on_a_round_trip_before_it_moves_to_its_old_copy(rig):
     assert not rig.settled_read(b, key)
 
 
-def test_a_slot_is_written_on_a_round_trip_that_its_source_never_hears_of(rig):
+@pytest.mark.parametrize("reset", [False, True])
+def test_a_slot_is_written_on_a_round_trip_that_its_source_never_hears_of(rig, reset):
     a, b, _ = rig.servers
     (key,) = rig.blocks(a)
+    for _ in range(2):
+        rig.order(a, key, "STABLE")
     assert rig.write(a, key)
+    if reset:  # so that the trip brings every count back to what it was
+        a.ask("CONFIG", "RESETSTAT")
     a.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)
     rig.order(b, key, "IMPORTING", a)
     rig.order(a, key, "MIGRATING", b)
@@ -269,13 +274,15 @@ def test_a_slot_is_written_on_a_round_trip_that_its_source_never_hears_of(rig):
 
 def test_a_source_serves_nothing_of_a_slot_that_its_target_may_have_taken(rig):
     a, b, _ = rig.servers
-    key, other = rig.blocks(a, 2)
+    (key,) = rig.blocks(a)
+    assert rig.write(a, key)
+    a.ask("HSET", write_key(key, 1), "slice", 1)  # Valkey itself refuses only keys that it lacks
     a.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)
     rig.order(b, key, "IMPORTING", a)
     rig.order(a, key, "MIGRATING", b)
     rig.order(b, key, "NODE", b)
     assert rig.write(b, key)
-    assert rig.call(a, "put", other, f"{1:016x}", 0, "g")[0] == codes.NODE_UNHEALTHY
+    assert rig.call(a, "put", key, f"{1:016x}", 1, "g")[0] == codes.NODE_UNHEALTHY
 
 
 def test_resetting_the_statistics_hides_no_migration(rig):
