@@ -29,6 +29,34 @@ A successor needs only the epoch's roster and one index, both in shared memory. 
 sealed log from a peer and hands the positive verdicts to the scheduler's side, which knows what is
 open. That avoided a table of open operations in shared memory.
 
+## How the keeper learns of an end
+
+It watched the rank and the executor with `pidfd_open`, which kernels before 5.3 lack and sandboxes deny.
+
+| Option | Verdict |
+|---|---|
+| `PR_SET_PDEATHSIG` | Fires when the thread that started the keeper ends |
+| A record lock, which `fork` does not pass on | Exact, but waiting for it needs a thread in a process that forks |
+| Asking for the parent's id | Works everywhere, but late. `--exit-with-parent` uses it, since any program may be that parent |
+| **A pipe that only the watched process holds** | At once. A child that the rank forks from C would hold it too, so the keeper also asks for its parent's id each second |
+
+Only the last two were built. An executor that fails within its first second has its exception or signal
+passed to `wait_ready`. The keeper can fail before any code of ours runs, so its stderr is a file of the
+rank's until it has started.
+
+## Slots that are given back early
+
+`asyncio.gather` ends with its first cancelled child, so `cache.slots` lent out slots that a sibling was
+still filling: 48 of 50 requests stored another's bytes. Waiting at the end of the block would mend only
+that class. Raising from `give` would leak the slots, as it is called from `finally`. So the pool knows
+which slots its executors have, and the allocator passes over them: 0 of 50.
+
+## Memory that `sendfile` refuses
+
+`sendfile` from a hugetlbfs file gives `EINVAL`. Always copying would cost every other pool
+([data-path](data-path.md#sendfile-or-a-copy)), so a region tries one byte when it is mapped. The test
+machine had no huge pages reserved, so whole offloads were tested over `memfd_secret`, which is refused too.
+
 ## Generation switches are not log entries
 
 A switch could be an entry in the log. But the generation is already in every vote's digest,

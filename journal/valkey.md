@@ -58,9 +58,7 @@ report of the old process would wipe what a quicker replica had already stored o
 
 Only the last was built. It rests on Lua closures living from one `FCALL` to the next, which held on
 9.1.0 through `SCRIPT FLUSH` and `FLUSHALL`, but which Valkey does not promise. If that changed, every
-block would miss and every test fail. The price is two ACL rules at the upgrade. The first call on a
-server that has run the old script carries its era on: 32 of 32 blocks that aed237f had stored were
-read back, on one server and on three.
+block would miss and every test fail. The price is two ACL rules at the upgrade.
 
 Three parties can know of a move, and each has a test in `tests/valkey/test_moves.py`: the executor;
 its rank, in shared memory that outlives the executor; and, in a cluster, the next two servers, which
@@ -103,11 +101,6 @@ hash, and is carried over when a racing writer publishes the block again.
 
 Valkey cannot evict a run from its tail. A walk renews every block that it passes, but the sampled LRU
 still takes blocks from the middle.
-
-A new run avoids the busier of its homes, so the busiest server gets none until its load is next
-measured. With a chat about every 17 ms for 8 s on three servers, that lasted up to 0.8 s, and 1.1 s on
-kvpact's nodes, and no server got under 29% of the runs (three runs each). A test that ends sooner
-must therefore take the load out, and a longer one checks it.
 
 ## The client
 
@@ -158,6 +151,25 @@ timeouts kept Valkey from filling.
 | 64 KiB | 16,087, 1.8 | 5,174, 5.3 |
 | 4 KiB | 35,685, 13 | 12,038, 38 |
 
+## Connections that the server closes
+
+With `timeout 1`, the link for offloads is idle while a replica only reloads. Its close counted as the
+server's failure: 1,139 of 1,615 steady reloads missed in 20 s (3 ranks, 1 MiB, busy machine, *once*),
+and now 0 of 1,314.
+
+| Option | Outcome |
+|---|---|
+| Ping every idle link twice a second | 7,700 pings a second on each server from 240 replicas, and a paused executor still loses its link. Not built |
+| Send a job again if its connection turns out closed | The link cannot tell whether the server ran it. Not built |
+| **Check a connection that was idle for 0.5 s before using it, and reopen it to the same process** | One round trip more after a pause, and nothing is sent twice |
+
+## One ACL for Valkey 8 and 9
+
+`CLUSTER GETSLOTMIGRATIONS` came with 9, and 8.0 refuses a rule that names it. It is in `@admin`, so the
+only list that both accept grants all of `CLUSTER` less some names, and on 9 that would let an executor
+migrate or flush slots. So the manual gives that one rule for 9 alone, and a user that lacks it there is
+refused with the command's name. The tests pass on Debian's 8.0.1, but for those that need 9's commands.
+
 ## Racing `if_absent` writers
 
 An outside check saw two racing offloads of the same placed keys both end as `stored`. A claim was
@@ -170,98 +182,66 @@ Both can still be `stored` if the first verdict takes over 7 s, after which a wr
 Waiting longer would break promise 6. Writes are ordered by completion, so the late verdict finds its
 write replaced and changes nothing.
 
+Those 7 s used to count from the writer's last hold. A replica that has lost its majority holds without
+end, so no other could store that prompt, and each match of it waited 0.8 s. They now count from the
+writer's last claim or slice: at 8 s a healthy replica stored the prompt, and its match took 6 ms.
+
+An abort can also overtake its write's slices, which come on another link. The write then became complete
+with no verdict to follow, and hid the stored one. The library now remembers its latest 16,384 aborts.
+
 ## Hash slots that move
 
-A write whose slot moved between its put and its verdict was lost although it was `stored`. Sending
-the verdict to the new owner does not help by itself: the block's state names the old server's era,
-and the new server ended its own era on being given the slot, which lost all its other blocks too.
+Release 0.2 kept blocks through a reshard. Each slot had a label, a server relabelled a slot's keys
+before writing there after any `MIGRATE`, and executors carried the label to the slot's new owner once
+every other server had vouched that it had not written there. Late verdicts were forwarded too. That
+was about 500 lines, and the hardest argument in the backend. Its first form, which counted `SETSLOT` calls,
+served a replaced write in nine hand-made cases: `MIGRATE` needs no mark on the source, and a copy that
+an abandoned migration leaves can be sent back or outdated by a third server. It was slow as well:
+
+| `valkey-cli --cluster reshard` of 1,500 slots under rewrites, 0.2, *once* each | Blocks kept | Stored/s before, during | Reshard |
+|---|---|---|---|
+| 18 keys a slot | All 300,000 | 35,685, 13,570 | 22 s |
+| 122 keys a slot | All 2,000,000 | 20,499, 3,251 | 133 s |
+
+A range of kvpact's own nodes starts empty when it changes owner, so Valkey's slots may too.
 
 | Option | Outcome |
 |---|---|
-| Accept any era in an imported slot | Revives what the source had loaded from an old file. Not built |
-| A key in each slot that names its era, and migrates with it | Only the source knows whether that key still counted. Not built |
-| Carry over only the writes whose verdicts are owed | Needs the same record for each slot, and saves less. Not built |
-| **The source bequeaths the eras that counted in the slot, and executors carry that to the heir** | Without the bequest the slot starts empty, so every failure is a miss |
+| Labels that are handed on | Commit d101ca9. Keeps every block |
+| Empty only the slots that moved | The library runs only when called, and no count names a slot. It would need the labels again. Not built |
+| End the era when the server's own line of `CLUSTER NODES` changes | Spares the servers that `valkey-cli` merely informs. But a slot can be marked, taken, written and given back between two calls, and the line is then as before. Leaving `SETSLOT` out of the signs serves a replaced write in that test |
+| **End the era at any sign: nine commands' counts, the epoch, the list of atomic migrations** | One comparison. A reshard key by key empties the whole cluster, and an atomic one its two servers |
 
-The heir takes a bequest only if no copy can be stale; see [below](#old-copies-of-a-slots-keys).
+One more rule is needed: a source serves no slot that is on its way out, as its target may have taken
+over. And a count of `FCALL` that falls behind the library's own shows `CONFIG RESETSTAT`, after which
+the other counts could climb back to what they were. Each rule has a test in
+`tests/valkey/test_migration_model.py` that fails without it. Two of them at first passed without their
+rule: Valkey itself refuses a key that a migrating slot lacks, and another sign hid the reset.
 
-In a half-migrated slot a write and its block can be on different servers, so no script can publish
-it. Retrying until the migration ends would lose the verdict if the executor closed first. It is left
-as a key on the new owner instead, and the next reader of the block applies it.
+The backend went from 2,688 lines to 2,207, and its Lua from 980 to 616. We had hoped to delete two more
+parts. Without [the target's concession](#an-atomic-migration-that-fails), a cancelled migration leaves two
+servers serving one slot. The record of visits guards against [an address that returns](#an-address-that-returns),
+which no slot's move is involved in.
 
-A redirect used to break the link, and a migrating server was refused whole. Now only that slot's
-blocks fail. `valkey-cli --cluster reshard` of up to 1,500 slots from two servers to a third kept 2,000
-of 2,000 blocks, key by key and atomically, idle and under rewrites (*once* each).
+**Left:** two servers that both serve a slot, because it was moved by hand without a mark on the source;
+keys put back with a plain `RESTORE`; and a reset of the statistics that another program's `FCALL`s hide.
 
-The library's time for a block's whole life (two ranks claim, put and get; a walk and a publish) went
-from 56 to 60 us on one server and from 97 to 99 in a cluster, and to 105 once a slot has moved, since
-Lua then works out each key's slot. These are medians of 300 alternating rounds. Whole runs, three of
-each on three busy cores, could not tell the two apart:
+## Blocks that 0.2 stored
 
-| Blocks/s | Before | After |
-|---|---|---|
-| One server, 4 KiB | 8,000, 5,359, 5,365 | 9,051, 4,693, 4,636 |
-| Three servers, 4 KiB | 3,770, 3,531, 4,287 | 3,627, 4,486, 3,062 |
-| One server, 2 MiB | 228, 306, 257 | 250, 291, 319 |
-
-## Old copies of a slot's keys
-
-An abandoned migration leaves copies on its target. The first guard compared the source's count of
-`SETSLOT` calls with the layout. The wrong guess was that only one odd sequence could fool it. Nine
-cases in `tests/valkey/test_migration_model.py` served a replaced write, and so did seed 16 of its
-random test. `MIGRATE` needs no `SETSLOT` on the source at all, so during another slot's move every
-count is that of an ordinary reshard. A copy can also be sent back to its owner, or be outdated by a
-third server while the first is not called.
+The era lives in a library's variables, and the library's name is a hash of its code. So any change of
+the Lua would empty every server at the upgrade.
 
 | Option | Outcome |
 |---|---|
-| Count more, on both servers | No count names a slot. Not built |
-| Bequeath no slot that was written after any `MIGRATE` | Safe, but a reshard under load keeps almost nothing. Not built |
-| List the blocks written since, until all servers are found free of copies | Unbounded while one is silent. Not built |
-| **Relabel a slot's keys before writing there, and have all servers vouch for a bequest** | Counts now say only that *some* key was sent or received |
+| Go on calling the old library where it is loaded | No fix would reach a server until its functions were flushed. Not built |
+| Believe the label of any stored block | It may be of an era that has ended. Not built |
+| **Have the old library begin an empty write in each slot, and read its label** | Needs no new permission, and covers slots that 0.2 had relabelled |
 
-| Rule | What it stops |
-|---|---|
-| After any key was sent, a slot is relabelled before its next write | Without it, that write forfeits the slot's bequest |
-| A bequest dates from when no copy bore its label, and no server may have written in the slot since | A detour or round trip that the giver missed, and a late copy at the heir |
-| A server that vouches takes no write in the slot for 2 s, and the heir must act within those | A carrier that stalls |
-| When keys arrive, slots whose label a copy may bear start empty | A copy that comes home |
-| A count of `FCALL` that falls behind the library's own ends the era | `CONFIG RESETSTAT` |
-
-Each has a test that fails without it. The random test is weaker than those: in 500 seeds it found
-the missing vouching, but not the missing check of the heir's writes, arrivals or dates. Two more
-measures only keep blocks. A heir serves nothing in a new slot for up to 2 s, so that no write
-forfeits the bequest, and a giver relabels its other slots in the background, so that it can later
-take keys. Relabelling touches every key, which costs the LRU order.
-
-`valkey-cli --cluster reshard` of 1,500 slots from two servers to a third, under random rewrites of
-16-byte blocks on three busy cores, *once* each:
-
-| | Blocks kept | Stored/s before, during | Offloads failed meanwhile | Reshard |
-|---|---|---|---|---|
-| Counting, 18 keys a slot | 300,000 of 300,000 | 33,521, 20,422 | 0.06% | 12 s |
-| Relabelling, 18 keys a slot | 300,000 of 300,000 | 35,685, 13,570 | 0.05% | 22 s |
-| Relabelling, 122 keys a slot | 2,000,000 of 2,000,000 | 24,840, 7,263 | 11% | 69 s |
-
-With no move, the library's time for a block in a cluster went from 48 to 56 us (medians of 300
-alternating rounds of 8 blocks).
-
-The last row's failures were writes beyond a call's allowance of 5,000 relabelled keys: every `MIGRATE`
-outdates every slot's label, so nearly each write relabels its slot. Such a write now asks again, for
-up to 0.4 s. The same reshard on four busy cores, *once* each, kept every block:
-
-| | Offloads failed | Stored/s before, during | Slowest offload | Reshard |
-|---|---|---|---|---|
-| Failing at once | 10.5% | 29,582, 4,226 | 0.11 s | 116 s |
-| **Asking again** | 0.02% | 20,499, 3,251 | 0.13 s | 133 s |
-| The same, and reading only the layout's changed ranges | 0.02% | 37,275, 3,686 | 0.15 s | 112 s |
-
-The third halves a look at the layout, from 0.67 to 0.35 ms, but that is 2 s of a giver's 79 s in the
-library, so it was dropped. The rate stays low: each giver relabelled about 10 million keys. Only a
-record of single blocks in the bequest would avoid that.
-
-**Left:** two servers that both believe they own a slot; keys put back with a plain `RESTORE`;
-a wall clock that steps back; and a reset of the statistics that another program's `FCALL`s hide.
+The new library looks at its signs first, and takes labels only while that first era lasts and has no
+write. So a move in between is not missed. With real executors of both releases, 600 of 600 plain and 600
+of 600 placed blocks were read back on one server, on three, and on three that 0.2 had resharded; 0.2
+still read them afterwards. The first `wait_ready` on three servers took 0.85 s against 0.4 s (busy
+machine, *once*). The like carry-over from 0.1's script is gone.
 
 ## An atomic migration that fails
 
@@ -272,10 +252,11 @@ target had taken over in 18.
 
 | Option | Outcome |
 |---|---|
+| Wait for a later pong from the target | Its grant may still be in a socket's buffer, and third servers' gossip also sets that time. Not built |
 | End the era and serve on | The source's new writes and the target's replace each other unseen. Not built |
 | Wait some seconds for gossip | A cut bus or a paused target outlasts any wait. Not built |
 | Tell from the source's record that it never granted the takeover | A cancelled job records no earlier state, and a failed one only a message. Not built |
-| **Keep only those slots in transit, until the target concedes them** | The source's other blocks stay |
+| **Keep only those slots in transit, until the target concedes them** | The source's other slots go on serving |
 
 The target concedes if its import can no longer take over and it holds the source for the owner. That
 it does not own the slots itself is not enough, as it may have passed them on. They start empty, since
@@ -305,14 +286,14 @@ reload also fetched the hidden write's slices with each question, and now only a
 
 ## What is left of the weaker promise 2
 
-Closed: moved and given slots; the day's expiry, which is now ten years, as the `volatile-*` policies
+Closed: the day's expiry, which is now ten years, as the `volatile-*` policies
 need some; and the seventeenth rival, which displaced the stored write.
 
 | Still a miss | Why |
 |---|---|
 | A restart with persistence | Nothing in a file says that no write came after it, and a server cannot tell which file it was given |
 | Lost functions | The era lives there because a key could be evicted |
-| Slots added or deleted by hand | Keys outlive `DELSLOTS`, and the command counts do not say which slot it was |
+| A reshard, or slots added or deleted by hand | The command counts do not say which slot it was |
 | A slot on its way, or just gone | Its keys are on two servers, and a batch belongs to one. The first redirect has the executor read the topology |
 | Eviction of a new block | Valkey chooses the victim. Keeping a floor would mean running eviction in Lua, against `maxmemory` |
 

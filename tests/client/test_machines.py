@@ -90,7 +90,7 @@ def in_sandbox(action):
     [
         (in_sandbox(DENY | errno.EMFILE), "OSError.*Too many open files"),
         (in_sandbox(KILL), signal.strsignal(signal.SIGSYS)),
-        ("os.environ['PYTHONPATH'] = os.environ['PYTHONPATH'].split(':')[0]", "No module named"),
+        ("del os.environ['PYTHONPATH']", "No module named"),
         ("sys.exit('unknown option -S')", "unknown option -S"),
         ("sys.exit(0)", "exited with status 0"),
     ],

@@ -28,7 +28,7 @@ class ValkeyServer:
         try:
             return self._client.execute_command(*words)
         except ResponseError as error:
-            if re.match(r"unknown subcommand '(MIGRATESLOTS|GETSLOTMIGRATIONS)", str(error)):
+            if re.match(r"unknown subcommand.*(MIGRATESLOTS|SLOTMIGRATION)", str(error)):
                 pytest.skip("atomic migrations came with Valkey 9")
             raise
 

@@ -3,7 +3,6 @@
 import subprocess
 import sys
 import time
-from functools import partial
 
 import pytest
 from cluster import agreed, eventually
@@ -148,21 +147,9 @@ def absent_block(store, replica):
     return server, key
 
 
-def test_a_write_whose_replica_died_keeps_nobody_out_for_long(cluster, start):
-    store = start()
-    replica = cluster.replica(store=store.url)
-    server, key = absent_block(store, replica)
-    server.ask("HSET", write_key(key, 1), "slice", "bytes")
-    assert server.ask("FCALL", FUNCTION, 0, "put", key, f"{1:016x}", 1, "g")[0] == codes.STORED
-    again = partial(offload, replica, "mine", [b"a"], if_absent=True)
-    eventually(lambda: again().verdicts == (Verdict.STORED,), 10)
-    server.ask("FCALL", FUNCTION, 0, "publish", key, f"{1:016x}")  # its verdict, after all
-    assert replica.run("reload", [b"a"], [1]).ok == (True,)
-    assert replica.holds(1, ("mine", 0))
-
-
-def test_a_replica_that_is_stuck_keeps_nobody_out_for_long(cluster, start):
-    """It holds a complete write without end, as one does that has lost its majority."""
+@pytest.mark.parametrize("stuck", [False, True])
+def test_a_write_whose_replica_died_or_is_stuck_keeps_nobody_out_for_long(cluster, start, stuck):
+    """A replica that has lost its majority holds its complete write without end."""
     store = start()
     replica = cluster.replica(store=store.url)
     server, key = absent_block(store, replica)
@@ -170,10 +157,12 @@ def test_a_replica_that_is_stuck_keeps_nobody_out_for_long(cluster, start):
     assert server.ask("FCALL", FUNCTION, 0, "put", key, f"{1:016x}", 1, "g")[0] == codes.STORED
 
     def is_stored():
-        assert server.ask("FCALL", FUNCTION, 0, "hold", key, f"{1:016x}")[0] == codes.STAGED
+        if stuck:
+            assert server.ask("FCALL", FUNCTION, 0, "hold", key, f"{1:016x}")[0] == codes.STAGED
         return offload(replica, "mine", [b"a"], if_absent=True).verdicts == (Verdict.STORED,)
 
     eventually(is_stored, 10)
+    server.ask("FCALL", FUNCTION, 0, "publish", key, f"{1:016x}")  # its verdict, after all
     assert replica.run("reload", [b"a"], [1]).ok == (True,)
     assert replica.holds(1, ("mine", 0))
 

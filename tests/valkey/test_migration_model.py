@@ -31,7 +31,8 @@ def key_slot(key):
 class Rig:
     """Three servers. Every read is checked against the latest write that was stored."""
 
-    def __init__(self, store, stack):
+    def __init__(self, store, stack, version):
+        self.version = version
         self.servers, self.location = list(store), parse_location(store.url)
         self.names = {server: server.ask("CLUSTER", "MYID") for server in store}
         self.links = {s: stack.enter_context(Server(self.location, s.address)) for s in store}
@@ -101,6 +102,12 @@ class Rig:
         names = [self.names[other]] if other else []
         server.ask("CLUSTER", "SETSLOT", key_slot(key), state, *names)
 
+    def deafen(self, server):
+        """So that it hears of no new owner."""
+        if self.version < 9:
+            pytest.skip("this server cannot be made to drop all gossip")
+        server.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)
+
     def keys(self, server, key):
         return server.ask("CLUSTER", "GETKEYSINSLOT", key_slot(key), 1000)
 
@@ -167,9 +174,10 @@ class Rig:
 
 
 @pytest.fixture
-def rig(start):
+def rig(start, version):
     with ExitStack() as stack:
-        yield Rig(start(3, "--cluster-ping-interval", "10", "--enable-debug-command", "yes"), stack)
+        store = start(3, "--cluster-ping-interval", "10", "--enable-debug-command", "yes")
+        yield Rig(store, stack, version)
 
 
 def test_a_migration_is_abandoned_while_others_finish_untold(rig):
@@ -261,7 +269,7 @@ def test_a_slot_is_written_on_a_round_trip_that_its_source_never_hears_of(rig, r
     assert rig.write(a, key)
     if reset:  # so that the trip brings every count back to what it was
         a.ask("CONFIG", "RESETSTAT")
-    a.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)
+    rig.deafen(a)
     rig.order(b, key, "IMPORTING", a)
     rig.order(a, key, "MIGRATING", b)
     rig.order(b, key, "NODE", b)
@@ -277,7 +285,7 @@ def test_a_source_serves_nothing_of_a_slot_that_its_target_may_have_taken(rig):
     (key,) = rig.blocks(a)
     assert rig.write(a, key)
     a.ask("HSET", write_key(key, 1), "slice", 1)  # Valkey itself refuses only keys that it lacks
-    a.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)
+    rig.deafen(a)
     rig.order(b, key, "IMPORTING", a)
     rig.order(a, key, "MIGRATING", b)
     rig.order(b, key, "NODE", b)
@@ -353,7 +361,7 @@ def test_an_export_is_cancelled_after_its_target_has_taken_over(rig, winner):
     a, b, c = rig.servers
     (key,) = rig.blocks(a)
     assert rig.write(a, key)
-    a.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)  # so it hears of no new owner
+    rig.deafen(a)
     rig.export(a, b, key)
     rig.wait_for(b, b"success")
     a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
@@ -390,7 +398,9 @@ class Scenario:
         """Most runs leave copies early, since a replaced write can come back only from those."""
         steps = {self.write: 6, self.move: 6, self.send_back: 2, self.abandon: 1, self.visit: 1}
         steps |= {self.look: 1, self.read: 1, self.move_other: 1}
-        steps |= {self.move_atomically: 0.2, self.cancel_export: 0.2, self.reset_statistics: 0.3}
+        steps |= {self.reset_statistics: 0.3}
+        if self.rig.version >= 9:
+            steps |= {self.move_atomically: 0.2, self.cancel_export: 0.2}
         attention = self.rng.choice([0, 0, 0.5, 1])  # how often executors come by between steps
         self.rig.visit()
         for key in self.keys:
