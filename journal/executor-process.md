@@ -41,8 +41,9 @@ It watched the rank and the executor with `pidfd_open`, which kernels before 5.3
 | **A pipe that only the watched process holds** | At once. A child that the rank forks from C would hold it too, so the keeper also asks for its parent's id each second |
 
 Only the last two were built. An executor that fails within its first second has its exception or signal
-passed to `wait_ready`. The keeper can fail before any code of ours runs, so its stderr is a file of the
-rank's until it has started.
+passed to `wait_ready`. The keeper can fail while it imports, so two lines around it print the exception to a
+file of the rank's. Capturing its stderr until it had started also caught an interpreter's own complaints, but
+it swallowed warnings and tracebacks, and needed care where stderr was closed. It was built and dropped.
 
 ## Slots that are given back early
 

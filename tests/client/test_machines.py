@@ -91,7 +91,7 @@ def in_sandbox(action):
         (in_sandbox(DENY | errno.EMFILE), "OSError.*Too many open files"),
         (in_sandbox(KILL), signal.strsignal(signal.SIGSYS)),
         ("del os.environ['PYTHONPATH']", "No module named"),
-        ("sys.exit('unknown option -S')", "unknown option -S"),
+        ("sys.exit('unknown option -S')", "status 1; see stderr"),
         ("sys.exit(0)", "exited with status 0"),
     ],
     ids=["call denied", "call fatal", "module missing", "not Python", "silent"],
@@ -107,7 +107,7 @@ def test_an_executor_that_cannot_start_gives_its_cause(cluster, monkeypatch, tmp
 def test_a_failure_to_start_ends_with_its_cause(cluster, monkeypatch, tmp_path):
     cluster.node()
     with monkeypatch.context() as patch:
-        use_python(patch, tmp_path, "sys.exit('not now')")
+        use_python(patch, tmp_path, "print('not now'); sys.exit(1)")
         replica = cluster.replica(1, ready=False)
         with pytest.raises(ReplicaError, match="not now"):
             replica.wait_ready()

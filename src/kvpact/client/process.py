@@ -25,6 +25,9 @@ from kvpact.linux import memfd_create
 from kvpact.wire.address import listen_for_scrapes
 
 REVIVE_GAP_S = 1.0
+# Unlike `-m`, this also catches an import that fails. The rank reads the keeper's stdout.
+_RUN_KEEPER = """try: from kvpact.executor.__main__ import main; main()
+except Exception as error: print(type(error).__name__ + ":", *str(error).split()); raise"""
 
 
 class Linux:
@@ -116,9 +119,7 @@ class ExecutorProcess:
 
     def _replace_keeper(self) -> None:
         dead = self._keeper
-        status, output = dead.last_words()
-        if status or self.channel.readiness.get() is None:  # or else it has made its own report
-            report_exit(self.channel, status, output)
+        report_exit(self.channel, *dead.last_words())
         try:
             self._start_keeper()
         except OSError as error:  # the next call tries again
@@ -139,15 +140,14 @@ class _Keeper:
     def __init__(self, fds: Sequence[int], cpus: set[int] | None) -> None:
         self.lifeline, held = os.pipe()
         """Readable once both processes are gone."""
-        self._output = memfd_create("kvpact-start")  # its stderr, until it has started
+        self._output = memfd_create("kvpact-keeper-output")
         paths = [str(Path(__file__).parents[2]), *filter(None, sys.path)]
         arguments = map(str, (os.getpid(), *fds))
         try:
             self._process = subprocess.Popen(
-                [sys.executable, "-S", "-P", "-m", "kvpact.executor", *arguments],
+                [sys.executable, "-S", "-P", "-c", _RUN_KEEPER, *arguments],
                 stdin=subprocess.DEVNULL,
-                stdout=_stderr(),
-                stderr=self._output,
+                stdout=self._output,
                 env=os.environ | {"PYTHONPATH": os.pathsep.join(paths)},
                 pass_fds=[*fds, held],
                 process_group=0,
@@ -176,17 +176,9 @@ class _Keeper:
         self._close()
 
     def last_words(self) -> tuple[int, bytes]:
-        """Once it is gone: its exit status, and what it printed if it failed to start."""
+        """Once it is gone: its exit status, and what it printed."""
         return self._process.wait(), os.pread(self._output, os.fstat(self._output).st_size, 0)
 
     def _close(self) -> None:
         os.close(self.lifeline)
         os.close(self._output)
-
-
-def _stderr() -> int:
-    """If this process has closed its own, descriptor 2 is nothing, or some file of ours."""
-    with suppress(OSError):
-        if os.get_inheritable(2):
-            return 2
-    return subprocess.DEVNULL

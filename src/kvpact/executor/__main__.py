@@ -19,7 +19,7 @@ from kvpact.executor.process import Inheritance, serve
 from kvpact.ipc import records
 from kvpact.ipc.bells import EventBell, wait_readable
 from kvpact.ipc.channel import HEARTBEAT_NS, STATE, Channel
-from kvpact.ipc.failure import report_exit, report_failure
+from kvpact.ipc.failure import report_exit
 from kvpact.logs import log_to_stderr
 from kvpact.wire.loop import spare_the_collector
 
@@ -77,13 +77,6 @@ def run_executor(
     return 0
 
 
-def hand_over_stderr() -> None:
-    """The rank keeps what the keeper prints as it starts, and gives its own stderr as stdout."""
-    os.dup2(1, 2)
-    with open(os.devnull, "wb") as nowhere:
-        os.dup2(nowhere.fileno(), 1)
-
-
 def main() -> None:
     rank_pid, rank_fd, memory, request_bell, result_bell, *fds = map(int, sys.argv[1:])
     channel = Channel(
@@ -97,11 +90,7 @@ def main() -> None:
     with suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     spare_the_collector()
-    hand_over_stderr()
-    try:
-        keep(channel, config, Inheritance(*fds), rank_pid, rank_fd)
-    except OSError as error:  # as at a limit on processes; the rank starts another keeper
-        report_failure(channel, str(error), final=True)
+    keep(channel, config, Inheritance(*fds), rank_pid, rank_fd)
     os._exit(0)
 
 

@@ -15,7 +15,9 @@ def report_exit(channel: Channel, status: int, output: bytes) -> None:
     """A process ended as it started. `output` ends with its last words, if it had any."""
     if status in _KILLED:  # from outside, so the next one may well live
         return report_failure(channel, "it was killed", final=False)
-    ending = signal.strsignal(-status) if status < 0 else f"it exited with status {status}"
+    ending = (
+        signal.strsignal(-status) if status < 0 else f"it exited with status {status}; see stderr"
+    )
     last_line = output.decode(errors="replace").strip().rpartition("\n")[2]
     report_failure(channel, last_line if last_line and status > 0 else str(ending), final=True)
 
