@@ -391,9 +391,12 @@ def test_ranks_that_meet_a_deadline_agree_on_the_shortest_of_their_prefixes(pref
     assert next(filter(None, entries)).codes == prefix(min(prefixes))
 
 
-@pytest.mark.parametrize("slow", [False, True])
-def test_an_old_operation_ends_only_if_the_links_are_slow(slow):
+@pytest.mark.parametrize(("slow", "starved"), [(False, []), (True, []), (True, [0]), (True, [2])])
+def test_an_old_operation_ends_only_if_the_links_are_slow(slow, starved):
     replica = Replica(3)
+    for rank in starved:
+        replica.members[rank].starved = True
+    replica.wait(0.2)
     replica.open(range(3), 1)
     replica.vote([0, 1], 1)
     said = []
@@ -402,4 +405,4 @@ def test_an_old_operation_ends_only_if_the_links_are_slow(slow):
         said += replica.wait(0.55)
         replica.blocked = set()
         said += replica.wait(0.05)
-    assert len(said) == (3 if slow else 0)
+    assert len(said) == (3 if slow and not starved else 0)

@@ -3,6 +3,8 @@
 A peer whose link is slow or loses packets is never silent for long, yet each hop of an operation
 waits for it. So the time in which its news is overdue is added up, and is forgiven while it is not.
 A sum that equals a silence of `SUSPECT_S` makes it a lagging peer. A shorter hiccup never does.
+
+Each side echoes the other's clock, so no two clocks need agree, or even run while one is paused.
 """
 
 from math import inf
@@ -11,44 +13,36 @@ from kvpact.timing import OVERDUE_S, SUSPECT_S
 
 LIMIT_S = SUSPECT_S - OVERDUE_S
 FORGIVEN = 0.25  # seconds of lag, for each second without any
-CLOCK_DRIFT = 0.01  # far more than two machines' clocks have
 
 
 class Contact:
-    """What a rank knows of the link from one peer. All times are on the rank's own clock."""
+    """What a rank knows of its link with one peer."""
 
     def __init__(self, now: float) -> None:
         self.heard_s = now
-        self._news_s = now  # when the latest message was sent
+        self._hop_s = 0.0  # half of the latest round trip
+        self._ahead_s = inf  # the peer's clock as last heard, less this rank's
+        self._starved = False
         self._judged_s = now
         self._lag_s = 0.0
 
-    def hear(self, sent_s: float, now: float) -> None:
-        self.heard_s, self._news_s = now, max(self._news_s, sent_s)
+    def hear(self, sent_s: float, echo_s: float, starved: bool, now: float) -> None:
+        """`sent_s` is on the peer's clock. `echo_s` is the peer's `echo`, or `inf` for none."""
+        self.heard_s, self._ahead_s, self._starved = now, sent_s - now, starved
+        if echo_s < inf:
+            self._hop_s = max(0.0, now - echo_s) / 2
 
-    def lags(self, now: float) -> bool:
-        """Call it on every tick. Only a peer that is overdue at this moment can lag."""
+    def echo(self, now: float) -> float:
+        """The peer's time on its last message, plus how long this rank has held that.
+        Sent back at once, it is one round trip old on arrival."""
+        return now + self._ahead_s
+
+    def lags(self, now: float, starved: bool) -> bool:
+        """Call it on every tick. Only a peer that is overdue at this moment can lag. While either
+        end is short of cores, delay is overload, which a new epoch would only add to."""
         passed_s, self._judged_s = now - self._judged_s, now
-        overdue_s = min(max(now - self._news_s - OVERDUE_S, 0), passed_s)
+        age_s = 0.0 if starved or self._starved else now - self.heard_s + self._hop_s
+        overdue_s = min(max(age_s - OVERDUE_S, 0), passed_s)
         lag_s = self._lag_s + overdue_s - FORGIVEN * (passed_s - overdue_s)
         self._lag_s = min(max(lag_s, 0), LIMIT_S)
         return lag_s > LIMIT_S
-
-
-class LeaderClock:
-    """A follower's reading of the leader's clock, from the quickest message that it has had. The
-    reading is behind by that message's delay, which the leader thus sees in the follower's."""
-
-    def __init__(self) -> None:
-        self._ahead_s = -inf  # of the follower's own clock
-        self._set_s = 0.0
-
-    def hear(self, leader_s: float, now: float) -> float:
-        """When the message that bears this time was sent, on the follower's clock."""
-        self._ahead_s = max(self._ahead_s - CLOCK_DRIFT * (now - self._set_s), leader_s - now)
-        self._set_s = now
-        return leader_s - self._ahead_s
-
-    def at(self, own_s: float) -> float:
-        """The leader's time at that time of the follower's; `inf` until it has been heard."""
-        return own_s + self._ahead_s if self._ahead_s > -inf else inf

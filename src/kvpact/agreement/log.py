@@ -71,7 +71,7 @@ class Leader:
     def take(self, rank: int, report: Report, now: float) -> None:
         self._accepted[rank] = report.accepted
         self._applied[rank] = report.applied
-        called_s = min(now, report.called_s)
+        called_s = min(now, report.echo_s) - max(0.0, report.held_s)
         self._tally.note_progress(rank, report, called_s, now)
         for offer in report.offers:
             self._pairer.take(rank, offer, called_s, now)

@@ -23,7 +23,7 @@ from random import Random
 
 from kvpact import codes
 from kvpact.agreement.calls import Calls
-from kvpact.agreement.lag import Contact, LeaderClock
+from kvpact.agreement.lag import Contact
 from kvpact.agreement.log import LEADER, Leader, Log, majority
 from kvpact.agreement.messages import (
     NO_BALLOT,
@@ -80,6 +80,7 @@ class Member:
         self.roster = inherited  # of the current epoch, or else the last one
         self.epoch = epoch_id(inherited)
         self.applied = applied  # log entries acted on; never more than are committed
+        self.starved = False  # set by the caller, while this process has to wait for a core
         self._peer_timeout_s = peer_timeout_s
         self._rng = rng
         self._peers = tuple(peer for peer in range(size) if peer != rank)
@@ -89,7 +90,6 @@ class Member:
         self._serial = 0  # of the ticket on offer; it rises once a roster has named that ticket
         self._calls = Calls(rank, self.events)
         self._log = Log()
-        self._leader_clock = LeaderClock()
         self._leader: Leader | None = None  # on the leading rank, while RUNNING
         self._seal: Seal | None = None  # while SEALING, unless the epoch is a predecessor's
         self._sealed: Sealed | None = None  # the last epoch's final log, for peers still in doubt
@@ -200,11 +200,12 @@ class Member:
             return
         elif isinstance(message, Report):
             if self._leader:
-                self._contacts[peer].hear(min(now, message.sent_s), now)
+                self._contacts[peer].hear(message.sent_s, message.echo_s, message.starved, now)
                 self._leader.take(peer, message, now)
         elif isinstance(message, Append):
             if contact := self._contacts.get(peer):
-                contact.hear(self._leader_clock.hear(message.sent_s, now), now)
+                echo_s = min(message.echoes_s[self.rank - 1 : self.rank], default=inf)
+                contact.hear(message.sent_s, echo_s, message.starved, now)
             self._on_append(message)
         else:
             self._freeze(f"rank {peer} is sealing the epoch", now)
@@ -224,7 +225,7 @@ class Member:
         for peer, contact in self._contacts.items():
             if now - contact.heard_s > SUSPECT_S:
                 self._freeze(f"rank {peer} has been silent for {SUSPECT_S:g} s", now)
-            elif contact.lags(now) and held_up:
+            elif contact.lags(now, self.starved) and held_up:
                 self._freeze(f"the link from rank {peer} lags, and holds an operation up", now)
         if self._leader and (laggard := self._leader.laggard(now, SUSPECT_S)):
             self._freeze(f"rank {laggard} is more than {SUSPECT_S:g} s behind", now)
@@ -248,14 +249,17 @@ class Member:
         if heartbeat or calls.urgent or self._report_due or end > self._acknowledged:
             self._acknowledged, self._report_due = end, False
             report = calls.report(self.epoch, end, self.applied)
-            called_s, self._called_s = min(self._called_s, now), inf
+            report.held_s, self._called_s = max(0.0, now - self._called_s), inf
             if self._leader:
-                report.called_s = called_s
                 self._leader.take(self.rank, report, now)
             else:
-                report.sent_s, report.called_s = map(self._leader_clock.at, (now, called_s))
+                report.sent_s, report.echo_s = now, self._contacts[LEADER].echo(now)
+                report.starved = self.starved
                 self.outbox.append(((LEADER,), report))
         if self._leader and (append := self._leader.news(heartbeat, now)):
+            append.starved = self.starved
+            if heartbeat:
+                append.echoes_s = tuple(contact.echo(now) for contact in self._contacts.values())
             self.outbox.append((self._peers, append))
             self._follow(append)
 
@@ -335,7 +339,7 @@ class Member:
         assert not self._calls.opened_s, "no call outlives its epoch"
         self.phase, self.roster, self.epoch = Phase.RUNNING, roster, epoch_id(roster)
         self._serial += 1
-        self._log, self._sealed, self._leader_clock = Log(), None, LeaderClock()
+        self._log, self._sealed = Log(), None
         self.applied = self._acknowledged = 0
         self._contacts = {peer: Contact(now) for peer in self._watched}
         self._called_s = inf

@@ -98,9 +98,10 @@ class Report(Tagged, tag=1):
     floors: list[int]  # for each series, no vote up to this id is still to come
     accepted: int  # how many log entries the rank holds
     applied: int  # how many it has acted on
-    # On the leader's clock, as far as the rank knows it.
-    sent_s: float = inf
-    called_s: float = inf  # when it took the first call that it has not reported before
+    sent_s: float = inf  # on the rank's clock
+    echo_s: float = inf  # see `Contact.echo`
+    held_s: float = 0.0  # since it took the first call that it has not reported before
+    starved: bool = False  # it has to wait for a core
 
 
 class Append(Tagged, tag=2):
@@ -113,6 +114,8 @@ class Append(Tagged, tag=2):
     commit: int  # a majority holds this many entries, so their verdicts may be reported
     stable: int  # every rank has acted on this many, so they may be forgotten
     sent_s: float = inf  # on the leader's clock
+    echoes_s: tuple[float, ...] = ()  # in a heartbeat, for ranks 1 and up
+    starved: bool = False
 
 
 class Prepare(Tagged, tag=3):

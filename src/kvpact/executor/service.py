@@ -196,6 +196,7 @@ class Service:
         for handle, operation in self.operations.open.items():
             if isinstance(operation.call, Submit) and 0 < operation.call.deadline_ns <= now_ns:
                 member.expire(handle)
+        member.starved = self.starved
         member.tick(now)
         self._peers.tick()
         self._dispatcher.tick()
