@@ -31,7 +31,8 @@ packed when the run ends. Bytes for each operation on each rank, for an 84-secon
 The made-up fleet history came to 31 MB.
 
 Format 2 added columns and one table. They only ever go at the end, and a missing one reads as zeros,
-so the files of 0.1.0 need no reader of their own. Two of them are kept as fixtures.
+so the files of 0.1.0 need no reader of their own. Format 3 did the same. Two files of each earlier
+format are kept as fixtures.
 
 ## Placed keys
 
@@ -49,10 +50,9 @@ the map, a break of 10 s or the death of half a replica excuses one, and an evic
 some node has taken in a tenth of its capacity. That comes from the nodes' counters, bracketed by the
 samples on either side, so coarse samples can hide a violation and cannot invent one.
 
-Working out each block's node would excuse far less: one lost node would release a 48th of the blocks,
-not all. But the checker would have to repeat the library's placement and the map's history, and would
-share their mistakes. Instead, schedules without node deaths are run beside the random ones. On the
-chat trace such a schedule judges about 123,000 blocks, and a random one 27,000.
+At first the checker did not work out each block's node, lest it share the library's mistakes about
+placement. So one lost node released every block. It now reads the node off the placed key, as
+[work-succeeds.md](work-succeeds.md) tells.
 
 A wrong guess: that the chat trace would test the floor. People return after minutes, and a tenth of
 a 31 s store is 3 s, so a 12 s replay on a full node judged 103 blocks. `--echo 0.1` repeats a tenth

@@ -30,7 +30,7 @@ Verdicts are agreed, but reach the ranks in different orders. Three ways to cope
 |---|---|---|
 | `all` | Each kind is a queue in request order, whose head waits for its verdict | One match that waits for a paused node holds up every later reload |
 | `matches`, the default | Reloads and offloads go when their match ends, labelled with the request | None found |
-| `none` | The same with no label. Matches end in their log's order on every rank | A rank must never skip a call silently, or identical calls pair up wrongly. So an overdue reload is still made, and holds new matches back |
+| `none` | The same, and matches are labelled too | None found. While calls without a label were paired by order, a rank could never skip one silently |
 
 A chain longer than an operation or the pool goes in parts, each matched `after=` the one before.
 

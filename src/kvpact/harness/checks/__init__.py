@@ -33,8 +33,8 @@ def check_history(
         writes.check(history, outcomes, keys, findings)
         if not history.missing_ranks:
             reach = Footprints(outcomes, keys)
-            lost_prefix = readable.check(history, outcomes, keys, reach, findings)
-            success.check(history, outcomes, keys, reach, lost_prefix, findings)
+            lost_prefix = readable.check(history, reach, findings)
+            success.check(history, reach, lost_prefix, findings)
     liveness.check(history, findings)
     recovery.check(history, outcomes, findings)
     return findings, outcomes

@@ -39,9 +39,9 @@ def is_known(history: History) -> bool:
     return bool(len(history.cores) and not plan.store and (plan.node_link or not plan.spread))
 
 
-def overloaded(history: History, outcomes: Outcomes, keys: Array, reach: Footprints) -> Array:
+def overloaded(history: History, reach: Footprints) -> Array:
     """For each operation, whether any of its links or cores was, while it was open."""
-    operations = outcomes.operations
+    outcomes, keys, operations = reach.outcomes, reach.keys, reach.outcomes.operations
     begin_us, end_us = operations["first_submit_us"] - SETTLE_S * 1e6, operations["last_report_us"]
     over = np.zeros(len(operations), bool)
     for replica, node, spans in [*_full_links(history, outcomes, keys), *_busy_cores(history)]:

@@ -16,7 +16,7 @@ class Footprints:
 
     def __init__(self, outcomes: Outcomes, keys: Array) -> None:
         """`keys` has a number for each block, which differs between generations."""
-        self._outcomes, self._keys, self._requests = outcomes, keys, outcomes.requests()
+        self.outcomes, self.keys, self._requests = outcomes, keys, outcomes.requests()
         self._offloaded = outcomes.of_blocks("kind") == t.OFFLOAD
         nodes = outcomes.blocks["node"].astype(np.int64)
         self._pairs = np.unique(nodes << _OPERATION_BITS | outcomes.blocks["operation"])
@@ -38,13 +38,13 @@ class Footprints:
 
     def offloaded_among(self, offloads: Array) -> Array:
         """For each block, whether its key is that of an offloaded block in the mask."""
-        marked = np.zeros(self._keys.max() + 1, bool)
-        marked[self._keys[offloads & self._offloaded]] = True
-        among: Array = marked[self._keys]
+        marked = np.zeros(self.keys.max() + 1, bool)
+        marked[self.keys[offloads & self._offloaded]] = True
+        among: Array = marked[self.keys]
         return among
 
     def offloaded_by(self, replica: int) -> Array:
-        return self.offloaded_among(self._outcomes.of_blocks("replica") == replica)
+        return self.offloaded_among(self.outcomes.of_blocks("replica") == replica)
 
 
 def overlaps(spans_s: Iterable[Span], begin_us: Array, end_us: Array) -> Array:

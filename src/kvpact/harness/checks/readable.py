@@ -15,18 +15,13 @@ from kvpact.harness.checks.footprints import Footprints, Span, overlaps
 from kvpact.harness.checks.kept import SETTLE_S, kept_until_us
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t
-from kvpact.harness.history.outcomes import NEVER_US, Array, Outcomes
+from kvpact.harness.history.outcomes import NEVER_US, Array
 
 
-def check(
-    history: History, outcomes: Outcomes, keys: Array, reach: Footprints, findings: Findings
-) -> Array:
-    """`keys` has a number for each block, which differs between generations.
-
-    Returns for each operation whether it is a match that missed a block which the store was bound
-    to hold, for whatever reason.
-    """
-    rules = _Rules(history, outcomes, keys, reach, findings)
+def check(history: History, reach: Footprints, findings: Findings) -> Array:
+    """Returns for each operation whether it is a match that missed a block which the store was
+    bound to hold, for whatever reason."""
+    outcomes, rules = reach.outcomes, _Rules(history, reach, findings)
     rules.check_reads()
     if not outcomes.blocks["place"].any():
         return np.zeros(len(outcomes.operations), bool)
@@ -35,14 +30,8 @@ def check(
 
 
 class _Rules:
-    def __init__(
-        self,
-        history: History,
-        outcomes: Outcomes,
-        keys: Array,
-        reach: Footprints,
-        findings: Findings,
-    ) -> None:
+    def __init__(self, history: History, reach: Footprints, findings: Findings) -> None:
+        outcomes, keys = reach.outcomes, reach.keys
         self._history, self._outcomes, self._keys = history, outcomes, keys
         self._reach, self._findings = reach, findings
         self._placed_keys = renumber(keys, outcomes.blocks["place"])

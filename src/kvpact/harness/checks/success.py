@@ -21,7 +21,7 @@ from kvpact.harness.checks.recovery import RECOVERY_LIMIT_S
 from kvpact.harness.faults.actions import ACTIONS
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t
-from kvpact.harness.history.outcomes import NEVER_US, Array, Outcomes
+from kvpact.harness.history.outcomes import NEVER_US, Array
 from kvpact.harness.history.tables import Table
 from kvpact.harness.plan import STORE_LINGER_S, Fault
 
@@ -63,17 +63,10 @@ def _recovered_s(fault: Fault, of_etcd: list[Fault]) -> float:
     return healed_s + RECOVERY_LIMIT_S
 
 
-def check(
-    history: History,
-    outcomes: Outcomes,
-    keys: Array,
-    reach: Footprints,
-    lost_prefix: Array,
-    findings: Findings,
-) -> None:
+def check(history: History, reach: Footprints, lost_prefix: Array, findings: Findings) -> None:
     """`lost_prefix` marks the matches that ended before a block that the store had to hold."""
     if len(history.cores) and not history.plan.store:  # or not all faults and stalls are known
-        rules = _Rules(history, outcomes, keys, reach, findings)
+        rules = _Rules(history, reach, findings)
         excused = rules.touched(lost_prefix) | rules.out_of_step()
         rules.check_health(excused)
         if capacity.is_known(history):
@@ -81,17 +74,10 @@ def check(
 
 
 class _Rules:
-    def __init__(
-        self,
-        history: History,
-        outcomes: Outcomes,
-        keys: Array,
-        reach: Footprints,
-        findings: Findings,
-    ) -> None:
-        self._history, self._outcomes, self._keys = history, outcomes, keys
+    def __init__(self, history: History, reach: Footprints, findings: Findings) -> None:
+        self._history, self._outcomes, self._keys = history, reach.outcomes, reach.keys
         self._reach, self._findings, self._trouble = reach, findings, _Trouble(history)
-        self._operations = outcomes.operations
+        self._operations = reach.outcomes.operations
         self._begin_us = self._operations["first_submit_us"] - findings.clock_skew_us
         ended = self._operations["first_report_us"] < NEVER_US
         ended_us = self._operations["last_report_us"] + findings.clock_skew_us
@@ -155,7 +141,7 @@ class _Rules:
         failed &= ~(self._with_cause("store_full") & self._overfull()[outcomes.blocks["operation"]])
         if history.plan.max_queued_blocks:  # the run asked for these refusals
             failed &= ~self._with_cause("refused_queue_full", "peer_refused")
-        cases = ~excused & ~capacity.overloaded(history, outcomes, self._keys, self._reach)
+        cases = ~excused & ~capacity.overloaded(history, self._reach)
         if history.plan.deadline_s:
             cases &= self._operations["kind"] == t.OFFLOAD
         first = self._operations["start"] + outcomes.leading(~failed)
