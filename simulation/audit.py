@@ -78,7 +78,7 @@ class Audit:
             elif operation.kind is Kind.MATCH:
                 self._check_whole_prefix(operation)
                 break
-            elif reason is Reason.OVERLOADED:
+            elif reason in (Reason.OVERLOADED, Reason.DEADLINE):
                 break
             elif verdict is Verdict.MISS and (
                 reason is Reason.ABSENT or self._undisturbed(operation)
@@ -114,7 +114,7 @@ class Audit:
         """A match finds all that an earlier offload made part of a stored prefix, also
         if it continues a match that found less."""
         done, start = match.first.completion, len(match.chain) - len(match.keys)
-        if not done.end.placed or self._excuses.touched(match):
+        if not done.end.placed or Reason.DEADLINE in done.reasons or self._excuses.touched(match):
             return
         self._history.counts["continued matches judged" if start else "matches judged"] += 1
         missed = start + done.leading_hits

@@ -18,6 +18,7 @@ from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Phase, Tail
 from kvpact.agreement.seal import Seal
 from kvpact.chains import is_placed
+from kvpact.client import executor
 from kvpact.client.calls import OpenCalls
 from kvpact.client.generations import Generations
 from kvpact.client.names import UsedNames
@@ -28,6 +29,7 @@ from kvpact.executor.offload_order import OffloadOrder
 from kvpact.executor.operations import Operations
 from kvpact.executor.peers import Peers
 from kvpact.executor.scheduler import SchedulerLink
+from kvpact.executor.stalls import Stalls
 from kvpact.executor.walk import Walk
 from kvpact.executor.watch import Watch
 from kvpact.ipc.records import Cancel, Inherited, Named
@@ -201,13 +203,17 @@ def only_the_sender_aborts():
     return _wrap(Dispatcher, "settle", reticent)
 
 
+@contextmanager
 def stalled_link_goes_unnoticed():
+    """Neither the link nor an operation that stands still on it is ended."""
+
     def blind(examine, *args):
         finding = examine(*args)
         finding.stalled = None
         return finding
 
-    return _wrap(Watch, "examine", blind)
+    with _wrap(Watch, "examine", blind), patch.object(Stalls, "review", lambda *args: []):
+        yield
 
 
 def reloads_have_no_priority():
@@ -249,6 +255,14 @@ def _failing(code, condition):
 
     with _wrap(OpenCalls, "accept", doom), _wrap(OpenCalls, "_decide", rename):
         yield
+
+
+def deadlines_are_ignored():
+    return patch.object(executor, "checked_deadline", lambda deadline_s, now_ns: 0)
+
+
+def deadlines_come_at_once():
+    return patch.object(executor, "checked_deadline", lambda deadline_s, now_ns: now_ns)
 
 
 def every_match_fails():

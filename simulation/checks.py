@@ -1,6 +1,6 @@
 """The promises that can be judged as each rank reports. `audit.py` has the rest."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import contextmanager
 from math import inf
 
@@ -73,7 +73,7 @@ class Checks:
 
     def _report(self, call):
         operation, done, counts = call.operation, call.completion, self._history.counts
-        verdicts = done.verdicts
+        verdicts = call.verdicts
         self._clock.note(call.rank.name, "reports", operation.number, done)
         if len(verdicts) != len(operation.keys) or done.op_id != operation.op_id:
             self.fail("one outcome", f"{done} does not fit {operation}")
@@ -89,12 +89,13 @@ class Checks:
         ):
             self.fail("one outcome", f"{done} cannot end {operation}")
         first = operation.first = operation.first or call
-        if verdicts != first.completion.verdicts:
+        if verdicts != first.verdicts:
             names = f"{first.rank.name} and {call.rank.name}"
             self.fail("one outcome", f"{names} report {first.completion} and {done}: {operation}")
-        for verdict, reason in zip(verdicts, done.reasons, strict=True):
-            counts[f"{verdict}: {reason}" if reason else str(verdict)] += 1
-        if Reason.CHECKSUM in done.reasons and not self._history.corrupted:
+        reasons = done.reasons
+        for (verdict, reason), blocks in Counter(zip(verdicts, reasons, strict=True)).items():
+            counts[f"{verdict}: {reason}" if reason else str(verdict)] += blocks
+        if Reason.CHECKSUM in reasons and not self._history.corrupted:
             self.fail("one write", f"{operation} was sent bytes that are not its write's")
         if operation.kind is Kind.MATCH:
             self._check_match(call)
@@ -188,6 +189,8 @@ class Checks:
 
     def _time(self, call, until_s):
         rank = call.rank
+        if until_s - call.submitted_s <= self._history.longest_wait_s:
+            return  # as most are, whatever they are timed from
         fault_s = max(
             self._able_since_s[rank], self.last_fault_s[rank.replica], self.throttled_until_s
         )

@@ -34,6 +34,7 @@ class Operation:
     keys: tuple[bytes, ...]
     if_absent: bool = False
     label: int | str | None = None
+    deadline_s: float | None = None
     # For a match, or an offload of its keys: the whole chain up to the last key, and the operation
     # that covers the blocks before the first.
     chain: tuple[bytes, ...] = ()
@@ -71,6 +72,7 @@ class Operation:
         if len(self.keys) > KEYS_SHOWN:
             keys += f" and {len(self.keys) - KEYS_SHOWN} more"
         name = f"{self.kind}{' if absent' * self.if_absent} {self.op_id}"
+        name += f" within {self.deadline_s} s" * (self.deadline_s is not None)
         return f"operation {self.number} ({self.replica.name}: {name} of {keys})"
 
     @property
@@ -97,6 +99,7 @@ class Call:
     switches: int = field(default=0, repr=False)  # and openings, of the rank before this call
     queued_blocks: int = field(default=0, repr=False)  # of the rank's open calls of this kind
     completion: object = None  # for a refusal, its result
+    verdicts: tuple[Verdict, ...] = field(default=(), repr=False)
     ok: tuple[bool, ...] = field(default=(), repr=False)
     ended_s: float = field(default=inf, repr=False)
     then: object = field(default=None, repr=False)  # is called with the call once it has ended
@@ -114,7 +117,7 @@ class Write(NamedTuple):
     def verdict(self):
         """None if no rank has reported one."""
         first = self.operation.first
-        return first and first.completion.verdicts[self.position]
+        return first and first.verdicts[self.position]
 
     @property
     def stored(self):

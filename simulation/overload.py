@@ -33,7 +33,7 @@ AT_ONCE_S = 0.05
 MIN_FAIR_SHARE = 0.75  # of the mean
 NOISE = 0.05  # between two runs with different faults
 
-_ORDERLY = {"mischief": 0, "without_id": 1, "labels": True, "skew_s": 0.001}
+_ORDERLY = {"mischief": 0, "deadlines": 0, "without_id": 1, "labels": True, "skew_s": 0.001}
 
 
 @dataclass

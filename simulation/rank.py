@@ -201,7 +201,7 @@ class Rank:
             for position, slot in enumerate(slots):
                 self.slots.write(slot, Write(operation, position).slice(self.shard, size))
             options = {"if_absent": operation.if_absent, "generation": "other" if refuse else None}
-        options["label"] = operation.label
+        options |= {"label": operation.label, "deadline_s": operation.deadline_s}
         return self._at_once("submit", getattr(self.api, operation.kind), *arguments, **options)
 
     def _at_once(self, name, method, *args, **options):
@@ -228,6 +228,7 @@ class Rank:
 
     def _end(self, call, completion):
         call.completion, call.ok, call.ended_s = completion, tuple(completion.ok), self._clock.now
+        call.verdicts = completion.verdicts
         self._checks.report(call)
         self.slots.give(call.slots)
         if call.then:
@@ -296,6 +297,6 @@ class Rank:
         self.calls = {}
         self._system.halt(silent_s)
         self.api.close()  # only frees what it holds, since its system has halted
-        self.slots.pool.close()
+        self.slots.close()
         self._blocked, self._calls_before_switch = False, 0
         self._clock.after(0, self._go_on)

@@ -1,6 +1,7 @@
 """A rank's pool, as its scheduler uses it."""
 
 import os
+from functools import cache
 
 from kvpact import HostPool, Span
 from kvpact.linux import memfd_create
@@ -20,6 +21,7 @@ class Slots:
         with os.fdopen(memfd_create("simulated-pool")) as file:
             os.ftruncate(file.fileno(), count * slice_bytes)
             self.pool = HostPool.wrap(file, count, spans)
+        self._views = cache(self.pool.views)
         self._checks = checks
         self._poison = POISON * slice_bytes
         self._free = list(reversed(range(count)))
@@ -41,16 +43,20 @@ class Slots:
         self._free += slots
 
     def read(self, slot):
-        return b"".join(self.pool.views(slot))
+        return b"".join(self._views(slot))
 
     def write(self, slot, data):
         start = 0
-        for view in self.pool.views(slot):
-            view[:] = memoryview(data)[start : start + len(view)]
+        for view in self._views(slot):
+            view[:] = data[start : start + len(view)]
             start += len(view)
 
     def check_untouched(self):
         self._check(self._poisoned)
+
+    def close(self):
+        self._views.cache_clear()
+        self.pool.close()
 
     def _check(self, slots):
         for slot in slots:

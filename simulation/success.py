@@ -1,4 +1,5 @@
-"""Promise 7: work succeeds, unless a fault touched its own ranks, links or nodes.
+"""Promise 7: work succeeds, unless a fault touched its own ranks, links or nodes. Work with a
+deadline ends by then, and may lack what had not come.
 
 A miss that is `absent`, or behind a rival's write or a damaged one, is an answer and no failure.
 Promise 2 says when those may come: see `audit.py`.
@@ -10,9 +11,13 @@ from simulation.checks import PEER_TIMEOUT_S, Violation
 from simulation.excuses import FLOOR_SHARE, Excuses
 from simulation.history import Write
 from simulation.places import nodes_of
+from simulation.process import WAKE_S
 
 IN_TIME_S = 0.9 * PEER_TIMEOUT_S  # the rest is for the messages that say a call was made
 STUCK_RIVAL_S = 10.0  # for which a write without a verdict may keep others from storing its block
+AGREEMENT_HOPS = 6  # two to pair a label, and then a vote, an entry, its receipt and the commit
+DEADLINE_SLACK_S = 0.015
+CLOCK_STEP_S = 1e-6
 
 _ANSWERS = {None, Reason.ABSENT, Reason.RIVAL_WRITE, Reason.CHECKSUM}
 _PRESSURES = {"overloaded", "refused: overloaded", "refused: queue_full"}
@@ -31,6 +36,8 @@ class Success:
 
     def _check(self, operation):
         counts = self._history.counts
+        if operation.deadline_s is not None and operation.unanimous:
+            self._check_deadline(operation)
         causes = set(self._causes(operation))
         if not causes:
             counts["work that succeeded"] += 1
@@ -40,6 +47,25 @@ class Success:
             counts["failed work that a fault touched"] += 1
         else:
             self.fail(operation, causes)
+
+    def _check_deadline(self, operation):
+        """Whatever the store does. Only a fault among the ranks may delay the agreement."""
+        span = operation.began_s, operation.ended_s
+        if self._excuses.fault_among(operation.replica, set(), *span):
+            return
+        self._history.counts["deadlines judged"] += 1
+        round_s = AGREEMENT_HOPS * (self._setup.delay_s + WAKE_S) + DEADLINE_SLACK_S
+        for call in operation.calls.values():
+            late_s = call.ended_s - call.rank.poll_lag_s - operation.joined_s - operation.deadline_s
+            if late_s > round_s:
+                self.miss_deadline(operation, f"{call.rank.name} reports {late_s:.3f} s after it")
+            reasons = call.completion.reasons
+            cut = reasons.index(Reason.DEADLINE) if Reason.DEADLINE in reasons else len(reasons)
+            if operation.kind is Kind.RELOAD and any(call.ok[cut:]):
+                self.miss_deadline(operation, "the hits are not the leading blocks")
+
+    def miss_deadline(self, operation, detail):
+        raise Violation("deadline", f"{detail}, in {operation}", operation)
 
     def fail(self, operation, causes):
         cause = ", ".join(sorted(causes))
@@ -65,6 +91,10 @@ class Success:
                 yield from map(str, {Reason.OVERLOADED}.intersection(reasons) or reasons)
 
     def _accounts_for(self, reason, operation, position):
+        if reason is Reason.DEADLINE and operation.deadline_s is not None:
+            # Where links have a limit, a node may know beforehand that the time will not do.
+            waited_s = operation.first.ended_s - operation.began_s
+            return waited_s >= operation.deadline_s - CLOCK_STEP_S or self._setup.capped
         if reason is None or operation.kind is not Kind.OFFLOAD:
             return reason in _ANSWERS
         if reason is Reason.RIVAL_WRITE:
@@ -115,6 +145,7 @@ class Success:
         """Whether one of its nodes was asked to hold more than it can. It may not evict the writes
         that lack a verdict, the blocks that are being read, or the newest."""
         history, began_s, ended_s = self._history, offload.began_s, offload.first.ended_s
+        deliveries = history.deliveries
         room = (1 - FLOOR_SHARE) * self._setup.capacity_blocks
         busy = sum(
             len(other.keys)
@@ -123,10 +154,13 @@ class Success:
             and other.began_s < ended_s
             and other.ended_s > began_s
         )
-        return any(
-            busy + history.deliveries.unsettled_blocks(host, began_s, ended_s) > room
-            for host in nodes_of(offload)
-        )
+        for host in nodes_of(offload):
+            # The newest tenth may begin anywhere in an offload, whose blocks are all equally new.
+            sizes = (len(d.shards) for d in deliveries.on_host(host) if d.began_s < ended_s)
+            unsettled = deliveries.unsettled_blocks(host, began_s, ended_s)
+            if busy + unsettled + max(sizes, default=0) > room:
+                return True
+        return False
 
 
 def _in_step(operation):

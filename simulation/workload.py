@@ -8,6 +8,7 @@ from kvpact import Kind
 KINDS = (*[Kind.OFFLOAD] * 3, *[Kind.RELOAD] * 3, Kind.LOOKUP)
 SLIPS = ("skip", "refuse", "other keys", "cancel", "cancel", "late")
 LATE_S = 1.5
+DEADLINES_S = (0, 0.002, 0.01, 0.05, 0.3)
 
 
 class Traffic:
@@ -29,6 +30,7 @@ class Traffic:
         self._own_keys = clock.draw("own_keys", (0, 0.3, 0.8))
         self._slips = clock.draw("slips", [SLIPS])
         self._longest_gap_s = clock.draw("longest_gap_s", (0.1, inf, inf, inf))
+        self._deadlines = clock.draw("deadlines", (0, 0, 0, 0.3))  # the share of calls with one
         self._written = []  # keys that no other call rewrites
         self._fresh = count()
         self._strays = {}  # by the operation meant and their keys, since ranks may stray alike
@@ -89,6 +91,8 @@ class Traffic:
         operation = self._world.history.new(self._replica, kind, op_id, keys, if_absent)
         if op_id is None and label is not None:
             operation.label = label
+        if self._clock.chance(self._deadlines):
+            operation.deadline_s = self._rng.choice(DEADLINES_S)
         return operation
 
     def _some_keys(self, kind):

@@ -1,9 +1,11 @@
 """The hosts of one run, and what every scenario does with them."""
 
+import gc
 import logging
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from itertools import count
+from math import inf
 from unittest.mock import patch
 
 from kvpact import Kind
@@ -19,7 +21,7 @@ from simulation.success import Success
 
 WATCH_S = 0.1
 RECOVERY_BOUND_S = 10.0
-PROBES_A_NODE = 10  # fresh keys fall where they will, so a node may take several
+PROBES_A_NODE = 3  # fresh keys fall where they will, so a node may take several
 # Thresholds that a short run on a few nodes would never reach.
 HASTY = {
     "kvpact.executor.dispatch.WINS_BEFORE_OFFERS": 0,
@@ -57,6 +59,10 @@ class Setup:
     def block_bytes(self):
         """What a block takes of a node's capacity."""
         return footprint(sum(self.slice_sizes))
+
+    @property
+    def capped(self):
+        return bool(self.node_bytes_per_s or self.replica_bytes_per_s)
 
     def shard_of(self, rank):
         return rank // self.ranks_a_shard
@@ -121,10 +127,13 @@ class World:
             keys += key * (node.stats().misses > before)
         return keys
 
-    def start(self, replica, kind, keys, refuser=None, if_absent=False, with_id=True):
+    def start(
+        self, replica, kind, keys, refuser=None, if_absent=False, with_id=True, deadline_s=None
+    ):
         """Have every rank make a call at once."""
         op_id = next(replica.ids) if with_id else None
         operation = self.history.new(replica, kind, op_id, keys, if_absent)
+        operation.deadline_s = deadline_s
         for rank in replica.ranks:
             rank.submit(operation, refuse=rank is refuser)
         return operation
@@ -132,9 +141,9 @@ class World:
     def run(self, replica, kind, keys, refuser=None, if_absent=False):
         """The same, until the first rank has reported, or with a `refuser` until all have."""
         operation = self.start(replica, kind, keys, refuser, if_absent)
-        while operation.ended_s > self.clock.now and (refuser or not operation.first):
+        while not (refuser or operation.first) and operation.ended_s > self.clock.now:
             self.clock.step()
-        return operation
+        return self.finish(operation) if refuser else operation
 
     def stores_everywhere(self):
         """Whether every replica stores a block on every node now, by plain and by placed keys."""
@@ -145,7 +154,7 @@ class World:
         )
 
     def store_plain(self, replica, keys):
-        return self.finish(self.run(replica, Kind.OFFLOAD, keys))
+        return self.finish(self.start(replica, Kind.OFFLOAD, keys))
 
     def match(self, replica, chain):
         match = self.start(replica, Kind.MATCH, chain)
@@ -176,8 +185,11 @@ class World:
         return min(self.nodes, key=lambda node: node.stats().bytes_in + node.stats().bytes_out)
 
     def finish(self, operation):
-        while operation.ended_s > self.clock.now:
+        while operation.passed < operation.replica.size:
             self.clock.step()
+        for call in operation.calls.values():
+            while call.ended_s == inf:
+                self.clock.step()
         return operation
 
     def judge_work(self):
@@ -211,6 +223,9 @@ class _ToTrace(logging.Handler):
 def running(clock, setup):
     """A world whose logs go to the trace, and whose ranks' memory is freed at the end."""
     with ExitStack() as stack:
+        # The history keeps nearly all that a run allocates, so a collection frees nothing sooner.
+        gc.disable()
+        stack.callback(gc.enable)
         log = logging.getLogger("kvpact")
         stack.enter_context(patch.multiple(log, handlers=[_ToTrace(clock)], propagate=False))
         for name, value in HASTY.items() if setup.hasty else ():

@@ -10,6 +10,7 @@ from kvpact import Kind
 from simulation import bugs
 from simulation.checks import Violation
 from simulation.clock import Clock
+from simulation.deadlines import deadlines
 from simulation.faults import Faults
 from simulation.history import Fault, Write
 from simulation.places import nodes_of
@@ -88,7 +89,7 @@ def test_a_fault_in_another_replica_excuses_no_short_match():
 
 @pytest.mark.parametrize("scenario", [race, conversations])
 def test_an_offloads_nodes_are_those_that_the_network_saw_it_reach(scenario):
-    calm = {"fault_clusters": 0, "mischief": 0, "switching": 0, "capacity": 1000}
+    calm = {"fault_clusters": 0, "mischief": 0, "switching": 0, "deadlines": 0, "capacity": 1000}
     history = simulate(1, scenario=scenario, ranks=2, nodes=5, **calm)
     stored = [
         operation
@@ -98,6 +99,32 @@ def test_an_offloads_nodes_are_those_that_the_network_saw_it_reach(scenario):
     assert len(stored) > 10
     for offload in stored:
         assert nodes_of(offload) == history.deliveries.hosts_of(offload)
+
+
+def call_a_paused_node(deadline_s, pause_s):
+    with healthy(delay_s=0.003) as world:
+        world.nodes[0].process.pause(pause_s)
+        world.finish(world.start(world.replicas[0], Kind.LOOKUP, [b"key"], deadline_s=deadline_s))
+        world.judge_work()
+
+
+@pytest.mark.parametrize(
+    ("bug", "deadline_s", "promise"),
+    [
+        (bugs.deadlines_are_ignored, 0.05, "^deadline"),
+        (bugs.deadlines_come_at_once, 0.3, "^work succeeds"),
+    ],
+)
+def test_a_call_ends_neither_after_its_deadline_nor_for_it_too_soon(bug, deadline_s, promise):
+    call_a_paused_node(deadline_s, pause_s=0.15)
+    with bug(), pytest.raises(Violation, match=promise):
+        call_a_paused_node(deadline_s, pause_s=0.15)
+
+
+@known
+def test_calls_with_deadlines_get_what_had_come_and_blame_no_node():
+    for seed in range(8):
+        assert simulate(seed, scenario=deadlines).counts["deadlines judged"]
 
 
 @known
