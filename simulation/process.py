@@ -156,8 +156,9 @@ class Process:
         def count(frame, event, _):
             nonlocal left
             if event == "call" and frame.f_code.co_filename.startswith(_SHIPPED):
-                # Not in a generator, which may be running only because it is being freed.
-                left -= not frame.f_code.co_flags & CO_GENERATOR
+                # Not in code that may be running only because something is being freed.
+                code = frame.f_code
+                left -= not (code.co_flags & CO_GENERATOR or code.co_name == "__del__")
                 if not left:
                     raise _Died
 

@@ -4,17 +4,59 @@ from array import array
 from itertools import count
 
 from kvpact import codes
+from kvpact.store.index import Index
+from kvpact.store.ledger import CELL_BYTES, Ledger
+from kvpact.store.segment import NO_IDENTITY
 from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, Offload
 
 BLOCKS = [bytes([n // 5] * 4 + [n] * 12) for n in range(1, 10)]  # two runs
 
+CELLS = 120
+
 _tags = count(1)
 
 
-def complete(index, blocks, size=1, now=0.0):
+class Disk:
+    """A ledger's memory. `watch` is called at every instant at which a kill would differ."""
+
+    def __init__(self, watch=lambda: None, cells=CELLS):
+        self.memory = bytearray(cells * (1 + CELL_BYTES))
+        self.ledger_digest = memoryview(bytearray(16)).cast("Q")
+        self.retired = []
+        self.watch = watch
+
+    def open(self, capacity_bytes):
+        disk = self
+
+        class Watched(Ledger):
+            def begin_change(self, digest):
+                disk.watch()
+                super().begin_change(digest)
+                disk.watch()
+
+            def end_change(self):
+                disk.watch()
+                super().end_change()
+
+        ledger = Watched(memoryview(self.memory), self.ledger_digest, self.retired.append)
+        index = Index(capacity_bytes, ledger)
+        index.restore(ledger.load(self.retired))
+        return index
+
+    def copy(self):
+        other = Disk(cells=len(self.memory) // (1 + CELL_BYTES))
+        other.memory[:], other.ledger_digest[:], other.retired = (
+            self.memory,
+            self.ledger_digest,
+            [*self.retired],
+        )
+        return other
+
+
+def complete(index, blocks, size=1, now=0.0, generation=b"g" * 16, identity=NO_IDENTITY):
     """Send a one-rank offload's slices. Returns its tag, and a code a block."""
-    offload = Offload(next(_tags).to_bytes(7) + bytes(9), b"g" * 16, len(blocks), 1, size)
-    staging, outcome = index.begin(offload, now), b""
+    offload = Offload(next(_tags).to_bytes(7) + bytes(9), generation, len(blocks), 1, size)
+    staging, outcome = index.begin(offload, now, identity), b""
     for at in range(0, len(blocks), MAX_BATCH_BLOCKS):
         batch = blocks[at : at + MAX_BATCH_BLOCKS]
         arrival = index.stage(staging, list(range(at, at + len(batch))), batch, 0, now)
@@ -22,8 +64,8 @@ def complete(index, blocks, size=1, now=0.0):
     return offload.tag, outcome
 
 
-def store(index, blocks, size=1):
-    tag, outcome = complete(index, blocks, size)
+def store(index, blocks, size=1, **names):
+    tag, outcome = complete(index, blocks, size, **names)
     assert set(outcome) == {codes.STORED}
     index.settle(tag, outcome)
 

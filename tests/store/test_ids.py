@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from kvpact.store._ids import IdTable, locate
+from kvpact.store._native import IdTable, locate
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -26,6 +26,19 @@ def test_it_holds_what_a_dict_would(seed):
     assert [block in table for block in ids] == [block in model for block in ids]
     with pytest.raises(KeyError):
         table.remove(b"?" * 16)
+
+
+def test_going_through_it_meets_every_id_that_stays_however_the_others_change():
+    rng, table = random.Random(0), IdTable()
+    for number in range(3000):
+        table.put(rng.randbytes(16), number)
+    met, passing, (values, cursor) = [], b"", table.some(0)
+    while values:
+        met += values
+        table.remove(passing)
+        table.put(passing := rng.randbytes(16 * rng.randrange(2000)), -1)
+        values, cursor = table.some(cursor)
+    assert sorted(value for value in met if value >= 0) == list(range(3000))
 
 
 def test_it_lets_go_of_its_values():

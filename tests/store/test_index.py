@@ -5,53 +5,14 @@ from array import array
 from dataclasses import dataclass, field
 
 import pytest
-from indexes import BLOCKS, complete, held, run_of, served, store
+from indexes import BLOCKS, CELLS, Disk, complete, held, run_of, served, store
 
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
 from kvpact.store.index import EXPIRY_S, Index
-from kvpact.store.ledger import CELL_BYTES, Ledger, Unproven
+from kvpact.store.ledger import CELL_BYTES, Unproven
 from kvpact.store.staging import NOT_SERVED
 from kvpact.wire.store_messages import Offload, first_stamp
-
-CELLS = 120
-
-
-class Disk:
-    """A ledger's memory. `watch` is called at every instant at which a kill would differ."""
-
-    def __init__(self, watch=lambda: None, cells=CELLS):
-        self.memory = bytearray(cells * (1 + CELL_BYTES))
-        self.ledger_digest = memoryview(bytearray(16)).cast("Q")
-        self.retired = []
-        self.watch = watch
-
-    def open(self, capacity_bytes):
-        disk = self
-
-        class Watched(Ledger):
-            def begin_change(self, digest):
-                disk.watch()
-                super().begin_change(digest)
-                disk.watch()
-
-            def end_change(self):
-                disk.watch()
-                super().end_change()
-
-        ledger = Watched(memoryview(self.memory), self.ledger_digest, self.retired.append)
-        index = Index(capacity_bytes, ledger)
-        index.restore(ledger.load(self.retired))
-        return index
-
-    def copy(self):
-        other = Disk()
-        other.memory[:], other.ledger_digest[:], other.retired = (
-            self.memory,
-            self.ledger_digest,
-            [*self.retired],
-        )
-        return other
 
 
 @dataclass(eq=False)

@@ -1,8 +1,12 @@
 """Which bytes of the node's memory are free.
 
-A block is known by where it starts. It may lie in several extents, so freeing as many bytes as it
-needs is always enough, whatever sizes came before. With one block size every block is one extent,
-and freed blocks go to their next owner as they are, a whole batch in one step.
+A block is known by where it starts. If no gap holds it whole it lies in several extents, so
+freeing as many bytes as it needs is always enough, whatever sizes came before.
+
+A gap that is very short for the block in hand is a *crumb*. A block made of crumbs is slow to move,
+and when it goes it leaves the same crumbs to the next one. So the node would stay slow long after
+the small blocks that made them had gone. It therefore frees a little more than it needs, and lets
+crumbs lie until their neighbours are free too. journal/pauses.md has the trials.
 """
 
 from array import array
@@ -10,8 +14,12 @@ from collections.abc import Iterable
 from typing import TypeAlias
 
 from kvpact.sizes import Extent
+from kvpact.store._native import Space, cut
 
 GRAIN_BYTES = 512
+# A gap is a crumb if it is shorter than both of these.
+CRUMB_BYTES, CRUMB_SHARE = 512 << 10, 1 / 8  # of the block
+IDLE_CRUMBS_SHARE = 1 / 8  # of the capacity; beyond it, crumbs are used
 
 Numbers: TypeAlias = "array[int]"
 
@@ -20,112 +28,66 @@ def footprint(size: int) -> int:
     return -(-size // GRAIN_BYTES) * GRAIN_BYTES
 
 
+def _crumb_bytes(length: int) -> int:
+    return min(int(length * CRUMB_SHARE), CRUMB_BYTES)
+
+
 class Arena:
     def __init__(self, capacity_bytes: int) -> None:
-        self.capacity_bytes = self.free_bytes = capacity_bytes // GRAIN_BYTES * GRAIN_BYTES
-        self.scattered: dict[int, list[Extent]] = {}  # the blocks in several extents, by start
-        self._lengths: dict[int, int] = {0: self.free_bytes}  # of free extents, by start
-        self._starts: dict[int, int] = {self.free_bytes: 0}  # of free extents, by end
-        self._spare = array("Q")  # starts of freed blocks that are in no free extent yet
-        self._spare_bytes = 0  # the footprint of each
+        self.space = Space(capacity_bytes // GRAIN_BYTES, GRAIN_BYTES)
+        self.capacity_bytes = self.space.free_bytes
+        # The blocks in several extents, by start. Each extent is two numbers: a start and a length.
+        self.scattered: dict[int, Numbers] = {}
+        self._taken_bytes = 0
 
-    def occupy(
-        self, blocks: Iterable[tuple[Numbers, int]], scattered: dict[int, list[Extent]]
-    ) -> None:
-        """In a new arena, mark blocks as taken. Each item is some starts and their blocks' size."""
-        self.scattered = scattered
-        taken = [extent for extents in scattered.values() for extent in extents]
-        for starts, size in blocks:
-            length = footprint(size)
-            taken += [(start, length) for start in starts if start not in scattered]
-        self._lengths, self._starts, self.free_bytes, end = {}, {}, 0, 0
-        for start, length in [*sorted(taken), (self.capacity_bytes, 0)]:
-            if start > end:
-                self._free(end, start - end)
-                self.free_bytes += start - end
-            end = start + length
+    @property
+    def free_bytes(self) -> int:
+        return self.space.free_bytes
+
+    def bytes_to_avoid_crumbs(self, count: int, size: int) -> int:
+        """For blocks that fit: how much more is worth freeing, so that they need no crumbs."""
+        length = footprint(size)
+        wanted = count * length
+        in_crumbs = wanted - self.space.bytes_in_gaps(_crumb_bytes(length), wanted)
+        allowed = wanted + int(self.capacity_bytes * IDLE_CRUMBS_SHARE) - self.space.free_bytes
+        return max(min(in_crumbs, allowed), 0)
 
     def take(self, count: int, size: int) -> Numbers:
-        """The starts of `count` blocks, the most recently freed first. There must be room."""
+        """The starts of `count` blocks. There must be room."""
         length = footprint(size)
-        self.free_bytes -= count * length
-        assert count > 0 and self.free_bytes >= 0
-        if length != self._spare_bytes:
-            self._merge_spare(length)
-        starts = self._spare[-count:]
-        del self._spare[-count:]
-        while wanted := count - len(starts):
-            start, got = self._take_extent(wanted * length, length)
-            if got >= length:
-                starts.extend(range(start, start + got, length))
-                continue
-            extents = self.scattered[start] = [(start, got)]
-            while got < length:
-                extents.append(self._take_extent(length - got, GRAIN_BYTES))
-                got += extents[-1][1]
-            starts.append(start)
+        assert 0 < count * length <= self.space.free_bytes
+        self._taken_bytes += count * length
+        starts = array("Q", self.space.take(count, length))
+        for _ in range(count - len(starts)):
+            extents = self._take_extents(length)
+            self.scattered[extents[0]] = extents
+            starts.append(extents[0])
         return starts
 
     def give(self, starts: Numbers, size: int) -> None:
-        length = footprint(size)
-        self.free_bytes += len(starts) * length
-        if length != self._spare_bytes:
-            self._merge_spare(length)
-        if not self.scattered:
-            self._spare += starts
-            return
-        for start in starts:
-            if start not in self.scattered:
-                self._spare.append(start)
-            for extent in self.scattered.pop(start, ()):
-                self._free(*extent)
+        if (scattered := self.scattered) and not scattered.keys().isdisjoint(starts):
+            whole = array("Q", [start for start in starts if start not in scattered])
+            for start in scattered.keys() & starts:
+                self.space.give_extents(scattered.pop(start))
+            starts = whole
+        self.space.give(starts, footprint(size))
 
     def slices(self, starts: Iterable[int], offset: int, size: int) -> list[Extent]:
         """The extents of `size` bytes at `offset` in each of these blocks."""
-        if not (scattered := self.scattered):
-            return [(start + offset, size) for start in starts]
         extents = []
         for start in starts:
-            if start in scattered:
-                extents += _cut(scattered[start], offset, size)
+            if start in self.scattered:
+                extents += cut(self.scattered[start], offset, size)
             else:
                 extents.append((start + offset, size))
         return extents
 
-    def _take_extent(self, most_bytes: int, unit_bytes: int) -> Extent:
-        """From the latest free extent: whole units, or all of it if it is less than one."""
-        start, length = self._lengths.popitem()
-        taken = min(most_bytes, length // unit_bytes * unit_bytes or length)
-        if taken < length:
-            self._lengths[start + taken] = length - taken
-            self._starts[start + length] = start + taken
-        else:
-            del self._starts[start + length]
-        return start, taken
-
-    def _merge_spare(self, next_length: int) -> None:
-        for start in self._spare:
-            self._free(start, self._spare_bytes)
-        self._spare, self._spare_bytes = array("Q"), next_length
-
-    def _free(self, start: int, length: int) -> None:
-        end = start + length
-        if end in self._lengths:
-            end += self._lengths.pop(end)
-        if start in self._starts:
-            start = self._starts.pop(start)
-            del self._lengths[start]
-        self._lengths[start], self._starts[end] = end - start, start
-
-
-def _cut(extents: list[Extent], offset: int, size: int) -> list[Extent]:
-    pieces = []
-    for start, length in extents:
-        if offset + size <= length:
-            pieces.append((start + offset, size))
-            break
-        if offset < length:
-            pieces.append((start + offset, length - offset))
-            size -= length - offset
-        offset = max(offset - length, 0)
-    return pieces
+    def _take_extents(self, length: int) -> Numbers:
+        # Crumbs are used from a point that creeps round the arena, so those just behind it lie
+        # longest. A fixed point would waste the idle share on crumbs beside blocks that never go.
+        crumbs_start = int(self._taken_bytes * IDLE_CRUMBS_SHARE) % self.capacity_bytes
+        extents, free_after = array("Q"), self.space.free_bytes - length
+        for least_bytes, start in ((_crumb_bytes(length), 0), (1, crumbs_start), (1, 0)):
+            if missing := self.space.free_bytes - free_after:
+                extents.frombytes(self.space.take_extents(missing, least_bytes, start))
+        return extents

@@ -21,7 +21,9 @@ import logging
 import os
 import socket
 import stat
+from array import array
 from contextlib import ExitStack, suppress
+from math import inf
 from pathlib import Path
 
 import msgspec
@@ -99,10 +101,11 @@ class DataDirectory(ExitStack):
         self._retired_copy = RetiredCopy(self._listener)
         try:
             ledger, saved = self._resume()
-            self.resumed, blocks = True, sum(segment.count for segment in saved.segments)
-            log.info("resuming with %d blocks from %s", blocks, self._path)
+            self.resumed = True
+            log.info("resuming with %d blocks from %s", saved.blocks, self._path)
         except Unproven as why:
-            self.resumed, ledger, saved = False, self._start_afresh(), Saved([], {}, self._retired)
+            self.resumed, ledger = False, self._start_afresh()
+            saved = Saved(array("I"), 0, inf, self._retired)
             log.warning("starting empty in %s: %s", self._path, why)
         self._retired_copy.add(self._retired)
         self._retired_fd = self._open(RETIRED)

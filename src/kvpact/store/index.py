@@ -25,7 +25,7 @@ from kvpact import codes
 from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.claims import Claims
 from kvpact.store.orphans import evictable
-from kvpact.store.published import Published, Stretch
+from kvpact.store.published import TURN_WORK, Published, Stretch
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
 from kvpact.store.staging import NOT_SERVED, ORPHANED_S, Staging, Writes
 from kvpact.wire.store_messages import NodeStats, Offload, Reach, first_stamp
@@ -75,7 +75,6 @@ class Index:
         self._open_positions = 0  # the answers and writes of all stagings
         self._scanned_s = -inf
         self._tombstones: OrderedDict[bytes, None] = OrderedDict()
-        self._retired: set[bytes] = set()
         self._oldest_s = inf  # nothing that it holds or stages was written before this
 
     @property
@@ -84,10 +83,13 @@ class Index:
 
     def restore(self, saved: Saved) -> None:
         """Take up what a new index's persistence holds."""
-        self._retired.update(saved.retired)
         self.published.restore(saved)
-        self.published.drop_where(lambda segment: segment.origin.generation in self._retired)
-        self._oldest_s = min((s.origin.written_s for s in saved.segments), default=inf)
+        self._oldest_s = saved.oldest_s
+
+    def tidy(self) -> bool:
+        """Call once a turn. It does a few milliseconds of the work that a restart or a retirement
+        has left, and returns True if the next turn should follow at once."""
+        return self.published.tidy(self.clock_s)
 
     def snapshot(self) -> NodeStats:
         stats = self.stats
@@ -103,7 +105,7 @@ class Index:
             if staging.offload != offload:
                 return codes.PEER_MISMATCH
             self.hold(offload.tag, now)
-        elif offload.generation in self._retired:
+        elif offload.generation in self.published.retired:
             return codes.RETIRED
         elif offload.tag in self._tombstones:
             return codes.INCOMPLETE_WRITE
@@ -142,6 +144,19 @@ class Index:
         if staging.stamps:
             return outcome, array("Q", map(staging.stamps.get, positions, repeat(0))).tobytes()
         return outcome, bytes(8 * len(positions))
+
+    def prepare(self, count: int, block_bytes: int) -> bool:
+        """Evict for a few milliseconds at most, towards room for so many new blocks. False if it
+        should be called again at the next turn, before they are staged. `stage` makes all the room
+        that is missing in one step, and among small blocks that can take a second."""
+        arena, published = self.arena, self.published
+        most_bytes = arena.free_bytes + published.policy.held_bytes
+        wanted = min(count, most_bytes // footprint(block_bytes)) * footprint(block_bytes)
+        enough = published.work + TURN_WORK
+        while arena.free_bytes < wanted and published.evict(wanted, self.clock_s):
+            if published.work >= enough:
+                return False
+        return True
 
     def stage(
         self,
@@ -320,25 +335,25 @@ class Index:
 
     def retire(self, generation: bytes) -> bool:
         """False if the node can remember no more retired generations."""
-        if generation in self._retired:
+        if generation in self.published.retired:
             return True
-        if len(self._retired) >= MAX_RETIRED or not any(generation):
+        if len(self.published.retired) >= MAX_RETIRED or not any(generation):
             return False
         if self._persistence:
             self._persistence.retire(generation)
-        self._retired.add(generation)
-        self._drop_where(lambda origin: origin.generation == generation)
+        self._abandon_where(lambda origin: origin.generation == generation)
+        self.published.retire(generation)
         return True
 
     def drop_written_before(self, clock_s: float) -> None:
         if clock_s > self._oldest_s:
-            self._drop_where(lambda origin: origin.written_s < clock_s)
+            self._abandon_where(lambda origin: origin.written_s < clock_s)
+            self.published.drop_written_before(clock_s)
             self._oldest_s = clock_s
 
-    def _drop_where(self, condition: Callable[[Origin], bool]) -> None:
+    def _abandon_where(self, condition: Callable[[Origin], bool]) -> None:
         for staging in [s for s in self._stagings.values() if condition(s.origin)]:
             self._abandon(staging)
-        self.published.drop_where(lambda segment: condition(segment.origin))
 
     # Staged writes
 
@@ -384,7 +399,9 @@ class Index:
                 published.evict(wanted, self.clock_s) or self._clear_silent(staging, wanted, now)
             ):
                 break
-        return min(count, arena.free_bytes // block_bytes)
+        if count := min(count, arena.free_bytes // block_bytes):
+            published.avoid_crumbs(count, staging.origin.size, self.clock_s)
+        return count
 
     def _clear_silent(self, asking: Staging, wanted_bytes: int, now: float) -> bool:
         """Nothing published can make room, so take it from silent offloads. True if any came."""

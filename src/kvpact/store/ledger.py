@@ -33,20 +33,28 @@ each); stamp, block bytes and order (u64); position, blocks in its offload and r
 The ledger digest is the XOR of an XXH3-64 for each retired id and for each record that counts. A
 record's is that of its state, seeded with that of its body, which is seeded with
 `first cell * 256 + blocks`. In version 1 it is that of the whole record, seeded with
-`first cell * 256 + 1`.
+`first cell * 256 + 1`. native/ledger.c checks it at a start.
 """
 
-import re
 import struct
 from array import array
 from collections.abc import Callable, Iterable, Iterator
+from itertools import groupby
 
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
 from kvpact.identity import ID_BYTES
-from kvpact.sizes import Extent
-from kvpact.store.arena import Numbers
+from kvpact.store._native import (
+    IdTable,
+    Space,
+    list_records,
+    read_cells,
+    survey_records,
+    untrack,
+    write_cells,
+)
+from kvpact.store.arena import Arena, Numbers
 from kvpact.store.forks import Branches
 from kvpact.store.segment import NO_IDENTITY, Origin, Saved, Segment
 
@@ -57,13 +65,12 @@ RECORD_BLOCKS = 128  # so that both copies of the state lie in the first cell
 
 _UNMARKED, _VERSION_1, _FIRST_COPY, _SECOND_COPY = range(4)
 _LAST = 0xFFFF_FFFF
-_CELL = struct.Struct("<I124s")  # the next cell, and a piece of the record
-_PIECE_BYTES = CELL_BYTES - 4
+_PIECE_BYTES = CELL_BYTES - 4  # of a record, in one cell
 _STATES_AT = 1  # after the number of blocks
 _BODY = struct.Struct("<16s16sQHdI")  # an Origin, and the number of scattered extents
-_SCATTERED = struct.Struct("<QQQ")  # a block's start, and one of its extents
+_SCATTERED_BYTES = 24  # a block's start, and one of its extents
 _VERSION_1_HEAD = struct.Struct("<16s16sQQQHHHI")
-_VERSION_1_EXTENT = struct.Struct("<QQ")
+_STALE_DIGEST = xxh3_64_intdigest(b"stale")  # of no record, so that none can match it
 
 
 class Unproven(Exception):
@@ -79,6 +86,9 @@ class _Record(Struct, gc=False):
     held: int  # as bits, like the next two; the cells are free once no block is held
     shown: int = 0
     forks: int = 0
+
+    def __post_init__(self) -> None:
+        untrack(self.cells)
 
     def state(self) -> bytes:
         size = _mask_bytes(self.blocks)
@@ -115,43 +125,60 @@ class Ledger:
         self._marks, self._cells = memory[: self._count], memory[self._count :]
         self._ledger_digest = ledger_digest
         self._append_retired = append_retired
-        self._records: dict[int, _Record] = {}  # by first cell
-        self._free = array("I")
-        self._untouched = 0  # cells from here on are free too
+        self._memory = memory
+        self._records: IdTable[_Record] = IdTable()  # by the key of their first cell
+        self._free_cells = Space(self._count, 1)
+        self._stale = False
 
     def load(self, retired: list[bytes]) -> Saved:
         """Raises Unproven unless the records and `retired` are what the ledger digest says."""
-        found = list(self._read_marked())
-        digest = digest_retired(retired)
-        for record, _ in found:
-            digest ^= record.digest()
-        if digest not in (self._ledger_digest[0], self._ledger_digest[1]):
+        try:
+            digest, records, blocks, oldest_s = survey_records(self._memory, self._free_cells)
+        except ValueError:
+            raise Unproven("the directory was damaged") from None
+        digest ^= digest_retired(retired)
+        if digest ^ _STALE_DIGEST in self._ledger_digest:
+            raise Unproven("the node was stopped while it dropped blocks that may be stale")
+        if digest not in self._ledger_digest:
             raise Unproven("the directory was damaged, or restored from an earlier copy")
         self._ledger_digest[0] = self._ledger_digest[1] = digest
-        used = {cell for record, _ in found for cell in record.cells}
-        self._untouched = max(used, default=-1) + 1
-        self._free = array("I", [cell for cell in range(self._untouched) if cell not in used])
-        saved = Saved([], {}, retired)
-        for record, body in found:
-            self._records[record.cells[0]] = record
-            (_decode if record.blocks else _decode_version_1)(record, body, saved)
-        return saved
+        return Saved(array("I", records), blocks, oldest_s, retired)
 
-    def add(self, segment: Segment, scattered: dict[int, list[Extent]]) -> "Numbers | None":
+    def list_blocks(self, saved: Saved, table: IdTable[Segment | int], arena: Arena) -> None:
+        list_records(self._memory, saved.records, saved.blocks, table, arena.space)
+
+    def read(self, record: int, arena: Arena) -> list[Segment]:
+        packed_cells, data = read_cells(self._memory, record)
+        cells, mark = array("Q", packed_cells), self._marks[record]
+        if mark == _VERSION_1:
+            digest = xxh3_64_intdigest(data, record << 8 | mark)
+            self._records.put(_key(record), _Record(cells, 0, digest, 1, 1))
+            return [_decode_version_1(record, data, arena)]
+        blocks, size = data[0], _mask_bytes(data[0])
+        at, body = _STATES_AT + (mark - _FIRST_COPY) * 2 * size, data[_STATES_AT + 4 * size :]
+        shown = int.from_bytes(data[at : at + size], "little")
+        forks = int.from_bytes(data[at + size : at + 2 * size], "little")
+        found = _Record(cells, blocks, _digest_body(record, blocks, body), shown, shown, forks)
+        self._records.put(_key(record), found)
+        return _decode(found, body, arena)
+
+    def add(self, segment: Segment, arena: Arena) -> "Numbers | None":
         total, encoded = segment.count, []
         for start in range(0, total, RECORD_BLOCKS):
             stop = min(start + RECORD_BLOCKS, total)
             head = bytes([stop - start]) + bytes(4 * _mask_bytes(stop - start))
-            body = _encode(segment, start, stop, scattered)
+            body = _encode(segment, start, stop, arena)
             encoded.append((head, body + bytes(-(len(head) + len(body)) % _PIECE_BYTES)))
-        free_cells = len(self._free) + self._count - self._untouched
-        if sum([len(head) + len(body) for head, body in encoded]) > free_cells * _PIECE_BYTES:
+        room_bytes = self._free_cells.free_bytes * _PIECE_BYTES
+        if sum([len(head) + len(body) for head, body in encoded]) > room_bytes:
             return None
         entries = array("Q")
         for head, body in encoded:
-            blocks, cells = head[0], self._write(head + body)
+            blocks, data = head[0], head + body
+            cells = array("Q", self._free_cells.take(len(data) // _PIECE_BYTES, 1))
+            write_cells(self._memory, cells, data)
             digest = _digest_body(cells[0], blocks, body)
-            self._records[cells[0]] = _Record(cells, blocks, digest, (1 << blocks) - 1)
+            self._records.put(_key(cells[0]), _Record(cells, blocks, digest, (1 << blocks) - 1))
             entries.extend(range(cells[0] * RECORD_BLOCKS, cells[0] * RECORD_BLOCKS + blocks))
         return entries
 
@@ -168,17 +195,24 @@ class Ledger:
             self._change(record, record.shown & ~bits, record.forks)
             record.held &= ~bits
             if not record.held:
-                self._free += self._records.pop(record.cells[0]).cells
+                self._records.remove(_key(record.cells[0]))
+                self._free_cells.give(record.cells, 1)
 
     def mark_fork(self, entry: int) -> None:
         cell, at = divmod(entry, RECORD_BLOCKS)
-        record = self._records[cell]
+        record = self._records[_key(cell)]
         self._change(record, record.shown, record.forks | 1 << at)
 
     def retire(self, generation: bytes) -> None:
         self.begin_change(digest_retired([generation]))
         self._append_retired(generation)
         self.end_change()
+
+    def set_stale(self, stale: bool) -> None:
+        if stale != self._stale:
+            self._stale = stale
+            self.begin_change(_STALE_DIGEST)
+            self.end_change()
 
     def begin_change(self, digest: int) -> None:
         """The ledger digest is about to change by this digest."""
@@ -193,7 +227,7 @@ class Ledger:
         for entry in entries:
             cell = entry // RECORD_BLOCKS
             masks[cell] = masks.get(cell, 0) | 1 << entry % RECORD_BLOCKS
-        return ((self._records[cell], bits) for cell, bits in masks.items())
+        return ((self._records[_key(cell)], bits) for cell, bits in masks.items())
 
     def _change(self, record: _Record, shown: int, forks: int) -> None:
         cell, old_digest = record.cells[0], record.digest()
@@ -213,44 +247,9 @@ class Ledger:
         self._marks[cell] = mark
         self.end_change()
 
-    def _write(self, data: bytes) -> Numbers:
-        count = len(data) // _PIECE_BYTES
-        cells = self._free[-count:]
-        del self._free[-count:]
-        fresh = count - len(cells)
-        cells.extend(range(self._untouched, self._untouched + fresh))
-        self._untouched += fresh
-        starts = range(0, len(data), _PIECE_BYTES)
-        for start, cell, following in zip(starts, cells, [*cells[1:], _LAST], strict=True):
-            piece = data[start : start + _PIECE_BYTES]
-            _CELL.pack_into(self._cells, cell * CELL_BYTES, following, piece)
-        return cells
 
-    def _read_marked(self) -> Iterator[tuple[_Record, bytes]]:
-        """Each record that counts, and its body. Nothing here is to be trusted yet."""
-        seen = set()
-        for match in re.finditer(rb"[^\0]", self._marks):
-            cell, mark = match.start(), match[0][0]
-            cells, pieces = array("I"), []
-            while cell != _LAST:
-                if cell >= self._count or cell in seen or mark > _SECOND_COPY:
-                    raise Unproven("the directory was damaged")
-                seen.add(cell)
-                cells.append(cell)
-                cell, piece = _CELL.unpack_from(self._cells, cell * CELL_BYTES)
-                pieces.append(piece)
-            data = b"".join(pieces)
-            if mark == _VERSION_1:
-                yield _Record(cells, 0, xxh3_64_intdigest(data, cells[0] << 8 | mark), 1, 1), data
-                continue
-            blocks, size = data[0], _mask_bytes(data[0])
-            at, body = _STATES_AT + (mark - _FIRST_COPY) * 2 * size, data[_STATES_AT + 4 * size :]
-            shown = int.from_bytes(data[at : at + size], "little")
-            forks = int.from_bytes(data[at + size : at + 2 * size], "little")
-            if not shown:
-                raise Unproven("the directory was damaged")
-            digest = _digest_body(cells[0], blocks, body)
-            yield _Record(cells, blocks, digest, shown, shown, forks), body
+def _key(cell: int) -> bytes:
+    return cell.to_bytes(ID_BYTES)
 
 
 def _mask_bytes(blocks: int) -> int:
@@ -261,22 +260,27 @@ def _digest_body(first_cell: int, blocks: int, body: bytes) -> int:
     return xxh3_64_intdigest(body, first_cell << 8 | blocks)
 
 
-def _encode(segment: Segment, start: int, stop: int, scattered: dict[int, list[Extent]]) -> bytes:
+def _encode(segment: Segment, start: int, stop: int, arena: Arena) -> bytes:
     starts, ranks = segment.starts[start:stop], segment.origin.ranks
-    extents = [_SCATTERED.pack(s, *e) for s in starts if s in scattered for e in scattered[s]]
+    scattered = array("Q")
+    for block_start in filter(arena.scattered.__contains__, starts):
+        extents = arena.scattered[block_start]
+        numbers = array("Q", [block_start]) * (len(extents) // 2 * 3)
+        numbers[1::3], numbers[2::3] = extents[::2], extents[1::2]
+        scattered += numbers
     return b"".join(
         [
-            _BODY.pack(*segment.origin, len(extents)),
+            _BODY.pack(*segment.origin, len(scattered) // 3),
             segment.packed_ids[start * ID_BYTES : stop * ID_BYTES],
             starts,
             segment.stamps[start:stop],
             segment.sums[start * ranks : stop * ranks],
-            *extents,
+            scattered,
         ]
     )
 
 
-def _decode(record: _Record, body: bytes, saved: Saved) -> None:
+def _decode(record: _Record, body: bytes, arena: Arena) -> list[Segment]:
     *fields, extents = _BODY.unpack_from(body)
     origin, count = Origin(*fields), record.blocks
     at = _BODY.size + count * ID_BYTES
@@ -285,36 +289,44 @@ def _decode(record: _Record, body: bytes, saved: Saved) -> None:
     numbers, first = array("Q", body[at:end]), record.cells[0] * RECORD_BLOCKS
     starts, stamps, sums = numbers[:count], numbers[count : 2 * count], numbers[2 * count :]
     segment = Segment(origin, ids, starts, stamps, sums, array("Q", range(first, first + count)))
-    for start, *extent in _SCATTERED.iter_unpack(body[end : end + extents * _SCATTERED.size]):
-        if record.shown >> starts.index(start) & 1:
-            saved.scattered.setdefault(start, []).append((extent[0], extent[1]))
+    if extents:
+        scattered = array("Q", body[end : end + extents * _SCATTERED_BYTES])
+        _decode_scattered(scattered, starts, record.shown, arena)
     # Cut, from the end, after each fork point and wherever a shown block meets one that is not.
     cuts = (record.shown ^ record.shown >> 1 | record.forks) & (1 << count - 1) - 1
+    segments = []
     while True:
         last, at = segment.count - 1, cuts.bit_length()
         part = segment.split(at) if at else segment
         if record.shown >> last & 1:
             part.branches = Branches(is_fork=True) if record.forks >> last & 1 else None
-            saved.segments.append(part)
+            segments.append(part)
         if not at:
-            return
+            return segments[::-1]
         cuts ^= 1 << at - 1
 
 
-def _decode_version_1(record: _Record, body: bytes, saved: Saved) -> None:
+def _decode_scattered(numbers: Numbers, starts: Numbers, shown: int, arena: Arena) -> None:
+    at = 0
+    for start, same in groupby(numbers[::3]):
+        extents = numbers[at : at + 3 * len(list(same))]
+        at += len(extents)
+        del extents[::3]
+        if shown >> starts.index(start) & 1:
+            arena.scattered[start] = extents
+
+
+def _decode_version_1(cell: int, body: bytes, arena: Arena) -> Segment:
     block, generation, stamp, size, _, _, _, ranks, count = _VERSION_1_HEAD.unpack_from(body)
     at = _VERSION_1_HEAD.size + 8 * ranks
-    extents = list(_VERSION_1_EXTENT.iter_unpack(body[at : at + _VERSION_1_EXTENT.size * count]))
-    start = extents[0][0]
+    extents = array("Q", body[at : at + 16 * count])
     if count > 1:
-        saved.scattered[start] = extents
-    saved.segments.append(
-        Segment(
-            Origin(generation, NO_IDENTITY, size, ranks, written_s=0.0),
-            block,
-            array("Q", [start]),
-            array("Q", [stamp]),
-            array("Q", body[_VERSION_1_HEAD.size : at]),
-            array("Q", [record.cells[0] * RECORD_BLOCKS]),
-        )
+        arena.scattered[extents[0]] = extents
+    return Segment(
+        Origin(generation, NO_IDENTITY, size, ranks, written_s=0.0),
+        block,
+        extents[:1],
+        array("Q", [stamp]),
+        array("Q", body[_VERSION_1_HEAD.size : at]),
+        array("Q", [cell * RECORD_BLOCKS]),
     )

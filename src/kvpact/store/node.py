@@ -129,6 +129,8 @@ class Node:
             elif self._load_is_stale():
                 self._update_load(now)
         self.loop.flush()
+        if self.index.tidy():
+            return 0
         return BUSY_TICK_S if self.waiters or self.receiving else IDLE_TICK_S
 
     def stats(self) -> NodeStats:

@@ -2,17 +2,24 @@
 
 Space is not reused while an answer may still be sent from it: a segment that goes while it is lent
 gives its space back when its last loan ends.
+
+Two jobs are too long for one turn of a node, and `tidy` does them a little at a time: making
+segments of the saved records after a restart, and removing *stale* segments, which a retirement or
+another server has made unfit to serve. No reader can tell, since all go through `stretches`, which
+does either job first for the blocks that it is asked about.
 """
 
 from array import array
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
+from math import inf
 
-from kvpact.store._ids import IdTable, locate
+from kvpact.identity import ID_BYTES
+from kvpact.store._native import IdTable, locate, untrack
 from kvpact.store.arena import Arena, footprint
 from kvpact.store.eviction import Policy
 from kvpact.store.forks import Branches, Walks
-from kvpact.store.segment import Persistence, Saved, Segment
+from kvpact.store.segment import Origin, Persistence, Saved, Segment
 from kvpact.wire.store_messages import NodeStats, Reach
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
@@ -26,6 +33,10 @@ SEGMENT_COST_BYTES = 1600
 MEMORY_SHARE, EXTRA_MEMORY_BYTES = 0.08, 20 << 20  # of the capacity, and on top of that
 GHOSTS_SHARE = 1 / 6  # of that memory, for remembering evicted blocks
 
+# Work is counted in segments made or removed, of about 15 microseconds each.
+TURN_WORK = 128  # in one turn, for each job that can wait
+BLOCKS_A_WORK = 32  # cost as much again, and so does looking at so many segments
+
 Stretch = tuple[int, Segment, int, int]
 """Where in a request some blocks begin, their segment, and their start and stop in it."""
 Loan = list[Segment]
@@ -37,17 +48,30 @@ class Holding:
     stored_bytes: int = 0
 
 
+def _place(block: bytes) -> bytes:
+    return block[:PLACE_BYTES].ljust(ID_BYTES)
+
+
 class Published:
     def __init__(self, arena: Arena, stats: NodeStats, persistence: Persistence | None) -> None:
         capacity_bytes = arena.capacity_bytes
-        self.segments: IdTable[Segment] = IdTable()  # by the id of each of their blocks
+        # By the id of each of their blocks. A number stands for a saved record not yet read.
+        self.segments: IdTable[Segment | int] = IdTable()
+        self.retired: set[bytes] = set()
+        self.work = 0  # so far
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
         self.policy = Policy(capacity_bytes, int(memory_bytes * GHOSTS_SHARE))
         self._arena = arena
         self._stats = stats
         self._persistence = persistence
-        self._runs: dict[bytes, list[Segment]] = {}  # by place; a segment follows those it extends
+        self._runs: IdTable[list[Segment]] = IdTable()  # by place; each follows those it extends
+        self._unread = array("I")  # saved records, the oldest last
+        self._unread_bytes = 0
+        self._read_early: set[int] = set()  # those of them that a request has had read
+        self._stale_before_s = -inf
+        self._sweep_cursor: int | None = None  # among the runs, while some segments may be stale
+        self._stale: list[Segment] = []  # that the sweep has found
         self._walks = Walks()
         self._sums = 0
         self._listing_limit_bytes = int(memory_bytes * (1 - GHOSTS_SHARE))
@@ -57,26 +81,35 @@ class Published:
         """Where memory is short, hold fewer small blocks rather than be killed."""
         listing_bytes, ghost_bytes = most_bytes * (1 - GHOSTS_SHARE), most_bytes * GHOSTS_SHARE
         self._listing_limit_bytes = min(self._listing_limit_bytes, int(listing_bytes))
-        self.policy.ghost_limit_bytes = min(self.policy.ghost_limit_bytes, int(ghost_bytes))
+        self.policy.ghosts.limit_bytes = min(self.policy.ghosts.limit_bytes, int(ghost_bytes))
 
     def restore(self, saved: Saved) -> None:
-        self._arena.occupy([(s.starts, s.origin.size) for s in saved.segments], saved.scattered)
-        segments = sorted(saved.segments, key=lambda s: (s.origin.written_s, s.stamps[0]))
-        for segment in segments:
-            self._list(segment)
-        # In the order written, so that new blocks are spared as before. A run goes from its tail.
-        for segment in segments:
-            run = self._runs[segment.place]
-            self.policy.add([segment], run[:-1] if segment is run[-1] else [])
+        assert self._persistence
+        self._persistence.list_blocks(saved, self.segments, self._arena)
+        self.retired.update(saved.retired)
+        self._unread = saved.records[::-1]
+        self._unread_bytes = self._arena.capacity_bytes - self._arena.free_bytes
+        self.policy.resume(self._unread_bytes)
+        self._tidy_for_a_turn()
+
+    def tidy(self, clock_s: float) -> bool:
+        """One turn's part of the long jobs. True if more may be left."""
+        return self._trim_listing(clock_s) | self._tidy_for_a_turn()
 
     def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
         """The held ones among these blocks. The caller may split or remove each as it comes."""
         at = 0
         while found := self.segments.first(blocks, at):
             at, segment = found
-            start, stop = locate(segment.packed_ids, blocks, at)
-            yield at, segment, start, stop
-            at += stop - start
+            if isinstance(segment, int):
+                self._read_early.add(segment)
+                self._read(segment, in_order=False)
+            elif self._sweep_cursor is not None and self._is_stale(segment.origin):
+                self._remove(segment, remember=False)
+            else:
+                start, stop = locate(segment.packed_ids, blocks, at)
+                yield at, segment, start, stop
+                at += stop - start
 
     def add(self, segments: list[Segment], hidden: Container[bytes], clock_s: float) -> None:
         """Publish one offload's blocks in place of their earlier writes. Those that a later write
@@ -93,7 +126,7 @@ class Published:
                 parts += self.policy.sort(segment)
         if not parts:
             return
-        run = self._runs.get(parts[0].first_id[:PLACE_BYTES], [])
+        run = self._runs.get(_place(parts[0].first_id)) or []
         # Branches that the run's last walk left aside were used before it, and stay as they are.
         last_used_at = max([segment.used_at for segment in run]) if run else 0
         self.policy.add(parts, [segment for segment in run if segment.used_at == last_used_at])
@@ -153,16 +186,43 @@ class Published:
         for segment in self._isolate(blocks):
             self._remove(segment, remember=False)
 
-    def drop_where(self, condition: Callable[[Segment], bool]) -> None:
-        for segment in [s for run in self._runs.values() for s in run if condition(s)]:
-            self._remove(segment, remember=False)
+    def retire(self, generation: bytes) -> None:
+        self.retired.add(generation)
+        if any(key[0] == generation for key in self.holdings):
+            self._sweep_cursor = 0
+            self._tidy_for_a_turn()
+
+    def drop_written_before(self, clock_s: float) -> None:
+        self._stale_before_s, self._sweep_cursor = max(self._stale_before_s, clock_s), 0
+        # Persistence does not know the time, so a restart would bring back those that are left.
+        if self._tidy_for_a_turn() and self._persistence:
+            self._persistence.set_stale(True)
 
     def evict(self, incoming_bytes: int, clock_s: float) -> bool:
         """One step towards room for so many bytes. False if nothing may go."""
-        victim = self.policy.victim(incoming_bytes) or self.policy.last_resort()
+        free_bytes, work = self._arena.free_bytes, self.work
+        while (tidied := self._tidy_a_little()) and self.work == work:
+            pass
+        if self._stale or self._arena.free_bytes > free_bytes:
+            return True
+        victim = self.policy.victim(incoming_bytes)
+        if not (victim or tidied):
+            victim = self.policy.last_resort()
         if victim:
-            self._evict_tail(victim, incoming_bytes - self._arena.free_bytes, clock_s)
-        return victim is not None
+            self._evict_tail(victim, incoming_bytes - free_bytes, clock_s)
+        return tidied or victim is not None
+
+    def avoid_crumbs(self, count: int, size: int, clock_s: float) -> None:
+        """These blocks fit. If they would need crumbs, evict a little more: see arena.py."""
+        arena, enough = self._arena, self.work + TURN_WORK // 4
+        most_free_bytes = arena.free_bytes + 2 * count * footprint(size)
+        while (
+            (wanted_bytes := arena.bytes_to_avoid_crumbs(count, size))
+            and arena.free_bytes < most_free_bytes
+            and self.work < enough
+            and (victim := self.policy.victim())
+        ):
+            self._evict_tail(victim, wanted_bytes, clock_s)
 
     def lend(self, stretches: list[Stretch]) -> Loan:
         """Keep these blocks' space as it is, until `take_back`."""
@@ -184,6 +244,52 @@ class Published:
                 if not segment.published:
                     self._arena.give(segment.starts, segment.origin.size)
 
+    def _is_stale(self, origin: Origin) -> bool:
+        return origin.generation in self.retired or origin.written_s < self._stale_before_s
+
+    def _tidy_for_a_turn(self) -> bool:
+        enough = self.work + TURN_WORK
+        while self._tidy_a_little():
+            if self.work >= enough:
+                return True
+        return False
+
+    def _tidy_a_little(self) -> bool:
+        """False if there was nothing to do."""
+        if self._stale:
+            if (segment := self._stale.pop()).published:
+                self._remove(segment, remember=False)
+        elif self._unread:
+            if (record := self._unread.pop()) in self._read_early:
+                self._read_early.remove(record)
+            else:
+                self._read(record, in_order=True)
+        elif self._sweep_cursor is not None:
+            runs, self._sweep_cursor = self._runs.some(self._sweep_cursor)
+            segments = [segment for run in runs for segment in run]
+            self._stale = [segment for segment in segments if self._is_stale(segment.origin)]
+            self.work += len(segments) // BLOCKS_A_WORK
+            if not runs:
+                self._sweep_cursor, self._stale_before_s = None, -inf
+                if self._persistence:
+                    self._persistence.set_stale(False)
+        else:
+            return False
+        return True
+
+    def _read(self, record: int, in_order: bool) -> None:
+        """Records that are read in order keep their age, so new blocks are spared as before the
+        restart. Others are about to be used, and count as the newest."""
+        assert self._persistence
+        for segment in self._persistence.read(record, self._arena):
+            self._unread_bytes -= segment.total_bytes
+            self._list(segment)
+            newer_bytes = self._unread_bytes if in_order else 0
+            self.policy.restore(segment, self._runs[segment.place][:-1], newer_bytes)
+            self.work += 1
+            if self._is_stale(segment.origin):
+                self._remove(segment, remember=False)
+
     def _aside(self, passed: list[Segment], held: int) -> int:
         """The blocks of a run that a walk did not pass. None count while it has passed only the
         run's first offload: it may stand at the end of a raced prompt, and a fork point there would
@@ -204,6 +310,8 @@ class Published:
 
     def _split(self, head: Segment, at: int) -> Segment:
         tail = head.split(at)
+        head.untrack()
+        tail.untrack()
         self.segments.put(tail.packed_ids, tail)
         self.policy.split(head, tail)
         run = self._runs[head.place]
@@ -213,23 +321,30 @@ class Published:
     def _list(self, segment: Segment) -> None:
         origin, count = segment.origin, segment.count
         self.segments.put(segment.packed_ids, segment)
-        segment.place = segment.last_id[:PLACE_BYTES]
-        self._runs.setdefault(segment.place, []).append(segment)
+        segment.place = _place(segment.last_id)
+        if run := self._runs.get(segment.place):
+            run.append(segment)
+        else:
+            self._runs.put(segment.place, run := [segment])
+            untrack(run)
+        segment.untrack()
+        self.work += 1 + count // BLOCKS_A_WORK
         self._sums += len(segment.sums)
         holding = self.holdings.get(origin[:2]) or self.holdings.setdefault(origin[:2], Holding())
         holding.blocks += count
         holding.stored_bytes += count * origin.size
 
-    def _remove(self, segment: Segment, remember: bool) -> None:
+    def _remove(self, segment: Segment, remember: bool, evicted: bool = False) -> None:
         origin, count = segment.origin, segment.count
         if self._persistence:
             self._persistence.remove(segment.entries)
-        self.policy.remove(segment, remember)
+        self.policy.remove(segment, remember, evicted)
         self.segments.remove(segment.packed_ids)
         run = self._runs[segment.place]
         run.remove(segment)
         if not run:
-            del self._runs[segment.place]
+            self._runs.remove(segment.place)
+        self.work += 1 + count // BLOCKS_A_WORK
         self._sums -= len(segment.sums)
         holding = self.holdings[origin[:2]]
         holding.blocks -= count
@@ -250,23 +365,28 @@ class Published:
         weight = 1 - (1 - AGE_SMOOTHING) ** victim.count
         stats.eviction_age_s = mean_s + (age_s - mean_s) * weight
         stats.evicted += victim.count
-        self._remove(victim, remember=True)
+        self._remove(victim, remember=True, evicted=True)
 
-    def _trim_listing(self, clock_s: float) -> None:
-        """Very small blocks use up the node's own memory before they fill the arena."""
+    def _trim_listing(self, clock_s: float) -> bool:
+        """Very small blocks use up the node's own memory before they fill the arena. True if it
+        stopped short of the limit, to keep the turn short."""
+        enough = self.work + TURN_WORK // 4
         while (
             len(self.segments) * BLOCK_COST_BYTES
             + self._sums * SUM_COST_BYTES
             + self.policy.held_segments * SEGMENT_COST_BYTES
         ) > self._listing_limit_bytes and (victim := self.policy.victim()):
             self._evict_tail(victim, 0, clock_s)
+            if self.work >= enough:
+                return True
+        return False
 
     def _record(self, segment: Segment, hidden: Container[bytes], clock_s: float) -> bool:
         """False if one offload is more than the whole ledger holds. Those blocks are dropped."""
         if not (persistence := self._persistence):
             return True
 
-        while (entries := persistence.add(segment, self._arena.scattered)) is None:
+        while (entries := persistence.add(segment, self._arena)) is None:
             if not self.evict(self._arena.capacity_bytes, clock_s):
                 self._arena.give(segment.starts, segment.origin.size)
                 self._stats.evicted += segment.count

@@ -15,9 +15,10 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from kvpact.identity import ID_BYTES, split_ids
-from kvpact.sizes import Extent
-from kvpact.store.arena import Numbers, footprint
+from kvpact.store._native import IdTable, untrack
+from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.forks import Branches
+from kvpact.store.lru import Period
 
 MAX_SEGMENT_BLOCKS = 256
 RECENT_BATCHES = 64
@@ -64,6 +65,14 @@ class Segment(Struct, eq=False, gc=False):
     published_at: int = 0
     taken_at: int = 0
     walked: bool = False  # a walk has counted as a use, so the reload that follows must not
+    period: Period | None = None
+    sheltered: bool = False
+    ahead: "Segment | None" = None  # its neighbours in its queue
+    behind: "Segment | None" = None
+
+    def __repr__(self) -> str:
+        """The default would print its whole queue."""
+        return f"<Segment of {self.count} blocks from {self.first_id.hex()}>"
 
     @property
     def count(self) -> int:
@@ -84,6 +93,9 @@ class Segment(Struct, eq=False, gc=False):
     @property
     def total_bytes(self) -> int:
         return len(self.starts) * footprint(self.origin.size)
+
+    def untrack(self) -> None:
+        untrack(self.origin, self.starts, self.stamps, self.sums, self.entries)
 
     def split(self, at: int) -> "Segment":
         """Keep the first `at` blocks, and return the others."""
@@ -111,7 +123,14 @@ class Persistence(Protocol):
     """Remembers which blocks may be served after a restart. Each call has taken effect for good
     by the time it returns."""
 
-    def add(self, segment: Segment, scattered: dict[int, list[Extent]]) -> "Numbers | None":
+    def list_blocks(self, saved: "Saved", table: "IdTable[Segment | int]", arena: Arena) -> None:
+        """Put each saved block into the table, with the number of its record, and take its space.
+        That is quick, while making segments is not."""
+
+    def read(self, record: int, arena: Arena) -> list[Segment]:
+        """The segments of a saved record, in the order of their chain. Only once for each."""
+
+    def add(self, segment: Segment, arena: Arena) -> "Numbers | None":
         """An entry for each block, all of them hidden. None if there is no room."""
 
     def show(self, entries: Numbers) -> None: ...
@@ -124,12 +143,16 @@ class Persistence(Protocol):
 
     def retire(self, generation: bytes) -> None: ...
 
+    def set_stale(self, stale: bool) -> None:
+        """While it is stale, a restart gives back nothing at all."""
+
 
 class Saved(NamedTuple):
     """What persistence gives back at a start."""
 
-    segments: list[Segment]
-    scattered: dict[int, list[Extent]]
+    records: Numbers  # the oldest first
+    blocks: int
+    oldest_s: float  # when the first of them was written
     retired: list[bytes]
 
 

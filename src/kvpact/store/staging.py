@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from kvpact import codes
 from kvpact.store.arena import Numbers
-from kvpact.store.eviction import depth_at
+from kvpact.store.ranking import depth_at
 from kvpact.store.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.wire.store_messages import Offload
 

@@ -1,0 +1,75 @@
+from array import array
+from typing import Generic, TypeVar
+
+_Value = TypeVar("_Value")
+
+def untrack(*objects: object) -> None:
+    """Hide objects that are in no cycle from the garbage collector. It would otherwise stop a large
+    node for a tenth of a second at a time, just to look at them."""
+
+class IdTable(Generic[_Value]):
+    """Maps 16-byte ids to objects, which must not refer back to it. Bytes of any other length
+    are never in it. `packed` is ids joined end to end. Unlike a dict it grows a little at a time,
+    so it suits whatever a node may have hundreds of thousands of."""
+
+    def __len__(self) -> int: ...
+    def __contains__(self, block: bytes, /) -> bool: ...
+    def __getitem__(self, block: bytes, /) -> _Value: ...
+    def get(self, block: bytes, /) -> _Value | None: ...
+    def put(self, packed: bytes, value: _Value, /) -> None: ...
+    def remove(self, packed: bytes, /) -> None:
+        """Raises KeyError at the first id that is not there."""
+
+    def first(self, blocks: list[bytes], at: int = 0, /) -> tuple[int, _Value] | None:
+        """The first of `blocks[at:]` that is there: where it is in `blocks`, and its value."""
+
+    def some(self, cursor: int, /) -> tuple[list[_Value], int]:
+        """About a thousandth of the values, and the next cursor. Begin with 0; an empty list is the
+        end. An id that stays in the table meanwhile is met once, however the others change."""
+
+def locate(packed: bytes, blocks: list[bytes], at: int, /) -> tuple[int, int]:
+    """Where `blocks[at]` is among the packed ids, and where they stop following `blocks`."""
+
+class Space:
+    """Which units of some memory are free. Starts and lengths are in bytes, and lengths are rounded
+    up to whole units. *Extents* are u64 pairs of a start and a length. A *gap* is free units that
+    lie together. Freeing what is free raises ValueError."""
+
+    def __init__(self, units: int, unit_bytes: int, /) -> None: ...
+    @property
+    def free_bytes(self) -> int: ...
+    def take(self, count: int, length: int, /) -> bytes:
+        """The lowest u64 starts for as many of `count` blocks as fit into gaps whole."""
+
+    def take_extents(self, length: int, least_bytes: int, start: int, /) -> bytes:
+        """Up to `length` bytes, from the gaps of `least_bytes` or more that follow `start`."""
+
+    def bytes_in_gaps(self, least_bytes: int, enough_bytes: int, /) -> int:
+        """How much lies in gaps of `least_bytes` or more, counting up to `enough_bytes`."""
+
+    def give(self, starts: array[int], length: int, /) -> None: ...
+    def give_extents(self, extents: array[int], /) -> None: ...
+
+def cut(extents: array[int], offset: int, size: int, /) -> list[tuple[int, int]]:
+    """The `size` bytes at `offset` in a block that lies in these extents."""
+
+def survey_records(ledger: memoryview, free_cells: Space, /) -> tuple[int, bytes, int, float]:
+    """Takes the cells of the records that count. Returns the XOR of their digests, their first
+    cells (u32, the oldest record first), how many blocks they show, and when the oldest was
+    written. Raises ValueError if one makes no sense."""
+
+def list_records(
+    ledger: memoryview,
+    first_cells: array[int],
+    blocks: int,
+    table: IdTable[_Value | int],
+    arena: Space,
+    /,
+) -> None:
+    """Puts each shown block into the table, with its record's first cell, and takes its space."""
+
+def read_cells(ledger: memoryview, first_cell: int, /) -> tuple[bytes, bytes]:
+    """A record's cells, as u64, and the record."""
+
+def write_cells(ledger: memoryview, cells: array[int], record: bytes, /) -> None:
+    """`cells` are u64."""

@@ -1,0 +1,196 @@
+"""Long jobs are done a little at a time, and no reader can tell that they are unfinished."""
+
+import gc
+import random
+import tracemalloc
+
+import pytest
+from cluster import eventually
+from durable import durable_node, restart
+from indexes import Disk, complete, held, run_of, served, store
+from raw import RawClient, block_id
+
+from kvpact.store import published
+from kvpact.store.arena import GRAIN_BYTES
+from kvpact.store.index import Index
+from kvpact.store.ledger import Unproven
+from kvpact.store.published import TURN_WORK
+from kvpact.wire.store_messages import Retire
+
+OLD, NEW = b"o" * 16, b"n" * 16
+MANY = 20 * TURN_WORK  # segments
+MOST_AT_ONCE = 2 * TURN_WORK
+
+
+def fill(index, count=MANY, **names):
+    rng = random.Random(index.order)
+    blocks = [rng.randbytes(16) for _ in range(count)]
+    for block in blocks:
+        index.clock_s += 1
+        store(index, [block], **names)
+    return blocks
+
+
+def segments(index):
+    return index.published.policy.held_segments
+
+
+def finish_tidying(index):
+    more = True
+    while more:
+        before, more = segments(index), index.tidy()
+        assert abs(segments(index) - before) <= MOST_AT_ONCE
+
+
+def test_a_retired_generation_is_gone_at_once_though_its_space_comes_back_slowly():
+    disk = Disk(cells=4 * MANY)
+    index = disk.open(4 << 20)
+    old, new = fill(index, generation=OLD), fill(index, 10, generation=NEW)
+    index.retire(OLD)
+    assert segments(index) >= MANY - MOST_AT_ONCE
+    for seen in (disk.copy().open(4 << 20), index):
+        assert not any(held(seen, old[::7])) and all(held(seen, new))
+        finish_tidying(seen)
+        assert seen.snapshot().used_bytes == 10 * GRAIN_BYTES
+
+
+def test_a_full_node_makes_room_from_retired_blocks_before_live_ones():
+    index = Index((MANY + 10) * GRAIN_BYTES)
+    live = fill(index, 10, generation=NEW)
+    fill(index, generation=OLD)
+    index.retire(OLD)
+    fill(index, MANY // 2, generation=NEW)
+    assert all(held(index, live))
+
+
+def test_a_restart_does_not_bring_back_blocks_that_another_server_may_have_replaced():
+    disk = Disk(cells=4 * MANY)
+    index = disk.open(4 << 20)
+    blocks = fill(index)
+    index.drop_written_before(index.clock_s - 9)
+    assert not any(held(index, blocks[:-10:7]))
+    with pytest.raises(Unproven, match="stale"):
+        disk.copy().open(4 << 20)
+    finish_tidying(index)
+    assert list(served(disk.open(4 << 20), blocks)) == blocks[-10:]
+
+
+def test_a_resumed_node_serves_and_stores_before_it_has_read_its_records():
+    disk, capacity_bytes = Disk(cells=4 * MANY), MANY * GRAIN_BYTES
+    blocks = fill(index := disk.open(capacity_bytes))
+    before = served(index, blocks)
+    index = disk.open(capacity_bytes)
+    assert segments(index) <= MOST_AT_ONCE
+    assert served(index, blocks[-5:]) == {block: before[block] for block in blocks[-5:]}
+    complete(index, blocks[-6:-5])
+    index.clock_s = MANY
+    new = fill(index, 9)
+    assert segments(index) <= MOST_AT_ONCE
+    finish_tidying(index)
+    new += fill(index, 90)
+    kept = blocks[100:-6] + blocks[-5:] + new
+    for seen in (disk.copy().open(capacity_bytes), index):
+        assert list(served(seen, blocks + new)) == kept
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_unfinished_jobs_never_change_an_answer(seed, monkeypatch):
+    monkeypatch.setattr(published, "TURN_WORK", 1)
+    rng, disk, roomy = random.Random(seed), Disk(cells=3000), seed % 2
+    capacity_bytes = (5000 if roomy else 250) * GRAIN_BYTES
+    index, generation = disk.open(capacity_bytes), OLD
+    chains, model = [run_of(rng, 8) for _ in range(30)], {}
+    for step in range(700):
+        index.clock_s, choice = step, rng.random()
+        blocks = rng.choice(chains)[rng.randrange(8) :][: rng.randint(1, 8)]
+        if choice < 0.5:
+            store(index, blocks, rng.choice([1, 1500]), generation=generation)
+            written = served(index, blocks)
+            model |= {block: (written[block], generation, step) for block in blocks}
+        elif choice < 0.85:
+            found, expected = served(index, blocks), {b: model[b][0] for b in blocks if b in model}
+            assert found == expected if roomy else all(found[b] == expected[b] for b in found)
+        elif choice < 0.94:
+            index.tidy()
+        elif choice < 0.95:
+            index.retire(generation)
+            model, generation = {}, rng.randbytes(16)
+        elif choice < 0.96:
+            index.drop_written_before(before := step - rng.randrange(100))
+            model = {block: write for block, write in model.items() if write[2] >= before}
+        else:
+            try:
+                index = disk.copy().open(capacity_bytes)
+            except Unproven:
+                finish_tidying(index)
+            index = disk.open(capacity_bytes)
+    index.retire(generation)
+    finish_tidying(index)
+    assert (index.snapshot().used_bytes, index.snapshot().blocks) == (0, 0)
+    assert not index.arena.scattered
+
+
+def test_a_running_node_finishes_its_jobs_with_no_request_to_prompt_it(cluster, tmp_path):
+    node = durable_node(cluster, tmp_path, "8MiB")
+    with RawClient(node.address) as client:
+        for number in range(MANY):
+            client.store(block_id(number), b"old", generation=OLD)
+    restart(node)
+    with RawClient(node.address) as client:
+        assert client.get(block_id(MANY - 1), 3) == b"old"
+        client.ask(Retire(1, OLD))
+        assert client.get(block_id(MANY - 2), 3) is None
+    eventually(lambda: node.stats().used_bytes == 0)
+
+
+def test_room_for_a_large_offload_among_small_blocks_is_made_a_little_at_a_time():
+    index, size = Index(MANY * GRAIN_BYTES), MANY // 8 * GRAIN_BYTES
+    fill(index)
+    ready = False
+    while not ready:
+        before, ready = segments(index), index.prepare(4, size)
+        assert before - segments(index) <= MOST_AT_ONCE
+    assert segments(index) == MANY // 2
+    store(index, run_of(random.Random(0), 4), size)
+    assert segments(index) >= MANY // 2 - MOST_AT_ONCE
+
+
+@pytest.mark.parametrize("lasting_blocks", [0, 2])
+def test_large_blocks_lie_in_few_extents_once_small_ones_have_gone(lasting_blocks):
+    rng, size = random.Random(0), 128 * GRAIN_BYTES
+    index = Index(64 * size)
+    small = fill(index, 64 * 128, identity=b"s" * 16)
+    rng.shuffle(small)
+    for block in small:  # so they go in an order that has nothing to do with where they lie
+        index.published.touch([block], 0)
+    large = [rng.randbytes(16) for _ in range(64 * 16)]
+    lasting = large[:lasting_blocks]
+    for block in large:
+        store(index, [block], size)
+        index.published.touch(lasting, 0)
+    extents = [len(found[1]) for found in served(index, large[-40:]).values()]
+    assert len(extents) == 40 and sum(extents) / 40 <= 8
+    assert index.snapshot().used_bytes >= 0.85 * 64 * size
+
+
+def test_the_collector_has_nothing_more_to_look_at_in_a_larger_index():
+    index = Disk(cells=4 * MANY).open(4 << 20)
+    fill(index, 100)
+    gc.collect()
+    before = len(gc.get_objects())
+    for _ in range(MANY // 4):
+        store(index, chain := run_of(random.Random(index.order), 4))
+        index.published.touch(chain[:2], 0)
+    gc.collect()
+    assert len(gc.get_objects()) - before < 200
+
+
+def test_an_index_that_is_let_go_leaves_nothing_behind():
+    tracemalloc.start()
+    try:
+        fill(Index(4 << 20))
+        gc.collect()
+        left_bytes, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert left_bytes < peak_bytes / 10
