@@ -10,52 +10,45 @@
 
 #define CACHE_LINE_BYTES 64
 #define PLACE_BYTES 4
-#define RUN_BYTES 8 /* a place and a count */
+#define MAX_KEYS 4096
+#define MAX_KEY_BYTES 64
+#define KEYS_AHEAD 8
 
+/* One pass, since the keys are seldom in a cache. The GIL guards the buffers. */
 static PyObject *pack_keys(PyObject *module, PyObject *args) {
-    PyObject *keys, *lengths, *joined = NULL, *runs = NULL;
+    static PyObject *items[MAX_KEYS + KEYS_AHEAD];
+    static char lengths[MAX_KEYS], joined[MAX_KEYS * MAX_KEY_BYTES];
+    static uint32_t runs[MAX_KEYS][2]; /* a place and a count */
+    PyObject *keys;
     unsigned char longest;
     const char *prefix;
     Py_ssize_t prefix_bytes;
     if (!PyArg_ParseTuple(args, "O!by#", &PyTuple_Type, &keys, &longest, &prefix, &prefix_bytes))
         return NULL;
-    Py_ssize_t count = PyTuple_Size(keys), total = 0, run_count = 0;
+    Py_ssize_t count = PyTuple_Size(keys), total = 0, run_count = 0, run_start = 0;
     Py_ssize_t header = prefix_bytes ? prefix_bytes + PLACE_BYTES : 0;
-    if (!(lengths = PyBytes_FromStringAndSize(NULL, count))) return NULL;
-    unsigned char *length = (unsigned char *)PyBytes_AsString(lengths);
-    const char *place = NULL;
+    if (count > MAX_KEYS || longest > MAX_KEY_BYTES) Py_RETURN_NONE;
+    for (Py_ssize_t i = 0; i < count; i++) items[i] = PyTuple_GetItem(keys, i);
     for (Py_ssize_t i = 0; i < count; i++) {
-        PyObject *key = PyTuple_GetItem(keys, i);
-        const char *data = PyBytes_CheckExact(key) ? PyBytes_AsString(key) : NULL;
-        Py_ssize_t size = data ? Py_SIZE(key) - header : 0;
-        if (size < 1 || size > longest || memcmp(data, prefix, prefix_bytes)) {
-            Py_DECREF(lengths);
+        for (int line = 0; line < 3; line++)
+            __builtin_prefetch((const char *)items[i + KEYS_AHEAD] + line * CACHE_LINE_BYTES);
+        const char *data = PyBytes_CheckExact(items[i]) ? PyBytes_AsString(items[i]) : NULL;
+        Py_ssize_t size = data ? Py_SIZE(items[i]) - header : 0;
+        if (size < 1 || size > longest || (header && memcmp(data, prefix, prefix_bytes)))
             Py_RETURN_NONE;
+        /* An inlined copy of a length that is known to be short is slower than the library's. */
+        volatile size_t bytes = size;
+        memcpy(joined + total, data + header, bytes);
+        total += lengths[i] = size;
+        if (!header) continue;
+        if (!run_count || memcmp(runs[run_count - 1], data + prefix_bytes, PLACE_BYTES)) {
+            memcpy(runs[run_count++], data + prefix_bytes, PLACE_BYTES);
+            run_start = i;
         }
-        total += length[i] = size;
-        if (header && (!place || memcmp(place, data + prefix_bytes, PLACE_BYTES))) {
-            place = data + prefix_bytes;
-            run_count++;
-        }
+        runs[run_count - 1][1] = htole32(i + 1 - run_start);
     }
-    if ((joined = PyBytes_FromStringAndSize(NULL, total))
-        && (runs = PyBytes_FromStringAndSize(NULL, run_count * RUN_BYTES))) {
-        char *to = PyBytes_AsString(joined), *run = NULL;
-        uint32_t blocks = 0;
-        for (Py_ssize_t i = 0; i < count; to += length[i++]) {
-            const char *data = PyBytes_AsString(PyTuple_GetItem(keys, i));
-            memcpy(to, data + header, length[i]);
-            if (!header) continue;
-            if (!run || memcmp(run, data + prefix_bytes, PLACE_BYTES)) {
-                run = run ? run + RUN_BYTES : PyBytes_AsString(runs);
-                memcpy(run, data + prefix_bytes, PLACE_BYTES);
-                blocks = 0;
-            }
-            blocks++;
-            memcpy(run + PLACE_BYTES, &(uint32_t){htole32(blocks)}, sizeof blocks);
-        }
-    }
-    return Py_BuildValue("NNN", lengths, joined, runs);
+    return Py_BuildValue(
+        "y#y#y#", lengths, count, joined, total, (char *)runs, run_count * (Py_ssize_t)sizeof *runs);
 }
 
 static PyObject *prefix_keys(PyObject *module, PyObject *args) {

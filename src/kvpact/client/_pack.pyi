@@ -5,7 +5,7 @@ def pack_keys(
 ) -> tuple[bytes, bytes, bytes] | None:
     """The keys' lengths, their bytes end to end, and their runs. With a `prefix`, each key must
     start with that and a place, which are left out of the first two. None unless every key is
-    `bytes` with 1 to `longest` bytes beyond those."""
+    `bytes` with 1 to `longest` bytes beyond those, and there are at most MAX_KEYS."""
 
 def prefix_keys(prefix: bytes, hashes: tuple[bytes, ...], /) -> tuple[bytes, ...]:
     """`prefix + hash` for each."""

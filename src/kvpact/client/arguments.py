@@ -54,7 +54,8 @@ def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
     if isinstance(hashes, (bytes, str)):
         raise TypeError("hashes is a sequence of hashes; write [hash] for one")
     hashes = tuple(hashes)
-    if pack_keys(hashes, MAX_KEY_BYTES, b"") is None:
+    parts = (hashes[start : start + MAX_KEYS] for start in range(0, len(hashes), MAX_KEYS))
+    if not all(pack_keys(part, MAX_KEY_BYTES, b"") for part in parts):
         hashes = tuple(map(_checked_key, hashes))
         if any(map(is_placed, hashes)):
             raise ValueError(PLACED_HASH)

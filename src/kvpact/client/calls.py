@@ -13,6 +13,7 @@ from msgspec import msgpack
 
 from kvpact import codes
 from kvpact.chains import Plan
+from kvpact.client._collector import hold_collections, release_collections
 from kvpact.client.generations import Generations
 from kvpact.client.results import KINDS, Completion, GenerationError, Kind, Pressure, Submission
 from kvpact.client.slots import SlotClaims
@@ -129,10 +130,17 @@ class OpenCalls:
         return RETRY_AFTER_S
 
     def poll(self, timeout_s: float | None) -> list[Completion]:
-        if timeout_s == 0:
+        if timeout_s != 0:
+            return self._await_some(timeout_s)
+        try:
+            hold_collections()
             with self.lock:
                 self._collect()
                 return self._take_ready()
+        finally:
+            release_collections()
+
+    def _await_some(self, timeout_s: float | None) -> list[Completion]:
         completions: list[Completion] = []
 
         def take_some() -> bool:
@@ -151,8 +159,12 @@ class OpenCalls:
 
     def done(self, submission: Submission) -> bool:
         if not submission._codes:
-            with self.lock:
-                self._collect()
+            try:
+                hold_collections()
+                with self.lock:
+                    self._collect()
+            finally:
+                release_collections()
         return bool(submission._codes)
 
     def result(self, submission: Submission, timeout_s: float | None) -> Completion:

@@ -11,6 +11,7 @@ from typing import Self
 from msgspec import msgpack
 
 from kvpact.chains import NO_ORIGIN, Cursor
+from kvpact.client._collector import hold_collections, release_all, release_collections
 from kvpact.client.arguments import (
     PLACED_HASH,
     Keys,
@@ -35,11 +36,12 @@ from kvpact.client.results import (
     ReplicaError,
     Submission,
 )
+from kvpact.client.shedding import Conversations, lot
 from kvpact.client.stats import Stats, read_stats
 from kvpact.client.system import Options, System
 from kvpact.identity import Namespace
 from kvpact.ipc import records
-from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, SHARES, TURNED_AWAY
+from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, TURNED_AWAY
 from kvpact.ipc.records import (
     LOOKUP,
     MATCH,
@@ -60,7 +62,6 @@ from kvpact.wire.address import resolve_secret
 MATCH_BLOCKS_FACTOR = 16
 MATCH_CALLS_FACTOR = 0.25
 
-_GOLDEN = int(SHARES * 0.618034) | 1  # its multiples fall evenly over the shares
 _STATE_PRESSURE = {
     records.DOWN: Pressure.EXECUTOR_DOWN,
     records.INCOMPLETE: Pressure.REPLICA_INCOMPLETE,
@@ -142,6 +143,7 @@ class Executor:
         self._switching = False
         self._last_ids: list[int | None] = [None] * len(KINDS)
         self._used_names = UsedNames()
+        self._conversations = Conversations()
         self._last_readiness = Readiness()
         self._patient_until_ns = system.now_ns() + STARTING_NODES_S * 1e9
         _open_executors.add(self)
@@ -191,15 +193,19 @@ class Executor:
     ) -> Submission:
         """Find the stored prefix of a chain of block hashes. The completion's `keys` say where each
         block is, or is to go. `after` is an earlier match, whose chain this one continues."""
-        chain, cursor = checked_keys(hashes), None
-        if chain.origin is not None:
-            raise ValueError(PLACED_HASH)
-        if after is not None:
-            end = after.end if isinstance(after, Completion) else after
-            if not isinstance(end, ChainEnd):
-                raise TypeError("after= takes the completion of a match, or its end")
-            chain, cursor = chain._replace(origin=end._origin), end._cursor
-        return self._submit(MATCH, op_id, label, deadline_s, chain, (), after=cursor)
+        try:
+            hold_collections()
+            chain, cursor = checked_keys(hashes), None
+            if chain.origin is not None:
+                raise ValueError(PLACED_HASH)
+            if after is not None:
+                end = after.end if isinstance(after, Completion) else after
+                if not isinstance(end, ChainEnd):
+                    raise TypeError("after= takes the completion of a match, or its end")
+                chain, cursor = chain._replace(origin=end._origin), end._cursor
+            return self._submit(MATCH, op_id, label, deadline_s, chain, (), after=cursor)
+        finally:
+            release_collections()
 
     def offload(
         self,
@@ -213,11 +219,15 @@ class Executor:
         deadline_s: float | None = None,
     ) -> Submission:
         """Store the slots' slices. `generation`, if given, is the one they were computed under."""
-        checked = checked_keys(keys)
-        if_absent = bool(if_absent or checked.runs)  # a placed key is written once
-        return self._submit(
-            OFFLOAD, op_id, label, deadline_s, checked, slots, if_absent, generation
-        )
+        try:
+            hold_collections()
+            checked = checked_keys(keys)
+            if_absent = bool(if_absent or checked.runs)  # a placed key is written once
+            return self._submit(
+                OFFLOAD, op_id, label, deadline_s, checked, slots, if_absent, generation
+            )
+        finally:
+            release_collections()
 
     def reload(
         self,
@@ -229,7 +239,11 @@ class Executor:
         deadline_s: float | None = None,
     ) -> Submission:
         """Fill the slots. After a miss a slot's content is undefined."""
-        return self._submit(RELOAD, op_id, label, deadline_s, checked_keys(keys), slots)
+        try:
+            hold_collections()
+            return self._submit(RELOAD, op_id, label, deadline_s, checked_keys(keys), slots)
+        finally:
+            release_collections()
 
     def lookup(
         self,
@@ -240,7 +254,11 @@ class Executor:
         deadline_s: float | None = None,
     ) -> Submission:
         """Ask which blocks the store holds. It reserves nothing."""
-        return self._submit(LOOKUP, op_id, label, deadline_s, checked_keys(keys), ())
+        try:
+            hold_collections()
+            return self._submit(LOOKUP, op_id, label, deadline_s, checked_keys(keys), ())
+        finally:
+            release_collections()
 
     def poll(self, timeout_s: float | None = 0) -> list[Completion]:
         """Take some completions, waiting up to `timeout_s` for the first."""
@@ -339,8 +357,8 @@ class Executor:
                 pressure = self._objection(placed_under, computed_under)
             # Under overload new requests are turned away, so that those begun are served whole.
             if words[TURNED_AWAY] and kind in (MATCH, OFFLOAD) and placed_under is None:
-                number = int.from_bytes(name[:7]) if op_id is None else op_id
-                if number * _GOLDEN % SHARES < words[TURNED_AWAY]:
+                block = self._conversations.identify(keys) if kind == MATCH else None
+                if lot(block or name or b"%d" % (op_id or 0)) < words[TURNED_AWAY]:
                     pressure = pressure or Pressure.OVERLOADED
             if pressure is None and self._has_room(kind, len(keys)):
                 call = (generations.id, lengths, joined, runs, packed, if_absent, after)
@@ -431,6 +449,7 @@ def _shut(calls: OpenCalls) -> list[Completion]:
 
 def _disown_executors() -> None:
     """A forked child must not hold its parent's ports, use its executors or end them."""
+    release_all()
     for executor in list(_open_executors):
         if executor._close.detach():
             executor._calls.disown()

@@ -16,7 +16,7 @@ DOWN, INCOMPLETE, UNHEALTHY, READY = range(4)
 
 def keys_digest(lengths: bytes, keys: bytes, runs: bytes, label: bytes = b"") -> bytes:
     sizes = len(lengths).to_bytes(2) + len(label).to_bytes(1)
-    return xxh3_128_digest(b"".join((sizes, label, lengths, keys, runs)))
+    return xxh3_128_digest(b"".join((sizes, label, lengths, xxh3_128_digest(keys), runs)))
 
 
 class Record(Struct, array_like=True, gc=False, tag=True):
