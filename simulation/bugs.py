@@ -22,21 +22,21 @@ from kvpact.client import executor
 from kvpact.client.calls import OpenCalls
 from kvpact.client.generations import Generations
 from kvpact.client.names import UsedNames
-from kvpact.executor.dispatch import Dispatcher
 from kvpact.executor.holds import Holds
 from kvpact.executor.nodes import Nodes
 from kvpact.executor.offload_order import OffloadOrder
 from kvpact.executor.operations import Operations
 from kvpact.executor.peers import Peers
+from kvpact.executor.placing import Answers
+from kvpact.executor.roll_call import RollCall
 from kvpact.executor.scheduler import SchedulerLink
-from kvpact.executor.stalls import Stalls
+from kvpact.executor.transfers import Transfers
 from kvpact.executor.walk import Walk
-from kvpact.executor.watch import Watch
 from kvpact.ipc.records import Cancel, Inherited, Named
 from kvpact.store import eviction
 from kvpact.store.claims import Claims
 from kvpact.store.index import Index
-from kvpact.wire.store_messages import Reach
+from kvpact.wire.store_messages import PENDING
 
 
 def _edit(owner, name, old, new):
@@ -169,7 +169,7 @@ def offloads_overtake():
     """An `if_absent` offload can then overwrite a later one of the same replica. Either safeguard
     prevents that: the executor's order, and the node's second look at a claimed write."""
     with (
-        patch.object(OffloadOrder, "enter", lambda order, task, start: start()),
+        patch.object(OffloadOrder, "enter", lambda *args: None),
         patch.object(Claims, "objections", lambda c, s, blocks, now: [codes.STAGED] * len(blocks)),
     ):
         yield
@@ -196,41 +196,35 @@ def nobody_republishes():
 def only_the_sender_aborts():
     """Of ranks that share a shard, those that sent no slices keep a failure to themselves."""
 
-    def reticent(settle, dispatcher, task, verdict):
+    def reticent(settle, transfers, task, verdict):
         if task.identity or codes.any_yes(verdict):
-            settle(dispatcher, task, verdict)
+            settle(transfers, task, verdict)
 
-    return _wrap(Dispatcher, "settle", reticent)
-
-
-@contextmanager
-def stalled_link_goes_unnoticed():
-    """Neither the link nor an operation that stands still on it is ended."""
-
-    def blind(examine, *args):
-        finding = examine(*args)
-        finding.stalled = None
-        return finding
-
-    with _wrap(Watch, "examine", blind), patch.object(Stalls, "review", lambda *args: []):
-        yield
+    return _wrap(Transfers, "settle", reticent)
 
 
-def reloads_have_no_priority():
-    return _edit(Nodes, "_feed", "reads.flying_slices or state.crowded", "state.crowded")
+def sender_does_not_wait_for_its_twins():
+    return patch.object(RollCall, "answer", lambda roll_call, _, all_present: all_present())
+
+
+def stuck_replica_holds_its_writes():
+    return _edit(Transfers, "tick", "if verdicts_can_come:", "if True:")
+
+
+def silent_node_goes_unnoticed():
+    return _edit(Nodes, "_check", "quiet_s > NODE_SILENCE_S", "False")
 
 
 def walk_ignores_forks():
-    return _edit(Walk, "_answered", "(*reach.forks, reach.held)", "(reach.held,)")
+    return _edit(Answers, "heads", ", *self._forks", "")
 
 
 def walk_leaves_a_home_that_awaits_a_verdict():
-    return _disable(Nodes, "defers")
+    return _edit(Walk, "_awaited", "if near and", "if False and")
 
 
 def continued_walk_ignores_earlier_forks():
-    forks = "(*[f for f in reach.forks if stretch.head + f >= self._answers.start], reach.held)"
-    return _edit(Walk, "_answered", "(*reach.forks, reach.held)", forks)
+    return _edit(Answers, "heads", "*self._forks", "*(f for f in self._forks if f >= self._start)")
 
 
 # Work that fails for no reason.
@@ -326,11 +320,11 @@ def incomplete_write_drops_the_stored_one():
 def later_doubt_hides_a_prefix():
     """A node says that it has nothing of a chain if it has given up waiting for a later block."""
 
-    def timid(walk, index, blocks, order, may_wait, now):
-        reach = walk(index, blocks, order, may_wait, now)
-        return reach if may_wait or not reach.held else Reach(0, 0)
+    def timid(holdings, index, blocks, order, arriving):
+        held, tags = holdings(index, blocks, order, arriving)
+        return (bytes(len(held)) if PENDING in held else held), tags
 
-    return _wrap(Index, "walk", timid)
+    return _wrap(Index, "holdings", timid)
 
 
 def nodes_find_nothing():

@@ -69,7 +69,7 @@ class Deliveries:
                 shipment.operations.append(call.operation)
         elif frame.tag == ANSWER_TAG and self._unanswered:
             answer = msgpack.decode(frame.message, type=Answer)
-            if put := self._unanswered.pop((link, answer.id), None):
+            if put := self._unanswered.pop((link, answer.id, answer.start), None):
                 self._add(link.process, put, [code == codes.STORED for code in answer.codes])
 
     def read(self, link, frame):
@@ -77,7 +77,7 @@ class Deliveries:
             return
         if frame.sums and frame.tag == PUT_TAG:
             put = msgpack.decode(frame.message, type=Put)
-            self._unanswered[link, put.id], self.last_put_s = put, self._clock.now
+            self._unanswered[link, put.id, put.start], self.last_put_s = put, self._clock.now
             delivery = self._delivery(link.process, put.offload.tag)
             delivery.began_s = min(delivery.began_s, self._clock.now)
             for position in _positions(put):
@@ -90,7 +90,7 @@ class Deliveries:
 
     def node_dies(self, node):
         """It may have made a write complete, and not lived to say so."""
-        for (link, _), put in self._unanswered.items():
+        for (link, _, _), put in self._unanswered.items():
             if link.process is node and not link.closed:
                 shards = self._delivery(node, put.offload.tag).shards
                 ranks = put.offload.ranks

@@ -122,6 +122,11 @@ class Link:
             self._flushed = self.written
             self._transmit()
 
+    def discard_slices(self):
+        if payload := self._receiving:
+            self._fill(payload, self.other._frames[0], self.other._read)
+            payload.discard()
+
     def close(self, cause, reset=True):
         if self.closed:
             return

@@ -3,7 +3,7 @@ placement, so a new way to place blocks changes only this file."""
 
 from kvpact import Kind
 from kvpact.backends._blocks import block_ids
-from kvpact.chains import homes, is_placed, owner
+from kvpact.chains import WIDTH, Groups, homes, is_placed, owner
 from kvpact.executor.layout import Layout
 from kvpact.identity import generation_id
 from kvpact.sizes import MAX_KEY_BYTES
@@ -17,7 +17,9 @@ def nodes_of(operation):
     # A run may begin at any block of the chain up to the first miss.
     chain, nodes = operation.chain or operation.keys, _nodes(operation)
     heads = chain[: len(chain) - len(operation.keys) + operation.first.completion.leading_hits + 1]
-    return {owner(nodes, place).name for head in heads for place in homes(head, nodes)}
+    groups = Groups(len(nodes), min(WIDTH, len(nodes)))
+    places = (p for head in heads for home in homes(head, nodes) for p in groups.lanes(home))
+    return {owner(nodes, place).name for place in places}
 
 
 def node_of(key, operation):

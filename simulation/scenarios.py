@@ -1,7 +1,7 @@
 """One run: faults under traffic, then healing, then proof that nothing is lost or left over."""
 
 from kvpact import Kind
-from kvpact.store.index import EXPIRY_S
+from kvpact.timing import EXPIRY_S
 from simulation.busy import busy, flooded
 from simulation.chains import Chains, Conversations
 from simulation.clock import Clock

@@ -1,24 +1,31 @@
 """Where the blocks of a chain live, and the keys that say so. Pure: no I/O and no clock.
 
-A *run* is a stretch of one chain that lives on one node. A *place* is a 32-bit number that chooses
-a node: the entry `place % len(owners)` of the store's table of owners. A *placed key* is a block's
-hash with its run's place and its generation, so a key has exactly one home.
+A *place* is a 32-bit number that chooses a node: the entry `place % len(owners)` of the store's
+table of owners. A *placed key* is a block's hash with its place and its generation.
+
+A *run* is a stretch of one chain that is kept on one group of nodes. It is dealt out to them in
+*pieces* of 16 blocks, so that a reload uses all their links at once. With four nodes, the run's
+blocks 0-15 are on the first, 16-31 on the second, and 64-79 on the first again. What one node gets
+is a *lane*. The hash of a run's first block, its *head*, names two groups, the run's *homes*.
 
 Every writer starts a run at each multiple of the run length, counted from the chain's first block.
 Such a position is a *boundary*. A walk can begin at one, and needs nothing that comes before it.
 """
 
 import struct
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from hashlib import blake2b
 from typing import TypeVar
 
-from msgspec import Struct, structs
+from msgspec import Struct
 
 from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEY_BYTES
 
-MAX_RUN_BLOCKS = 256
+# Stored chains are found by these three, so a change loses them. journal/width.md has the trials.
+WIDTH = 4  # nodes in a group
+PIECE_BLOCKS = 16
+LANE_BLOCKS = 256  # of a whole run
 PLACES = 1 << 32
 
 # A placed key is this mark, an origin, the place and the hash. The first three fill as many bytes
@@ -30,56 +37,102 @@ MARK = b"kvpact placed key 1".ljust(MAX_KEY_BYTES - ORIGIN_BYTES - 4, b"\0")
 NO_ORIGIN = bytes(ORIGIN_BYTES)
 """Stands in the keys of a match that placed nothing."""
 
-Run = tuple[int, int]
-"""A place and a count of blocks."""
-RUN = struct.Struct("<II")
+Piece = tuple[int, int]
+"""A place and a count of consecutive blocks."""
+PIECE = struct.Struct("<II")
 
 _Node = TypeVar("_Node")
+
+
+class Groups(Struct, array_like=True, gc=False, frozen=True):
+    """How a store's nodes form groups. Members lie evenly spaced in the table of owners, so with 48
+    nodes there are twelve groups, and node 0 is always with 12, 24 and 36."""
+
+    entries: int  # of the table; if it can grow, the fewest that it may have
+    width: int
+
+    @property
+    def run_blocks(self) -> int:
+        return self.width * LANE_BLOCKS
+
+    def lanes(self, home: int) -> tuple[int, ...]:
+        """A place for each lane of a run. The first is the home itself."""
+        return tuple(
+            self.shifted(home, lane * self.entries // self.width) for lane in range(self.width)
+        )
+
+    def shifted(self, place: int, entries: int) -> int:
+        """The place so many entries further round the table."""
+        entry = place % self.entries
+        moved = place - entry + (entry + entries) % self.entries
+        return moved if moved < PLACES else moved - self.entries
 
 
 class Tail(Struct, array_like=True, gc=False):
     """Where the blocks that follow a chain go."""
 
-    place: int | None  # of the run that they join; None if they start one
+    groups: Groups
+    lanes: tuple[int, ...]  # of the run that they join; none if they start one
+    in_run: int  # blocks since that run's head
     offset: int  # blocks since the last boundary
-    run_blocks: int  # from one boundary to the next
-    # Later runs avoid places whose remainder by `modulus` is listed: those nodes are sick.
-    modulus: int = 1
-    avoid: tuple[int, ...] = ()
+    # Blocks from the head of a narrow run to that boundary, if the run may reach across it.
+    overhang: int = 0
 
-    def runs(self, hashes: Sequence[bytes]) -> list[Run]:
-        return lay_out(
-            hashes, self, range(self.modulus), lambda place: place % self.modulus not in self.avoid
-        )
-
-    def after(self, runs: Sequence[Run]) -> "Tail":
-        """The tail once these runs, which were laid out from this one, have joined the chain."""
-        offset = (self.offset + sum(count for _, count in runs)) % self.run_blocks
-        return structs.replace(self, place=runs[-1][0] if offset else None, offset=offset)
+    def grow(self, hashes: Sequence[bytes]) -> "tuple[list[Piece], Tail]":
+        """The pieces of the blocks that follow, and the tail after those."""
+        groups, lanes, in_run = self.groups, self.lanes, self.in_run
+        offset, overhang = self.offset, self.overhang
+        pieces: list[Piece] = []
+        at = 0
+        while at < len(hashes):
+            if not lanes:
+                lanes, in_run = groups.lanes(next(candidates(hashes[at]))), 0
+            count = min(groups.run_blocks - offset, len(hashes) - at)
+            pieces += [
+                (lanes[lane], stop - start)
+                for lane, start, stop in deal(in_run, in_run + count, groups.width)
+            ]
+            at, in_run, offset = at + count, in_run + count, offset + count
+            if offset == groups.run_blocks:
+                lanes, in_run, offset, overhang = (), 0, 0, 0
+        return pieces, Tail(groups, lanes, in_run, offset, overhang)
 
 
 class Cursor(Struct, array_like=True, gc=False):
     """Where a chain ends, for a match that goes on from there. That match walks the blocks since
     the last boundary again, because other writers may have put them into other runs by then."""
 
-    hashes: tuple[bytes, ...]  # since the last boundary
+    hashes: tuple[bytes, ...]  # since the last boundary, and the tail's overhang before it
     tail: Tail
 
     @classmethod
     def at_end(cls, earlier: "Cursor | None", hashes: tuple[bytes, ...], tail: Tail) -> "Cursor":
         """For a chain that `hashes` have continued, and that now has this tail."""
-        if earlier and len(hashes) < tail.offset:
+        kept = tail.overhang + tail.offset
+        if earlier and len(hashes) < kept:
             hashes = earlier.hashes + hashes
-        return cls(hashes[len(hashes) - tail.offset :], tail)
+        return cls(hashes[len(hashes) - kept :], tail)
 
 
 class Plan(Struct, array_like=True, gc=False):
     """What a match found and chose."""
 
     hits: int
-    runs: list[Run]  # they cover every block of the chain, in order
+    pieces: list[Piece]  # they cover every block of the chain, in order
     tail: Tail
-    miss: int  # the code that says why the first block that missed did so, such as ABSENT
+    miss: int  # the code that says why the first block after the hits was not found
+
+
+def deal(start: int, stop: int, width: int) -> Iterator[tuple[int, int, int]]:
+    """The lane, start and stop of each piece between two positions, counted from a run's head."""
+    if width == 1 and start < stop:
+        yield 0, start, stop
+        return
+    while start < stop:
+        number = start // PIECE_BLOCKS
+        end = min((number + 1) * PIECE_BLOCKS, stop)
+        yield number % width, start, end
+        start = end
 
 
 def owner(owners: Sequence[_Node], place: int) -> _Node:
@@ -87,35 +140,18 @@ def owner(owners: Sequence[_Node], place: int) -> _Node:
 
 
 def candidates(head: bytes) -> Iterator[int]:
-    """The places that a run may have, in order of preference, given its first block's hash."""
+    """The homes that a run may have, in order of preference, given its first block's hash."""
     return iter(struct.unpack("<16I", blake2b(head, person=b"kvpact places").digest()))
 
 
 def homes(head: bytes, owners: Sequence[object]) -> list[int]:
-    """A run's two possible places, on different nodes. One, if the store has a single node."""
+    """A run's two homes, which begin on different nodes. One, if the store has a single node."""
     places = candidates(head)
     first = next(places)
     for place in places:
         if owner(owners, place) != owner(owners, first):
             return [first, place]
     return [first]
-
-
-def lay_out(
-    hashes: Sequence[bytes], tail: Tail, owners: Sequence[object], usable: Callable[[int], bool]
-) -> list[Run]:
-    """Runs for new blocks: the tail's up to the next boundary, then others at a usable home. If
-    neither is, the blocks will fail, since no walk would find them elsewhere."""
-    runs: list[Run] = []
-    head, place = 0, tail.place
-    while head < len(hashes):
-        if place is None:
-            places = homes(hashes[head], owners)
-            place = next(filter(usable, places), places[0])
-        count = min(tail.run_blocks - (tail.offset + head) % tail.run_blocks, len(hashes) - head)
-        runs.append((place, count))
-        head, place = head + count, None
-    return runs
 
 
 def is_placed(key: bytes) -> bool:

@@ -2,10 +2,19 @@
 
 from typing import Final
 
-# Among a replica's ranks.
+# The promises, and the clocks.
 
 VERDICT_S: Final = 2.0
 """Promise 3: a majority that can talk has its completions this long after a fault."""
+RECOVERY_S: Final = 10.0
+"""Promise 6: offloads are stored again this long after a healing. A shorter break loses nothing."""
+TICK_S: Final = 0.025
+"""A busy process looks at its timers this often."""
+SWEEP_S: Final = 1.0
+"""Any process looks this often for what it should forget."""
+
+# Among a replica's ranks.
+
 PEER_TIMEOUT_S: Final = 1.0
 """How far a rank may lag in making a call, unless `peer_timeout_s=` says otherwise."""
 HEARTBEAT_S: Final = 0.15
@@ -26,7 +35,51 @@ STARTING_NODES_S: Final = 5.0
 RETRY_AFTER_S: Final = 0.25
 """What a refusal advises where nothing says how long its cause will last."""
 
+# An operation, and an executor's links to nodes.
+
+STILL_S: Final = 1.3
+"""An operation that has got no further for this long is voted on, whatever it waits for."""
+NODE_SILENCE_S: Final = 0.8
+"""A node that owes an answer and says nothing for this long is away. TCP resends twice in it."""
+PROBE_GAP_S: Final = 0.6
+"""The longest gap between attempts to reach a node that is away. It never grows."""
+RAMP_S: Final = 3.0
+"""A node that is back gets its whole share again over this time."""
+IDLE_LINK_S: Final = 120.0
+"""An unused link in a large store is then closed. At the peak a rank uses each within 20 s."""
+FRESH_GREETING_S: Final = 0.05
+"""No node restarts this fast, so a greeting that took less is from the server that is there."""
+
+# A node's link.
+
+LINK_QUEUE_S: Final = 0.0025
+"""Slices in flight beyond a round trip take this long on the link. Questions wait for them."""
+LINK_MEMORY_S: Final = 0.5
+"""Its speed and its load are measured over this time."""
+SHORT_WAIT_S: Final = 0.5
+"""A longer wait for a turn is shed under overload, and avoided where there is a choice."""
+LONGEST_WAIT_S: Final = 4.0
+"""A longer one is always shed. Chance makes no such queue on a link that is 90% used."""
+
+# Writes on a node.
+
+VERDICT_WAIT_S: Final = 0.25
+"""A request waits this long for the verdict on a write that is in its way."""
+OVERTAKE_S: Final = 0.5
+"""An offload that has got no further for this long loses its unfinished blocks to a rival."""
+DOUBT_S: Final = 3.0
+"""A rank votes no on a write that its node has not confirmed for this long."""
+ORPHANED_S: Final = 7.0
+"""A complete write that nobody has spoken of for this long gives way to others."""
+EXPIRY_S: Final = 15.0
+"""After this long it is dropped."""
+
 assert OVERDUE_S < GOSSIP_S < SUSPECT_S, "one late heartbeat makes no rank stale or suspect"
 assert SUSPECT_S + 64 * PROPOSER_STAGGER_S + OVERDUE_S < VERDICT_S, "any rank can seal in time"
 assert 6 * OVERDUE_S < VERDICT_S, "a named call's six hops fit, over links that do not lag"
 assert PEER_TIMEOUT_S + 3 * OVERDUE_S < VERDICT_S, "so do the three that tell of a late rank"
+assert 4 * HEARTBEAT_S < NODE_SILENCE_S < STILL_S, "a silent node is named before operations end"
+assert STILL_S + 2 * OVERDUE_S < VERDICT_S, "there is time left for the slots and the verdict"
+assert DOUBT_S + RECOVERY_S + PROBE_GAP_S < EXPIRY_S, "a broken link loses no agreed write"
+assert VERDICT_S + ORPHANED_S < RECOVERY_S, "a stuck replica keeps no other out for longer"
+assert NODE_SILENCE_S + 4 * PROBE_GAP_S + RAMP_S < RECOVERY_S, "a node is in full use in time"

@@ -13,8 +13,6 @@ import struct
 from collections.abc import Sequence
 
 NEIGHBOURS = 2
-FRESH_S = 0.05  # no node restarts this fast, so a greeting within this of the dial is current
-NEIGHBOUR_WAIT_S = 0.25  # then work goes ahead, and a late answer is still acted on
 
 _NOTE = struct.Struct("8sd8sd")  # the last two servers, the latest first, and when each answered
 _NOBODY = bytes(8)

@@ -1,23 +1,24 @@
 """The narrow interface between an executor and a store.
 
-The executor keeps the queues, windows, timeouts and health. A backend says which node owns a
-place, moves batches, and passes verdicts on. Everything is called on the loop's thread, and a
-backend never calls its listener back from inside one of these calls.
-
-A node has two lanes: one for the slices of offloads, and one for all else. A backend may give
-them a link each or let them share one.
+The executor keeps the operations, their deadlines and the nodes' health. A backend says which node
+owns a place, moves batches, and passes verdicts on. Everything is called on the loop's thread, and
+a backend never calls its listener back from inside one of these calls.
 """
 
 from array import array
+from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum, auto
+from math import inf
 from operator import itemgetter
 from typing import Protocol, TypeVar
 
 from msgspec import Struct, field
 
+from kvpact import codes
 from kvpact.backends._blocks import mix_salts
+from kvpact.chains import Groups
 from kvpact.identity import ID_BYTES, split_ids
 from kvpact.memory import Region
 from kvpact.wire.links import Network
@@ -25,7 +26,6 @@ from kvpact.wire.store_messages import Identify, Offload, Part, Reach
 from kvpact.wire.transfer import Payload, pack_spans
 
 NOTES_BYTES = 64 << 10
-MAX_CLAIM_ATTEMPTS = 50
 
 T = TypeVar("T")
 
@@ -45,8 +45,8 @@ class Step(IntEnum):
 
 CLAIM, PUT, GET, LOOKUP, OFFER, WALK = Step  # `Step.GET` is a slow lookup on Python 3.11
 
-Run = tuple[int, int, int]
-"""Blocks that live on one node: the place that chooses it, and their start and stop positions."""
+Stretch = tuple[int, int, int]
+"""Consecutive blocks of a task that have one place: that place, and their start and stop."""
 
 
 class Slots:
@@ -73,20 +73,25 @@ class Task(Struct, eq=False, gc=False):
     offload: Offload | None
     codes: bytearray  # they start as NODE_UNHEALTHY, which stays where nothing is sent
     stamps: "array[int]"
-    runs: Sequence[Run] = ()  # they cover the positions in order; none means plain blocks
+    stretches: Sequence[Stretch] = ()  # they cover the positions in order; none means plain blocks
     placed: bool = False  # the keys come from a match
     pool: Slots | None = None  # the memory that `slots` index; `start` fills in the rank's pool
     counts: bool = False  # true on the one rank whose reload the node counts as a use
+    job: bytes = b""  # names the operation to the nodes, alike on all ranks
+    moved_bytes: int = 0  # for one block, by all ranks together
+    deadline_s: float = inf  # the caller's, on the loop's clock
+    successors: bytes = b""  # for a walk
 
-    # The rest belongs to the dispatcher.
+    # The rest belongs to `executor.transfers`.
     identity: Identify | None = None  # for the node's report of what it holds
     map_version: int = 0
-    started_s: float = 0.0
+    moved_s: float = 0.0  # when it, or a rival that it waits for, last got any further
     if_absent: bool = False  # its slices follow a claim
     patient: bool = True  # still willing to wait for rivals' verdicts
-    cancelled: bool = False
+    stopped: int = 0  # why it was stopped early, as a code
     batches: "dict[Batch, None]" = field(default_factory=dict)  # that the task still waits for
-    unclaimed: "list[Batch]" = field(default_factory=list)  # until the first node's claim is won
+    claim: "Batch | None" = None  # the one that is being made
+    unclaimed: "deque[Batch]" = field(default_factory=deque)  # those that follow it
     nodes: dict[str, Sequence[int]] = field(default_factory=dict)  # an offload's positions on each
     held_s: dict[str, float] = field(default_factory=dict)  # see `executor.holds`
 
@@ -113,15 +118,22 @@ class Task(Struct, eq=False, gc=False):
             return self.packed_ids[first * ID_BYTES : (last + 1) * ID_BYTES]
         return b"".join(pick(self.blocks, positions))
 
+    def fail(self, positions: Sequence[int], code: int) -> None:
+        put_at(self.codes, positions, codes.whole(code) * len(positions))
+
 
 class Batch(Struct, eq=False, gc=False):
+    """One request of a task to one node."""
+
     task: Task
     node: str
     step: Step
     positions: Sequence[int]  # rising, and a range where they have no gap
-    attempts: int = 0  # claims that met a rival; a backend sets the most if asking again is useless
     queued_s: float = 0.0
-    deferred: bool = False  # a read, of which the node has said that it waits for a verdict
+    answered: int = 0  # blocks; a node that grants turns answers a few at a time
+    # A backend sets these when a claim meets a rival.
+    final: bool = False  # asking again is useless
+    rival_still_s: float = inf  # since the rival last got any further
 
 
 def pick(values: Sequence[T], positions: Sequence[int]) -> Sequence[T]:
@@ -131,6 +143,17 @@ def pick(values: Sequence[T], positions: Sequence[int]) -> Sequence[T]:
         return values[first : last + 1]
     picked: Sequence[T] = itemgetter(*positions)(values)
     return picked
+
+
+def put_at(
+    target: "bytearray | array[int]", positions: Sequence[int], values: "bytes | array[int]"
+) -> None:
+    """The reverse of `pick`."""
+    if positions and positions[-1] - positions[0] + 1 == len(positions):
+        target[positions[0] : positions[-1] + 1] = values  # type: ignore[assignment]
+    else:
+        for position, value in zip(positions, values, strict=True):
+            target[position] = value
 
 
 def salts(
@@ -150,11 +173,17 @@ class Listener(Protocol):
     def failed(self, node: str, cause: str, final: bool) -> None:
         """A probe failed or a link broke. `final` means a wrong secret, version or setup."""
 
-    def finished(self, batch: Batch, block_codes: bytes, stamps: Sequence[int]) -> None:
-        """One code for each position, and for CLAIM, OFFER and GET one stamp."""
+    def finished(
+        self, batch: Batch, block_codes: bytes, stamps: Sequence[int], start: int = 0
+    ) -> None:
+        """A code for each of the batch's blocks, or for some from `start` on. CLAIM, OFFER and GET
+        also have a stamp for each."""
+
+    def shed(self, batch: Batch, code: int) -> None:
+        """The node will move none of its slices: OVERLOADED, or DEADLINE."""
 
     def reached(self, batch: Batch, reach: Reach | None) -> None:
-        """The end of a WALK. None if the node cannot say."""
+        """An answer to a WALK, and the last unless it has `pending`. None: the node cannot say."""
 
     def written_to(self, node: str) -> None:
         """The backend has sent something of its own on the node's link. Unless a probe follows, TCP
@@ -192,8 +221,12 @@ class Backend(Protocol):
         """The store's part in every block's identity."""
 
     @property
-    def offers(self) -> bool:
-        """Whether it has the step OFFER."""
+    def groups(self) -> Groups: ...
+
+    @property
+    def grants_turns(self) -> bool:
+        """Whether nodes schedule their links. They are then sent whole tasks. Otherwise the
+        executor bounds the bytes in flight."""
 
     @property
     def settles_by_id(self) -> bool:
@@ -212,9 +245,12 @@ class Backend(Protocol):
     def tick(self) -> None:
         """Called every few tens of milliseconds while a probe or a batch is under way."""
 
+    def takes_offer(self, node: str, slices: int) -> bool:
+        """Whether an OFFER of so many slices could go now, in one frame and without a turn."""
+
     def send(self, batch: Batch) -> None:
-        """Start a batch on a node that has answered. It ends in `finished` or `reached`, unless
-        it is lost to `cut` or `reset`."""
+        """Start a batch on a node that has answered. It ends in `finished`, `shed` or `reached`,
+        unless it is abandoned or lost to `reset`."""
 
     def settle(self, node: str, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         """Publish or abort an offload's writes, and call `done` once the node has. Any rank may
@@ -225,14 +261,11 @@ class Backend(Protocol):
         the node still had them."""
 
     def progress(self, node: str, writes: bool) -> int:
-        """A count that grows with the bytes moved for a lane's oldest batches."""
+        """A count that changes as the node takes or sends bytes: on the link that carries the
+        slices of offloads if `writes`, and otherwise on the one that carries all else."""
 
     def abandon(self, batch: Batch) -> bool:
-        """Stop touching a sent batch's slots, if that costs no link. It still ends as usual."""
-
-    def cut(self, batch: Batch) -> list[Batch]:
-        """Close the link that carries a sent batch, silently. Returns the batches lost with it,
-        none of which touches a slot any more. Nothing is sent until a probe has succeeded."""
+        """Have a sent batch leave its slots alone, if that costs no link."""
 
     def reset(self, node: str) -> None:
         """Drop the node's links and batches, silently. Afterwards none of them touches a slot."""

@@ -1,4 +1,4 @@
-"""One link to one of kvpact's store nodes: its requests, and the checks on their answers."""
+"""The link to one of kvpact's store nodes: its requests, and the checks on their answers."""
 
 from array import array
 from collections.abc import Callable, Sequence
@@ -13,7 +13,6 @@ from kvpact.backends.base import (
     CLAIM,
     GET,
     LOOKUP,
-    MAX_CLAIM_ATTEMPTS,
     OFFER,
     PUT,
     WALK,
@@ -24,19 +23,24 @@ from kvpact.backends.base import (
     salts,
 )
 from kvpact.sizes import MAX_KEYS
+from kvpact.timing import HEARTBEAT_S
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
+    MAX_BATCH_BLOCKS,
     MAX_HOLD_TAGS,
     MAX_MESSAGE_BYTES,
     PURPOSE,
     Answer,
+    Ask,
     Claim,
-    Deferred,
     Displaced,
     Drop,
     Get,
+    Grant,
     Hold,
     Identify,
+    Job,
+    Lookup,
     NodeGreeting,
     Ping,
     Put,
@@ -45,22 +49,26 @@ from kvpact.wire.store_messages import (
     Request,
     Seen,
     Settle,
+    Shed,
     Sightings,
     Walk,
+    Withdraw,
     Working,
     first_stamp,
     lateness_s,
 )
-from kvpact.wire.transfer import DISCARD, ZERO_COPY_BYTES, Payload, is_lent
+from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload
 
 PING_ID = 0
 SEEN_ID = 1  # the answer names the address, and one that comes unasked has the id 0
-SECOND_DIAL_S = 0.1  # TCP itself waits a whole second before it repeats a lost first packet
+FRAME_BYTES = 64 << 20
+COPIED_FRAME_BYTES = 1 << 20  # a node's loop copies small slices, while its other clients wait
+MAX_FRAME_EXTENTS = 1 << 16
 
 # A stretch of these is copied in one step, where a range would make an object for each number.
 _NUMBERS, _SHORT_NUMBERS = array("Q", range(MAX_KEYS)), array("H", range(MAX_KEYS))
 _encode = msgpack.Encoder().encode
-_decode = msgpack.Decoder(Answer | Reach | Deferred | Working | Sightings).decode
+_decode = msgpack.Decoder(Answer | Grant | Shed | Reach | Working | Sightings).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
 
 
@@ -75,28 +83,33 @@ class Owner(Protocol):
 
 
 class NodeLink:
+    """It is used until it fails or is closed, and then replaced."""
+
     def __init__(self, node: str, context: Context, owner: Owner) -> None:
         self.node = node
-        self._network = context.network
-        self._listener = context.listener
-        self._slice_bytes = context.slots.slice_bytes
-        self._owner = owner
+        self.greeting: NodeGreeting | None = None  # while it is open
         self.dialled_s = 0.0  # on the network's clock, which runs through pauses
         self._opened_s = 0.0  # likewise
-        self._ids = count(PING_ID + 1)
-
-        # `close` clears all of these.
-        self.greeting: NodeGreeting | None = None  # while it is open
-        self._reports: list[tuple[str, bytes, float]] = []  # for `report_server`, until it is
+        self._network = context.network
+        self._listener = context.listener
+        self._owner = owner
+        self._pool, size = context.slots, context.slots.slice_bytes
+        frame_bytes = COPIED_FRAME_BYTES if size < ZERO_COPY_BYTES else FRAME_BYTES
+        fit = min(frame_bytes // size, MAX_FRAME_EXTENTS // len(self._pool.spans), MAX_BATCH_BLOCKS)
+        self._most_slices = max(1, fit)  # in a frame
+        self._reports: list[tuple[str, bytes, float]] = []  # for `report_server`, until it is open
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
         self._identity: Identify | None = None  # the last one sent
-        self._batches: dict[int, Batch] = {}  # by request, until `finished`
+
+        self._ids = count(SEEN_ID + 1)
+        self._batches: dict[int, Batch] = {}  # by request, until they end or are abandoned
+        self._requests: dict[Batch, int] = {}  # the reverse
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
-        self._put_ends: dict[int, int] = {}  # where each unanswered put ends in the stream
-        self._abandoned: set[Batch] = set()  # reloads whose slices are to be thrown away
+        self._sent_slices: dict[int, int] = {}  # by the request that asked for turns
         self._receiving: Batch | None = None  # its slices are on their way into its slots
-        self._taken_bytes = 0  # that the node says it has read
+        self._unasked_bytes = 0  # that the node lets this link have in flight without a turn
+        self._put_slices = self._get_slices = 0  # of all open batches
 
     @property
     def dialled(self) -> bool:
@@ -109,66 +122,66 @@ class NodeLink:
         now = self._network.loop.now
         return not self._link and any(attempt.started_s >= now for attempt in self._attempts[:1])
 
+    @property
+    def received(self) -> int:
+        """Only the node's own word counts, since a paused node's kernel goes on taking bytes."""
+        return self._link.received if self._link else 0
+
     def probe(self, greeting: bytes) -> None:
         attempts, network = self._attempts, self._network
         if self._link:
             self._tell(Ping(PING_ID))
+        # TCP itself waits a whole second before it repeats a lost first packet.
         elif not attempts or (
-            len(attempts) == 1 and network.loop.now - attempts[0].started_s > SECOND_DIAL_S
+            len(attempts) == 1 and network.loop.now - attempts[0].started_s > HEARTBEAT_S / 2
         ):
             self.dialled_s = self.dialled_s if attempts else network.clock()
             opened = partial(self._opened, len(attempts))
             attempts.append(network.dial(self.node, PURPOSE, greeting, opened, self._failed))
 
-    def close(self) -> list[Batch]:
-        """Returns the batches that are lost. It can be probed again."""
-        attempts, lost = self._attempts, list(self._batches.values())
-        self._attempts, self._link, self._identity, self._receiving = [], None, None, None
-        self._batches, self._callbacks, self._put_ends = {}, {}, {}
-        self._abandoned, self.greeting, self._reports = set(), None, []
-        self._taken_bytes = 0
+    def close(self) -> None:
+        attempts, self._attempts, self._link, self.greeting = self._attempts, [], None, None
+        self._batches.clear()
         for attempt in attempts:
             attempt.abandon()
-        return lost
-
-    def progress(self) -> int:
-        """Only the node's own word counts, since a paused node's kernel goes on taking bytes."""
-        assert self._link
-        return self._link.received + self._taken_bytes
-
-    def abandon(self, batch: Batch) -> bool:
-        if batch.step is PUT or batch.step is OFFER:
-            return not is_lent(self._slice_bytes, len(batch.positions))
-        if batch is self._receiving:
-            return False
-        if batch.step is GET:
-            self._abandoned.add(batch)
-        return True
 
     # Requests.
 
+    def takes_unasked(self, slices: int) -> bool:
+        size_bytes = (self._put_slices + slices) * self._pool.slice_bytes
+        return slices <= self._most_slices and size_bytes <= self._unasked_bytes
+
     def send(self, batch: Batch) -> None:
         task, step, positions, request_id = batch.task, batch.step, batch.positions, next(self._ids)
-        self._batches[request_id] = batch
+        self._batches[request_id], self._requests[batch] = batch, request_id
         if task.identity is not self._identity and task.identity:
             self._identity = task.identity
             self._tell(task.identity)
+        if step is PUT or step is OFFER:
+            return self._send_slices(request_id, batch)
         blocks, version = task.ids_at(positions), task.map_version
         if step is GET:
-            self._tell(Get(request_id, version, task.part, blocks, task.patient, task.counts))
+            awaited_bytes = self._get_slices * self._pool.slice_bytes
+            self._get_slices += len(positions)
+            what = self._job(batch), task.part, blocks, self._most_slices
+            self._tell(Get(request_id, version, *what, task.patient, task.counts, awaited_bytes))
         elif step is WALK:
-            self._tell(Walk(request_id, version, blocks))
+            self._tell(Walk(request_id, version, blocks, task.successors))
         elif task.offload is None:
-            self._tell(Get(request_id, version, None, blocks, task.patient))
-        elif step is CLAIM:
-            self._tell(Claim(request_id, version, task.offload, _packed(positions), blocks))
+            self._tell(Lookup(request_id, version, blocks, task.patient))
         else:
-            assert self._link and task.pool
-            sums = salts(task, positions, pick(_NUMBERS, positions), first_stamp(task.offload.tag))
-            payload = task.pool.payload(pick(task.slots, positions), sums)
-            where = task.offload, task.part, _packed(positions), blocks
-            self._link.send(_encode(Put(request_id, version, *where, step is OFFER)), payload)
-            self._put_ends[request_id] = self._link.written
+            self._tell(Claim(request_id, version, task.offload, _packed(positions), blocks))
+
+    def abandon(self, batch: Batch) -> None:
+        """The kernel may still read slices that it was lent. That is harmless: this rank will not
+        vote for their write, so the node never serves it."""
+        assert self._link
+        request_id = self._requests[batch]
+        if batch.step is GET or request_id in self._sent_slices:
+            self._tell(Withdraw(request_id))
+        if batch is self._receiving:
+            self._link.discard_slices()
+        self._forget(batch)
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         assert task.offload
@@ -176,6 +189,7 @@ class NodeLink:
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         tags, held = [task.offload.tag for task in tasks if task.offload], list[bool]()
+        still_s = [max(self._network.loop.now - task.moved_s, 0.0) for task in tasks]
 
         def answered(asked: int, answer: Answer) -> None:  # in the order of the requests
             if len(answer.codes) != asked:
@@ -185,8 +199,9 @@ class NodeLink:
                 done(held)
 
         for start in range(0, len(tags), MAX_HOLD_TAGS):
-            some = tags[start : start + MAX_HOLD_TAGS]
-            self._tell(Hold(self._expect(partial(answered, len(some))), some))
+            some = slice(start, start + MAX_HOLD_TAGS)
+            request_id = self._expect(partial(answered, len(tags[some])))
+            self._tell(Hold(request_id, tags[some], still_s[some]))
 
     def confirm(self, done: Callable[[], None]) -> None:
         self._tell(Ping(self._expect(lambda _: done())))
@@ -215,34 +230,61 @@ class NodeLink:
         assert self._link
         self._link.send(_encode(request))
 
+    def _job(self, batch: Batch) -> Job:
+        task = batch.task
+        patience_s = min(max(task.deadline_s - self._network.loop.now, 0.0), 1e12)
+        return Job(task.job, len(batch.positions) * task.moved_bytes, patience_s)
+
+    def _send_slices(self, request_id: int, batch: Batch) -> None:
+        slices = len(batch.positions)
+        unasked = batch.step is OFFER or self.takes_unasked(slices)
+        self._put_slices += slices
+        if unasked:
+            return self._put(request_id, batch, 0, slices)
+        self._sent_slices[request_id] = 0
+        self._tell(Ask(request_id, self._job(batch), batch.task.part, slices, self._most_slices))
+
+    def _put(self, request_id: int, batch: Batch, start: int, slices: int) -> None:
+        task, positions = batch.task, batch.positions[start : start + slices]
+        assert self._link and task.pool and task.offload
+        sums = salts(task, positions, pick(_NUMBERS, positions), first_stamp(task.offload.tag))
+        payload = task.pool.payload(pick(task.slots, positions), sums)
+        where = task.offload, task.part, _packed(positions), task.ids_at(positions)
+        put = Put(request_id, task.map_version, *where, batch.step is OFFER, start)
+        self._link.send(_encode(put), payload)
+
+    def _forget(self, batch: Batch) -> None:
+        request_id = self._requests.pop(batch)
+        del self._batches[request_id]
+        self._sent_slices.pop(request_id, None)
+        if batch.step is GET:
+            self._get_slices -= len(batch.positions)
+        elif batch.step is PUT or batch.step is OFFER:
+            self._put_slices -= len(batch.positions)
+
     # What the link reports.
 
     def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> Payload | None:
         answer = _decode(message)
-        if isinstance(answer, Working):
-            self._taken_bytes = max(self._taken_bytes, answer.received)
-            return None
+        if isinstance(answer, Answer):
+            self._unasked_bytes = answer.unasked_bytes
+            return self._on_answer(answer, sums, slice_bytes)
         if isinstance(answer, Sightings):
             late_s = lateness_s(answer.link_age_s, self._network.clock() - self._opened_s)
             answer.servers = [(server, age_s + late_s) for server, age_s in answer.servers]
             self._owner.link_sighted(self, answer)
-            return None
-        batch = self._batches.get(answer.id)
-        if batch and isinstance(answer, Answer) and _fits(batch, answer):
-            if batch.step is GET:
-                return self._on_slices(batch, answer, sums, slice_bytes)
-            self._taken_bytes = max(self._taken_bytes, self._put_ends.pop(answer.id, 0))
-            if answer.final:
-                batch.attempts = MAX_CLAIM_ATTEMPTS
-            self._finish(answer)
-        elif batch and isinstance(answer, Reach) and _reach_fits(batch, answer):
-            self._listener.reached(self._batches.pop(answer.id), answer)
-        elif batch and isinstance(answer, Deferred):
-            batch.deferred = True
-        elif answer.id == PING_ID:
-            self._owner.link_pinged(self)
-        elif isinstance(answer, Answer) and (callback := self._callbacks.pop(answer.id, None)):
-            callback(answer)
+        elif isinstance(answer, Working) or (batch := self._batches.get(answer.id)) is None:
+            pass
+        elif isinstance(answer, Grant) and self._grant_fits(batch, answer):
+            self._put(answer.id, batch, self._sent_slices[answer.id], answer.slices)
+            self._sent_slices[answer.id] += answer.slices
+        elif isinstance(answer, Shed) and batch.step in (GET, PUT, OFFER):
+            self._forget(batch)
+            self._listener.shed(batch, codes.DEADLINE if answer.for_deadline else codes.OVERLOADED)
+        elif isinstance(answer, Reach) and _reach_fits(batch, answer):
+            if not answer.pending:
+                self._forget(batch)
+            self._listener.reached(batch, answer)
         else:
             raise ProtocolError("an answer that does not match its request")
         return None
@@ -269,39 +311,65 @@ class NodeLink:
     def _failed(self, refusal: Refusal) -> None:
         self._owner.link_failed(self, refusal)
 
-    def _finish(self, answer: Answer) -> None:
-        self._listener.finished(
-            self._batches.pop(answer.id), answer.codes, array("Q", answer.stamps)
-        )
+    def _grant_fits(self, batch: Batch, grant: Grant) -> bool:
+        left = len(batch.positions) - self._sent_slices.get(grant.id, len(batch.positions))
+        return 0 < grant.slices <= min(left, self._most_slices)
+
+    def _on_answer(self, answer: Answer, sums: "array[int]", slice_bytes: int) -> Payload | None:
+        if sums and slice_bytes != self._pool.slice_bytes:
+            raise ProtocolError("an answer with the wrong slices")
+        if (batch := self._batches.get(answer.id)) is None:
+            if answer.id == PING_ID:
+                self._owner.link_pinged(self)
+            elif callback := self._callbacks.pop(answer.id, None):
+                callback(answer)
+            elif sums:  # for a batch that was abandoned
+                payload = self._pool.payload((), sums)
+                payload.discard()
+                payload.arrived = lambda whole: self._release(answer) if whole else None
+                return payload
+        elif batch.step is WALK:
+            self._forget(batch)
+            self._listener.reached(batch, None)
+        elif not _fits(batch, answer):
+            raise ProtocolError("an answer that does not match its request")
+        elif batch.step is GET:
+            return self._on_slices(batch, answer, sums)
+        else:
+            batch.final, batch.rival_still_s = answer.final, answer.rival_still_s
+            self._finish(batch, answer)
+        return None
+
+    def _finish(self, batch: Batch, answer: Answer) -> None:
+        if batch.answered + len(answer.codes) == len(batch.positions):
+            self._forget(batch)
+        self._listener.finished(batch, answer.codes, array("Q", answer.stamps), answer.start)
+
+    def _release(self, answer: Answer) -> None:
+        if answer.receipt:
+            self._tell(Release(answer.receipt))
 
     # The slices of a reload.
 
-    def _on_slices(
-        self, batch: Batch, answer: Answer, sums: "array[int]", slice_bytes: int
-    ) -> Payload | None:
-        wanted = batch not in self._abandoned
-        self._abandoned.discard(batch)
-        hits: Sequence[int] = range(len(answer.codes))  # indexes into the batch
+    def _on_slices(self, batch: Batch, answer: Answer, sums: "array[int]") -> Payload | None:
+        hits: Sequence[int] = range(len(answer.codes))  # indexes into the answer
         if answer.codes.count(codes.HIT) < len(hits):
             hits = list(compress(hits, map(codes.HIT.__eq__, answer.codes)))
-        if len(hits) != len(sums) or (hits and slice_bytes != self._slice_bytes):
+        if len(hits) != len(sums):
             raise ProtocolError("an answer with the wrong slices")
         if not hits:
-            self._finish(answer)
+            self._finish(batch, answer)
             return None
-        pool, positions = batch.task.pool, pick(batch.positions, hits)
-        assert pool
-        if not wanted:
-            nowhere = [(DISCARD, slice_bytes * len(hits))]
-            return Payload(pool.region, nowhere, slice_bytes, sums, 0, partial(self._end, answer))
+        positions = pick(batch.positions[answer.start : answer.start + len(answer.codes)], hits)
+        assert batch.task.pool
         self._receiving = batch
-        payload = pool.payload(pick(batch.task.slots, positions), sums)
-        payload.arrived = partial(self._verify, batch.task, answer, hits, positions, sums)
+        payload = batch.task.pool.payload(pick(batch.task.slots, positions), sums)
+        payload.arrived = partial(self._verify, batch, answer, hits, positions, sums)
         return payload
 
     def _verify(
         self,
-        task: Task,
+        batch: Batch,
         answer: Answer,
         hits: Sequence[int],
         positions: Sequence[int],
@@ -309,32 +377,30 @@ class NodeLink:
         whole: bool,
     ) -> None:
         """With each slice's checksum mixed into it again, a sum is its writer's salt."""
-        stamps = pick(array("Q", answer.stamps), hits)
-        if whole and sums != (expected := salts(task, positions, stamps)):
+        self._receiving = None
+        if not whole:
+            return
+        self._release(answer)
+        if answer.id not in self._batches:
+            return
+        task, stamps = batch.task, pick(array("Q", answer.stamps), hits)
+        if sums != (expected := salts(task, positions, stamps)):
             marked = bytearray(answer.codes)
             for n, index in enumerate(hits):
                 if sums[n] != expected[n]:
                     marked[index] = codes.CHECKSUM
                     self._tell(Drop(task.blocks[positions[n]], stamps[n]))
             answer.codes = bytes(marked)
-        self._end(answer, whole)
-
-    def _end(self, answer: Answer, whole: bool) -> None:
-        if whole:
-            self._receiving = None
-            if self._slice_bytes >= ZERO_COPY_BYTES:
-                self._tell(Release(answer.id))
-            self._finish(answer)
+        self._finish(batch, answer)
 
 
-_NEGATIVE = bytes(range(codes.ABSENT, codes.UNDECIDED))
+_NEGATIVE = bytes((*range(codes.ABSENT, codes.UNDECIDED), codes.OVERLOADED, codes.DEADLINE))
 _ALLOWED = {
     CLAIM: _NEGATIVE + bytes((codes.STAGED, codes.HIT)),
     PUT: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
     OFFER: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
     GET: _NEGATIVE + bytes((codes.HIT,)),
     LOOKUP: _NEGATIVE + bytes((codes.HIT,)),
-    WALK: b"",
 }
 
 
@@ -343,17 +409,19 @@ def _packed(positions: Sequence[int]) -> bytes:
 
 
 def _fits(batch: Batch, answer: Answer) -> bool:
+    blocks, stamped = len(answer.codes), batch.step is not PUT and batch.step is not LOOKUP
     return (
-        len(answer.codes) == len(batch.positions)
-        and len(answer.stamps) == (0 if batch.step is PUT else 8 * len(batch.positions))
+        answer.start >= 0
+        and 0 < blocks <= len(batch.positions) - max(answer.start, batch.answered)
+        and len(answer.stamps) == 8 * blocks * stamped
         and not answer.codes.strip(_ALLOWED[batch.step])
     )
 
 
 def _reach_fits(batch: Batch, reach: Reach) -> bool:
-    counts = (*reach.forks, reach.shared, reach.viral, reach.held)
+    numbers = (*reach.forks, reach.shared, reach.viral)
     return (
         batch.step is WALK
-        and min(counts) >= 0
-        and max(counts) <= reach.held <= len(batch.positions)
+        and min(numbers) >= 0
+        and max(numbers) <= len(reach.held) == len(batch.positions)
     )

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from numbers import Real
 from typing import NamedTuple
 
-from kvpact.chains import MARK, ORIGIN_BYTES, Run, hash_of, is_placed
+from kvpact.chains import MARK, ORIGIN_BYTES, Piece, hash_of, is_placed
 from kvpact.client._pack import pack_keys, pack_slots, prefix_keys
 from kvpact.identity import digest
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
@@ -62,7 +62,9 @@ def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
     return hashes
 
 
-def placed_keys(origin: bytes, runs: Sequence[Run], hashes: tuple[bytes, ...]) -> tuple[bytes, ...]:
+def placed_keys(
+    origin: bytes, runs: Sequence[Piece], hashes: tuple[bytes, ...]
+) -> tuple[bytes, ...]:
     """The reverse of what `checked_keys` does to them."""
     keys: list[bytes] = []
     for place, count in runs:

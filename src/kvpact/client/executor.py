@@ -159,7 +159,9 @@ class Executor:
         calls = self._calls
 
         def formed() -> bool:
-            return calls.state() == records.READY and self._generations.announced
+            shares = list(self._readiness().nodes.values())
+            most_answer = 2 * shares.count(0) <= len(shares)
+            return calls.state() == records.READY and most_answer and self._generations.announced
 
         def known() -> bool:
             readiness = self._readiness()

@@ -7,7 +7,7 @@ from functools import lru_cache
 from typing import TYPE_CHECKING, NoReturn
 
 from kvpact import codes
-from kvpact.chains import NO_ORIGIN, Cursor, Plan, Run
+from kvpact.chains import NO_ORIGIN, Cursor, Piece, Plan
 from kvpact.client.arguments import checked_hashes, placed_keys
 from kvpact.client.generations import origin_of
 
@@ -125,15 +125,15 @@ class ChainEnd:
         hashes = checked_hashes(hashes)
         if self._cursor is None or not hashes:
             return self._keys(hashes, []), self
-        runs = self._cursor.tail.runs(hashes)
-        cursor = Cursor.at_end(self._cursor, hashes, self._cursor.tail.after(runs))
+        runs, tail = self._cursor.tail.grow(hashes)
+        cursor = Cursor.at_end(self._cursor, hashes, tail)
         return self._keys(hashes, runs), ChainEnd(self.generation, cursor, self._visit)
 
     @property
     def _origin(self) -> bytes:
         return origin_of(self.generation, self._visit) if self.placed else NO_ORIGIN
 
-    def _keys(self, hashes: tuple[bytes, ...], runs: list[Run]) -> tuple[bytes, ...]:
+    def _keys(self, hashes: tuple[bytes, ...], runs: list[Piece]) -> tuple[bytes, ...]:
         return placed_keys(self._origin, runs or [(0, len(hashes))], hashes)
 
 
@@ -157,7 +157,7 @@ class Completion:
         if self._keys is None:
             hashes, plan = self.submission.keys, self.submission._plan
             self._keys = (
-                placed_keys(origin_of(self.generation, self.submission._visit), plan.runs, hashes)
+                placed_keys(origin_of(self.generation, self.submission._visit), plan.pieces, hashes)
                 if plan
                 else self.end.extend(hashes)
             )

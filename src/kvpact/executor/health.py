@@ -3,7 +3,7 @@
 import logging
 
 from kvpact.agreement.log import LEADER
-from kvpact.executor.dispatch import Dispatcher
+from kvpact.executor.nodes import Nodes
 from kvpact.executor.peers import Peers
 from kvpact.health.tracker import Healed, Standing, Tracker, Trouble, View
 
@@ -11,12 +11,12 @@ log = logging.getLogger(__name__)
 
 
 class SharedHealth:
-    def __init__(self, rank: int, size: int, peers: Peers, dispatcher: Dispatcher) -> None:
+    def __init__(self, rank: int, size: int, peers: Peers, nodes: Nodes) -> None:
         self._rank = rank
         self._followers = [peer for peer in range(size) if peer != LEADER]
         self._peers = peers
-        self._dispatcher = dispatcher
-        self._tracker = Tracker(size)
+        self._nodes = nodes
+        self._tracker = Tracker()
         self._view = View({})
 
     def report(self, message: Trouble | Healed) -> None:
@@ -28,7 +28,7 @@ class SharedHealth:
     def receive(self, peer: int, message: Trouble | Healed | View) -> None:
         now = self._peers.loop.now
         if isinstance(message, View):
-            self._dispatcher.see(message)
+            self._nodes.see(message)
         elif isinstance(message, Trouble):
             self._tracker.trouble(peer, message, now)
         else:
@@ -41,7 +41,7 @@ class SharedHealth:
     def tick(self) -> None:
         if self._rank != LEADER:
             return
-        members = self._dispatcher.members
+        members = self._nodes.members
         self._tracker.keep_only(members)
         view = self._tracker.view(self._peers.loop.now)
         if view == self._view:
@@ -52,7 +52,7 @@ class SharedHealth:
                 log.warning("store node %s is %s (%s)", node, _word(standing), _cause(standing))
         self._view = view
         self._peers.send(self._followers, view)
-        self._dispatcher.see(view)
+        self._nodes.see(view)
 
 
 def _cause(standing: Standing | None) -> str:

@@ -12,15 +12,15 @@ from math import inf
 
 from kvpact import codes
 from kvpact.backends.base import Task
+from kvpact.timing import DOUBT_S, OVERDUE_S
 
-HOLD_GAP_S = 1.0
-DOUBT_S = 3.0  # what is left of the node's expiry must cover a broken link after the vote
 LOST = -inf
 
 
 class Holds:
     def __init__(self) -> None:
         self.tasks: dict[Task, None] = {}  # undecided, with a staged write somewhere
+        self._review_s = 0.0
 
     def staged(self, task: Task, node: str, now: float) -> None:
         self.tasks[task] = None
@@ -30,9 +30,12 @@ class Holds:
     def due(self, now: float) -> dict[str, list[Task]]:
         """By node, the offloads that it should be asked to hold."""
         due: dict[str, list[Task]] = {}
+        if now < self._review_s:
+            return due
+        self._review_s = now + OVERDUE_S
         for task in self.tasks:
             for node, held_s in task.held_s.items():
-                if held_s != LOST and now - held_s >= HOLD_GAP_S:
+                if held_s != LOST and now - held_s >= OVERDUE_S / 3:
                     due.setdefault(node, []).append(task)
         return due
 

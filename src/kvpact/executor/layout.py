@@ -15,6 +15,7 @@ class Layout:
         self.rank = rank
         self.sizes = [slice_sizes[shards.index(name)] for name in names]  # one for each shard
         self.block_bytes = sum(self.sizes)
+        self.reloaded_bytes = sum(slice_sizes)  # of one block; twins each read their slice
         self._shards = [names.index(shard) for shard in shards]
         own = self._shards[rank]
         self.part = Part(own, sum(self.sizes[:own]), self.sizes[own])

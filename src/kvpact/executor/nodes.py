@@ -1,36 +1,33 @@
-"""The store nodes that an executor is using: their links, their queues and their standing.
+"""The store nodes that an executor is using: whether each is there, and what is open on it.
 
-Each node has its own queues and windows, so a sick node delays only its own blocks. A node that
-is not in use has no record, no link and no timer here, and is taken to be well. Nothing is
-retried but verdicts.
+A node says itself when it is busy, so the only sickness is silence: it owes an answer, and nothing
+at all has come from it for NODE_SILENCE_S, not even for a ping. Its batches then fail at once.
+Nothing is retried but verdicts.
+
+A node that is not in use has no record, no link and no timer here, and is taken to be well.
 """
 
 import logging
+from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
 from functools import partial
 from math import inf
 from typing import NamedTuple, Protocol
 
 from kvpact import codes
 from kvpact.backends.base import GET, OFFER, PUT, Backend, Batch, Context, Slots, Task
-from kvpact.executor.lanes import WINDOW_BATCHES, Lane
-from kvpact.executor.watch import NodeState, Watch
 from kvpact.health.contact import Contact
-from kvpact.health.patience import SHORTEST_TIMEOUT_S
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
+from kvpact.timing import EXPIRY_S, HEARTBEAT_S, IDLE_LINK_S, NODE_SILENCE_S, SWEEP_S, TICK_S
 from kvpact.wire.links import Network
-from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, Reach
-from kvpact.wire.transfer import ZERO_COPY_BYTES
+from kvpact.wire.store_messages import MAX_OPEN_REQUESTS, Reach
 
-BATCH_BYTES = 64 << 20
-COPIED_BATCH_BYTES = 1 << 20  # a node's loop copies small slices, while its other clients wait
-MAX_BATCH_EXTENTS = 1 << 16
-MAX_BATCHES_IN_FLIGHT = 128  # on a lane
-VERDICT_RETRY_S = 20.0  # by then the node has dropped the write
+MAX_FLYING = MAX_OPEN_REQUESTS // 4  # batches of one kind
+WINDOW_BYTES = 8 << 20  # each way, to a node that grants no turns
 SMALL_STORE_NODES = 16  # links to so few are never closed, and a sample of a large store is this
 GREETED_NODES = 64  # a store of up to this many is greeted whole
-IDLE_LINK_S = 120.0  # at the peak, a rank comes to each of 48 nodes about every 20 s
-GREETED_LINK_S = 20.0  # for a link that has carried no work
+GREETED_LINK_SHARE = 1 / 6  # of IDLE_LINK_S, for a link that has carried no work
 
 log = logging.getLogger(__name__)
 
@@ -42,14 +39,69 @@ class NodeTrouble(NamedTuple):
 
 
 class Owner(Protocol):
-    """Is told how each submitted batch, or each piece that was cut from it, has ended."""
+    """Is told what becomes of each submitted batch."""
 
-    def finished(self, batch: Batch, block_codes: bytes, stamps: Sequence[int]) -> None: ...
+    def finished(
+        self, batch: Batch, block_codes: bytes, stamps: Sequence[int], start: int
+    ) -> None: ...
 
     def reached(self, batch: Batch, reach: Reach | None) -> None: ...
 
-    def lost(self, batch: Batch) -> None:
-        """It will get no answer in time, and touches no slot any more."""
+    def lost(self, batch: Batch, code: int) -> None:
+        """It will get no more answers, and touches no slot any more."""
+
+
+@dataclass(slots=True, eq=False)
+class _Line:
+    """A node's batches of one kind: questions, reloads or offloads."""
+
+    queued: OrderedDict[Batch, None] = field(default_factory=OrderedDict)
+    flying: dict[Batch, None] = field(default_factory=dict)
+    flying_blocks: int = 0
+    moved_s: float = 0.0  # when one of them last got further
+    progress: int | None = None  # the backend's count, once they have been quiet for a tick
+
+    def land(self, batch: Batch) -> None:
+        del self.flying[batch]
+        self.flying_blocks -= len(batch.positions)
+
+
+@dataclass(slots=True, eq=False)
+class _Node:
+    address: str
+    contact: Contact
+    questions: _Line = field(default_factory=_Line)
+    reloads: _Line = field(default_factory=_Line)
+    offloads: _Line = field(default_factory=_Line)
+    owed: OrderedDict[Task, tuple[bytes, float]] = field(default_factory=OrderedDict)  # until when
+    # Batches that should have left their slots, and for how long each may stand still first.
+    unwanted: dict[Batch, float] = field(default_factory=dict)
+    linked: bool = False  # a probe has succeeded since a link last closed, so batches may go
+    probing: bool = False
+    greeting: bool = False  # its first probe has not ended
+    cause: str = ""  # of the last failure, while it lasts
+    turned_away: bool = False  # that failure was final
+    shown: tuple[bool, str] = (False, "")  # `greeting` and `cause`, as last announced
+    keep_until_s: float = 0.0  # its link may be closed after this
+    heard_s: float = -inf  # the last sign of life
+    awaited_s: float = 0.0  # since when it has owed an answer
+    pinged_s: float = -inf
+
+    @property
+    def lines(self) -> tuple[_Line, _Line, _Line]:
+        return self.questions, self.reloads, self.offloads
+
+    @property
+    def waiting(self) -> bool:
+        """Whether the node owes an answer."""
+        flying = self.questions.flying or self.reloads.flying or self.offloads.flying
+        return bool(flying or self.probing or (self.linked and self.owed))
+
+    def line_of(self, batch: Batch) -> _Line:
+        step = batch.step
+        if step is PUT or step is OFFER:
+            return self.offloads
+        return self.reloads if step is GET else self.questions
 
 
 class Nodes:
@@ -64,10 +116,10 @@ class Nodes:
         report: Callable[[Trouble | Healed], None],
     ) -> None:
         self.members: frozenset[str] = frozenset()
-        self.in_use: dict[str, NodeState] = {}
+        self.in_use: dict[str, _Node] = {}
         self.shares: dict[str, tuple[int, int]] = {}  # of reads and of offloads, where not full
-        self.changed = True  # `troubles` or `members` has, since the owner last cleared this
-        self._watched: dict[str, NodeState] = {}  # all in use but the idle and well
+        self.changed = True  # `troubles` or `members` has, since somebody last cleared this
+        self._watched: dict[str, _Node] = {}  # all in use but the idle and well
         self._rank = rank
         self._loop, self._rng = network.loop, network.rng
         self._owner = owner
@@ -75,12 +127,8 @@ class Nodes:
         self._view = View({})
         self._sweep_s = 0.0
         self._ungreeted: list[str] = []  # of a large store, in random order
-        self._slice_bytes = size = slots.slice_bytes
-        batch_bytes = COPIED_BATCH_BYTES if size < ZERO_COPY_BYTES else BATCH_BYTES
-        fit = min(batch_bytes // size, MAX_BATCH_EXTENTS // len(slots.spans), MAX_BATCH_BLOCKS)
-        self.most_blocks = max(1, fit)  # in a batch that moves slices
         self.backend = open_backend(Context(network, slots, self, notes))
-        self._watch = Watch(self.backend, self.in_use)
+        self.window_blocks = max(2, WINDOW_BYTES // slots.slice_bytes)
         self.nodes_changed()
 
     @property
@@ -89,340 +137,309 @@ class Nodes:
 
     @property
     def owes(self) -> bool:
-        return any(state.owed and state.contact.connected for state in self._watched.values())
+        """Whether a node that is reachable has yet to acknowledge a verdict."""
+        return any(node.owed and node.contact.connected for node in self._watched.values())
 
     def troubles(self) -> dict[str, NodeTrouble]:
+        """The nodes that are not sent all their blocks, or are still being greeted."""
         troubles = {}
-        for node, state in self._watched.items():
-            if state.greeting or node in self.shares:
-                share = 0 if state.greeting else self.shares[node][1] / FULL_SHARE
-                standing, cause = self._view.nodes.get(node), state.cause
-                if standing and (standing.prober is not None or standing.slow):
+        for address, node in self._watched.items():
+            if node.greeting or address in self.shares:
+                share = 0 if node.greeting else self.shares[address][1] / FULL_SHARE
+                standing, cause = self._view.nodes.get(address), node.cause
+                if standing and standing.prober is not None:
                     cause = standing.cause  # the prober's is the latest
-                troubles[node] = NodeTrouble(share, cause, state.turned_away)
+                troubles[address] = NodeTrouble(share, cause, node.turned_away)
         return troubles
 
-    # What the dispatcher asks for.
+    # What the owner asks for.
 
     def submit(self, batch: Batch) -> None:
-        state, step = self._use(batch.node), batch.step
+        node = self._use(batch.node)
         batch.queued_s = self._loop.now
-        if step is GET:
-            state.reads.add(batch)
-        elif step is PUT or step is OFFER:
-            state.writes.add(batch)
-        else:
-            state.questions[batch] = None
-        self._feed(state)
+        node.line_of(batch).queued[batch] = None
+        self._feed(node)
 
     def withdraw(self, batch: Batch, grace_s: float) -> bool:
-        """Whether the batch is out of its slots now. If not, its lane takes nothing new until
-        it has ended. After the grace its link is closed, unless that would cost other work."""
-        state = self.in_use.get(batch.node)
-        if state is None:
+        """Whether the batch is out of its slots now. If not, it soon ends as usual, or else its
+        link is closed once that has stood still for `grace_s`."""
+        if (node := self.in_use.get(batch.node)) is None:
             return True
-        for lane in (state.reads, state.writes):
-            if batch in lane.flying and not self.backend.abandon(batch):
-                lane.unwanted.setdefault(batch, self._loop.now + grace_s)
-                return False
-        for queue in state.queues:
-            queue.pop(batch, None)
+        line = node.line_of(batch)
+        line.queued.pop(batch, None)
+        if batch not in line.flying:
+            return True
+        if not self.backend.abandon(batch):
+            node.unwanted[batch] = min(grace_s, node.unwanted.get(batch, inf))
+            return False
+        if not node.probing:  # or short deadlines would keep a silent node from being noticed
+            self._probe(node)
+        line.land(batch)
         return True
 
-    def defers(self, node: str) -> bool:
-        """Whether its walks are late for a reason that says nothing against the node."""
-        if (state := self.in_use.get(node)) is None:
-            return False
-        return not state.linked or any(batch.deferred for batch in state.reads.flying)
-
     def moved_s(self, batch: Batch) -> float:
-        """When the batch, or those ahead of it, last got any further."""
-        state = self.in_use[batch.node]
-        lane = state.writes if batch.step is PUT or batch.step is OFFER else state.reads
-        if lane.flying:
-            return lane.moved_s
-        return batch.queued_s if state.linked else -inf
+        """When a batch of slices, or those ahead of it, last got further. A node that grants turns
+        answers in order, so any word from it says that the batch is in its queue."""
+        node = self.in_use.get(batch.node)
+        if node is None or not node.linked or (line := node.line_of(batch)) is node.questions:
+            return -inf
+        return node.heard_s if self.backend.grants_turns else line.moved_s
 
-    def settle(self, node: str, task: Task, verdict: bytes) -> None:
+    def settle(self, address: str, task: Task, verdict: bytes) -> None:
         """The verdict is sent again on each new link, until the node acknowledges it.
 
         A node that cannot be reached stages nothing new, so what it is owed is bounded by the
         offloads that were open when it went away.
         """
-        if node in self.members:
-            state = self._use(node)
-            self._expect_answer(state)
-            state.owed[task] = (verdict, self._loop.now + VERDICT_RETRY_S)
-            if state.linked:
-                self._send_verdict(state, task, verdict)
+        if address in self.members:
+            node = self._use(address)
+            self._expect_answer(node)
+            node.owed[task] = (verdict, self._loop.now + 2 * EXPIRY_S)
+            if node.linked:
+                self._send_verdict(node, task, verdict)
             else:
-                self._feed(state)
+                self._feed(node)
 
-    def hold(self, node: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
-        if node in self.members:
-            state = self._use(node)
-            if state.linked:
-                self.backend.hold(node, tasks, done)
-            self.written_to(node)
+    def hold(self, address: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
+        if address in self.members:
+            node = self._use(address)
+            if node.linked:
+                self.backend.hold(address, tasks, done)
+            if not node.waiting:
+                self.written_to(address)
 
     def see(self, view: View) -> None:
         before, self._view = self._view.nodes, view
-        for node in before | view.nodes:
-            standing = view.nodes.get(node)
-            if node in self.members and standing != before.get(node):
-                state = self._use(node)
-                state.contact.see(standing, self._loop.now)
-                self._note_standing(state)
+        for address in before | view.nodes:
+            standing = view.nodes.get(address)
+            if address in self.members and standing != before.get(address):
+                node = self._use(address)
+                node.contact.see(standing, self._loop.now)
+                self._note_standing(node)
                 self.changed = True
-                if standing and not standing.share:
-                    self._give_up_work(state)
+                if standing and not standing.share:  # so no operation waits for it any longer
+                    batches = [b for line in node.lines for b in (*line.queued, *line.flying)]
+                    self._lose([batch for batch in batches if self.withdraw(batch, TICK_S)])
 
     def tick(self) -> None:
         now = self._loop.now
         self.backend.tick()
-        self._watch.tick(now)
-        for state in list(self._watched.values()):
-            while state.owed and now > next(iter(state.owed.values()))[1]:
-                state.owed.popitem(last=False)
-            if state.waiting:
-                self._check(state, now)
-            elif state.contact.due(now):
-                self._probe(state)
-            elif state.node not in self.shares:
-                del self._watched[state.node]
-        if self.idle:
-            self._watch.rest()
+        for node in list(self._watched.values()):
+            while node.owed and now > next(iter(node.owed.values()))[1]:
+                node.owed.popitem(last=False)
+            if node.waiting:
+                self._check(node, now)
+            elif node.contact.due(now):
+                self._probe(node)
+            elif node.address not in self.shares:
+                del self._watched[node.address]
         if now >= self._sweep_s and len(self.members) > SMALL_STORE_NODES:
-            self._sweep_s = now + min(IDLE_LINK_S, GREETED_LINK_S) / 4
-            for node, state in list(self.in_use.items()):
-                if now > state.keep_until_s and node not in self._watched:
-                    self._forget(state)
+            self._sweep_s = now + min(IDLE_LINK_S, SWEEP_S)
+            for address, node in list(self.in_use.items()):
+                if now > node.keep_until_s and address not in self._watched:
+                    self._forget(node)
 
     # What the backend reports.
 
     def nodes_changed(self) -> None:
-        nodes, known = self.backend.nodes, self.members
-        self.members, self.changed = frozenset(nodes), True
-        for state in [state for node, state in self.in_use.items() if node not in self.members]:
-            self._forget(state)
-        if len(nodes) <= GREETED_NODES:
-            self._greet(node for node in nodes if node not in known)
+        addresses, known = self.backend.nodes, self.members
+        self.members, self.changed = frozenset(addresses), True
+        for node in [node for node in self.in_use.values() if node.address not in self.members]:
+            self._forget(node)
+        if len(addresses) <= GREETED_NODES:
+            self._greet(address for address in addresses if address not in known)
         elif not known:
-            self._ungreeted = self._rng.sample(nodes, len(nodes))
+            self._ungreeted = self._rng.sample(addresses, len(addresses))
             self._greet_sample(SMALL_STORE_NODES)
-        for node in self._view.nodes:
-            if node in self.members:
-                self._use(node)
+        for address in self._view.nodes:
+            if address in self.members:
+                self._use(address)
 
-    def written_to(self, node: str) -> None:
-        state = self._watched[node] = self.in_use[node]
-        if state.contact.connected and not state.probing:
-            self._probe(state)
+    def written_to(self, address: str) -> None:
+        node = self._watched[address] = self.in_use[address]
+        if node.contact.connected and not node.probing:
+            self._probe(node)
 
-    def answered(self, node: str) -> None:
-        state, now = self.in_use[node], self._loop.now
-        self._watch.heard(state, now)
-        state.probing = False
-        if state.contact.answered(now):
-            self._report(Healed(node))
-        if not state.linked:
-            state.linked, state.greeting, state.cause, state.turned_away = True, False, "", False
-            self._note_standing(state)
-            for task, (verdict, _) in state.owed.items():
-                self._send_verdict(state, task, verdict)
-            self._feed(state)
+    def answered(self, address: str) -> None:
+        node, now = self.in_use[address], self._loop.now
+        node.heard_s, node.probing = now, False
+        if node.contact.answered(now):
+            self._report(Healed(address))
+        if not node.linked:
+            node.linked, node.greeting, node.cause, node.turned_away = True, False, "", False
+            self._note_standing(node)
+            for task, (verdict, _) in node.owed.items():
+                self._send_verdict(node, task, verdict)
+        self._feed(node)
 
-    def failed(self, node: str, cause: str, final: bool) -> None:
-        self._fail(self.in_use[node], cause, final)
-        self._report(Trouble(node, cause))
+    def failed(self, address: str, cause: str, final: bool) -> None:
+        node = self.in_use[address]
+        if node.linked:
+            log.info("the link to store node %s is closed: %s", address, cause)
+        if node.greeting:
+            self._greet_sample(2)
+        node.cause, node.turned_away, node.greeting = cause, final, False
+        node.contact.failed(self._loop.now)
+        self._watched[address] = node
+        self._note_standing(node)
+        self._lose(self._unqueue(node) + self._close(node))
+        self._report(Trouble(address, cause))
 
-    def finished(self, batch: Batch, block_codes: bytes, stamps: Sequence[int]) -> None:
-        state, step, now = self.in_use[batch.node], batch.step, self._loop.now
-        self._watch.heard(state, now)
-        if step is PUT or step is OFFER:
-            state.writes.finished(batch, len(block_codes), now)
-            state.crowded = codes.STORE_FULL in block_codes
-        else:
-            state.reads.finished(batch, block_codes.count(codes.HIT) if step is GET else 0, now)
-        self._owner.finished(batch, block_codes, stamps)
-        self._feed(state)
+    def finished(
+        self, batch: Batch, block_codes: bytes, stamps: Sequence[int], start: int = 0
+    ) -> None:
+        batch.answered += len(block_codes)
+        if node := self._heard(batch, ended=batch.answered == len(batch.positions)):
+            self._owner.finished(batch, block_codes, stamps, start)
+            self._feed(node)
+
+    def shed(self, batch: Batch, code: int) -> None:
+        if node := self._heard(batch, ended=True):
+            self._owner.lost(batch, code)
+            self._feed(node)
 
     def reached(self, batch: Batch, reach: Reach | None) -> None:
-        state, now = self.in_use[batch.node], self._loop.now
-        self._watch.heard(state, now)
-        state.reads.finished(batch, 0, now)
-        self._owner.reached(batch, reach)
-        self._feed(state)
+        if node := self._heard(batch, ended=not (reach and reach.pending)):
+            self._owner.reached(batch, reach)
+            self._feed(node)
+
+    def _heard(self, batch: Batch, ended: bool) -> _Node | None:
+        """None if the batch has been withdrawn."""
+        node = self.in_use[batch.node]
+        line = node.line_of(batch)
+        node.heard_s = line.moved_s = self._loop.now
+        line.progress = None
+        if batch not in line.flying:
+            return None
+        if ended:
+            line.land(batch)
+            node.unwanted.pop(batch, None)
+        return node
 
     # Sending.
 
-    def _use(self, node: str) -> NodeState:
-        state = self.in_use.get(node)
-        if state is None:
-            reads, writes = (Lane(w, self._slice_bytes, self.most_blocks) for w in (False, True))
+    def _use(self, address: str) -> _Node:
+        if (node := self.in_use.get(address)) is None:
             contact = Contact(self._rank, self._rng)
-            contact.see(self._view.nodes.get(node), self._loop.now)
-            state = self.in_use[node] = NodeState(node, contact, reads, writes)
-            self._note_standing(state)
-        state.keep_until_s = self._loop.now + IDLE_LINK_S
-        self._watched[node] = state
-        return state
+            contact.see(self._view.nodes.get(address), self._loop.now)
+            node = self.in_use[address] = _Node(address, contact)
+            self._note_standing(node)
+        node.keep_until_s = self._loop.now + IDLE_LINK_S
+        self._watched[address] = node
+        return node
 
-    def _greet(self, nodes: Iterable[str]) -> None:
+    def _greet(self, addresses: Iterable[str]) -> None:
         """Their answers tell `wait_ready` whether the store is up."""
-        for node in nodes:
-            if node in self.members and node not in self.in_use:
-                state = self._use(node)
-                state.greeting, state.keep_until_s = True, self._loop.now + GREETED_LINK_S
-                state.contact.greet()
-                self._note_standing(state)
+        for address in addresses:
+            if address in self.members and address not in self.in_use:
+                node = self._use(address)
+                node.greeting = True
+                node.keep_until_s = self._loop.now + GREETED_LINK_SHARE * IDLE_LINK_S
+                node.contact.greet()
+                self._note_standing(node)
 
     def _greet_sample(self, count: int) -> None:
         """Two more follow each that fails, so the sample grows only if half the store is down."""
         sample, self._ungreeted[-count:] = self._ungreeted[-count:], []
         self._greet(sample)
 
-    def _feed(self, state: NodeState) -> None:
-        reads, writes, questions = state.reads, state.writes, state.questions
-        if not state.linked:
-            wanted = state.owed or any(state.queues)
-            if wanted and state.contact.connected and not state.probing:
-                self._probe(state)
+    def _feed(self, node: _Node) -> None:
+        if not node.linked:
+            wanted = node.owed or any(line.queued for line in node.lines)
+            if wanted and node.contact.connected and not node.probing:
+                self._probe(node)
             return
-        while questions and len(reads.flying) < MAX_BATCHES_IN_FLIGHT and not reads.unwanted:
-            self._send(state, reads, questions.popitem(last=False)[0], moves=False)
-        if reads.queued and not reads.unwanted:
-            self._fill(state, reads, WINDOW_BATCHES * reads.batch_blocks)
-        if writes.queued and not writes.unwanted:
-            # Reloads go first, but offloads are never stopped altogether.
-            yields = reads.flying_slices or state.crowded
-            window = writes.batch_blocks // 4 if yields else WINDOW_BATCHES * writes.batch_blocks
-            self._fill(state, writes, window or 1)
+        for line in node.lines:
+            while line.queued and self._has_room(node, line):
+                self._expect_answer(node)
+                if not line.flying:
+                    line.moved_s, line.progress = self._loop.now, None
+                batch, _ = line.queued.popitem(last=False)
+                line.flying[batch] = None
+                line.flying_blocks += len(batch.positions)
+                self.backend.send(batch)
 
-    def _fill(self, state: NodeState, lane: Lane, window: int) -> None:
-        while (
-            lane.queued and lane.flying_slices < window and len(lane.flying) < MAX_BATCHES_IN_FLIGHT
-        ):
-            self._send(state, lane, lane.take(), moves=True)
+    def _has_room(self, node: _Node, line: _Line) -> bool:
+        unbounded = self.backend.grants_turns or line is node.questions
+        fits = unbounded or line.flying_blocks < self.window_blocks
+        return fits and len(line.flying) < MAX_FLYING and not node.unwanted
 
-    def _send(self, state: NodeState, lane: Lane, batch: Batch, moves: bool) -> None:
-        self._expect_answer(state)
-        state.sent_s = self._loop.now
-        lane.sent(batch, len(batch.positions) if moves else 0, self._loop.now)
-        self.backend.send(batch)
+    def _send_verdict(self, node: _Node, task: Task, verdict: bytes) -> None:
+        self.backend.settle(node.address, task, verdict, partial(self._acknowledged, node, task))
 
-    def _send_verdict(self, state: NodeState, task: Task, verdict: bytes) -> None:
-        self.backend.settle(state.node, task, verdict, partial(self._acknowledged, state, task))
+    def _acknowledged(self, node: _Node, task: Task) -> None:
+        node.heard_s = self._loop.now
+        node.owed.pop(task, None)
 
-    def _acknowledged(self, state: NodeState, task: Task) -> None:
-        self._watch.heard(state, self._loop.now)
-        state.owed.pop(task, None)
+    def _probe(self, node: _Node) -> None:
+        self._expect_answer(node)
+        node.probing, node.pinged_s = True, self._loop.now
+        self.backend.probe(node.address)
 
-    def _probe(self, state: NodeState) -> None:
-        self._expect_answer(state)
-        state.probing, state.pinged_s = True, self._loop.now
-        self.backend.probe(state.node)
+    def _expect_answer(self, node: _Node) -> None:
+        if not node.waiting:
+            node.awaited_s = self._loop.now
 
-    def _expect_answer(self, state: NodeState) -> None:
-        if not state.waiting:
-            state.heard_s = self._loop.now
+    # Silence.
 
-    # Giving up.
+    def _check(self, node: _Node, now: float) -> None:
+        if not node.linked and self.backend.looking_up(node.address):
+            return self._wait_for_name(node, now)
+        for line in node.lines:
+            if line.flying and now - line.moved_s > TICK_S / 2:
+                progress = self.backend.progress(node.address, line is node.offloads)
+                if line.progress not in (None, progress):
+                    node.heard_s = line.moved_s = now
+                line.progress = progress
+        quiet_s = now - max(node.heard_s, node.awaited_s)
+        if quiet_s > NODE_SILENCE_S:
+            return self.failed(node.address, f"no answer for {NODE_SILENCE_S:g} s", final=False)
+        if any(now - node.line_of(b).moved_s > grace_s for b, grace_s in node.unwanted.items()):
+            self._lose(self._close(node))  # for which the node is not blamed
+        elif min(quiet_s, now - node.pinged_s) > HEARTBEAT_S and node.contact.connected:
+            self._probe(node)
+        self._feed(node)
 
-    def _check(self, state: NodeState, now: float) -> None:
-        dialling = not (state.linked or state.reads.flying or state.writes.flying)
-        if dialling and self.backend.looking_up(state.node):
-            return self._wait_for_name(state, now)
-        diagnosis = self._watch.examine(state, now)
-        if diagnosis.silence:
-            # Where all is slow, one silence may be bad luck. The next probe will tell.
-            doubtful = diagnosis.congested and state.contact.connected
-            self._fail(state, diagnosis.silence, final=False)
-            if not doubtful:
-                self._report(Trouble(state.node, diagnosis.silence))
-            return
-        if diagnosis.ping:
-            self._probe(state)
-        if stalled := diagnosis.stalled:
-            log.info("a link to store node %s has stopped moving, and is closed", state.node)
-            self._lose(
-                self._unqueue([stalled.queued]) + self._cut(state, next(iter(stalled.flying)))
-            )
-        for lane in (state.reads, state.writes):
-            if lane.overdue(now):
-                self._lose(self._cut(state, next(iter(lane.flying))))
-        if diagnosis.slowness:
-            self._report(Trouble(state.node, diagnosis.slowness, slow=True))
-        self._feed(state)
-
-    def _wait_for_name(self, state: NodeState, now: float) -> None:
+    def _wait_for_name(self, node: _Node, now: float) -> None:
         """A look-up may take as long as it does for any program, but no operation waits it out."""
-        state.heard_s = now
-        if state.contact.connected and now - state.pinged_s > SHORTEST_TIMEOUT_S:
-            state.contact.failed(now)
-            self._note_standing(state)
-            self._lose(self._unqueue(state.queues))
+        node.awaited_s = now
+        if node.contact.connected and now - node.pinged_s > NODE_SILENCE_S:
+            node.contact.failed(now)
+            self._note_standing(node)
+            self._lose(self._unqueue(node))
 
-    def _cut(self, state: NodeState, batch: Batch) -> list[Batch]:
-        """Close one link, for which the node is not blamed."""
-        batches = self.backend.cut(batch)
-        state.linked = False
-        if state.probing:
-            self._probe(state)
-        for lost in batches:
-            (state.writes if lost in state.writes.flying else state.reads).lost(lost)
+    def _forget(self, node: _Node) -> None:
+        del self.in_use[node.address]
+        self._watched.pop(node.address, None)
+        self.shares.pop(node.address, None)
+        self._lose(self._unqueue(node) + self._close(node))
+
+    def _close(self, node: _Node) -> list[Batch]:
+        """Returns the batches that were on its links."""
+        self.backend.reset(node.address)
+        node.linked = node.probing = False
+        node.unwanted.clear()
+        batches = [batch for line in node.lines for batch in line.flying]
+        for batch in batches:
+            node.line_of(batch).land(batch)
         return batches
 
-    def _give_up_work(self, state: NodeState) -> None:
-        """The replica has stopped using the node, so no operation waits for it any longer."""
-        flying = [*state.reads.flying, *state.writes.flying]
-        self._lose(self._unqueue(state.queues) + [b for b in flying if self.withdraw(b, 0.05)])
-
-    def _fail(self, state: NodeState, cause: str, final: bool) -> None:
-        if state.linked:
-            log.info("the links to store node %s are closed: %s", state.node, cause)
-        if state.greeting:
-            self._greet_sample(2)
-        state.cause, state.turned_away, state.greeting = cause, final, False
-        state.contact.failed(self._loop.now)
-        self._watched[state.node] = state
-        self._note_standing(state)
-        self._drop_links(state)
-
-    def _forget(self, state: NodeState) -> None:
-        del self.in_use[state.node]
-        self._watched.pop(state.node, None)
-        self.shares.pop(state.node, None)
-        self._drop_links(state)
-
-    def _drop_links(self, state: NodeState) -> None:
-        self.backend.reset(state.node)
-        state.linked = state.probing = False
-        batches = self._unqueue(state.queues)
-        for lane in (state.reads, state.writes):
-            for batch in list(lane.flying):
-                lane.lost(batch)
-                batches.append(batch)
-        self._lose(batches)
-
-    @staticmethod
-    def _unqueue(queues: Iterable[dict[Batch, None]]) -> list[Batch]:
-        batches: list[Batch] = []
-        for queue in queues:
-            batches += queue
-            queue.clear()
+    def _unqueue(self, node: _Node) -> list[Batch]:
+        batches = [batch for line in node.lines for batch in line.queued]
+        for line in node.lines:
+            line.queued.clear()
         return batches
 
     def _lose(self, batches: list[Batch]) -> None:
         for batch in batches:
-            self._owner.lost(batch)
+            self._owner.lost(batch, codes.NODE_UNHEALTHY)
 
-    def _note_standing(self, state: NodeState) -> None:
-        contact, before = state.contact, (self.shares.get(state.node), state.shown)
+    def _note_standing(self, node: _Node) -> None:
+        contact, before = node.contact, (self.shares.get(node.address), node.shown)
         if contact.connected and contact.share == FULL_SHARE:
-            self.shares.pop(state.node, None)
+            self.shares.pop(node.address, None)
         else:
             shares = (contact.read_share, contact.share)
-            self.shares[state.node] = shares if contact.connected else (0, 0)
-        state.shown = (state.greeting, state.cause)
-        self.changed |= before != (self.shares.get(state.node), state.shown)
+            self.shares[node.address] = shares if contact.connected else (0, 0)
+        node.shown = (node.greeting, node.cause)
+        self.changed |= before != (self.shares.get(node.address), node.shown)

@@ -1,13 +1,29 @@
-"""One rank's operations: from the scheduler's call, through I/O and a vote, to its result.
+"""An operation's whole life on one rank.
 
-A result goes out only when the verdict is known and no I/O can touch the slots any more.
+| Stage   | It waits for                                  | Then                              |
+|---------|-----------------------------------------------|-----------------------------------|
+| WAITING | an offload only: its id, earlier offloads of  | its I/O begins                    |
+|         | its keys, and the roll call                   |                                   |
+| WORKING | the nodes, and the checksums of shared slices | the rank has its vote             |
+| VOTED   | its id, to send the vote; then the verdict    | the result goes to the scheduler, |
+|         |                                               | and the verdict to the nodes      |
+
+A verdict can come at any stage, since another rank may have voted no. The result still waits until
+no I/O can write to the slots.
+
+Until it has voted, an operation has one deadline. That is STILL_S after it last got further, which
+bytes that move and a live node's word both count as, or the caller's own if that comes first. At
+the deadline the rank votes for what it has. After the vote, only the agreement ends it.
 """
 
 import itertools
 from array import array
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
+from enum import Enum, auto
 from functools import partial
+from heapq import heappop, heappush
+from math import inf
 
 from msgspec import Struct, msgpack
 from xxhash import xxh3_128_digest
@@ -18,15 +34,14 @@ from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, Decided, Offer, Operation, Phase, Started, Vote
 from kvpact.backends.base import Slots, Step, Task
 from kvpact.executor.copier import Copier, CopyStep
-from kvpact.executor.dispatch import Dispatcher
-from kvpact.executor.gate import Gate, GateNews
 from kvpact.executor.layout import Layout
-from kvpact.executor.offload_line import OffloadLine
+from kvpact.executor.offload_order import OffloadOrder
 from kvpact.executor.placing import MatchResult, decode_match_result
-from kvpact.executor.prompts import Prompts
-from kvpact.executor.stalls import Stalls
-from kvpact.executor.tasks import StoreView, Tasks, checksums
+from kvpact.executor.roll_call import RollCall
+from kvpact.executor.tasks import Tasks, checksums
+from kvpact.executor.transfers import Transfers
 from kvpact.executor.walk import Walk
+from kvpact.executor.welcome import Welcome
 from kvpact.ipc.records import (
     MATCH,
     OFFLOAD,
@@ -39,26 +54,38 @@ from kvpact.ipc.records import (
     Submit,
     keys_digest,
 )
+from kvpact.timing import HEARTBEAT_S, STILL_S, VERDICT_S
 from kvpact.wire.links import EventLoop
-
-REPUBLISH_S = 2.5  # long enough to notice that a publisher has gone silent
 
 _encode = msgpack.Encoder().encode
 _YES = codes.whole(codes.HIT)
-_UNPAIRED = (-1, 0)
+_NO_ID = (-1, 0)
+
+
+class Stage(Enum):
+    WAITING = auto()
+    WORKING = auto()
+    VOTED = auto()
+
+
+WAITING, WORKING, VOTED = Stage
 
 
 class _Operation(Struct, gc=False):
+    handle: int  # the copier's are negative
     call: Submit | CopyStep
     digest: bytes  # of all that the ranks' calls must have in common
     epoch: int
     taken_s: float
-    id: Operation = _UNPAIRED
-    begun: bool = False  # its I/O, which for a read may begin before it has its id
-    vote: Vote | None = None  # that waits for the id
+    moved_s: float  # when it last got further
+    deadline_s: float = inf  # the caller's
+    stage: Stage = WAITING
+    id: Operation = _NO_ID  # a call with a name gets its id from the leader
     task: Task | None = None
-    moving: bool = False  # the dispatcher has the task
+    step: Step | None = None  # with which its task begins, if this rank is to move anything
+    walk: Walk | None = None
     sums: "array[int] | None" = None  # of its slices, where other ranks hold the same ones
+    vote: Vote | None = None  # that waits for the id
     verdict: Decided | None = None
 
 
@@ -66,140 +93,244 @@ class Operations:
     def __init__(
         self,
         member: Member,
-        dispatcher: Dispatcher,
+        transfers: Transfers,
+        roll_call: RollCall,
         loop: EventLoop,
         config: Config,
         pool: Slots,
         new_buffer: Callable[[int], Slots],
         deliver: Callable[[Result], None],
-        announce: Callable[[GateNews], None],
         generation_name: Callable[[], str],
     ) -> None:
-        self.open: dict[int, _Operation] = {}  # by handle; the copier's are negative
+        self.open: dict[int, _Operation] = {}  # by handle, the oldest first
         self.longest_bytes = 0  # that one call moves, since the caller last cleared this
-        self.gate = Gate(
-            config.rank,
-            min(config.slots, config.max_queued_blocks),
-            config.peer_timeout_s,
-            self,
-            announce,
-        )
+        self.welcome = Welcome()
         self._member = member
-        self._dispatcher = dispatcher
+        self._transfers = transfers
+        self._roll_call = roll_call
         self._loop = loop
         self._pool = pool
         self._deliver = deliver
-        self._store = StoreView(dispatcher)
-        self._tasks = Tasks(config, dispatcher, generation_name)
-        self._line = OffloadLine(self._enter_gate)
-        self._stalls = Stalls(config.peer_timeout_s, lambda at: loop.now - self.open[at].taken_s)
+        self._peer_timeout_s = config.peer_timeout_s
+        self._tasks = Tasks(config, transfers, generation_name)
+        self._order = OffloadOrder(lambda handle: self._offload_if_ready(self.open[handle]))
         self._copier = Copier(new_buffer, self._take_copy)
         self._copy_handles = itertools.count(-1, -1)
-        self._prompts = Prompts()
+        self._deadlines: list[tuple[float, int]] = []  # a heap of the callers', with handles
         self._walks: dict[int, Walk] = {}
         self._summing: OrderedDict[int, Iterator[None]] = OrderedDict()
         self._stored: deque[tuple[float, Task, bytes]] = deque()  # lately, and published by another
+        self._review_s = 0.0
 
     def join(self, layout: Layout) -> None:
         self._tasks.join(layout)
-        self.gate.join(self._member.epoch)
 
-    def take(self, handle: int, submit: Submit) -> None:
+    # From the call to the I/O.
+
+    def take(self, handle: int, submit: Submit, deadline_s: float) -> None:
         keys = submit.name or keys_digest(submit.lengths, submit.keys, submit.runs)
         call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after, submit.visit)
-        digest = xxh3_128_digest(_encode(call))
-        self.open[handle] = _Operation(submit, digest, self._member.epoch, self._loop.now)
+        operation = self._add(handle, submit, xxh3_128_digest(_encode(call)))
+        if deadline_s < inf:
+            operation.deadline_s = deadline_s
+            heappush(self._deadlines, (deadline_s, handle))
         moved_bytes = len(submit.slots) // 4 * self._pool.slice_bytes
         self.longest_bytes = max(self.longest_bytes, moved_bytes)
-        if submit.kind == OFFLOAD and not submit.runs:
-            self._line.join(handle, submit)
-        elif submit.kind == RELOAD and submit.runs:
-            self._prompts.reloaded(submit.keys[: submit.lengths[0]])
-        if submit.op_id is None:
-            self._member.open(handle, Offer(submit.kind, submit.name), self._loop.now)
-            # A read harms nothing, so it overlaps with its pairing, unless it may be shed.
-            may_begin = submit.kind != RELOAD or self.gate.is_open
-            if submit.kind != OFFLOAD and may_begin and self._member.phase is Phase.RUNNING:
-                self._read(handle)
-        else:
-            self._member.open(handle, (submit.kind, submit.op_id), self._loop.now)
+        self.welcome.arrived()
+        if submit.kind == OFFLOAD and not submit.runs:  # placed keys are written once
+            self._order.enter(handle, submit.lengths, submit.keys)
+        if submit.op_id is not None:
+            return self._member.open(handle, (submit.kind, submit.op_id), self._loop.now)
+        self._member.open(handle, Offer(submit.kind, submit.name), self._loop.now)
+        # A read harms nothing, so it need not wait for its id.
+        if submit.kind != OFFLOAD and self._member.phase is Phase.RUNNING:
+            self._read(operation)
 
     def start(self, started: Started) -> None:
-        handle = started.handle
-        operation = self.open[handle]
+        """The operation has its id, and no rank is known to have voted no."""
+        operation = self.open[started.handle]
         call, operation.id = operation.call, started.operation
         crashpoints.reach("taken")
         if isinstance(call, Submit) and call.op_id is None:
-            self._deliver(Named(handle, (operation.epoch, *started.operation)))
-        if call.kind == MATCH:
-            self.gate.matching(handle)
-        if isinstance(call, CopyStep) or call.kind == RELOAD:
-            self._enter_gate(handle)
-        elif call.kind == OFFLOAD:
-            self._line.paired(handle)
-        elif not operation.begun:
-            self._read(handle)
+            operation.moved_s = self._loop.now
+            self._deliver(Named(operation.handle, (operation.epoch, *operation.id)))
         if operation.vote:
-            self._cast(handle, operation.vote)
+            self._cast(operation, operation.vote)
+        elif call.kind == OFFLOAD:
+            self._prepare_offload(operation)
+        elif operation.stage is WAITING:
+            self._read(operation)
 
-    def _read(self, handle: int) -> None:
+    def _add(self, handle: int, call: Submit | CopyStep, digest: bytes) -> _Operation:
+        now = self._loop.now
+        self.open[handle] = _Operation(handle, call, digest, self._member.epoch, now, now)
+        return self.open[handle]
+
+    def _take_copy(self, step: CopyStep) -> None:
+        digest = xxh3_128_digest(_encode((step.kind, step.generation, step.places, step.names)))
+        operation = self._add(next(self._copy_handles), step, digest)
+        self._member.open(operation.handle, (COPY_SERIES, step.op_id), self._loop.now)
+
+    def _read(self, operation: _Operation) -> None:
         """Begin a reload, a lookup or a match. For the last two, one rank asks for all."""
-        operation, member = self.open[handle], self._member
-        call = operation.call
-        assert isinstance(call, Submit)
+        call, member, operation.stage = operation.call, self._member, WORKING
         if call.kind != RELOAD and operation.digest[0] % member.size != member.rank:
+            assert isinstance(call, Submit)
             yes = _YES if call.kind == MATCH else _YES * len(call.lengths)
-            self._cast(handle, Vote(operation.id, operation.digest, yes))
-        elif call.kind == MATCH:
-            self._walk(handle, call)
+            self._cast(operation, Vote(operation.id, operation.digest, yes))
+        elif call.kind != MATCH:
+            self._transfers.start(*self._build(operation, call.op_id))
+        elif self._transfers.owners:
+            assert isinstance(call, Submit)
+            after, done = call.after.tail if call.after else None, partial(self._walked, operation)
+            walk = Walk(self._transfers, *self._tasks.chain(call), after, done)
+            self._walks[operation.handle] = operation.walk = walk
+            walk.start()
         else:
-            self.move(handle)
-        operation.begun = True
+            member.cancel(operation.handle, codes.NODE_UNHEALTHY)
 
-    def _cast(self, handle: int, vote: Vote) -> None:
-        operation = self.open[handle]
-        vote.operation, operation.vote = operation.id, None
-        if operation.id == _UNPAIRED:
-            operation.vote = vote
+    def _prepare_offload(self, operation: _Operation) -> None:
+        task, operation.step = self._build(operation, operation.id)
+        layout = self._tasks.layout
+        if layout.shared:
+            self._transfers.route(task)
+            # Plain keys keep to one sender, so that their offloads stay in order.
+            turn = operation.digest[0] if task.placed else 0
+            if layout.sender(layout.part.rank, turn) != layout.rank:
+                operation.step = None
+            if len(layout.twins) > 1:
+                operation.sums = array("Q")
+                steps = checksums(task.pool or self._pool, task.slots, operation.sums)
+                self._summing[operation.handle] = steps
+            self._roll_call.answer(operation.id, partial(self._all_present, operation))
         else:
-            self._member.vote(handle, vote)
+            self._offload_if_ready(operation)
 
-    def _enter_gate(self, handle: int) -> None:
-        operation = self.open[handle]
-        call = operation.call
-        blocks = len(call.names if isinstance(call, CopyStep) else call.lengths)
-        self.gate.enter(handle, operation.id, call.kind == RELOAD, blocks, self._loop.now)
+    def _all_present(self, operation: _Operation) -> None:
+        operation.moved_s = self._loop.now
+        self._offload_if_ready(operation)
 
-    def drop(self, handle: int, code: int) -> None:
-        self._member.cancel(handle, code)
+    def _offload_if_ready(self, operation: _Operation) -> None:
+        task = operation.task
+        if not task or (operation.step and self._roll_call.awaits(operation.id)):
+            return
+        if operation.stage is WAITING and not self._order.holds_up(operation.handle):
+            operation.stage = WORKING
+            if operation.step:
+                return self._transfers.start(task, operation.step)
+            task.codes[:], task.stamps = codes.whole(codes.STAGED) * len(task.codes), array("Q")
+            self.transferred(task)
 
-    def is_moving(self, handle: int) -> bool:
-        operation = self.open[handle]
-        if operation.task and operation.moving and self._dispatcher.stalled(operation.task):
-            return False
-        return self._member.all_have_called(operation.id)
+    def _build(self, operation: _Operation, shared_id: object) -> tuple[Task, Step]:
+        name = _encode((operation.epoch, shared_id, operation.digest))
+        operation.task, step = self._tasks.build(operation.handle, operation.call, name)
+        operation.task.deadline_s, operation.task.moved_s = operation.deadline_s, operation.moved_s
+        return operation.task, step
+
+    # From the I/O to the vote.
+
+    def work(self) -> bool:
+        """Take a few more checksums. True if others are still to be taken."""
+        if self._summing:
+            handle, steps = next(iter(self._summing.items()))
+            operation = self.open[handle]
+            operation.moved_s = self._loop.now
+            if next(steps, self) is self:
+                del self._summing[handle]
+                if operation.stage is WORKING and operation.task and not operation.task.batches:
+                    self.transferred(operation.task)
+        return bool(self._summing)
 
     def transferred(self, task: Task) -> None:
         operation = self.open[task.handle]
-        operation.moving = False
         if operation.verdict:
-            self._finish(operation, operation.verdict)
-        elif task.handle not in self._summing:
-            self._vote(operation, task)
+            return self._finish(operation, operation.verdict)
+        if task.stopped == codes.OVERLOADED or (task.offload and task.stopped == codes.DEADLINE):
+            return self._cast(operation, Vote(_NO_ID, b"", codes.whole(task.stopped)))
+        if task.handle in self._summing:
+            return
+        crashpoints.reach("transferred")
+        if (late := task.codes.find(codes.DEADLINE)) >= 0:  # so the hits are a prefix
+            task.fail(range(late, len(task.codes)), codes.DEADLINE)
+        vote = Vote(operation.id, operation.digest, bytes(task.codes), task.stamps.tobytes())
+        if operation.sums:
+            vote.shard, vote.checksums = task.part.rank, operation.sums.tobytes()
+        self._cast(operation, vote)
+
+    def _walked(self, operation: _Operation, result: MatchResult) -> None:
+        del self._walks[operation.handle]
+        crashpoints.reach("transferred")
+        self._cast(operation, Vote(operation.id, operation.digest, _YES, plan=_encode(result)))
+
+    def _cast(self, operation: _Operation, vote: Vote) -> None:
+        operation.stage, operation.vote, vote.operation = VOTED, None, operation.id
+        if operation.id == _NO_ID:
+            operation.vote = vote
+        else:
+            self._member.vote(operation.handle, vote)
+
+    # The deadline.
+
+    def meet_deadlines(self) -> float:
+        """Act on the callers' deadlines that have come. Returns when the next one will."""
+        deadlines = self._deadlines
+        while deadlines and (deadlines[0][0] <= self._loop.now or deadlines[0][1] not in self.open):
+            if operation := self.open.get(heappop(deadlines)[1]):
+                self._give_up(operation, codes.DEADLINE)
+        return deadlines[0][0] if deadlines else inf
+
+    def tick(self) -> None:
+        now = self._loop.now
+        for walk in list(self._walks.values()):
+            walk.tick(now)
+        self._republish_to_troubled(now)
+        if now < self._review_s:
+            return
+        self._review_s = now + HEARTBEAT_S / 2
+        self._order.pass_on_progress(self._moved_s)
+        for operation in [op for op in self.open.values() if op.stage is not VOTED]:
+            moved_s = max(self._moved_s(operation.handle), self._order.moved_s(operation.handle))
+            if operation.handle not in self.open or now - moved_s <= STILL_S:
+                continue
+            if operation.stage is WORKING:
+                rival = operation.task is not None and codes.RIVAL_WRITE in operation.task.codes
+                self._give_up(operation, codes.RIVAL_WRITE if rival else codes.NODE_UNHEALTHY)
+            elif self._order.holds_up(operation.handle):
+                self._give_up(operation, codes.RIVAL_WRITE)
+            elif now - moved_s > self._peer_timeout_s:
+                self._give_up(operation, codes.PEER_LATE)
+
+    def _moved_s(self, handle: int) -> float:
+        if (operation := self.open.get(handle)) is None:
+            return -inf
+        task = operation.task
+        return max(operation.moved_s, self._transfers.moved_s(task) if task else -inf)
+
+    def _give_up(self, operation: _Operation, code: int) -> None:
+        """Vote now, for what the rank has."""
+        if (
+            operation.id == _NO_ID
+            or operation.stage is WAITING
+            or operation.handle in self._summing
+        ):
+            self._member.cancel(operation.handle, code)
+        elif operation.walk:
+            operation.walk.stop(code)
+        if operation.task and operation.task.batches:
+            self._transfers.stop(operation.task, code)
+
+    # From the verdict to the result.
 
     def decide(self, verdict: Decided) -> None:
         operation = self.open[verdict.handle]
-        operation.verdict = verdict
-        moved = verdict.codes.count(codes.STORED if operation.call.kind == OFFLOAD else codes.HIT)
-        self.gate.leave(verdict.handle, moved, self._loop.now)
-        self._line.leave(verdict.handle)
+        operation.verdict, operation.stage = verdict, VOTED
+        self.welcome.ended(verdict.codes[0] == codes.OVERLOADED)
+        self._roll_call.forget(operation.id)
         self._summing.pop(verdict.handle, None)
         if walk := self._walks.pop(verdict.handle, None):
             walk.over = True
-        if not operation.begun and verdict.codes[0] != codes.OVERLOADED:
-            self._follow_unbegun(verdict.handle, operation)
-        if operation.task and operation.moving:
-            self._dispatcher.cancel(operation.task, self._loop.now - operation.taken_s)
+        if operation.task and operation.task.batches:
+            self._transfers.stop(operation.task, max(verdict.codes))
         else:
             self._finish(operation, verdict)
 
@@ -212,123 +343,6 @@ class Operations:
             plan = decode_match_result(entry.plan).plan if entry.plan else None
             self._deliver(Inherited((epoch, series, op_id), entry.codes, plan))
 
-    def republish(self) -> None:
-        """The rank that was to publish these may be gone."""
-        while self._stored:
-            _, task, verdict = self._stored.popleft()
-            self._dispatcher.settle(task, verdict)
-
-    def work(self) -> bool:
-        """Take a few more checksums. True if others are still to be taken."""
-        if self._summing:
-            handle, steps = next(iter(self._summing.items()))
-            if next(steps, self) is self:
-                del self._summing[handle]
-                operation = self.open[handle]
-                if operation.task and not operation.moving:
-                    self._vote(operation, operation.task)
-        return bool(self._summing)
-
-    def tick(self, starved: bool) -> None:
-        now = self._loop.now
-        troubled = self._dispatcher.troubles()
-        while self._stored and now - self._stored[0][0] > REPUBLISH_S:
-            _, task, verdict = self._stored.popleft()
-            # The publisher may still owe such a node the verdict, and may yet die.
-            if troubled and not troubled.keys().isdisjoint(task.nodes):
-                self._dispatcher.settle(task, verdict)
-        self._store.tick(now, troubled)
-        for walk in list(self._walks.values()):
-            walk.tick(now)
-        self.gate.tick(now, starved)
-        if self._stalls.due(now):
-            self._end_stalls(now)
-
-    def _end_stalls(self, now: float) -> None:
-        operations = self.open
-        still = [handle for handle, operation in operations.items() if not operation.begun]
-        tasks = (op.task for op in operations.values() if op.task and op.moving and not op.verdict)
-        still += [task.handle for task in self._dispatcher.standing_still(tasks)]
-        for handle in self._stalls.review(still, now):
-            operation = operations.get(handle)
-            if operation and operation.task and operation.moving:
-                self._dispatcher.cancel(operation.task, now - operation.taken_s)
-            elif operation and not operation.begun:
-                self._member.cancel(handle, codes.PEER_LATE)
-
-    def _take_copy(self, step: CopyStep) -> None:
-        handle = next(self._copy_handles)
-        digest = xxh3_128_digest(_encode((step.kind, step.generation, step.places, step.names)))
-        self.open[handle] = _Operation(step, digest, self._member.epoch, self._loop.now)
-        self._member.open(handle, (COPY_SERIES, step.op_id), self._loop.now)
-
-    def _walk(self, handle: int, submit: Submit) -> None:
-        if not self._dispatcher.backend.nodes:
-            self._member.cancel(handle, codes.NODE_UNHEALTHY)
-            return
-        hashes, names = self._tasks.chain(submit)
-        block_bytes, done = self._tasks.layout.block_bytes, partial(self._walked, handle)
-        after = submit.after.tail if submit.after else None
-        walk = self._walks[handle] = Walk(
-            self._store, self._prompts, hashes, names, after, block_bytes, done
-        )
-        walk.start()
-
-    def _walked(self, handle: int, result: MatchResult | None) -> None:
-        del self._walks[handle]
-        if result is None:
-            self._member.cancel(handle, codes.NODE_UNHEALTHY)
-            return
-        operation = self.open[handle]
-        crashpoints.reach("transferred")
-        self._cast(handle, Vote(operation.id, operation.digest, _YES, plan=_encode(result)))
-
-    def move(self, handle: int) -> None:
-        """Start the operation's I/O."""
-        operation = self.open[handle]
-        if operation.begun:
-            return
-        operation.begun = True
-        task, step = self._build(handle, operation)
-        operation.task, layout = task, self._tasks.layout
-        if task.offload and layout.shared:
-            # Plain keys keep to one sender, so that their offloads stay in order.
-            turn = operation.digest[0] if task.placed else 0
-            if len(layout.twins) > 1:
-                operation.sums = array("Q")
-                self._summing[handle] = checksums(
-                    task.pool or self._pool, task.slots, operation.sums
-                )
-            if layout.sender(layout.part.rank, turn) != layout.rank:
-                task.codes[:] = codes.whole(codes.STAGED) * len(task.codes)
-                task.stamps = array("Q")
-                self._dispatcher.follow(task)
-                return
-        operation.moving = True
-        self._dispatcher.start(task, step)
-
-    def _follow_unbegun(self, handle: int, operation: _Operation) -> None:
-        """Where ranks share a shard, an offload that failed before it began here may be complete
-        on its nodes. It hides the stored write until it is aborted, and its sender may be gone."""
-        call = operation.call
-        if call.kind == OFFLOAD and self._tasks.layout.shared:
-            if isinstance(call, Submit) and call.op_id is not None:
-                operation.id = (OFFLOAD, call.op_id)
-            if operation.id != _UNPAIRED:
-                operation.task, _ = self._build(handle, operation)
-                self._dispatcher.follow(operation.task)
-
-    def _build(self, handle: int, operation: _Operation) -> tuple[Task, Step]:
-        name = _encode((operation.epoch, operation.id, operation.digest))
-        return self._tasks.build(handle, operation.call, name)
-
-    def _vote(self, operation: _Operation, task: Task) -> None:
-        crashpoints.reach("transferred")
-        vote = Vote(operation.id, operation.digest, bytes(task.codes), task.stamps.tobytes())
-        if operation.sums:
-            vote.shard, vote.checksums = task.part.rank, operation.sums.tobytes()
-        self._cast(task.handle, vote)
-
     def _finish(self, operation: _Operation, verdict: Decided) -> None:
         del self.open[verdict.handle]
         call, task, positive = operation.call, operation.task, codes.any_yes(verdict.codes)
@@ -339,8 +353,10 @@ class Operations:
             self._deliver(Done(verdict.handle, verdict.codes, result.plan if result else None))
             if positive:
                 crashpoints.reach("reported")
-        if task:
+        if task and task.offload:
             self._tell_store(task, verdict)
+        if call.kind == OFFLOAD:
+            self._order.leave(verdict.handle, self._loop.now if positive else -inf)
         same_epoch = operation.epoch == self._member.epoch
         if isinstance(call, CopyStep):
             self._copier.ended(verdict.codes if same_epoch else codes.whole(codes.CANCELLED))
@@ -348,15 +364,33 @@ class Operations:
             names, widest = self._tasks.chain(call)[1], max(self._tasks.layout.sizes)
             self._copier.offer(verdict.index, call.generation, names, result.copies, widest)
 
+    # Publishing.
+
     def _tell_store(self, task: Task, verdict: Decided) -> None:
-        if task.offload and verdict.codes[0] != codes.UNDECIDED:
-            publisher = (verdict.index or 0) % self._member.size
-            # Every rank aborts for itself, since the others may never have seen the operation.
-            # And once the epoch is ending, the publisher may be gone.
-            alone = self._member.phase is not Phase.RUNNING or not codes.any_yes(verdict.codes)
-            if alone or publisher == self._member.rank:
-                self._dispatcher.settle(task, verdict.codes)
-            else:
-                kept = task.for_verdict(self._dispatcher.backend.settles_by_id)
-                self._stored.append((self._loop.now, kept, verdict.codes))
-        self._dispatcher.decided(task)
+        self._transfers.decided(task)
+        if verdict.codes[0] == codes.UNDECIDED:
+            return
+        publisher = (verdict.index or 0) % self._member.size
+        # Every rank aborts for itself, since the others may never have seen the operation.
+        # And once the epoch is ending, the publisher may be gone.
+        alone = self._member.phase is not Phase.RUNNING or not codes.any_yes(verdict.codes)
+        if alone or publisher == self._member.rank:
+            self._transfers.settle(task, verdict.codes)
+        else:
+            kept = task.for_verdict(self._transfers.backend.settles_by_id)
+            self._stored.append((self._loop.now, kept, verdict.codes))
+
+    def republish(self) -> None:
+        """The rank that was to publish these may be gone."""
+        while self._stored:
+            _, task, verdict = self._stored.popleft()
+            self._transfers.settle(task, verdict)
+
+    def _republish_to_troubled(self, now: float) -> None:
+        """By now a publisher that has gone silent has been noticed. But a living one may still owe
+        a troubled node the verdict, and may yet die."""
+        troubled = self._transfers.nodes.shares.keys()
+        while self._stored and now - self._stored[0][0] > 1.25 * VERDICT_S:
+            _, task, verdict = self._stored.popleft()
+            if not troubled.isdisjoint(task.nodes):
+                self._transfers.settle(task, verdict)

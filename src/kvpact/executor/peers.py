@@ -8,9 +8,10 @@ from typing import Any, Protocol
 from msgspec import Struct, msgpack
 
 from kvpact.agreement.messages import Message
-from kvpact.executor.gate import GateNews
 from kvpact.executor.private_names import TokenNews
+from kvpact.executor.roll_call import Present
 from kvpact.executor.validation import is_valid
+from kvpact.executor.welcome import LoadNews
 from kvpact.health.tracker import Healed, Trouble, View
 from kvpact.wire.links import Attempt, Link, Network, ProtocolError, Refusal
 
@@ -25,7 +26,7 @@ class Leaving(Struct, array_like=True, tag=30):
     """This rank is being closed. It matters only to the logs."""
 
 
-PeerMessage = Message | Trouble | Healed | View | Leaving | TokenNews | GateNews
+PeerMessage = Message | Trouble | Healed | View | Leaving | TokenNews | LoadNews | Present
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(PeerMessage).decode
 

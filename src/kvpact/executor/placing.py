@@ -1,43 +1,20 @@
-"""From what a walk has found to a plan: where each block is read or stored, and what is copied."""
+"""From a walk's answers to a plan: where each block is read or stored, and what is copied."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from itertools import groupby
-from math import ceil
+from math import inf
 from typing import Protocol
 
 from msgspec import Struct, msgpack
 
 from kvpact import codes
-from kvpact.chains import (
-    MAX_RUN_BLOCKS,
-    PLACES,
-    Plan,
-    Tail,
-    candidates,
-    lay_out,
-)
-from kvpact.wire.store_messages import Reach
+from kvpact.chains import LANE_BLOCKS, Groups, Piece, Plan, Tail, candidates, deal, homes
+from kvpact.timing import LINK_QUEUE_S, SHORT_WAIT_S
+from kvpact.wire.store_messages import HELD, PENDING, Reach
 
-MAX_RUN_BYTES = 2 << 30  # of all ranks: a run is read from one node
-MIN_RUNS_A_NODE = 16
-MIN_RUN_BLOCKS = 8
-BUSIER = 1.02  # a new run goes to its second home if the first moves this many times the bytes
-QUIET_BLOCKS = 8  # a second; a difference below this is chance
-# A long chain that is new from its first block may be a prompt that many replicas are about to
-# read, too briefly for copies. So its first run is cut at these positions, and each part chooses
-# its own home. But the chain then needs more nodes. A replica that keeps prompts itself gains
-# nothing for that, and a much longer chain has too much to lose behind each part.
-CUTS = (64, 128, 192)
-UNCUT_BLOCKS = 128
-MAX_CUT_CHAIN_BLOCKS = 384
-# A viral prefix is spread over the nodes in pieces. Each piece costs its reader a request, so there
-# are several sets of pieces, each on its own nodes, and a reader uses one set.
-MAX_STRIPES = 128  # of all sets
-MAX_STRIPE_SETS = 4
-MIN_SET_NODES = 4
 MAX_COPIES = 1024  # that one match asks for
-MAX_AVOIDED = 8
+
+_NOT_HELD = b"\0"
 
 
 class Copy(Struct, array_like=True, gc=False):
@@ -63,213 +40,251 @@ class Store(Protocol):
     def owners(self) -> Sequence[str]: ...
 
     @property
-    def entries(self) -> Sequence[int]:
-        """One index into `owners` for each node."""
+    def groups(self) -> Groups: ...
+
+    @property
+    def node_count(self) -> int: ...
 
     def usable(self, place: int) -> bool: ...
 
-    def defers(self, place: int) -> bool:
-        """Whether its node is late with a walk, and yet not known to be slow."""
-
-    def steady(self, place: int) -> bool:
-        """Whether its node has had no trouble lately, so that its load is its usual one."""
-
-    def unusable_entries(self, most: int) -> tuple[int, ...]:
-        """The indexes into `owners` of nodes that take no work, or none if there are more."""
-
-    def walk(self, place: int, ids: bytes, done: Callable[[Reach | None], None]) -> None: ...
+    def walk(
+        self, place: int, ids: bytes, successors: bytes, answered: Callable[[Reach | None], None]
+    ) -> None: ...
 
 
 @dataclass(slots=True, eq=False)
-class Stretch:
-    """What one place holds of the chain, from one position on."""
+class Question:
+    """What one node is asked: the blocks of the chain that one lane of one run may have."""
 
     head: int
+    home: int
+    lane: int
     place: int
-    reach: Reach | None = None  # None until the node answers, which it may never
+    spans: list[tuple[int, int]]  # positions in the chain: each a start and a stop
+    spare: bool  # it is about a copy beyond the two homes, which only this walk may look for
+    answered: bool = False
+    reach: Reach | None = None  # None if the node cannot say
+    holdings: bytes = b""  # `Reach.held` by position in the chain; empty if it has nothing
 
     @property
-    def end(self) -> int:
-        return self.head + (self.reach.held if self.reach else 0)
+    def is_first_lane(self) -> bool:
+        return not self.lane and not self.spare
 
+    def covers(self, position: int) -> bool:
+        return any(start <= position < stop for start, stop in self.spans)
 
-Stripes = list[tuple[Stretch, int]]
-"""The pieces of a viral prefix, and where each ends."""
+    def says(self, position: int) -> bytes:
+        return self.holdings[position : position + 1]
 
-
-def stripes(hashes: list[bytes], viral: int, store: Store, every_set: bool) -> list[Stripes]:
-    """The set that this chain reads, and then the others if they are wanted."""
-    entries, size = store.entries, len(store.owners)
-    if len(entries) <= 2 or not viral:  # the two homes are all there is
-        return []
-    nodes = min(len(entries), MAX_STRIPES)
-    sets = max(1, min(nodes // MIN_SET_NODES, MAX_STRIPE_SETS))
-    pieces = nodes // sets
-    length, salt = min(ceil(viral / pieces), MAX_RUN_BLOCKS), next(candidates(hashes[0]))
-    base, own = salt % (PLACES // size) * size, next(candidates(hashes[-1]))
-    return [
-        [
-            (Stretch(head, base + entries[index % len(entries)]), min(head + length, viral))
-            for index, head in enumerate(range(0, viral, length), salt + number % sets * pieces)
-        ]
-        for number in range(own, own + (sets if every_set else 1))
-    ]
+    def end_of(self, number: int) -> int:
+        """The position after the block that the node calls by this number, or 0 for none."""
+        for start, stop in self.spans:
+            if number <= stop - start:
+                return start + number if number else 0
+            number -= stop - start
+        raise AssertionError("a reach has been checked against its question")
 
 
 class Answers:
     """The answers of one walk."""
 
-    def __init__(
-        self, store: Store, hashes: list[bytes], after: Tail | None, block_bytes: int, may_cut: bool
-    ) -> None:
-        self.start = after.offset if after else 0  # of the blocks that the match was given
-        self.heads: dict[int, list[Stretch]] = {}  # by position; the first home comes first
-        self.stripes: list[Stripes] = []  # the first set is read
+    def __init__(self, store: Store, hashes: list[bytes], after: Tail | None) -> None:
+        self.questions: list[Question] = []
         self._store = store
         self._hashes = hashes
         self._after = after
-        self._block_bytes = block_bytes
-        self._may_cut = may_cut and not after and len(hashes) <= MAX_CUT_CHAIN_BLOCKS
+        self._first_boundary = after.overhang if after else 0
+        self._start = after.overhang + after.offset if after else 0  # of the match's own blocks
+        self.hits = self._start  # the position of the first block that no answer has
+        self.viral = 0  # as in `Reach`, but a position in the chain
+        self.arriving: set[bytes] = set()
+        self._shared = 0
+        self._forks: set[int] = set()  # the positions that follow a fork point
+        self._holders: list[Question] = []
 
-    def found(self) -> list[Stretch]:
-        """The stretches that hold something, and that no miss comes before."""
-        found, end = [], self.start
-        for head in sorted(self.heads):
-            if head > end:
-                break
-            for stretch in self.heads[head]:
-                if stretch.end > head:
-                    found.append(stretch)
-                    end = max(end, stretch.end)
-        return found
+    def add(self, question: Question, reach: Reach | None) -> None:
+        question.answered, question.reach = True, reach
+        if reach is None:
+            return
+        self.arriving.update(reach.arriving)
+        if not reach.held.strip(_NOT_HELD) and not question.holdings:
+            return
+        holdings, at = bytearray(len(self._hashes)), 0
+        for start, stop in question.spans:
+            holdings[start:stop] = reach.held[at : at + stop - start]
+            at += stop - start
+        if not question.holdings:
+            self._holders.append(question)
+        question.holdings = bytes(holdings)
+        self._count_hits()
+        if not question.spare:
+            self._forks.update(map(question.end_of, reach.forks))
+            self._shared = max(self._shared, question.end_of(reach.shared))
+            self.viral = max(self.viral, question.end_of(reach.viral))
 
-    def longest(self, length: Callable[[Reach], int]) -> int:
-        """How far into the chain any node says that something holds."""
-        ends = [s.head + length(s.reach) for s in self.found() if s.reach and length(s.reach)]
-        return max(ends, default=0)
+    def _count_hits(self) -> None:
+        held = 0  # a byte for each position
+        for question in self._holders:
+            held |= int.from_bytes(question.holdings.replace(PENDING, _NOT_HELD), "little")
+        self.hits = held.to_bytes(len(self._hashes) + 1, "little").index(0, self._start)
 
-    def may_copy(self) -> bool:
-        return any(stretch.reach and stretch.reach.copy for stretch in self.found())
+    def heads(self) -> list[int]:
+        """Where runs are known to be able to begin."""
+        boundaries = range(self._first_boundary, len(self._hashes), self._store.groups.run_blocks)
+        earlier = [self._start - self._after.in_run] if self._after else []
+        return sorted({0, *boundaries, *earlier, *self._forks})
 
-    def conclude(self) -> MatchResult | None:
-        """None if no node could say how long this chain's runs are."""
-        if not self._after and not any(stretch.reach for stretch in self.heads[0]):
-            return None
-        found, shared = self.found(), self.longest(lambda reach: reach.shared)
-        end = max((stretch.end for stretch in found), default=0)
-        path = _path(found, end, shared)
-        hits = max(end, self.start)
-        places = [0] * hits  # the earlier match's blocks may leave gaps
-        for stretch, left in path:
-            places[stretch.head : left] = [stretch.place] * (left - stretch.head)
-        copies: list[Copy] = []
-        if self.stripes and self.stripes[0][-1][1] > hits:
-            self.stripes = []  # asked about ahead, by a walk that ran out of time before their end
-        if shared:
-            for stripe, _ in self.stripes[0] if self.stripes else ():
-                places[stripe.head : stripe.end] = [stripe.place] * (stripe.end - stripe.head)
-            if self.may_copy():
-                copies = self._missing_at_other_homes(path, shared) + self._missing_stripes(places)
-        runs = [(place, len(list(blocks))) for place, blocks in groupby(places[self.start :])]
-        tail = Tail(
-            self._next_place(found, path, hits),
-            hits % self.run_blocks(),
-            self.run_blocks(),
-            len(self._store.owners),
-            self._store.unusable_entries(MAX_AVOIDED),
-        )
-        new = hits
-        for cut in self.cuts() if not hits else ():
-            if tail.place is None or not (home := self._new_home(self.heads.get(cut, []))):
-                break
-            runs.append((tail.place, cut - new))
-            tail.place, tail.offset, new = home.place, cut, cut
-        if new_runs := lay_out(self._hashes[new:], tail, self._store.owners, self._store.usable):
-            tail = tail.after(new_runs)
-        answered = all(s.reach for head, asked in self.heads.items() if head <= hits for s in asked)
-        miss = codes.ABSENT if answered else codes.NODE_UNHEALTHY
-        plan = Plan(hits - self.start, runs + new_runs, tail, miss)
-        return MatchResult(plan, sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES])
+    def holds_any(self, head: int) -> bool:
+        return any(question.head == head for question in self._holders)
 
-    def _next_place(
-        self, found: list[Stretch], path: list[tuple[Stretch, int]], hits: int
-    ) -> int | None:
-        """Where the first block that is missing goes. It joins the run before it even on a node
-        that takes no offloads, since a run that began here might be missed."""
-        place = None
-        if path and path[-1][1] == hits:
-            at_fork = any(s.reach and hits - s.head in s.reach.forks for s in found)
-            place = None if at_fork or hits % self.run_blocks() == 0 else path[-1][0].place
-        elif self._after:  # the earlier match's blocks have yet to be stored
-            place = self._after.place
-        if (
-            place is None
-            and hits < len(self._hashes)
-            and (home := self._new_home(self.heads[hits]))
-        ):
-            return home.place
-        return place
+    def boundary_after(self, position: int) -> int:
+        run_blocks = self._store.groups.run_blocks
+        return position + run_blocks - (position - self._first_boundary) % run_blocks
 
-    def cuts(self) -> list[int]:
-        """Where this chain is cut, if it is new."""
-        length = min(len(self._hashes), self.run_blocks())
-        return (
-            [cut for cut in CUTS if cut < length] if self._may_cut and length > UNCUT_BLOCKS else []
-        )
+    def conclude(self, cut_short: int) -> MatchResult:
+        """`cut_short` is 0, or the code that says why an answer that matters was not waited for."""
+        hits, sources = self.hits, self._sources()
+        pieces = [(question.place, stop - start) for question, start, stop in sources]
+        new_pieces, tail = self._place_rest()
+        silent = any(q.covers(hits) and not (q.reach or q.spare) for q in self.questions)
+        miss = cut_short or (codes.NODE_UNHEALTHY if silent else codes.ABSENT)
+        plan = Plan(hits - self._start, pieces + new_pieces, tail, miss)
+        may_copy = any(q.reach and q.reach.copy and not q.spare for q in self._holders)
+        return MatchResult(plan, self._copies(sources) if may_copy else [])
 
-    def _new_home(self, stretches: list[Stretch]) -> Stretch | None:
-        """The first home, unless there is a reason for the second. A chain that comes back to the
-        node that evicted it teaches that node what is worth keeping."""
-        open_homes = [(s, s.reach) for s in stretches if s.reach and self._store.usable(s.place)]
-        if len(open_homes) < 2:
-            return open_homes[0][0] if open_homes else None
-        (first, one), (second, two) = open_homes
-        if one.remembered != two.remembered:
-            return first if one.remembered else second
-        # A node that has been away looks idle, and must not be sent more than its share for that.
-        if not (self._store.steady(first.place) and self._store.steady(second.place)):
-            return first
-        busier = one.load > BUSIER * two.load + QUIET_BLOCKS * self._block_bytes
-        return second if busier else first
+    # Where the hits are read.
 
-    def run_blocks(self) -> int:
-        """The same for all writers of one chain, so that they have the same boundaries."""
-        if self._after:
-            return self._after.run_blocks
-        capacities = [s.reach.capacity_bytes for s in self.heads[0] if s.reach]
-        share = min(filter(None, capacities), default=MAX_RUN_BYTES * MIN_RUNS_A_NODE)
-        fit = min(MAX_RUN_BYTES, share // MIN_RUNS_A_NODE) // self._block_bytes
-        return max(MIN_RUN_BLOCKS, min(fit, MAX_RUN_BLOCKS))
+    def _sources(self) -> list[tuple[Question, int, int]]:
+        """Where several nodes hold a block, the one with the shortest wait is read. Without a wait,
+        it is the spare copy, or else a home that differs from chain to chain."""
+        salt = next(candidates(self._hashes[-1]))
 
-    def _missing_at_other_homes(self, path: list[tuple[Stretch, int]], shared: int) -> list[Copy]:
+        def preference(question: Question) -> tuple[float, bool, int]:
+            wait_s = question.reach.reload_wait_s if question.reach else inf
+            return wait_s // SHORT_WAIT_S, not question.spare, question.home * salt % 65521
+
+        holders, sources, at = sorted(self._holders, key=preference), [], self._start
+        while at < self.hits:
+            question = next(q for q in holders if q.holdings[at] == HELD[0])
+            rest = question.holdings[at : self.hits]
+            stop = at + len(rest) - len(rest.lstrip(HELD))
+            sources.append((question, at, stop))
+            at = stop
+        return sources
+
+    def _copies(self, sources: list[tuple[Question, int, int]]) -> list[Copy]:
         """A prefix that many chains share is kept at both homes of each of its runs."""
-        return [
-            Copy(position, stretch.place, other.place)
-            for stretch, end in path
-            for other in self.heads[stretch.head]
-            if other.reach and self._store.usable(other.place)
-            for position in range(other.end, min(end, shared))
+        asked = {(q.head, q.home, q.lane): q for q in self.questions if q.reach}
+        width, copies = self._store.groups.width, list[Copy]()
+        for source, start, stop in sources:
+            head, stop = source.head, min(stop, self._shared, self.boundary_after(source.head))
+            for home in dict.fromkeys(q.home for q in self.questions if q.head == head):
+                for lane, first, last in deal(start - head, stop - head, width):
+                    if (target := asked.get((head, home, lane))) and self._store.usable(
+                        target.place
+                    ):
+                        copies += [
+                            Copy(position, source.place, target.place)
+                            for position in range(head + first, head + last)
+                            if target.says(position) in (b"", _NOT_HELD) and target.covers(position)
+                        ]
+        return sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES]
+
+    # Where the other blocks go.
+
+    def _place_rest(self) -> tuple[list[Piece], Tail]:
+        groups, length = self._store.groups, len(self._hashes)
+        pieces: list[Piece] = []
+        head, at, lanes = self._head_to_join(), self.hits, tuple[int, ...]()
+        while head < length:
+            end = min(self.boundary_after(head), length)
+            lanes = self._choose_lanes(head)
+            dealt = deal(at - head, end - head, groups.width)
+            pieces += [(lanes[lane], stop - start) for lane, start, stop in dealt]
+            if self.boundary_after(head) > length:
+                break
+            head = at = end
+        offset = (length - self._first_boundary) % groups.run_blocks
+        tail = Tail(groups, lanes if head < length else (), length - head, offset)
+        tail.overhang = self._overhang(length - offset)
+        return pieces, tail
+
+    def _head_to_join(self) -> int:
+        """The head of the run that the first missing block goes into. Every later walk that gets
+        this far asks about that head, however little this one has seen."""
+        hits = self.hits
+        boundary = self.boundary_after(hits) - self._store.groups.run_blocks
+        if hits == boundary or hits in self._forks:
+            return hits
+        heads = [q.head for q in self._holders if q.says(hits - 1) == HELD]
+        if not heads:  # the earlier match's blocks have yet to be stored
+            assert self._after
+            return hits - self._after.in_run
+        return max(*heads, boundary)
+
+    def _overhang(self, boundary: int) -> int:
+        """A narrow run has no head at a boundary that it crosses, so a walk that goes on from this
+        one must begin before that."""
+        if boundary == self._first_boundary:
+            return boundary
+        crossing = [
+            q.head for q in self._holders if q.is_first_lane and q.says(boundary - 1) == HELD
         ]
-
-    def _missing_stripes(self, places: list[int]) -> list[Copy]:
-        return [
-            Copy(position, places[position], stripe.place)
-            for pieces in self.stripes
-            for stripe, end in pieces
-            if stripe.reach and self._store.usable(stripe.place)
-            for position in range(stripe.end, end)
-        ]
-
-
-def _path(found: list[Stretch], hits: int, shared: int) -> list[tuple[Stretch, int]]:
-    """The fewest stretches that cover the hits, each with the position at which it is left. Of two
-    homes that hold a shared prefix, the less loaded is read."""
-    path: list[tuple[Stretch, int]] = []
-    end = hits
-    while covering := [s for s in found if s.head < end <= s.end]:
-        stretch = min(
-            covering, key=lambda s: (s.head, s.reach.load if s.reach and s.head < shared else 0)
+        return max(
+            [boundary - head for head in crossing if boundary - head < LANE_BLOCKS], default=0
         )
-        path.append((stretch, end))
-        end = stretch.head
-    return path[::-1]
+
+    def _choose_lanes(self, head: int) -> tuple[int, ...]:
+        """A place for each lane of the run: at its better home, unless the lane's node is out of
+        use there, or the lane has already had to go to the other."""
+        groups = self._store.groups
+        asked = {(q.home, q.lane): q for q in self.questions if q.head == head and not q.spare}
+        choices = [
+            [
+                self._rate(asked.get((home, lane)), place)
+                for lane, place in enumerate(groups.lanes(home))
+            ]
+            for home in homes(self._hashes[head], self._store.owners)
+        ]
+        best, other = choices[0], choices[-1]
+        if _standing(other, LINK_QUEUE_S) < _standing(best, 0):
+            best, other = other, best
+        return tuple(
+            (spare if _is_better(spare, own) else own).place
+            for own, spare in zip(best, other, strict=True)
+        )
+
+    def _rate(self, question: Question | None, place: int) -> "_Lane":
+        reach = question.reach if question else None
+        usable = self._store.usable(place) and (question is None or reach is not None)
+        if reach is None:
+            return _Lane(place, usable)
+        blocks = len(reach.held) - reach.held.count(0) + bool(reach.arriving)
+        return _Lane(place, usable, blocks, reach.remembered, reach.offload_wait_s)
+
+
+@dataclass(slots=True)
+class _Lane:
+    """One lane of one home, as a place for new blocks."""
+
+    place: int
+    usable: bool
+    blocks: int = 0  # of this chain, that it holds or is being sent
+    remembered: bool = False
+    wait_s: float = 0.0
+
+
+def _standing(lanes: list[_Lane], handicap_s: float) -> tuple[int, int, bool, float]:
+    """Of a home; lower is better. A run stays where it is. A chain that comes back to the nodes
+    that evicted it teaches them what is worth keeping. Otherwise the shorter wait decides."""
+    return (
+        -sum(lane.blocks for lane in lanes),
+        sum(not lane.usable for lane in lanes),
+        not lanes[0].remembered,
+        max(lane.wait_s for lane in lanes) + handicap_s,
+    )
+
+
+def _is_better(other: _Lane, own: _Lane) -> bool:
+    far_quicker = other.wait_s + SHORT_WAIT_S < own.wait_s and not own.blocks
+    return other.usable and (not own.usable or other.blocks > own.blocks or far_quicker)

@@ -12,6 +12,7 @@ from kvpact.executor.service import Service
 from kvpact.ipc.channel import EXECUTOR_PID, WATCHING_NS, Channel
 from kvpact.ipc.records import Config
 from kvpact.memory import Region
+from kvpact.timing import OVERDUE_S
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.tcp import TcpNetwork
@@ -24,7 +25,6 @@ WATCH_NS = 20_000_000
 WATCH_STEP_S = 0.001
 # The loop is starved if it has wanted a core, running or waiting for one, this much of the time.
 STARVED_SHARE = 0.5
-STARVED_GAP_S = 0.25
 
 
 class Inheritance(NamedTuple):
@@ -79,10 +79,10 @@ def _watch_for_starvation(loop: Loop, service: Service, ran: int, waited: int) -
     def look() -> None:
         now = _core_times()
         wanted_s = (now[0] - ran + now[1] - waited) / 1e9
-        service.starved = wanted_s > STARVED_SHARE * STARVED_GAP_S
+        service.starved = wanted_s > STARVED_SHARE * OVERDUE_S
         _watch_for_starvation(loop, service, *now)
 
-    loop.call_later(STARVED_GAP_S, look)
+    loop.call_later(OVERDUE_S, look)
 
 
 def _wait(loop: Loop, service: Service, words: memoryview, until_s: float) -> None:

@@ -2,7 +2,7 @@
 
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Phase
-from kvpact.executor.dispatch import Dispatcher
+from kvpact.executor.nodes import Nodes
 from kvpact.executor.peers import Peers
 from kvpact.ipc import records
 from kvpact.ipc.records import Readiness
@@ -12,17 +12,18 @@ MAX_CAUSES = 4
 _Cause = tuple[bool, str]  # whether waiting cannot help, and what is wrong
 
 
-def assess(member: Member, peers: Peers, dispatcher: Dispatcher) -> tuple[int, Readiness]:
+def assess(member: Member, peers: Peers, nodes: Nodes) -> tuple[int, Readiness]:
     """The executor's state, and the reasons for it."""
-    troubles = dispatcher.troubles()
-    shares = dict.fromkeys(dispatcher.backend.nodes, 1.0)
+    troubles = nodes.troubles()
+    shares = dict.fromkeys(nodes.backend.nodes, 1.0)
     shares |= {node: trouble.share for node, trouble in troubles.items() if node in shares}
     sick = {node: trouble for node, trouble in troubles.items() if not trouble.share}
     causes: list[_Cause]
     if not shares:
-        state, causes = records.UNHEALTHY, [(False, dispatcher.backend.obstacle)]
+        state, causes = records.UNHEALTHY, [(False, nodes.backend.obstacle)]
     elif 2 * len(sick) > len(shares):
-        state = records.UNHEALTHY
+        # Work for the nodes that are left is still taken.
+        state = records.UNHEALTHY if len(sick) == len(shares) else records.READY
         causes = [
             (t.final, f"store node {n}: {t.cause or 'not healthy yet'}") for n, t in sick.items()
         ]

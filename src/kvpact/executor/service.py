@@ -5,6 +5,7 @@ the same code.
 """
 
 from collections.abc import Callable
+from math import inf
 from typing import Any, Protocol
 
 from msgspec import msgpack
@@ -30,16 +31,16 @@ from kvpact.agreement.messages import (
 )
 from kvpact.backends.base import Slots
 from kvpact.executor.break_log import BreakLog
-from kvpact.executor.dispatch import Dispatcher
-from kvpact.executor.gate import GateNews
 from kvpact.executor.health import SharedHealth
 from kvpact.executor.layout import Layout
 from kvpact.executor.operations import Operations
 from kvpact.executor.peers import Greeting, Leaving, PeerMessage, Peers
 from kvpact.executor.private_names import PrivateNames
 from kvpact.executor.readiness import assess
+from kvpact.executor.roll_call import Present, RollCall
 from kvpact.executor.scheduler import SchedulerLink
-from kvpact.health.patience import SHORTEST_TIMEOUT_S
+from kvpact.executor.transfers import Transfers
+from kvpact.executor.welcome import LoadNews
 from kvpact.health.tracker import HealthMessage
 from kvpact.identity import digest
 from kvpact.ipc.channel import (
@@ -53,10 +54,8 @@ from kvpact.ipc.channel import (
 )
 from kvpact.ipc.records import Cancel, Config, Done, Refused, Request, Result, Stop, Submit
 from kvpact.memory import Region
-from kvpact.timing import GOSSIP_S, HEARTBEAT_S, SUSPECT_S
+from kvpact.timing import GOSSIP_S, HEARTBEAT_S, NODE_SILENCE_S, SUSPECT_S, TICK_S
 from kvpact.wire.links import Network, ProtocolError
-
-TICK_S = 0.025
 
 _encode = msgpack.Encoder().encode
 
@@ -107,7 +106,7 @@ class Service:
         )
         self._greetings = {rank: own}
         self._peers = Peers(network, listener, own, self)
-        self._dispatcher: Dispatcher = Dispatcher(
+        self._transfers: Transfers = Transfers(
             config.store,
             rank,
             network,
@@ -116,7 +115,10 @@ class Service:
             on_health=lambda report: self._health.report(report),
             notes=channel.notes,
         )
-        self._health: SharedHealth = SharedHealth(rank, size, self._peers, self._dispatcher)
+        self._nodes = self._transfers.nodes
+        self._health: SharedHealth = SharedHealth(rank, size, self._peers, self._nodes)
+        self._roll_call = RollCall(rank, size, self._peers.send)
+        self._load_news = LoadNews()
         self._names = PrivateNames(
             rank, size, self._peers.send, self.scheduler.publish_private_name
         )
@@ -127,13 +129,13 @@ class Service:
 
         self.operations: Operations = Operations(
             self.member,
-            self._dispatcher,
+            self._transfers,
+            self._roll_call,
             self._loop,
             config,
             slots,
             new_buffer,
             self._deliver,
-            self._announce,
             lambda: self._names.token.name,
         )
         has_joined = bool(self.scheduler.readiness.epoch)
@@ -151,20 +153,23 @@ class Service:
         if now >= self._tick_s:
             self._tick_s = now + TICK_S
             self._tick()
+        deadline_s = self.operations.meet_deadlines()
         busy = self.operations.work()
         self._advance()
         # The store must have this rank's verdicts before the links go.
-        if self._stop_by_s is not None and (now >= self._stop_by_s or not self._dispatcher.owes):
+        if self._stop_by_s is not None and (now >= self._stop_by_s or not self._nodes.owes):
             return None
         if busy:
             return 0
-        return HEARTBEAT_S if self._idle() else self._tick_s - now
+        return HEARTBEAT_S if self._idle() else min(self._tick_s, deadline_s) - now
 
     def link_up(self, greeting: Greeting) -> None:
         self._greetings[greeting.rank] = greeting
         self._names.tell(greeting.rank)
         self.member.link_up(greeting.rank, greeting.incarnation, self._loop.now)
         self._health.link_up(greeting.rank)
+        if self.member.rank == LEADER:
+            self._peers.send((greeting.rank,), self._load_news)
 
     def link_down(self, peer: int) -> None:
         self._names.link_down(peer)
@@ -178,8 +183,10 @@ class Service:
             self._act()  # while the events still belong to the member's epoch
         elif isinstance(message, HealthMessage):
             self._health.receive(peer, message)
-        elif isinstance(message, GateNews):
-            self.operations.gate.receive(message, self._loop.now)
+        elif isinstance(message, Present):
+            self._roll_call.receive(message)
+        elif isinstance(message, LoadNews):
+            self._announce(message)
         elif isinstance(message, Leaving):
             self._break_log.closing(peer)
         else:
@@ -188,20 +195,19 @@ class Service:
     def _idle(self) -> bool:
         if self.operations.open or not self.member.idle:
             return False
-        return self._dispatcher.idle and not self._peers.missing
+        return self._transfers.idle and not self._peers.missing
 
     def _tick(self) -> None:
         now, member = self._loop.now, self.member
-        now_ns = self._words[HEARTBEAT_NS] = self._now_ns()
-        for handle, operation in self.operations.open.items():
-            if isinstance(operation.call, Submit) and 0 < operation.call.deadline_ns <= now_ns:
-                member.expire(handle)
+        self._words[HEARTBEAT_NS] = self._now_ns()
         member.starved = self.starved
         member.tick(now)
         self._peers.tick()
-        self._dispatcher.tick()
+        self._transfers.tick(verdicts_can_come=member.phase is Phase.RUNNING)
         self._health.tick()
-        self.operations.tick(self.starved)
+        self.operations.tick()
+        if member.rank == LEADER and self.operations.welcome.due(now):
+            self._review_load(now)
         if member.phase is not Phase.RUNNING:
             self._readiness_due = True
             self._break_log.tick()
@@ -218,10 +224,9 @@ class Service:
             member.flush(loop.now)
             more = self._act()
             self._words[APPLIED] = member.applied
-            if self._readiness_due or self._dispatcher.changed:
-                self._readiness_due = self._dispatcher.changed = False
-                self.scheduler.publish(*assess(member, self._peers, self._dispatcher))
-            self.operations.gate.flush()
+            if self._readiness_due or self._nodes.changed:
+                self._readiness_due = self._nodes.changed = False
+                self.scheduler.publish(*assess(member, self._peers, self._nodes))
             outbox, member.outbox = member.outbox, []
             for peers, message in outbox:
                 self._peers.send(peers, message)
@@ -268,6 +273,7 @@ class Service:
         self._channel.roster.put(_encode(roster))
         greetings = [greeting for _, greeting in sorted(self._greetings.items())]
         shards, sizes = [g.shard for g in greetings], [g.slice_bytes for g in greetings]
+        self._roll_call.join(self.member.epoch)
         self.operations.join(Layout(self.member.rank, shards, sizes))
         self._readiness_due = True
         schedulers = [greeting.scheduler for greeting in greetings]
@@ -278,7 +284,10 @@ class Service:
             case Submit():
                 if self.observer:
                     self.observer.taken(handle, request.kind)
-                self.operations.take(handle, request)
+                left_s = (
+                    (request.deadline_ns - self._now_ns()) / 1e9 if request.deadline_ns else inf
+                )
+                self.operations.take(handle, request, self._loop.now + left_s)
             case Refused(kind, int(op_id), by_all=True):
                 self.member.skip((kind, op_id))
             case Refused(kind, op_id):
@@ -288,19 +297,25 @@ class Service:
                 for call in self.operations.open if request.handle is None else [request.handle]:
                     self.member.cancel(call)
             case Stop():
-                self._stop_by_s = self._loop.now + SHORTEST_TIMEOUT_S
+                self._stop_by_s = self._loop.now + NODE_SILENCE_S / 2
                 self._peers.send(list(self._peers.links), Leaving())
                 self._advance()
                 self.operations.republish()
             case _:
                 self._read_token()
 
-    def _announce(self, news: GateNews) -> None:
+    def _review_load(self, now: float) -> None:
+        ages_s = [now - operation.taken_s for operation in self.operations.open.values()]
+        news = self.operations.welcome.review(now, ages_s, self.starved)
+        if news != self._load_news:
+            self._load_news = news
+            self._announce(news)
+            self._peers.send(range(1, self.member.size), news)
+
+    def _announce(self, news: LoadNews) -> None:
         self._words[LOAD] = int(1000 * news.pressure)
         self._words[RETRY_AFTER_US] = int(1e6 * news.retry_after_s)
         self._words[TURNED_AWAY] = int(SHARES * news.turned_away)
-        if self.member.rank == LEADER:
-            self._peers.send(range(1, self.member.size), news)
 
     def _read_token(self) -> None:
         if token := self.scheduler.token():

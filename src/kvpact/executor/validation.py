@@ -16,8 +16,8 @@ from kvpact.agreement.messages import (
     Status,
     Vote,
 )
-from kvpact.executor.gate import GateNews
 from kvpact.executor.placing import decode_match_result
+from kvpact.executor.welcome import LoadNews
 
 MAX_ROUND = 1 << 48
 
@@ -38,9 +38,9 @@ def is_valid(message: object, size: int) -> bool:
                 if len(pairing.handles) != size or not _names_or_fails(pairing):
                     return False
             return _coded(message.entries, _VERDICTS)
-        case GateNews():
+        case LoadNews():
             numbers = (message.pressure, message.retry_after_s, message.turned_away)
-            return all(0 <= number <= 1 for number in numbers) and len(message.judged) == SERIES
+            return all(0 <= number <= 1 for number in numbers)
         case Status():
             return message.promised[0] < MAX_ROUND
         case Prepare() | Accept() if message.ballot[0] >= MAX_ROUND:

@@ -6,12 +6,11 @@ a fleet neither comes back all at once nor stays away from a node that has heale
 
 from random import Random
 
-from kvpact.health.tracker import FULL_SHARE, RECONNECT_JITTER_S, Standing
+from kvpact.health.tracker import FULL_SHARE, Standing
+from kvpact.timing import PROBE_GAP_S
 
-PROBE_GAP_S = (0.25, 0.6)
 GOOD_PROBES = 2
-# After a first failure a whole fleet reconnects with no ramp, so this alone spreads the load.
-FIRST_RECONNECT_S = (0.0, 0.6)
+SHORTEST_GAP = 0.4  # of PROBE_GAP_S
 READ_RAMP_SPEEDUP = 4  # a reload is worth more than an offload, and a restarted node has its blocks
 
 
@@ -23,20 +22,18 @@ class Contact:
         self._good_probes = 0
         self._greet = False
         self.share = self.read_share = FULL_SHARE
-        self.on_trial = False  # the node is on a ramp after it was slow
         self.connected = True  # no failure has come since the last answer
         self._next_s: float | None = 0.0  # None while an attempt is under way
 
     def see(self, standing: Standing | None, now: float) -> None:
         prober = standing.prober if standing else None
         if self._prober is not None and prober is None and self._next_s is not None:
-            self._next_s = now + self._rng.uniform(0, RECONNECT_JITTER_S / 2)
+            self._next_s = now + self._rng.uniform(0, PROBE_GAP_S / 6)
         if prober != self._prober:
             self._good_probes = 0
         self._prober = prober
         self.share = standing.share if standing else FULL_SHARE
-        self.on_trial = bool(standing and standing.slow)
-        self.read_share = min(self.share * (1 if self.on_trial else READ_RAMP_SPEEDUP), FULL_SHARE)
+        self.read_share = min(self.share * READ_RAMP_SPEEDUP, FULL_SHARE)
 
     def greet(self) -> None:
         """Make one attempt soon, although the node is presumed well."""
@@ -55,12 +52,12 @@ class Contact:
     def answered(self, now: float) -> bool:
         """Whether the node has now answered enough probes to count as healed."""
         self.connected, self._greet = True, False
-        self._next_s = now + PROBE_GAP_S[0]
+        self._next_s = now + SHORTEST_GAP * PROBE_GAP_S
         self._good_probes += 1
         return self._prober == self._rank and self._good_probes >= GOOD_PROBES
 
     def failed(self, now: float) -> None:
         first = self.connected and self._prober is None and not self._greet
-        gap_s = FIRST_RECONNECT_S if first else PROBE_GAP_S
         self.connected, self._good_probes = False, 0
-        self._next_s = now + self._rng.uniform(*gap_s)
+        # After a first failure a whole fleet reconnects with no ramp, so this alone spreads it.
+        self._next_s = now + PROBE_GAP_S * self._rng.uniform(0 if first else SHORTEST_GAP, 1)

@@ -15,8 +15,8 @@ from random import Random
 from msgspec import DecodeError, Struct, msgpack, structs
 
 from kvpact.identity import digest
+from kvpact.sizes import MIN_RANGES
 
-MIN_RANGES = 1 << 12
 MAX_RANGES = 1 << 17  # the map must fit in one request to etcd
 RANGES_A_NODE = 24  # at least; so one range more or less changes a share by under 5%
 RAMP_STEPS = 3  # a node takes or gives up its share in up to this many maps

@@ -12,12 +12,9 @@ from itertools import repeat
 
 from kvpact import codes
 from kvpact.store.published import Published
-from kvpact.store.staging import NOT_SERVED, ORPHANED_S, Staging, Writes
+from kvpact.store.staging import NOT_SERVED, Staging, Writes
+from kvpact.timing import ORPHANED_S, OVERTAKE_S, STILL_S
 
-# Two offloads that each won a block of the other's would wait for ever, so the wait for a quiet
-# rival is bounded, and the tags decide which of the two runs out first. The lower one wins.
-OVERTAKE_LOWER_S, OVERTAKE_HIGHER_S = 0.15, 0.5
-GIVE_UP_LOWER_S, GIVE_UP_HIGHER_S = 1.25, 0.5
 _WAIT = 0  # no answer yet
 
 
@@ -53,6 +50,12 @@ class Claims:
         for block in blocks:
             if owners.get(block) is staging:
                 del owners[block]
+
+    def writers(self, blocks: list[bytes]) -> set[Staging]:
+        """The offloads that have won any of these blocks, or have a complete write of one."""
+        in_doubt, writers = self._in_doubt, set(filter(None, map(self._owners.get, blocks)))
+        tags = {writes.tag for block in in_doubt.keys() & blocks for writes in in_doubt[block]}
+        return writers | {self._stagings[tag] for tag in tags}
 
     def none_written(self, blocks: list[bytes]) -> bool:
         """Whether no write of any of these blocks is complete."""
@@ -99,13 +102,12 @@ class Claims:
             return codes.HIT if present else codes.STAGED
         # A rival that is rewriting the block leaves it here whether it is stored or fails.
         # But if the rival has gone quiet its verdict may never come, and then the block goes.
-        if present and now - self._stagings[in_doubt[0].tag].progress_s < OVERTAKE_HIGHER_S:
+        if present and now - self._stagings[in_doubt[0].tag].progress_s < OVERTAKE_S:
             return codes.HIT
         for writes in in_doubt:
             rival = self._stagings[writes.tag]
             if rival is not staging and now - rival.heard_s < ORPHANED_S:
-                lower = staging.offload.tag < rival.offload.tag
-                patience_s = GIVE_UP_LOWER_S if lower else GIVE_UP_HIGHER_S
+                patience_s = STILL_S * (1 if _goes_first(staging, rival) else 2 / 3)
                 return _WAIT if now - rival.progress_s < patience_s else codes.RIVAL_WRITE
         return codes.STAGED
 
@@ -114,8 +116,7 @@ class Claims:
             return self._objection(staging, block, present, now)
         if (rival := self._owners.get(block, staging)) is staging:
             return codes.STAGED
-        lower = staging.offload.tag < rival.offload.tag
-        patience_s = OVERTAKE_LOWER_S if lower else OVERTAKE_HIGHER_S
+        patience_s = OVERTAKE_S * (2 / 3 if _goes_first(staging, rival) else 1)
         return _WAIT if now - rival.progress_s < patience_s else codes.STAGED
 
     def _grant(
@@ -125,3 +126,9 @@ class Claims:
         staging.claimed += blocks
         staging.progress_s = now
         staging.answer(positions, codes.STAGED)
+
+
+def _goes_first(staging: Staging, rival: Staging) -> bool:
+    """Two offloads that each won a block of the other's would wait for ever. So the wait for a
+    rival that gets no further is bounded, and the tags decide which wait runs out first."""
+    return staging.offload.tag < rival.offload.tag

@@ -11,18 +11,21 @@ from math import exp, inf
 
 from msgspec import Struct, field
 
-from kvpact.wire.store_messages import Reach
+from kvpact.wire.store_messages import SUCCESSOR_BYTES, Reach
 
 ENDS_TO_FORK = 3  # walks whose chain ends at the block; one agent may well repeat its request
 SHARED_CHAINS = 8  # different ones that have passed a fork point ...
 SHARED_WINDOW_S = 20.0  # ... in this time make the prefix a shared one
-VIRAL_SHARE = 0.1  # of the node's recent walks
+VIRAL_SHARE = 0.05  # of the node's recent walks
 VIRAL_WALKS = 8.0  # and at least this many, so that nothing is viral on an idle node
 RECENT_S = 5.0  # a walk's weight falls to 1/e in this time
 COPY_GAP_S = 1.0  # and before the first copy, which a prompt that is gone by then does not need
-# Writers that race behind a new prompt all join its run, unaware of each other. Once a run holds
-# this many blocks beside a chain's own, that chain goes on elsewhere.
-BUSHY_BLOCKS = 64
+
+
+def successor(successors: bytes, number: int) -> bytes | None:
+    """What stands for the block after a walk's block with this number. None at the chain's end."""
+    found = successors[(number - 1) * SUCCESSOR_BYTES : number * SUCCESSOR_BYTES]
+    return found if any(found) else None
 
 
 class Recent(Struct, gc=False):
@@ -47,14 +50,13 @@ class Branches(Struct, gc=False):
     walks: Recent | None = None  # that have passed it since it became a fork point
     copy_due_s: float = inf
 
-    def stopped(self, next_id: bytes | None, aside: int, now: float) -> None:
-        """A walk found this block, and not the next, which is None if its chain ends here. The run
-        holds `aside` blocks that the walk did not pass."""
+    def stopped(self, next_id: bytes | None, now: float) -> None:
+        """Of a walk's blocks, this is the last that the node holds. `next_id` stands for the block
+        after it, which may belong on another node, and is None if the chain ends here."""
         if next_id is None:
             self.ends += 1
         else:
             self._followed_by(next_id, now)
-            self.is_fork |= aside >= BUSHY_BLOCKS
         ways = len(self.next_ids) + self.ends
         self.is_fork |= len(self.next_ids) > 1 or ways >= ENDS_TO_FORK
 
@@ -84,14 +86,14 @@ class Walks:
         self._recent = Recent()
 
     def reach(
-        self, blocks: list[bytes], held: int, forks: list[tuple[int, Branches]], now: float
+        self, held: bytes, successors: bytes, forks: list[tuple[int, Branches]], now: float
     ) -> Reach:
-        """Count a walk that found `held` blocks, and passed each fork point after so many."""
+        """Count a walk that passed these fork points, each with its number among the blocks."""
         reach = Reach(0, held, [count for count, _ in forks])
         viral_walks = max(self._recent.add(1, now) * VIRAL_SHARE, VIRAL_WALKS)
         longest_shared = None
         for count, branches in forks:
-            walks = branches.passed(blocks[count] if count < len(blocks) else None, now)
+            walks = branches.passed(successor(successors, count), now)
             if branches.is_shared(now):
                 reach.shared, longest_shared = count, branches
                 if walks >= viral_walks:

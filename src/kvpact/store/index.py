@@ -15,7 +15,7 @@ it decides once for all of them.
 
 from array import array
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from itertools import compress, groupby, repeat, takewhile
 from math import inf
 
@@ -27,10 +27,10 @@ from kvpact.store.claims import Claims
 from kvpact.store.orphans import evictable
 from kvpact.store.published import TURN_WORK, Published, Stretch
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
-from kvpact.store.staging import NOT_SERVED, ORPHANED_S, Staging, Writes
-from kvpact.wire.store_messages import NodeStats, Offload, Reach, first_stamp
+from kvpact.store.staging import NOT_SERVED, Staging, Writes
+from kvpact.timing import EXPIRY_S, ORPHANED_S
+from kvpact.wire.store_messages import HELD, PENDING, NodeStats, Offload, first_stamp
 
-EXPIRY_S = 15.0  # outlasts the gap between two holds, a link broken for 10 s, and dialling again
 CROWDED_EXPIRY_S = 2.0  # for an offload with no complete write, when its space is needed
 CROWDED_SCAN_GAP_S = 0.1  # after a search for room that found none
 MAX_TOMBSTONES = 1 << 16
@@ -41,6 +41,9 @@ MAX_RIVALS = 4096  # complete writes of one block that await their verdicts
 
 _HIDDEN = b"hidden"  # stands for the id of a block that a write in doubt hides
 _MISS_CODES = {NOT_SERVED: codes.NODE_UNHEALTHY, _HIDDEN: codes.RIVAL_WRITE}
+_HOLDINGS = b"".join(
+    {codes.HIT: HELD, codes.RIVAL_WRITE: PENDING}.get(c, b"\0") for c in range(256)
+)
 _STAGED, _STORED, _HIT, _ABSENT = (
     bytes([code]) for code in (codes.STAGED, codes.STORED, codes.HIT, codes.ABSENT)
 )
@@ -74,7 +77,7 @@ class Index:
         self._claims = Claims(self.published, self._in_doubt, self._stagings)
         self._open_positions = 0  # the answers and writes of all stagings
         self._scanned_s = -inf
-        self._tombstones: OrderedDict[bytes, None] = OrderedDict()
+        self._tombstones: OrderedDict[bytes, int] = OrderedDict()  # with why each offload failed
         self._oldest_s = inf  # nothing that it holds or stages was written before this
 
     @property
@@ -108,7 +111,7 @@ class Index:
         elif offload.generation in self.published.retired:
             return codes.RETIRED
         elif offload.tag in self._tombstones:
-            return codes.INCOMPLETE_WRITE
+            return self._tombstones[offload.tag]
         if self._too_many_open(now):
             return codes.STORE_FULL
         if staging is None:
@@ -127,10 +130,18 @@ class Index:
         self._stagings.move_to_end(tag)
         return codes.ABSENT if staging.any_evicted else codes.STAGED
 
-    def progressed(self, tag: bytes, now: float) -> None:
-        """More of the offload's bytes have come, so no rival should overtake it."""
-        if self.hold(tag, now) == codes.STAGED:
-            self._stagings[tag].progress_s = now
+    def progressed(self, tag: bytes, now: float, still_s: float = 0.0) -> int:
+        """As `hold`. The offload got further `still_s` ago, here or elsewhere, so its rivals should
+        go on waiting for it."""
+        if (code := self.hold(tag, now)) == codes.STAGED:
+            staging = self._stagings[tag]
+            staging.progress_s = max(staging.progress_s, now - still_s)
+        return code
+
+    def rival_progress_s(self, staging: Staging, blocks: list[bytes]) -> float:
+        """When another offload that is writing any of these blocks last got further."""
+        rivals = self._claims.writers(blocks) - {staging}
+        return max((rival.progress_s for rival in rivals), default=-inf)
 
     def claim(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
@@ -261,7 +272,7 @@ class Index:
     def settle(self, tag: bytes, verdict: bytes) -> None:
         """Publish the writes that were agreed `stored`, and abort the others."""
         if max(verdict) > codes.HIT:
-            self._bury(tag)
+            self._bury(tag, max(verdict))
         if (staging := self._stagings.get(tag)) is None:
             return
         verdict = verdict.ljust(staging.offload.count, _ABSENT)
@@ -315,16 +326,25 @@ class Index:
             outcome[at : at + stop - start] = _HIT * (stop - start)
         return bytes(outcome), stretches
 
-    def walk(self, blocks: list[bytes], order: int, may_wait: bool, now: float) -> Reach | None:
-        """How far the chain goes here. None if `may_wait` and a verdict could take it further."""
-        first = blocks[0]
-        held = 0
-        if first in self.published.segments or first in self._in_doubt:
-            outcome, _ = self.find(blocks, order)
-            held = len(outcome) - len(outcome.lstrip(_HIT))
-            if may_wait and held < len(outcome) and outcome[held] == codes.RIVAL_WRITE:
-                return None
-        return self.published.walk(blocks, held, now, self.clock_s)
+    def awaited(self, blocks: list[bytes], order: int) -> bool:
+        """Whether a write without a verdict hides any of them from that reader."""
+        in_doubt = self._in_doubt
+        return any(in_doubt[block][0].order <= order for block in in_doubt.keys() & blocks)
+
+    def holdings(
+        self, blocks: list[bytes], order: int, arriving: Container[bytes]
+    ) -> tuple[bytes, set[bytes]]:
+        """As `Reach.held`, and the tags of all offloads that are writing these blocks. One that is
+        still `arriving` cannot have been agreed, so its blocks are not PENDING."""
+        in_doubt = self._in_doubt
+        held = self.find(blocks, order)[0].translate(_HOLDINGS)
+        tags = {rival.offload.tag for rival in self._claims.writers(blocks)}
+        if PENDING in held and any(tag in arriving for tag in tags):
+            held = bytes(
+                0 if code == PENDING[0] and all(w.tag in arriving for w in in_doubt[b]) else code
+                for b, code in zip(blocks, held, strict=True)
+            )
+        return held, tags
 
     # Dropping
 
@@ -474,7 +494,7 @@ class Index:
             rival.replaced = rival.replaced.union(blocks)
 
     def _abandon(self, staging: Staging) -> None:
-        self._bury(staging.offload.tag)
+        self._bury(staging.offload.tag, codes.INCOMPLETE_WRITE)
         for writes in self._close(staging):
             self.stats.expired += self._give_up(staging, writes, writes)
 
@@ -498,7 +518,7 @@ class Index:
         self._claims.release(staging, staging.claimed)
         return sorted(staging.distinct_writes(), key=lambda writes: -writes.order)
 
-    def _bury(self, tag: bytes) -> None:
-        self._tombstones[tag] = None
+    def _bury(self, tag: bytes, code: int) -> None:
+        self._tombstones[tag] = code
         if len(self._tombstones) > MAX_TOMBSTONES:
             self._tombstones.popitem(last=False)

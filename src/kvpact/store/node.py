@@ -5,7 +5,8 @@ It takes its links, time and randomness from what it is given, so the simulation
 
 import logging
 from collections.abc import Callable, Sequence
-from typing import NamedTuple, Protocol
+from operator import attrgetter
+from typing import Protocol
 
 from msgspec import msgpack
 
@@ -14,29 +15,25 @@ from kvpact.memory import Region
 from kvpact.store.clients import Clients
 from kvpact.store.identities import Uses
 from kvpact.store.index import Index
-from kvpact.store.load import Load
+from kvpact.store.offloads import Offloads
 from kvpact.store.session import Session, Waiter
 from kvpact.store.sightings import SightingLog
+from kvpact.store.turns import Turns
+from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
 from kvpact.wire.links import Link, Network, Refusal
 from kvpact.wire.store_messages import (
     MAX_MESSAGE_BYTES,
     PURPOSE,
-    Claim,
     NodeGreeting,
     NodeStats,
     Seen,
     Sightings,
 )
 
-BUSY_TICK_S = 0.02
-IDLE_TICK_S = 0.2
-WORKING_GAP_S = 0.1
-SWEEP_S = 1.0
-# Until its load is updated, the node that looks idlest gets twice its share of new runs, and the
-# busiest none. So the update does not wait for the sweep after this much traffic.
-STALE_LOAD_WALKS = 64
-STALE_LOAD_SHARE = 1 / 16  # of the capacity, written
-STOP_PATIENCE_S = 2.0  # for the verdicts on complete writes; agreement takes no longer
+# A job is due so many times its own time on the link after it came. Somebody waits for a reload,
+# so short ones pass long ones freely. An offload keeps slots, so a long one must not wait long.
+RELOAD_STRETCH = 8
+OFFLOAD_STRETCH = 2
 
 log = logging.getLogger(__name__)
 
@@ -49,12 +46,6 @@ class Fence(Protocol):
 
     def names(self, blocks: list[bytes]) -> list[bytes]:
         """What the index calls each block, or NOT_SERVED."""
-
-
-class _Counts(NamedTuple):
-    at_s: float
-    bytes_in: int = 0
-    bytes_out: int = 0
 
 
 class Node:
@@ -79,17 +70,16 @@ class Node:
         self.clients = Clients()
         self.uses = Uses()
         self.waiters: list[Waiter] = []
-        self.receiving: dict[Session, float] = {}  # since when, or when it was last told so
+        self.receiving: dict[Offloads, float] = {}  # since when, or when it was last told so
         self.settled = False  # a verdict came, so a waiter may be free to go
         self.stopping = False  # so it takes no more writes
-        self.load = Load()
+        self.inbound, self.outbound = Turns(OFFLOAD_STRETCH), Turns(RELOAD_STRETCH)
         self._sightings = SightingLog()
         self._fence: Fence | None = None
         self._obstacle: Callable[[], str] = lambda: ""
         self._closing = False
         self._stop_by_s = self._tick_s = 0.0
         self._swept_s = self.loop.now
-        self._counted = _Counts(self.loop.now)  # when `load` was last updated
         self._started_s = clock()
         process = network.rng.randbytes(ID_BYTES)
         self._greeting = msgpack.encode(NodeGreeting(server or process, process))
@@ -112,7 +102,7 @@ class Node:
     def stop(self) -> None:
         """Take no more writes, and go on serving until `stopped`."""
         if not self.stopping:
-            self.stopping, self._stop_by_s = True, self.loop.now + STOP_PATIENCE_S
+            self.stopping, self._stop_by_s = True, self.loop.now + VERDICT_S
 
     def turn(self) -> float:
         """Call after every batch of input. Returns how long the node may then sleep."""
@@ -122,16 +112,16 @@ class Node:
             self._wake_waiters()
         self.settled = False
         if tick:
-            self._tick_s = now + BUSY_TICK_S
+            self._tick_s = now + TICK_S
             self._report_progress(now)
             if now - self._swept_s >= SWEEP_S:
                 self._sweep(now)
-            elif self._load_is_stale():
-                self._update_load(now)
+        sleep_s = min(self.inbound.advance(now), self.outbound.advance(now))
         self.loop.flush()
         if self.index.tidy():
             return 0
-        return BUSY_TICK_S if self.waiters or self.receiving else IDLE_TICK_S
+        busy = self.waiters or self.receiving or self.inbound.jobs or self.outbound.jobs
+        return min(sleep_s, TICK_S if busy else HEARTBEAT_S)
 
     def stats(self) -> NodeStats:
         stats = self.index.snapshot()
@@ -179,37 +169,27 @@ class Node:
         self.clients.add(session)
 
     def _wake_waiters(self) -> None:
-        # Claims go in the order of their tags, so that every node lets the same rival through.
-        waiters, self.waiters = sorted(self.waiters, key=_precedence), []
+        waiters, self.waiters = sorted(self.waiters, key=attrgetter("precedence")), []
         self.index.clock_s = self.clock()
         for waiter in waiters:
             session = waiter.session
             may_wait = self.loop.now < waiter.deadline_s
-            if session.link.closed or session.answer(waiter.request, waiter.order, may_wait):
+            if session.link.closed or waiter.attempt(may_wait):
                 session.waiting -= 1
             else:
                 self.waiters.append(waiter)
 
     def _report_progress(self, now: float) -> None:
-        for session, told_s in list(self.receiving.items()):
-            if now - told_s >= WORKING_GAP_S and session in self.receiving:
-                self.receiving[session] = now
-                session.report_progress()
-
-    def _load_is_stale(self) -> bool:
-        stats = self.index.stats
-        much = stats.bytes_in - self._counted.bytes_in >= STALE_LOAD_SHARE * stats.capacity_bytes
-        return much or self.load.walks >= STALE_LOAD_WALKS
-
-    def _update_load(self, now: float) -> None:
-        stats, then = self.index.stats, self._counted
-        moved_bytes = stats.bytes_in - then.bytes_in + stats.bytes_out - then.bytes_out
-        self.load.add(moved_bytes, now - then.at_s)
-        self._counted = _Counts(now, stats.bytes_in, stats.bytes_out)
+        for offloads, told_s in list(self.receiving.items()):
+            if now - told_s >= HEARTBEAT_S and offloads in self.receiving:
+                self.receiving[offloads] = now
+                offloads.report_progress()
+        # An offload that only waits for the link must not be overtaken, nor expire.
+        for tag in filter(self.inbound.is_moving, self.inbound.jobs):
+            self.index.progressed(tag, now)
 
     def _sweep(self, now: float) -> None:
         self._swept_s = now
-        self._update_load(now)
         self.index.expire(now)
         # Links close a sweep late, so that the verdicts on the last writes can still arrive.
         obstacle = self._obstacle()
@@ -219,7 +199,3 @@ class Node:
             else:
                 session.check_progress(now)
         self._closing = bool(obstacle)
-
-
-def _precedence(waiter: Waiter) -> bytes:
-    return waiter.request.offload.tag if isinstance(waiter.request, Claim) else b""

@@ -11,7 +11,8 @@ from itertools import starmap
 
 from kvpact.store.arena import Arena, footprint
 from kvpact.store.eviction import FLOOR_SHARE
-from kvpact.store.staging import ORPHANED_S, Staging, Writes
+from kvpact.store.staging import Staging, Writes
+from kvpact.timing import ORPHANED_S
 
 LEAST_SHARE = 1 / 128  # of the capacity, since each search looks at all staged writes
 

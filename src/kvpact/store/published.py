@@ -18,9 +18,9 @@ from kvpact.identity import ID_BYTES
 from kvpact.store._native import IdTable, locate, untrack
 from kvpact.store.arena import Arena, footprint
 from kvpact.store.eviction import Policy
-from kvpact.store.forks import Branches, Walks
+from kvpact.store.forks import Branches, Walks, successor
 from kvpact.store.segment import Origin, Persistence, Saved, Segment
-from kvpact.wire.store_messages import NodeStats, Reach
+from kvpact.wire.store_messages import HELD, NodeStats, Reach
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
 AGE_SMOOTHING = 0.02
@@ -150,25 +150,33 @@ class Published:
             self.policy.touch(used)
             self._trim_listing(clock_s)
 
-    def walk(self, blocks: list[bytes], held: int, now: float, clock_s: float) -> Reach:
-        """A walk has found the first `held` of its blocks."""
-        used, forks, count = [], [], 0
-        next_id = blocks[held] if held < len(blocks) else None
-        for segment in self._isolate(blocks[:held]):
-            count += segment.count
+    def walk(
+        self, blocks: list[bytes], held: bytes, successors: bytes, now: float, clock_s: float
+    ) -> Reach:
+        """A walk has found those of its blocks for which `held` has HELD."""
+        used, forks, last = [], [], held.rfind(HELD) + 1
+        if held.count(HELD) < last:  # a write in doubt may hide some that are published
+            found = [
+                b if is_held == HELD[0] else b"" for b, is_held in zip(blocks, held, strict=True)
+            ]
+        else:
+            found = blocks[:last]
+        for at, whole, start, stop in self.stretches(found):
+            segment, number = self._narrow(whole, start, stop), at + stop - start
             segment.walked = True
             used.append(segment)
-            if count == held:
+            if number == last:
                 branches = segment.branches = segment.branches or Branches()
                 if not branches.is_fork:
-                    branches.stopped(next_id, self._aside(used, held), now)
+                    branches.stopped(successor(successors, number), now)
                     self._record_fork(segment)
             if segment.branches and segment.branches.is_fork:
-                forks.append((count, segment.branches))
-        self.policy.touch(used)
-        self._trim_listing(clock_s)
-        reach = self._walks.reach(blocks, held, forks, now)
-        reach.remembered = next_id is not None and self.policy.remembers(next_id)
+                forks.append((number, segment.branches))
+        if used:
+            self.policy.touch(used)
+            self._trim_listing(clock_s)
+        reach = self._walks.reach(held, successors, forks, now)
+        reach.remembered = last < len(blocks) and self.policy.remembers(blocks[last])
         return reach
 
     def hide(self, blocks: list[bytes]) -> None:
@@ -289,14 +297,6 @@ class Published:
             self.work += 1
             if self._is_stale(segment.origin):
                 self._remove(segment, remember=False)
-
-    def _aside(self, passed: list[Segment], held: int) -> int:
-        """The blocks of a run that a walk did not pass. None count while it has passed only the
-        run's first offload: it may stand at the end of a raced prompt, and a fork point there would
-        have that prompt copied for the sake of one late racer."""
-        if passed[-1].origin is passed[0].origin:
-            return 0
-        return sum([segment.count for segment in self._runs[passed[-1].place]]) - held
 
     def _isolate(self, blocks: list[bytes]) -> Iterator[Segment]:
         """Segments that hold these blocks and no others."""

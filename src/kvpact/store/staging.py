@@ -12,9 +12,6 @@ from kvpact.store.ranking import depth_at
 from kvpact.store.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.wire.store_messages import Offload
 
-ORPHANED_S = 7.0
-"""A complete write that has been silent for so long gives way to others that cannot be stored
-without it, since offloads must work again within 10 s of a replica's death."""
 NOT_SERVED = b""
 """Stands for the id of a block that is not this node's to serve."""
 

@@ -188,6 +188,20 @@ class Connection:
         if self._with_workers:
             self._check_sending()
 
+    def discard_slices(self) -> None:
+        if not self._receiving:
+            return
+        transfer, payload = self._receiving
+        self._pump.receiving.workers.forget(self._fd)
+        payload.discard()
+        if transfer.outcome is None:
+            # The old transfer may have asked the kernel to gather bytes before it wakes anybody.
+            self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+            rest = payload.receiving(self._fd, False, transfer.moved)
+            self._receiving = (rest, payload)
+            if not self._reading:
+                self._pump.receiving.add(rest)
+
     def close(self, cause: str, reset: bool = True) -> None:
         """After this nothing touches a payload's memory. A reset also tells the other side to
         drop what it has not read, so that a node that wakes up does no expired work."""

@@ -66,6 +66,10 @@ class Link(Protocol):
 
     def flush(self) -> None: ...
 
+    def discard_slices(self) -> None:
+        """Throw away the rest of the slices that are half-way in. After this nothing touches their
+        memory. The payload still ends in `arrived`."""
+
     def close(self, cause: str, reset: bool = True) -> None:
         """After this nothing touches a payload's memory. A reset drops what is still unread."""
 

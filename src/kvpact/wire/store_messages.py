@@ -8,9 +8,11 @@ from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
 
 PURPOSE = "store node"
-MAX_MESSAGE_BYTES = 64 << 10
+MAX_MESSAGE_BYTES = 80 << 10
 MAX_BATCH_BLOCKS = 256
-MAX_WALK_BLOCKS = MAX_BATCH_BLOCKS + 1  # a whole run, and the block that would follow it
+MAX_WALK_BLOCKS = 2 * MAX_BATCH_BLOCKS  # a lane, and the blocks of a narrow run
+MAX_OPEN_REQUESTS = 1024  # on a link: those that wait, and answers that are not released
+SUCCESSOR_BYTES = 4
 CLOCK_TOLERANCE = 1.05  # for the rates of two machines' clocks
 MAX_HOLD_TAGS = 1024
 MAX_DESCRIPTION_CHARACTERS = 1024
@@ -47,6 +49,14 @@ class Offload(Plain):
     block_bytes: Annotated[int, Meta(ge=1, le=MAX_RANKS * MAX_SLICE_BYTES)]
 
 
+class Job(Plain):
+    """What one operation moves over this node's link. Every rank says the same."""
+
+    name: Id
+    size_bytes: Annotated[int, Meta(ge=1, le=MAX_KEYS * MAX_RANKS * MAX_SLICE_BYTES)]
+    patience_s: Age  # it is of no use if it cannot begin by then
+
+
 def first_stamp(tag: bytes) -> int:
     """The stamp that names the write at position 0 of an offload. The others follow it."""
     return int.from_bytes(tag[:8]) >> 2 | 1 << 62
@@ -66,6 +76,9 @@ class Tagged(Plain, tag=True):
 class Put(Tagged, tag=0):
     """Stage the frame's slices. STORED in the answer says that the write is now complete.
 
+    It uses a turn if it has the id of an `Ask`. Otherwise the slices come unasked, which is allowed
+    up to the `unasked_bytes` of the node's last answer.
+
     With `if_absent` it is also a `Claim` that never waits: the slices of HIT and RIVAL_WRITE
     positions are thrown away, and the answer has stamps.
     """
@@ -77,6 +90,37 @@ class Put(Tagged, tag=0):
     positions: Positions
     blocks: Blocks
     if_absent: bool = False
+    start: int = 0  # among the slices that were asked for; the answer repeats it
+
+
+class Ask(Tagged, tag=22):
+    """For turns in which to send so many slices. Leads to `Grant`s, or to `Shed`."""
+
+    id: int
+    job: Job
+    part: Part
+    slices: Annotated[int, Meta(ge=1, le=MAX_KEYS)]
+    most_slices: Annotated[int, Meta(ge=1, le=MAX_BATCH_BLOCKS)]  # in a turn
+
+
+class Grant(Tagged, tag=23):
+    """Send a `Put` with the next slices now."""
+
+    id: int
+    slices: int
+
+
+class Shed(Tagged, tag=24):
+    """The job would wait too long for the link. Every rank of it is told the same."""
+
+    id: int
+    for_deadline: bool  # too long for the caller, and not for the node
+
+
+class Withdraw(Tagged, tag=25):
+    """An `Ask` or a `Get` wants no more turns. Not answered."""
+
+    id: int
 
 
 class Claim(Tagged, tag=1):
@@ -89,13 +133,25 @@ class Claim(Tagged, tag=1):
     blocks: Blocks
 
 
-class Get(Tagged, tag=2):
+class Lookup(Tagged, tag=26):
     id: int
     map_version: int
-    part: Part | None  # None looks the blocks up
     blocks: Blocks
     patient: bool  # wait a little for the verdict on a write that hides a block
+
+
+class Get(Tagged, tag=2):
+    """Leads to an `Answer` with slices for each turn, from the first block on, or to `Shed`."""
+
+    id: int
+    map_version: int
+    job: Job
+    part: Part
+    blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
+    most_slices: Annotated[int, Meta(ge=1, le=MAX_BATCH_BLOCKS)]  # in an answer
+    patient: bool
     counts: bool = False  # one rank of a replica sets this, and its reload counts as a use
+    awaited_bytes: int = 0  # of the link's earlier gets
 
 
 class Settle(Tagged, tag=3):
@@ -107,9 +163,9 @@ class Settle(Tagged, tag=3):
 
 
 class Release(Tagged, tag=4):
-    """The reader has every byte of this answer, so its space may be reused."""
+    """The reader has every byte of this answer, so its turn is over and its space may be reused."""
 
-    id: int
+    receipt: int
 
 
 class Drop(Tagged, tag=5):
@@ -138,40 +194,43 @@ class Hold(Tagged, tag=9):
 
     id: int
     tags: Annotated[list[Id], Meta(min_length=1, max_length=MAX_HOLD_TAGS)]
+    still_s: list[Age] = []  # for each, since it last got any further on any node
 
 
 class Walk(Tagged, tag=12):
-    """How far does this chain go here? Waits for a pending verdict, as a patient `Get` does."""
+    """Which of these blocks of a chain are here? An `Answer` in place of a `Reach` means that the
+    node may not serve them now."""
 
     id: int
     map_version: int
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_WALK_BLOCKS * ID_BYTES)]
+    # For each, a few bytes that stand for the chain's next block, wherever it is. Zeros if none.
+    successors: Annotated[bytes, Meta(max_length=MAX_WALK_BLOCKS * SUCCESSOR_BYTES)]
+
+
+HELD, PENDING = b"\1", b"\2"
 
 
 class Reach(Tagged, tag=13):
-    """The answer to a `Walk`. A number n stands for the first n blocks, and 0 for none."""
+    """The answer to a `Walk`. A number n stands for its nth block, and 0 for none."""
 
     id: int
-    held: int  # published
-    forks: list[int] = []  # each ends at a fork point
-    shared: int = 0  # the longest that many different chains have lately passed
-    viral: int = 0  # the longest shared one that carries a large part of the node's walks
+    held: bytes  # for each block HELD, PENDING if its write may have been agreed, or else zero
+    forks: list[int] = []  # the fork points
+    shared: int = 0  # the last that many different chains have lately passed
+    viral: int = 0  # the last shared one that carries a large part of the node's walks
     copy: bool = False  # this walker is the one to make the missing copies of `shared`
-    load: int = 0  # bytes a second that the node has lately moved, in and out
-    capacity_bytes: int = 0
-    remembered: bool = False  # the node evicted the next block, and would value it if it returned
+    remembered: bool = False  # the node evicted the first missing block, and would value it
+    offload_wait_s: float = 0.0  # how long its link needs for the offloads that are queued
+    reload_wait_s: float = 0.0
+    pending: list[bytes] = []  # the tags of the PENDING writes. If any, a later Reach follows.
+    arriving: list[bytes] = []  # of offloads of these blocks that cannot have been agreed yet
 
 
 class Working(Tagged, tag=14):
     """Sent unasked while a frame arrives slowly, so that a slow path is not taken for a pause."""
 
     received: int  # bytes, on this link
-
-
-class Deferred(Tagged, tag=21):
-    """The `Reach` will follow once a verdict has come, so the walker must not go on without it."""
-
-    id: int
 
 
 class Seen(Tagged, tag=15):
@@ -244,7 +303,11 @@ class Answer(Tagged, tag=10):
     id: int
     codes: bytes = b""
     stamps: Stamps = b""
+    start: int = 0  # the first block that it speaks of, among those of the request
+    receipt: int = 0  # if not 0, to be given back in a `Release`
+    unasked_bytes: int = 0  # how much the link may have in flight without a turn, from now on
     final: bool = False  # of a claim: asking again would not change a RIVAL_WRITE
+    rival_still_s: float = 1e12  # of a claim: since a rival that it waits for got any further
 
 
 class NodeStats(Struct, tag=11, array_like=True):
@@ -270,6 +333,6 @@ class NodeStats(Struct, tag=11, array_like=True):
     uptime_s: float = 0.0
 
 
-BlockRequest = Put | Claim | Get | Walk | Settle | Hold | Release | Drop
+BlockRequest = Put | Ask | Claim | Get | Lookup | Walk | Settle | Hold | Release | Withdraw | Drop
 NodeRequest = Ping | Identify | Seen | Displaced | Retire | AskStats | AskIdentities
 Request = BlockRequest | NodeRequest

@@ -56,6 +56,10 @@ class Payload(Struct, gc=False):
     def mix_checksums(self) -> None:
         mix_checksums(self.region.view, self.extents, self.slice_bytes, self.sums)
 
+    def discard(self) -> None:
+        """For a receiver that no longer wants the slices."""
+        self.extents, self.checksummed = [(DISCARD, self.slice_bytes * len(self.sums))], False
+
     def lending(self, fd: int, head: bytes) -> Transfer:
         """The sums follow the slices if they are checksummed, and else belong in `head`."""
         region, follow = self.region, bool(self.checksummed)

@@ -18,16 +18,18 @@ from kvpact.backends.valkey.jobs import (
     keys_at,
     own_stamps,
 )
-from kvpact.backends.valkey.keys import hash_slot
+from kvpact.backends.valkey.keys import HASH_SLOTS, hash_slot
 from kvpact.backends.valkey.link import Link, start_thread
 from kvpact.backends.valkey.location import Location
 from kvpact.backends.valkey.server import ServerError, Setup
 from kvpact.backends.valkey.slices import Slices
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import Visit, Visits
+from kvpact.chains import Groups
 from kvpact.wire.loop import Loop
 
 SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
+PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone seldom add up to this
 
 log = logging.getLogger(__name__)
 
@@ -36,7 +38,8 @@ class ValkeyBackend:
     scope = "valkey"
     obstacle = ""
     version = 0  # a server refuses by itself what is not its own
-    offers = False
+    grants_turns = False
+    groups = Groups(HASH_SLOTS, 1)  # a server tells a fork point by the next block, so has it
     settles_by_id = True
 
     def __init__(self, location: Location, context: Context) -> None:
@@ -67,6 +70,9 @@ class ValkeyBackend:
         elif self._servers[node].visit:
             self._servers[node].links[0].add(Check(), partial(self.context.listener.answered, node))
 
+    def takes_offer(self, node: str, slices: int) -> bool:
+        return False
+
     def send(self, batch: Batch) -> None:
         server, task = self._servers[batch.node], batch.task
         slices = self._slices(task.pool or self.context.slots, task.part.rank)
@@ -96,15 +102,10 @@ class ValkeyBackend:
         )
 
     def progress(self, node: str, writes: bool) -> int:
-        return self._servers[node].links[-writes].moved
+        return self._servers[node].links[-1 if writes else 0].moved // PROGRESS_BYTES
 
     def abandon(self, batch: Batch) -> bool:
         return self._servers[batch.node].jobs[batch].abandon()
-
-    def cut(self, batch: Batch) -> list[Batch]:
-        lost = list(self._servers[batch.node].jobs)
-        self.reset(batch.node)
-        return lost
 
     def reset(self, node: str) -> None:
         if server := self._servers.pop(node, None):

@@ -12,12 +12,12 @@ from collections.abc import Callable, Sequence
 from functools import lru_cache
 
 from kvpact import codes
-from kvpact.backends.base import MAX_CLAIM_ATTEMPTS, Batch, Step, Task, salts
+from kvpact.backends.base import Batch, Step, Task, salts
 from kvpact.backends.valkey.keys import block_keys, retirement, write_key
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Slices
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
-from kvpact.wire.store_messages import Reach, first_stamp
+from kvpact.wire.store_messages import HELD, Reach, first_stamp
 
 PATIENCE_S = 0.2  # of a writer, for a rival's verdict
 # A verdict passes through a link's thread after `stored` has been reported, so on busy cores it can
@@ -121,8 +121,8 @@ class BatchJob(Job):
         if GIVE_UP in self.codes:  # but its verdict may be on its way, so this job waits its time
             self.codes = self.codes.replace(codes.whole(GIVE_UP), codes.whole(codes.RIVAL_WRITE))
             if out_of_time:
-                self.batch.attempts = MAX_CLAIM_ATTEMPTS
-        if codes.RIVAL_WRITE not in self.codes or self._task.cancelled:
+                self.batch.final = True
+        if codes.RIVAL_WRITE not in self.codes or self._task.stopped:
             return True
         self._open = [i for i in self._open if self.codes[i] == codes.RIVAL_WRITE]
         return out_of_time
@@ -135,7 +135,6 @@ class _Read(BatchJob):
 
     def _done_waiting(self) -> bool:
         done = super()._done_waiting()
-        self.batch.deferred = not done
         return done
 
 
@@ -253,9 +252,9 @@ class Walk(_Read):
     def receive(self, stream: Stream) -> bool:
         numbers = [stream.number(b":") for _ in range(stream.number(b"*"))]
         if len(numbers) > 1:
-            held, capacity_bytes, *forks = numbers
-            self.reach = Reach(0, held, forks, capacity_bytes=capacity_bytes)
-        self.batch.deferred = not numbers
+            count, shared, viral, copy, *forks = numbers
+            held = (HELD * count).ljust(len(self.batch.positions), b"\0")
+            self.reach = Reach(0, held, forks, shared, viral, bool(copy))
         return bool(numbers)
 
 

@@ -1,34 +1,55 @@
--- How many of a chain's leading blocks this server holds, and where chains part.
+-- How far a chain goes on this server, where chains part, and which prefixes many of them share.
 -- The rules and their names are those of store/forks.py, which says why they are safe.
--- One is left out: no block becomes a fork point for its bushy run.
+-- One is left out: no first copy is put off.
 --
 -- Whether a block is a fork point is kept in the block's own key, so it lasts exactly as long as
--- the block.
+-- the block. How busy a fork point is matters only for speed, and is kept in a bounded table.
 
 local ENDS_TO_FORK = 3
-local CAPACITY_GAP_MS = 250
+local SHARED_CHAINS, SHARED_WINDOW_MS = 8, 20000
+local VIRAL_SHARE, VIRAL_WALKS = 0.05, 8
+local RECENT_MS = 5000
+local COPY_GAP_MS = 1000
 local FORK = 'fork'
+
+local function add_one(recent)
+  recent.total = recent.total * math.exp(math.min(recent.at_ms - now_ms, 0) / RECENT_MS) + 1
+  recent.at_ms = now_ms
+  return recent.total
+end
+
+local all_walks = {total = 0, at_ms = 0}
+local traffic = bounded_table(4096) -- by fork point
 
 -- A walk found `block` and not `next_key`, which is nil if its chain ends there. Until the block is
 -- a fork point, `ways` is the count of such ends, followed by the one next key that has been seen.
 local function becomes_fork(block, ways, next_key)
   local ends, seen = tonumber(sub(ways, 1, 1)), sub(ways, 2)
   local second_key = next_key and seen ~= '' and seen ~= next_key
+  local first_key = seen
   if next_key then seen = next_key else ends = ends + 1 end
   local is_fork = second_key or ends + (seen == '' and 0 or 1) >= ENDS_TO_FORK
   local updated = is_fork and FORK or ends .. seen
   if updated ~= ways then call('HSET', block, 'ways', updated) end
+  if is_fork and first_key ~= '' then
+    traffic.set(block, {{key = first_key, at_ms = now_ms}, total = 0, at_ms = 0, copied_ms = 0})
+  end
   return is_fork
 end
 
-local capacity_bytes, capacity_ms = 0, 0
-
-local function read_capacity()
-  if math.abs(now_ms - capacity_ms) >= CAPACITY_GAP_MS then
-    capacity_bytes = tonumber(match(call('INFO', 'memory'), '\nmaxmemory:(%d+)'))
-    capacity_ms = now_ms
+-- Counts a walk that came to a fork point. Returns its record, and whether it is shared.
+local function pass(block, next_key)
+  local fork = traffic.get(block) or {total = 0, at_ms = 0, copied_ms = 0}
+  traffic.set(block, fork)
+  add_one(fork)
+  if next_key then -- the record's array holds the latest next keys, the oldest first
+    for i = #fork, 1, -1 do
+      if fork[i].key == next_key then table.remove(fork, i) end
+    end
+    fork[#fork + 1] = {key = next_key, at_ms = now_ms}
+    if #fork > SHARED_CHAINS then table.remove(fork, 1) end
   end
-  return capacity_bytes
+  return fork, #fork == SHARED_CHAINS and now_ms - fork[1].at_ms < SHARED_WINDOW_MS
 end
 
 local last_asked -- the block that a walk has come to
@@ -39,6 +60,7 @@ local function walk(blocks, waits)
     last_asked = block
     local fields = call('HMGET', block, 'state', 'ways') -- which also counts as a use, for the LRU
     local published, in_doubt = parse_state(block, fields[1])
+    if in_doubt ~= '' then published, in_doubt = load(block) end
     if waits and awaited(in_doubt) then return {} end
     if published == NO_STAMP or in_doubt ~= '' then break end
     held, last_ways = held + 1, fields[2] or '0'
@@ -47,13 +69,26 @@ local function walk(blocks, waits)
   if last_ways ~= FORK and becomes_fork(blocks[held], last_ways, blocks[held + 1]) then
     forks[#forks + 1] = held
   end
-  return {held, read_capacity(), unpack(forks)}
+
+  local viral_walks = math.max(add_one(all_walks) * VIRAL_SHARE, VIRAL_WALKS)
+  local shared, viral, copy, longest_shared = 0, 0, 0, nil
+  for _, count in ipairs(forks) do
+    local fork, is_shared = pass(blocks[count], blocks[count + 1])
+    if is_shared then
+      shared, longest_shared = count, fork
+      if fork.total >= viral_walks then viral = count end
+    end
+  end
+  if longest_shared and math.abs(now_ms - longest_shared.copied_ms) >= COPY_GAP_MS then
+    copy, longest_shared.copied_ms = 1, now_ms
+  end
+  return {held, shared, viral, copy, unpack(forks)}
 end
 
 -- `arguments[2]` is the chain's keys. With 'wait' after it, a walk that comes to a block whose
--- verdict is awaited counts for nothing and answers an empty list. Otherwise the answer is held and
--- capacity, and then the fork points, as `Reach` describes them. It is a lone 0 if the walk comes
--- to a block whose slot is elsewhere.
+-- verdict is awaited counts for nothing and answers an empty list. Otherwise the answer is held,
+-- shared, viral and copy, and then the fork points, as `Reach` describes them. It is a lone 0 if
+-- the walk comes to a block whose slot is elsewhere.
 function requests.walk(arguments)
   check_setup()
   checked = true

@@ -1,0 +1,329 @@
+"""From a task's blocks to batches on their nodes, and from the answers to one code a block.
+
+It leaves out the blocks of nodes that are sick or recovering, and takes an `if_absent` offload
+through its claims. It keeps no time: `Operations` decides when a task has had long enough.
+
+An offload that meets a rival waits for the rival's verdict. So that no two wait for each other,
+all claim one node after another, in the order of the nodes' addresses.
+"""
+
+from array import array
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import compress
+
+from kvpact import codes
+from kvpact.backends.base import (
+    CLAIM,
+    GET,
+    LOOKUP,
+    NOTES_BYTES,
+    OFFER,
+    PUT,
+    WALK,
+    Batch,
+    Slots,
+    Step,
+    Task,
+    pick,
+    put_at,
+)
+from kvpact.chains import Groups, owner
+from kvpact.executor.holds import Holds
+from kvpact.executor.nodes import Nodes
+from kvpact.health.tracker import Healed, Trouble, admits
+from kvpact.identity import ID_BYTES
+from kvpact.sizes import MAX_KEYS
+from kvpact.store_option.opener import open_backend
+from kvpact.timing import NODE_SILENCE_S, TICK_S
+from kvpact.wire.links import Network
+from kvpact.wire.store_messages import (
+    MAX_BATCH_BLOCKS,
+    MAX_DESCRIPTION_CHARACTERS,
+    Identify,
+    Part,
+    Reach,
+)
+
+WINS_BEFORE_OFFERS = 32  # so at most one offload in 33 sends slices that are not wanted
+
+_NO_PART = Part(0, 0, 1)
+
+
+class Transfers:
+    def __init__(
+        self,
+        store: str,
+        rank: int,
+        network: Network,
+        slots: Slots,
+        on_done: Callable[[Task], None],
+        on_health: Callable[[Trouble | Healed], None],
+        notes: memoryview | None = None,
+    ) -> None:
+        self._loop = network.loop
+        self._pool = slots
+        self._on_done = on_done
+        self._holds = Holds()
+        self._walks: dict[Batch, Callable[[Reach | None], None]] = {}
+        self._identity: Identify | None = None
+        self._claims_won = 0  # in a row, for placed blocks
+        notes = memoryview(bytearray(NOTES_BYTES)) if notes is None else notes
+        self.nodes = Nodes(
+            partial(open_backend, store), rank, network, slots, notes, self, on_health
+        )
+        self.backend = self.nodes.backend
+        half_window = min(self.nodes.window_blocks // 2, MAX_BATCH_BLOCKS)
+        self._batch_slices = MAX_KEYS if self.backend.grants_turns else half_window
+
+    @property
+    def idle(self) -> bool:
+        """Whether `tick` can wait."""
+        return self.nodes.idle and not self._holds.tasks
+
+    def tick(self, verdicts_can_come: bool) -> None:
+        """A replica that cannot reach verdicts holds no writes, so that others may write them."""
+        now = self._loop.now
+        self.nodes.tick()
+        if verdicts_can_come:
+            for node, tasks in self._holds.due(now).items():
+                for task in tasks:
+                    self.moved_s(task)
+                self.nodes.hold(node, tasks, partial(self._holds.answered, node, tasks, now))
+
+    def identify(self, identity: bytes, generation: bytes, description: str) -> None:
+        """What the nodes are told of the tasks and walks that start from now on."""
+        self._identity = Identify(identity, generation, description[:MAX_DESCRIPTION_CHARACTERS])
+
+    # The store as a walk sees it.
+
+    @property
+    def owners(self) -> Sequence[str]:
+        return self.backend.owners
+
+    @property
+    def groups(self) -> Groups:
+        return self.backend.groups
+
+    @property
+    def node_count(self) -> int:
+        return len(self.nodes.members)
+
+    def usable(self, place: int) -> bool:
+        """Whether an offload to the place would be sent now."""
+        return self._home(place, offload=True) is not None
+
+    def walk(
+        self, place: int, ids: bytes, successors: bytes, answered: Callable[[Reach | None], None]
+    ) -> None:
+        """Ask the place's node which of the blocks it holds. None means that it cannot say."""
+        if (node := self._home(place, offload=False)) is None:
+            return answered(None)
+        task = Task(0, _NO_PART, ids, array("Q"), (), None, bytearray(), array("Q"), placed=True)
+        task.successors, task.identity = successors, self._identity
+        task.map_version = self.backend.version
+        batch = Batch(task, node, WALK, range(len(ids) // ID_BYTES))
+        self._walks[batch] = answered
+        self.nodes.submit(batch)
+
+    # A task's life.
+
+    def route(self, task: Task) -> None:
+        """For an offload that this rank may not send, so that it can give the nodes the verdict."""
+        if self.backend.owners:
+            task.nodes = self._group(task, shares={})
+
+    def start(self, task: Task, step: Step) -> None:
+        """Ends in `on_done`, with a code for each block, once nothing writes to its slots."""
+        task.pool, task.identity = task.pool or self._pool, self._identity
+        task.if_absent = step is CLAIM
+        task.map_version = self.backend.version
+        groups = self._group(task, self.nodes.shares) if self.backend.owners else {}
+        if task.offload:
+            task.nodes = task.nodes | groups
+        unrouted = Batch(task, "", step, ())  # keeps the task from ending before it has them all
+        task.batches[unrouted] = None
+        if step is CLAIM:
+            for node in sorted(groups):
+                task.unclaimed += self._batches(task, node, step, groups[node])
+            self._claim_next(task)
+        else:
+            for node, positions in groups.items():
+                self._add(task, node, step, positions)
+        self._end(unrouted)
+
+    def moved_s(self, task: Task) -> float:
+        """When the task last got further, or a node last said that it will."""
+        task.moved_s = max([task.moved_s, *map(self.nodes.moved_s, task.batches)])
+        return task.moved_s
+
+    def stop(self, task: Task, code: int) -> None:
+        """Hasten `on_done`. The blocks that have no answer yet get the code. No node is blamed."""
+        task.stopped = task.stopped or code
+        while task.unclaimed:
+            task.fail(task.unclaimed.pop().positions, task.stopped)
+        grace_s = TICK_S if code == codes.DEADLINE else NODE_SILENCE_S / 4
+        for batch in list(task.batches):
+            if batch in task.batches and self.nodes.withdraw(batch, grace_s):
+                self._fail_rest(batch, task.stopped)
+
+    def settle(self, task: Task, verdict: bytes) -> None:
+        """Give an offload's verdict to its nodes, now or once they can be reached."""
+        for node in task.nodes:
+            self.nodes.settle(node, task, verdict)
+
+    def decided(self, task: Task) -> None:
+        """The task's operation has ended, with a verdict or without."""
+        self._holds.tasks.pop(task, None)
+
+    # What becomes of batches. One that is not among its task's has been given up already.
+
+    def finished(self, batch: Batch, block_codes: bytes, stamps: Sequence[int], start: int) -> None:
+        task, step, now = batch.task, batch.step, self._loop.now
+        if batch not in task.batches:
+            return
+        positions = batch.positions[start : start + len(block_codes)]
+        put_at(task.codes, positions, block_codes)
+        if step is not PUT and step is not LOOKUP:
+            put_at(task.stamps, positions, array("Q", stamps))
+        if (step is PUT or step is OFFER) and min(block_codes) <= codes.STORED:
+            self._holds.staged(task, batch.node, now)
+        contested = codes.RIVAL_WRITE in block_codes
+        task.moved_s = max(task.moved_s, now - batch.rival_still_s if contested else now)
+        claims = step is CLAIM or step is OFFER
+        if contested and not claims:
+            task.patient = False  # one wait for each operation, not one for each batch
+        if batch.answered == len(batch.positions):
+            if claims:
+                self._after_claim(batch)
+            self._end(batch)
+
+    def reached(self, batch: Batch, reach: Reach | None) -> None:
+        more_follows = reach is not None and bool(reach.pending)
+        (self._walks[batch] if more_follows else self._walks.pop(batch))(reach)
+
+    def lost(self, batch: Batch, code: int) -> None:
+        if batch.step is WALK:
+            self.reached(batch, None)
+        elif batch in batch.task.batches:
+            task = batch.task
+            if code == codes.OVERLOADED or (code == codes.DEADLINE and task.offload):
+                self.stop(task, code)  # shed by one node, and so as a whole
+            else:
+                self._fail_rest(batch, task.stopped or code)
+
+    def _fail_rest(self, batch: Batch, code: int) -> None:
+        """A reload keeps what has come. An offload's answers may come in any order, and a node must
+        be sure that none of a batch counts before all of it has arrived."""
+        batch.task.fail(batch.positions[batch.answered if batch.step is GET else 0 :], code)
+        self._end(batch)
+
+    def _end(self, batch: Batch) -> None:
+        task = batch.task
+        if batch is task.claim:
+            task.claim = None
+            self._claim_next(task)
+        del task.batches[batch]
+        if not task.batches:
+            if task.held_s:
+                self._holds.withdraw_doubtful(task, self._loop.now)
+            self._on_done(task)
+
+    # Routing.
+
+    def _home(self, place: int, offload: bool) -> str | None:
+        if not (owners := self.backend.owners):
+            return None
+        node = owner(owners, place)
+        shares = self.nodes.shares.get(node)
+        return node if shares is None or admits(shares[offload], place) else None
+
+    def _group(self, task: Task, shares: dict[str, tuple[int, int]]) -> dict[str, Sequence[int]]:
+        """The positions that each node is to get. Those that its share leaves out are in none."""
+        owners, offload = self.backend.owners, task.offload is not None
+        count = len(owners)
+        groups: dict[str, Sequence[int]] = {}
+        if not task.stretches:
+            lists = defaultdict[str, list[int]](list)
+            for position, place in enumerate(self.backend.places(task)):
+                lists[owners[place % count]].append(position)
+            for node, positions in lists.items():
+                if share := shares.get(node):
+                    positions = [p for p in positions if admits(share[offload], task.hashes[p])]
+                if positions:
+                    groups[node] = positions
+        for place, start, stop in task.stretches:
+            node = owner(owners, place)
+            if (share := shares.get(node)) and not admits(share[offload], place):
+                continue
+            earlier = groups.get(node)
+            if earlier is None:
+                groups[node] = range(start, stop)
+            elif isinstance(earlier, list):
+                earlier += range(start, stop)
+            else:
+                groups[node] = [*earlier, *range(start, stop)]
+        return groups
+
+    def _batches(self, task: Task, node: str, step: Step, positions: Sequence[int]) -> list[Batch]:
+        size = self._batch_slices if step is GET or step is PUT else MAX_BATCH_BLOCKS
+        starts = range(0, len(positions), size)
+        return [Batch(task, node, step, positions[start : start + size]) for start in starts]
+
+    def _add(self, task: Task, node: str, step: Step, positions: Sequence[int]) -> None:
+        for batch in self._batches(task, node, step, positions):
+            self._submit(batch)
+
+    def _submit(self, batch: Batch) -> None:
+        batch.task.batches[batch] = None
+        if self._is_up(batch.node):
+            self.nodes.submit(batch)
+        else:
+            self.lost(batch, codes.NODE_UNHEALTHY)
+
+    def _is_up(self, node: str) -> bool:
+        """It may have left, or fallen sick, since a task was routed to it."""
+        shares = self.nodes.shares
+        return node in self.nodes.members and (node not in shares or shares[node][0] > 0)
+
+    # Claims.
+
+    def _worth_offering(self, batch: Batch) -> bool:
+        """A match has just found placed blocks absent, so unless replicas are racing for them,
+        their claim is won. It can then go with the slices, which saves a round trip."""
+        expected = batch.task.placed and self._claims_won >= WINS_BEFORE_OFFERS
+        fresh = batch.task.codes[batch.positions[0]] != codes.RIVAL_WRITE
+        return expected and fresh and self.backend.takes_offer(batch.node, len(batch.positions))
+
+    def _after_claim(self, batch: Batch) -> None:
+        task, node, positions = batch.task, batch.node, batch.positions
+        block_codes = bytes(pick(task.codes, positions))
+        contested = codes.RIVAL_WRITE in block_codes
+        if batch.step is CLAIM and codes.STAGED in block_codes:
+            wanted = _with_code(positions, block_codes, codes.STAGED)
+            if task.stopped:
+                task.fail(wanted, task.stopped)
+            else:
+                self._add(task, node, PUT, wanted)
+        if task.placed:
+            won = not contested and codes.HIT not in block_codes
+            self._claims_won = self._claims_won + 1 if won else 0
+        if contested and not (batch.final or task.stopped):
+            again = _with_code(positions, block_codes, codes.RIVAL_WRITE)
+            task.unclaimed.appendleft(Batch(task, node, CLAIM, again))
+
+    def _claim_next(self, task: Task) -> None:
+        """Those of nodes that have gone fail at once."""
+        while task.unclaimed:
+            batch = task.unclaimed.popleft()
+            if self._is_up(batch.node):
+                task.claim, batch.step = batch, OFFER if self._worth_offering(batch) else CLAIM
+                return self._submit(batch)
+            task.fail(batch.positions, codes.NODE_UNHEALTHY)
+
+
+def _with_code(positions: Sequence[int], block_codes: bytes, code: int) -> Sequence[int]:
+    if block_codes.count(code) == len(block_codes):
+        return positions
+    return list(compress(positions, map(code.__eq__, block_codes)))

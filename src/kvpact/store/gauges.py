@@ -1,0 +1,143 @@
+"""What a node measures of one direction of its link. Pure: no I/O and no clock.
+
+Nothing here is a setting. Sizes follow the speed that the link has shown, so the rules mean the
+same on 200 Gb/s as on a thousandth of that.
+"""
+
+from collections import deque
+from statistics import median_high
+
+from kvpact.timing import LINK_MEMORY_S, LINK_QUEUE_S
+
+TURNS_A_WINDOW = 3
+# How many jobs share the window. A link that is full moves much the same in every sample. Where
+# samples fall far short of the best, the replicas are the limit, so more are served at once.
+SHARERS = (1.5, 16.0)
+SHORT_SAMPLE = 0.6  # of the best
+MORE_SHARERS, FEWER_SHARERS = 1.25, 0.95
+LEAST_TURN_BYTES = 64 << 10  # a turn costs about as much CPU as copying this
+ROUND_TRIP_MARGIN = 1.25
+ROUND_TRIP_SAMPLES = 16
+# A round trip shows only on an empty link. One that is never empty is let run dry after so many
+# turns' time for each sample in hand: soon at first, and later at a cost of under 1%.
+TURNS_BEFORE_DRAINING = 8
+SMOOTHING = 1 / 8  # the weight of a new sample in a mean
+OUTLIER = 4  # a sample counts as no more than this many times the usual, since a rank may pause
+LAPSE = 2  # a turn that takes this many times as long as usual is not waited for
+OVERLOAD = 1.5  # times what moves is offered ...
+OVERLOAD_PERIODS = 3  # ... in so many periods in a row. Chance alone seldom does that.
+
+
+class Path:
+    """The link's speed and round trip, and from those how much should be in flight."""
+
+    def __init__(self) -> None:
+        self.rate = TURNS_A_WINDOW * LEAST_TURN_BYTES / LINK_QUEUE_S  # bytes a second, at its best
+        self.window_bytes = self.turn_bytes = 0
+        self.job_bytes = 0.0  # a job with this much in flight lets the next one go first
+        self.lapse_s = 0.0
+        self.busy_s = 0.0  # in all: the time with a turn in flight
+        # Of turns on an empty link, less the time of their own bytes.
+        self._round_trips_s = deque([0.0], maxlen=ROUND_TRIP_SAMPLES)
+        self._empty_s = 0.0  # when the link last was
+        self._turn_s = LINK_QUEUE_S  # of any turn
+        self._busy_from_s: float | None = None  # up to when `busy_s` is counted, while it grows
+        self._sharers = SHARERS[0]
+        # The sample that is being taken, and the best ones of this period and the last.
+        self._sample_bytes, self._sample_from_s = 0, 0.0
+        self._best = [0.0, self.rate]
+        self._period_from_s = 0.0
+        self._resize()
+
+    def begin(self, now: float) -> None:
+        self._busy_from_s = self._empty_s = now
+
+    def should_drain(self, now: float) -> bool:
+        turns = TURNS_BEFORE_DRAINING * len(self._round_trips_s)
+        return self._busy_from_s is not None and now - self._empty_s > turns * self._turn_s
+
+    def rest(self, now: float) -> None:
+        self._count_time(now)
+        self._busy_from_s = None
+
+    def arrived(self, size_bytes: int, took_s: float, lapsed: bool, first: bool) -> None:
+        """`first` says that the turn was granted on an empty link."""
+        usual_s = self._turn_s
+        self._turn_s += (min(took_s, OUTLIER * (usual_s + LINK_QUEUE_S)) - usual_s) * SMOOTHING
+        if not lapsed:
+            self._sample_bytes += size_bytes
+        if first:
+            self._round_trips_s.append(
+                max(min(took_s, self._turn_s * OUTLIER) - size_bytes / self.rate, 0.0)
+            )
+        if lapsed or first:
+            self._resize()
+
+    def look(self, contended: bool, now: float) -> None:
+        """Call it between batches of input. Arrivals bunch up while the node is busy, so a sample
+        must span several windows to say anything of the link."""
+        self._count_time(now)
+        took_s = self.busy_s - self._sample_from_s
+        enough = self._sample_bytes >= 2 * self.window_bytes or took_s >= LINK_MEMORY_S / 4
+        if not (enough and took_s and self._sample_bytes):
+            return
+        sample = self._sample_bytes / took_s
+        if contended:
+            change = MORE_SHARERS if sample < SHORT_SAMPLE * self.rate else FEWER_SHARERS
+            self._sharers = min(max(self._sharers * change, SHARERS[0]), SHARERS[1])
+        self._best[0] = max(self._best[0], sample)
+        self._sample_bytes, self._sample_from_s = 0, self.busy_s
+        self.rate = max(self._best)
+        if self.busy_s - self._period_from_s >= LINK_MEMORY_S / 2:
+            self._best, self._period_from_s = [0.0, self._best[0]], self.busy_s
+        self._resize()
+
+    def _count_time(self, now: float) -> None:
+        if self._busy_from_s is not None:
+            self.busy_s += now - self._busy_from_s
+            self._busy_from_s = now
+
+    def _resize(self) -> None:
+        flight_s = ROUND_TRIP_MARGIN * median_high(self._round_trips_s) + LINK_QUEUE_S
+        self.window_bytes = int(self.rate * flight_s)
+        turns = max(TURNS_A_WINDOW, self._sharers)
+        self.turn_bytes = max(int(self.window_bytes / turns), LEAST_TURN_BYTES)
+        self.job_bytes = max(self.window_bytes / self._sharers - self.turn_bytes / 2, 1)
+        self.lapse_s = LAPSE * self._turn_s + LINK_QUEUE_S
+
+
+class Demand:
+    """Whether the link is full, and whether far more is offered than it moves."""
+
+    def __init__(self) -> None:
+        self.full_rate = 0.0  # bytes a second, if it was full for all of the last period
+        self.overloaded = False
+        self._periods: deque[tuple[int, int]] = deque(maxlen=OVERLOAD_PERIODS)  # offered, moved
+        self._offered_bytes = self._moved_bytes = 0
+        self._period_from_s = 0.0
+        self._had_room = False  # when it was last looked at
+
+    def offered(self, size_bytes: int) -> None:
+        self._offered_bytes += size_bytes
+
+    def moved(self, size_bytes: int) -> None:
+        self._moved_bytes += size_bytes
+
+    def look(self, full: bool, now: float) -> None:
+        if not full or self._had_room:
+            # A period counts only if somebody waited all through it.
+            self._had_room, self.full_rate, self.overloaded = not full, 0.0, False
+            self._periods.clear()
+        elif (took_s := now - self._period_from_s) >= LINK_MEMORY_S:
+            periods = self._periods
+            periods.append((self._offered_bytes, self._moved_bytes))
+            # A period in which the node stood still says nothing of its link.
+            self.full_rate = max(moved for _, moved in periods) / took_s
+            if self.overloaded:
+                self.overloaded = sum(offered - moved for offered, moved in periods) > 0
+            elif len(periods) == OVERLOAD_PERIODS:
+                self.overloaded = all(offered > OVERLOAD * moved for offered, moved in periods)
+        else:
+            return
+        self._offered_bytes = self._moved_bytes = 0
+        self._period_from_s = now

@@ -1,0 +1,189 @@
+"""A client's offloads on a node: claims, turns, and the slices as they arrive."""
+
+from array import array
+from functools import lru_cache, partial
+from typing import TYPE_CHECKING
+
+from kvpact import codes, crashpoints
+from kvpact.store.arena import Numbers
+from kvpact.store.extents import slice_extents
+from kvpact.store.index import Arrival
+from kvpact.store.segment import NO_IDENTITY, RECENT_BATCHES
+from kvpact.store.staging import NOT_SERVED, Staging
+from kvpact.store.turns import Transfer, Turn
+from kvpact.wire.links import ProtocolError
+from kvpact.wire.store_messages import (
+    MAX_OPEN_REQUESTS,
+    Answer,
+    Ask,
+    Claim,
+    Grant,
+    Hold,
+    Part,
+    Put,
+    Working,
+)
+from kvpact.wire.transfer import DISCARD, Extents, Payload
+
+if TYPE_CHECKING:
+    from kvpact.store.session import Session
+
+
+@lru_cache(RECENT_BATCHES)
+def _positions(packed: bytes, blocks: int, offload_blocks: int) -> list[int]:
+    """Every rank sends the same batch, so they share one list, which nothing may change."""
+    if len(packed) != 2 * blocks or max(positions := array("H", packed).tolist()) >= offload_blocks:
+        raise ProtocolError("positions that do not match their blocks")
+    return positions
+
+
+class Offloads:
+    def __init__(self, session: "Session") -> None:
+        self._session = session
+        self._node, self._index = session.node, session.node.index
+        self._transfers: dict[int, Transfer] = {}  # by the id of their `Ask`
+        self._arriving_tag = b""  # of the last put's offload
+        self._reported_bytes = 0  # as received, in the last `Working`
+
+    @property
+    def owes_slices(self) -> bool:
+        return any(transfer.turns for transfer in self._transfers.values())
+
+    def claim(self, claim: Claim) -> None:
+        # Claims go in the order of their tags, so that every node lets the same rival through.
+        self._session.attempt(partial(self._claim, claim), precedence=claim.offload.tag)
+
+    def ask(self, ask: Ask) -> None:
+        if len(self._transfers) >= MAX_OPEN_REQUESTS or ask.id in self._transfers:
+            raise ProtocolError("too many unfinished requests")
+        on_turn = partial(self._grant, ask.id)
+        transfer = Transfer(ask.slices, ask.part.slice_bytes, ask.most_slices, on_turn)
+        self._transfers[ask.id] = transfer
+        if not self._session.line_up(self._node.inbound, ask.id, transfer, ask.job):
+            self.withdraw(ask.id)
+
+    def withdraw(self, request_id: int) -> None:
+        if transfer := self._transfers.pop(request_id, None):
+            self._node.inbound.remove(transfer, self._node.loop.now)
+
+    def close(self) -> None:
+        for request_id in list(self._transfers):
+            self.withdraw(request_id)
+
+    def hold(self, hold: Hold) -> None:
+        if len(hold.still_s) != len(hold.tags):
+            raise ProtocolError("a hold that does not add up")
+        now = [self._node.loop.now] * len(hold.tags)
+        held = bytes(map(self._index.progressed, hold.tags, now, hold.still_s))
+        self._session.answer(Answer(hold.id, held))
+
+    def report_progress(self) -> None:
+        """Slices are on their way in. While they move their offload is alive, and the sender must
+        hear so, since it cannot tell a slow path from a paused node."""
+        if (received := self._session.link.received) != self._reported_bytes:
+            self._reported_bytes = received
+            self._index.progressed(self._arriving_tag, self._node.loop.now)
+            if self._session.use:
+                self._session.send(Working(received))
+
+    def put(self, put: Put, sums: Numbers, slice_bytes: int) -> Payload:
+        positions, blocks = self._batch(put)
+        node, index, part, count = self._node, self._index, put.part, len(blocks)
+        transfer = self._transfers.get(put.id)
+        if not (
+            count == len(sums)
+            and part.slice_bytes == slice_bytes
+            and part.rank < put.offload.ranks
+            and part.offset + slice_bytes <= put.offload.block_bytes
+            and (transfer is None or (transfer.turns and transfer.turns[0].slices == count))
+        ):
+            raise ProtocolError("a put that does not match its frame or its turn")
+        staging, answer, arrival = self._begin(put), Answer(put.id, start=put.start), None
+        if isinstance(staging, int):
+            answer.codes, answer.stamps = bytes([staging]) * count, bytes(8 * count * put.if_absent)
+            extents: Extents = [(DISCARD, slice_bytes)] * count
+        else:
+            names, now = self._names(blocks), node.loop.now
+            arrival = index.stage(staging, positions, names, part.rank, now, put.if_absent)
+            answer.stamps = arrival.stamps
+            extents = self._targets(arrival, part)
+        node.receiving[self], self._arriving_tag = node.loop.now, put.offload.tag
+        arrived = partial(self._arrived, answer, arrival, sums, slice_bytes)
+        return Payload(node.region, extents, slice_bytes, sums, False, arrived)
+
+    def _grant(self, request_id: int, turn: Turn) -> None:
+        self._session.send(Grant(request_id, turn.slices))
+
+    def _batch(self, request: Put | Claim) -> tuple[list[int], list[bytes]]:
+        blocks = self._session.ids(request.blocks)
+        return _positions(request.positions, len(blocks), request.offload.count), blocks
+
+    def _begin(self, request: Put | Claim) -> Staging | int:
+        offload, use, identity = request.offload, self._session.use, NO_IDENTITY
+        if use and use.key[0] == offload.generation:
+            identity = use.key[1]
+        return self._index.begin(offload, self._node.loop.now, identity)
+
+    def _names(self, blocks: list[bytes]) -> list[bytes]:
+        return [NOT_SERVED] * len(blocks) if self._node.stopping else self._node.names(blocks)
+
+    def _claim(self, claim: Claim, may_wait: bool) -> bool:
+        positions, blocks = self._batch(claim)
+        staging, answer, now = self._begin(claim), Answer(claim.id), self._node.loop.now
+        if isinstance(staging, int):
+            answer.codes, answer.stamps = bytes([staging]) * len(blocks), bytes(8 * len(blocks))
+        else:
+            names = self._names(blocks)
+            answer.codes, answer.stamps = self._index.claim(staging, positions, names, now)
+            if codes.RIVAL_WRITE in answer.codes:
+                answer.final = staging.answers.keys() >= {*positions}
+                if may_wait and codes.STAGED not in answer.codes and not answer.final:
+                    return False
+                still_s = now - self._index.rival_progress_s(staging, names)
+                answer.rival_still_s = min(still_s, answer.rival_still_s)
+        self._session.answer(answer)
+        return True
+
+    def _targets(self, arrival: Arrival, part: Part) -> Extents:
+        arena, size = self._index.arena, part.slice_bytes
+        if len(arrival.starts) == len(arrival.outcome):
+            return slice_extents(arena, arrival.starts, part)
+        starts, extents = iter(arrival.starts), []
+        for code in arrival.outcome:
+            if code == codes.STAGED:
+                extents += arena.slices([next(starts)], part.offset, size)
+            else:
+                extents.append((DISCARD, size))
+        return extents
+
+    def _arrived(
+        self, answer: Answer, arrival: Arrival | None, sums: Numbers, slice_bytes: int, whole: bool
+    ) -> None:
+        node, index = self._node, self._index
+        node.receiving.pop(self, None)
+        if not whole:
+            if arrival:
+                index.broken_off(arrival)
+            return
+        if transfer := self._transfers.get(answer.id):
+            node.inbound.ended(transfer.turns[0], node.loop.now)
+            if transfer.job is None:
+                del self._transfers[answer.id]
+        if arrival:
+            answer.codes = index.staged(arrival, sums)
+        index.stats.slices_in += len(sums)
+        index.stats.bytes_in += len(sums) * slice_bytes
+        if arrival and arrival.held_back:
+            return self._session.attempt(partial(self._judge_again, answer, arrival))
+        self._session.answer(answer)
+        if crashpoints.armed:
+            self._session.link.flush()
+            crashpoints.reach("completed" if codes.STORED in answer.codes else "staged")
+
+    def _judge_again(self, answer: Answer, arrival: Arrival, may_wait: bool) -> bool:
+        """For a put whose slices have all come, but whose claim was overtaken."""
+        self._index.judge_again(arrival, self._node.loop.now, may_wait)
+        if not arrival.held_back:
+            answer.codes = bytes(arrival.outcome)
+            self._session.answer(answer)
+        return not arrival.held_back

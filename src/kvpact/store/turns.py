@@ -1,0 +1,234 @@
+"""Who may use one direction of a node's link, and when. Pure: no I/O and no clock.
+
+The node alone sees all the traffic on its link, so it hands out *turns*: leave for one rank to move
+a few slices. It keeps little more than a round trip of them in flight. Slices then wait here, where
+they can be put in order, and not in a switch, where questions and verdicts would wait behind them.
+
+A *job* is all ranks' transfers for one operation, which ends only with the last of them. The job
+that is due first is served first, and its ranks take turns. A job is due some multiple of its own
+time on the link after it came, so a short one passes a long one, and none waits for ever. It leaves
+part of the window to the next jobs, or a replica whose own link is slow would slow all others.
+
+journal/links.md has the alternatives and their figures.
+"""
+
+from bisect import bisect
+from collections import OrderedDict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from math import inf
+from operator import attrgetter
+
+from kvpact.store.gauges import Demand, Path
+from kvpact.timing import LONGEST_WAIT_S, SHORT_WAIT_S
+
+MAX_SHED_NAMES = 4096  # remembered for the ranks that have yet to ask
+
+_due = attrgetter("due_s")
+
+
+@dataclass(slots=True, eq=False)
+class _Job:
+    name: bytes
+    due_s: float
+    queued_bytes: int  # not yet granted, those of ranks that have yet to ask included
+    flying_bytes: int = 0
+    waiting: "deque[Transfer]" = field(default_factory=deque)  # that want another turn
+    transfers: int = 0  # that have not ended
+    lapsed: int = 0  # turns
+    # The slices of each turn. All ranks are cut alike, so the index decides once for them all.
+    cuts: list[int] = field(default_factory=list)
+
+
+@dataclass(slots=True, eq=False)
+class Transfer:
+    """One rank's slices for one operation on this node."""
+
+    slices: int
+    slice_bytes: int
+    most_slices: int  # in a turn
+    on_turn: "Callable[[Turn], None]"
+    granted: int = 0  # slices
+    rounds: int = 0  # turns so far
+    turns: "deque[Turn]" = field(default_factory=deque)  # that have not ended, the oldest first
+    job: _Job | None = None  # None once it has ended
+
+
+@dataclass(slots=True, eq=False)
+class Turn:
+    transfer: Transfer
+    start: int  # its first slice among the transfer's
+    slices: int
+    size_bytes: int
+    granted_s: float
+    first: bool  # no other was in flight
+    lapsed: bool = False  # it is so late that the link has been given to others
+
+
+class Turns:
+    def __init__(self, stretch: float) -> None:
+        """A job is due `stretch` times its own time on the link after it came."""
+        self.path = Path()
+        self.shed_jobs = 0
+        self.jobs: dict[bytes, _Job] = {}  # by name, until their last transfer ends
+        self._stretch = stretch
+        self._demand = Demand()
+        self._queue: list[_Job] = []  # those with a transfer that wants a turn, by `due_s`
+        self._queued_bytes = 0
+        self._flying: OrderedDict[Turn, None] = OrderedDict()  # not lapsed; the oldest first
+        self._flying_bytes = 0
+        self._shed: OrderedDict[bytes, None] = OrderedDict()
+
+    @property
+    def wait_s(self) -> float:
+        """How long the link needs for all that is queued."""
+        return self._queued_bytes / (self._demand.full_rate or self.path.rate)
+
+    @property
+    def unasked_bytes(self) -> int:
+        """How much one rank may have in flight without a turn, which saves it a round trip."""
+        return 0 if self._queue else self.path.turn_bytes
+
+    def is_moving(self, name: bytes) -> bool:
+        """Whether the job waits for nothing but the link."""
+        return name in self.jobs and not self.jobs[name].lapsed
+
+    def add(
+        self, transfer: Transfer, name: bytes, job_bytes: int, patience_s: float, now: float
+    ) -> bool:
+        """False if the job is shed, because it would wait longer than the node or the caller
+        allows. That is decided when its first rank asks, and holds for the others."""
+        if name in self._shed:
+            return False
+        if (job := self.jobs.get(name)) is None:
+            job = _Job(name, now + self._stretch * job_bytes / self.path.rate, job_bytes)
+            self._demand.offered(job_bytes)
+            if self._is_hopeless(job, patience_s):
+                self.shed_jobs += 1
+                self._shed[name] = None
+                if len(self._shed) > MAX_SHED_NAMES:
+                    self._shed.popitem(last=False)
+                return False
+            self.jobs[name] = job
+            self._queued_bytes += job_bytes
+        transfer.job = job
+        job.transfers += 1
+        self._line_up(transfer, job)
+        return True
+
+    def ended(self, turn: Turn, now: float, moved: bool = True) -> None:
+        """The turn's slices have arrived, or else, without `moved`, none were sent."""
+        transfer, job = turn.transfer, turn.transfer.job
+        if job is None:
+            return
+        if moved:
+            self._demand.moved(turn.size_bytes)
+            self.path.arrived(turn.size_bytes, now - turn.granted_s, turn.lapsed, turn.first)
+        transfer.turns.remove(turn)
+        self._forget(turn, job, now)
+        if not transfer.turns and transfer.granted == transfer.slices:
+            self.remove(transfer, now)
+
+    def remove(self, transfer: Transfer, now: float) -> None:
+        """The transfer wants no more turns, and will not end those that it has."""
+        job, transfer.job = transfer.job, None
+        if job is None:
+            return
+        while transfer.turns:
+            self._forget(transfer.turns.pop(), job, now)
+        if transfer.granted < transfer.slices:
+            self._leave_line(transfer, job)
+        job.transfers -= 1
+        if not job.transfers:
+            del self.jobs[job.name]
+            self._queued_bytes -= job.queued_bytes
+
+    def advance(self, now: float) -> float:
+        """Grant what fits. Call it after each batch of input, and again within the time given."""
+        path, flying = self.path, self._flying
+        if not (self.jobs or self._demand.full_rate):
+            self._demand.look(False, now)
+            return inf
+        path.look(len(self._queue) > 1, now)
+        while flying and now - (turn := next(iter(flying))).granted_s >= path.lapse_s:
+            assert turn.transfer.job
+            self._forget(turn, turn.transfer.job, now)
+            turn.lapsed = True
+            turn.transfer.job.lapsed += 1
+        while (chosen := self._choose()) and self._has_room(now):
+            self._grant(*chosen, now)
+        self._demand.look(chosen is not None, now)
+        return next(iter(flying)).granted_s + path.lapse_s - now if chosen else inf
+
+    def _is_hopeless(self, job: _Job, patience_s: float) -> bool:
+        # Only a link that has been full for a while has shown how fast it is.
+        if not (rate := self._demand.full_rate):
+            return False
+        behind = self._queue[bisect(self._queue, job.due_s, key=_due) :]
+        ahead_bytes = self._queued_bytes - sum([other.queued_bytes for other in behind])
+        longest_s = SHORT_WAIT_S if self._demand.overloaded else LONGEST_WAIT_S
+        return ahead_bytes / rate > min(longest_s, patience_s)
+
+    def _has_room(self, now: float) -> bool:
+        if self.path.should_drain(now):
+            return False
+        # Two turns at least, so that one is on the link while the next is being asked for.
+        return self._flying_bytes < self.path.window_bytes or len(self._flying) < 2
+
+    def _choose(self) -> tuple[_Job, Transfer] | None:
+        first, share_bytes = None, self.path.job_bytes
+        for job in self._queue:
+            transfer: Transfer | None = job.waiting[0]
+            if job.lapsed:  # a rank that has stopped gets no more turns until it goes on
+                prompt = (t for t in job.waiting if not (t.turns and t.turns[0].lapsed))
+                transfer = next(prompt, None)
+            if transfer and job.flying_bytes < share_bytes:
+                return job, transfer
+            if transfer and not first:
+                first = job, transfer
+        return first
+
+    def _grant(self, job: _Job, transfer: Transfer, now: float) -> None:
+        if transfer.rounds == len(job.cuts):
+            job.cuts.append(max(1, self.path.turn_bytes // transfer.slice_bytes))
+        left = transfer.slices - transfer.granted
+        slices = min(job.cuts[transfer.rounds], transfer.most_slices, left)
+        size_bytes = slices * transfer.slice_bytes
+        turn = Turn(transfer, transfer.granted, slices, size_bytes, now, not self._flying)
+        transfer.granted += slices
+        transfer.rounds += 1
+        transfer.turns.append(turn)
+        if slices == left:
+            self._leave_line(transfer, job)
+        else:
+            job.waiting.remove(transfer)
+            job.waiting.append(transfer)
+        counted_bytes = min(turn.size_bytes, job.queued_bytes)
+        job.queued_bytes -= counted_bytes
+        self._queued_bytes -= counted_bytes
+        if turn.first:
+            self.path.begin(now)
+        self._flying[turn] = None
+        self._flying_bytes += turn.size_bytes
+        job.flying_bytes += turn.size_bytes
+        transfer.on_turn(turn)
+
+    def _line_up(self, transfer: Transfer, job: _Job) -> None:
+        if not job.waiting:
+            self._queue.insert(bisect(self._queue, job.due_s, key=_due), job)
+        job.waiting.appendleft(transfer)  # the others are ahead of it
+
+    def _leave_line(self, transfer: Transfer, job: _Job) -> None:
+        job.waiting.remove(transfer)
+        if not job.waiting:
+            self._queue.remove(job)
+
+    def _forget(self, turn: Turn, job: _Job, now: float) -> None:
+        if turn.lapsed:
+            job.lapsed -= 1
+            return
+        del self._flying[turn]
+        self._flying_bytes -= turn.size_bytes
+        job.flying_bytes -= turn.size_bytes
+        if not self._flying:
+            self.path.rest(now)
