@@ -27,7 +27,7 @@ from kvpact.store.directory import DataDirectory
 from kvpact.store.index import Index
 from kvpact.store.node import Node
 from kvpact.store.witness import witness_path
-from kvpact.wire.store_messages import Get, Offload, Part, Put, Settle, Walk
+from kvpact.wire.store_messages import SUCCESSOR_BYTES, Get, Job, Offload, Part, Put, Settle, Walk
 
 RANKS = 8
 HELD_BLOCKS = 40_000
@@ -63,11 +63,12 @@ def frames_of_a_request(blocks, slice_bytes, reload=True):
     packed = array("H", positions).tobytes()
     offload = Offload(os.urandom(16), b"g" * 16, blocks, RANKS, RANKS * slice_bytes)
     parts = [Part(rank, rank * slice_bytes, slice_bytes) for rank in range(RANKS)]
+    job = Job(os.urandom(16), blocks * offload.block_bytes, patience_s=1)
     requests = [
-        Walk(1, 0, ids),
+        Walk(1, 0, ids, os.urandom(SUCCESSOR_BYTES * blocks)),
         *[Put(1, 0, offload, part, packed, ids, if_absent=True) for part in parts],
         Settle(offload.tag, bytes([codes.STORED]) * blocks, 1),
-        *[Get(1, 0, part, ids, True, not part.rank) for part in parts if reload],
+        *[Get(1, 0, job, part, ids, blocks, True, not part.rank) for part in parts if reload],
     ]
     return [
         (msgpack.encode(request), array("Q", positions if isinstance(request, Put) else []))

@@ -7,7 +7,7 @@ from kvpact import codes
 from kvpact.store.index import Index
 from kvpact.store.ledger import CELL_BYTES, Ledger
 from kvpact.store.segment import NO_IDENTITY
-from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, Offload
+from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, SUCCESSOR_BYTES, Offload
 
 BLOCKS = [bytes([n // 5] * 4 + [n] * 12) for n in range(1, 10)]  # two runs
 
@@ -72,6 +72,13 @@ def store(index, blocks, size=1, **names):
 
 def held(index, blocks):
     return [code == codes.HIT for code in index.find(blocks, index.order)[0]]
+
+
+def walk(index, blocks, now=0.0):
+    """As a node answers when it is asked about a whole chain."""
+    successors = b"".join(block[-SUCCESSOR_BYTES:] for block in blocks[1:]) + bytes(SUCCESSOR_BYTES)
+    holdings, _ = index.holdings(blocks, index.order, ())
+    return index.published.walk(blocks, holdings, successors, now, index.clock_s)
 
 
 def served(index, blocks):

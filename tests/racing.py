@@ -7,14 +7,14 @@ from itertools import count, pairwise
 from cluster import agreed
 
 from kvpact.chains import hash_of
-from kvpact.executor.placing import CUTS
+from kvpact.executor.walk import NARROW_CUTS
 
 MAX_BLOCKS = 1500
 LENGTHS = (1, 8, 50, 70, 140, 200, 300, 380, 600, MAX_BLOCKS)
 
 
 class Race:
-    """Only every second replica reloads its hits, and so only those cut new chains."""
+    """Only every second replica reloads its hits."""
 
     def __init__(self, cluster, store, seed, replicas=4, ranks=1):
         self.replicas = [
@@ -28,7 +28,7 @@ class Race:
     def run(self, trees):
         for tree in range(trees):
             self.store_tree((4, 6, 4, 16)[tree % 4])
-        assert all(self.seen[way] for way in ("cut", "continued", "extended", "checked"))
+        assert all(self.seen[way] for way in ("continued", "extended", "checked"))
 
     def store_tree(self, requests):
         """Checks make fork points too, so some trees are only checked at the end."""
@@ -36,7 +36,9 @@ class Race:
         chains = [self._grown([], rng.choice(LENGTHS[2:]))]
         for _ in range(requests - 1):
             parent = rng.choice((chains[0], rng.choice(chains)))
-            kept = rng.choice((len(parent), rng.randint(1, len(parent)), rng.choice(CUTS), 20))
+            kept = rng.choice(
+                (len(parent), rng.randint(1, len(parent)), rng.choice(NARROW_CUTS), 20)
+            )
             chains.append(self._grown(parent[:kept], rng.choice((0, *LENGTHS[:-1]))))
         waiting = [(r := rng.choice(self.replicas), self._request(r, chain)) for chain in chains]
         active, width, checks_each = [], rng.choice((3, 8, requests)), rng.random() < 0.7
@@ -79,8 +81,6 @@ class Race:
                 done = replica.run("match", chain[start:stop], after=done)
                 keys, hits = done.keys, done.leading_hits
                 self.seen["continued"] += start > 0
-                if not start and not hits and len(keys) > CUTS[0]:
-                    self.seen["cut"] += len({_place(k) for k in keys[: CUTS[0] + 1]}) > 1
                 self._reload(replica, keys[:hits])
                 yield ()
             missing += [(start + b, keys[a:b]) for a, b in self._parts(hits, len(keys))]
@@ -106,7 +106,3 @@ class Race:
             assert start + done.leading_hits == stop, parts
             self._reload(replica, done.keys[: done.leading_hits])
         self.seen["checked"] += 1
-
-
-def _place(key):
-    return key.removesuffix(hash_of(key))

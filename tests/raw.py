@@ -2,6 +2,7 @@
 step."""
 
 import errno
+import itertools
 import os
 import socket
 from array import array
@@ -9,12 +10,12 @@ from array import array
 from msgspec import msgpack
 
 from kvpact import codes
-from kvpact.identity import digest
+from kvpact.identity import ID_BYTES, digest
 from kvpact.wire.address import numeric_address, split_address
 from kvpact.wire.connection import PREFIX
 from kvpact.wire.links import Refusal
 from kvpact.wire.proofs import NONCE_BYTES, PROTOCOL_VERSION, Challenge, Hello, Proof, prove
-from kvpact.wire.store_messages import PURPOSE, Answer, Get, Offload, Part, Ping, Put, Settle
+from kvpact.wire.store_messages import PURPOSE, Answer, Get, Job, Offload, Part, Ping, Put, Settle
 
 GENERATION = b"g" * 16
 
@@ -28,6 +29,12 @@ def encode_frame(message, slices=()):
     sums = array("Q", range(len(slices))).tobytes()
     prefix = PREFIX.pack(len(data), len(slices), len(slices[0]) if slices else 0)
     return b"".join([prefix, data, sums, *slices])
+
+
+def get_request(request_id, blocks, size):
+    count = len(blocks) // ID_BYTES
+    job = Job(os.urandom(ID_BYTES), count * size, patience_s=60)
+    return Get(request_id, 0, job, Part(0, 0, size), blocks, count, patient=False, counts=True)
 
 
 class RawLink:
@@ -89,6 +96,7 @@ class RawClient(RawLink):
 
     def __init__(self, address, secret=b""):
         super().__init__(address)
+        self._ids = itertools.count(2)
         assert isinstance(self.shake_hands(secret=secret), Proof)
 
     def ask(self, request, slices=()):
@@ -111,5 +119,6 @@ class RawClient(RawLink):
         self.settle(tag)
 
     def get(self, block, size):
-        self.ask(Get(1, 0, Part(0, 0, size), block, False, counts=True))
+        """It never releases an answer, so each request has an id of its own."""
+        self.ask(get_request(next(self._ids), block, size))
         return self.slices[0] if self.slices else None

@@ -9,7 +9,9 @@ from cluster import agreed, eventually
 from racing import Race
 
 from kvpact import Kind, Pressure, Verdict
-from kvpact.chains import MAX_RUN_BLOCKS, Tail, hash_of, homes
+from kvpact.chains import LANE_BLOCKS, WIDTH, hash_of
+
+RUN_BLOCKS = WIDTH * LANE_BLOCKS
 
 
 def chain(name, length):
@@ -53,7 +55,7 @@ def replica(cluster):
     return cluster.replica(2, slots=512, slice_bytes=64)
 
 
-def test_a_conversation_grows_on_one_node_and_any_replica_finds_it(cluster, replica):
+def test_a_conversation_grows_over_a_group_and_any_replica_finds_it(cluster, replica):
     other = cluster.replica(2, slots=512, slice_bytes=64)
     hashes = chain("chat", 100)
     first = serve(replica, hashes[:30])
@@ -62,7 +64,7 @@ def test_a_conversation_grows_on_one_node_and_any_replica_finds_it(cluster, repl
     last = serve(replica, hashes)
     assert last.verdicts == (Verdict.HIT,) * 59 + (Verdict.MISS,) * 41
     assert last.keys[:30] == first.keys
-    assert sorted(node.stats().blocks for node in cluster.nodes) == [0, 0, 0, 101]
+    assert sorted(node.stats().blocks for node in cluster.nodes) == [17, 20, 32, 32]
     assert not any(replica.run("lookup", hashes).ok)  # plain keys name other blocks
     assert (replica.ranks[1].stats().prefix_blocks, replica.ranks[1].stats().prefix_hits) == (
         130,
@@ -78,7 +80,7 @@ def test_a_placed_key_is_written_once(replica):
 
 
 def test_extending_gives_the_keys_that_a_later_match_finds(replica):
-    hashes = chain("decode", 2 * MAX_RUN_BLOCKS + 50)
+    hashes = chain("decode", 2 * RUN_BLOCKS + 50)
     done = serve(replica, hashes[:10])
     keys = done.extend(hashes[10:])
     assert done.extend(hashes[10:20]) == keys[:10]
@@ -98,7 +100,7 @@ def test_a_chain_in_parts_is_the_same_chain(replica):
     tail = match(replica, hashes[4096:], after=head)
     save(replica, head[0].keys + tail[0].keys)
     earlier, rng, start = None, random.Random(1), 0
-    while part := hashes[start : start + rng.choice((1, 100, MAX_RUN_BLOCKS, 1000))]:
+    while part := hashes[start : start + rng.choice((1, 100, RUN_BLOCKS, 1000))]:
         earlier = match(replica, part, after=earlier)
         assert earlier[0].leading_hits == len(part)
         start += len(part)
@@ -160,7 +162,7 @@ def test_a_continued_match_finds_what_writers_stored_since_the_earlier_one(repli
     fork between the pieces."""
     rng = random.Random(seed)
     for name in range(6):
-        hashes = chain(str(name), rng.choice((12, 60, 2 * MAX_RUN_BLOCKS + 30)))
+        hashes = chain(str(name), rng.choice((12, 60, 2 * RUN_BLOCKS + 30)))
         split = rng.randrange(2, len(hashes))
         earlier = match(replica, hashes[:split])
         for length in sorted(rng.sample(range(1, len(hashes)), 3)):
@@ -177,43 +179,19 @@ def test_new_chains_are_stored_whole_while_a_node_is_dead(cluster, replica):
     cluster.nodes[0].kill()
     eventually(lambda: all(0 in e.stats().nodes.values() for e in replica.ranks))
     for name in range(12):
-        hashes = chain(str(name), 3 * MAX_RUN_BLOCKS)
+        hashes = chain(str(name), 3 * RUN_BLOCKS)
         save(replica, serve(replica, hashes[:300]).extend(hashes[300:]))
         assert match(replica, hashes)[0].leading_hits == len(hashes)
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_a_run_is_placed_only_where_a_walk_will_ask(seed):
-    rng = random.Random(seed)
-    for name in range(200):
-        nodes, hashes = rng.randint(1, 6), chain(f"{seed} {name}", 30)
-        sick = tuple(rng.sample(range(nodes), rng.randint(0, nodes)))
-        for index, (place, _) in enumerate(Tail(None, 0, 10, nodes, sick).runs(hashes)):
-            asked = homes(hashes[10 * index], [f"node{n}" for n in range(nodes)])
-            assert place in asked
-            assert place % nodes not in sick or all(home % nodes in sick for home in asked)
-
-
 @pytest.mark.slow
-def test_a_shared_prompt_survives_any_one_node_and_is_read_from_all(cluster, replica):
+def test_a_shared_prompt_survives_any_one_node_and_is_read_from_both_homes(cluster, replica):
     prompt, chats = chain("prompt", 24), iter(range(10**6))
 
     def request():
         return serve(replica, prompt + chain(str(next(chats)), 2))
 
-    def read_from_all():
-        before = [node.stats().slices_out for node in cluster.nodes]
-        request()
-        read = [node.stats().slices_out - n for node, n in zip(cluster.nodes, before, strict=True)]
-        return read == [2 * 24 // 4] * 4
-
-    def nodes_named():
-        done = match(replica, prompt + chain(str(next(chats)), 2))[0]
-        return len({key.removesuffix(hash_of(key)) for key in done.keys[:24]})
-
-    eventually(read_from_all)
-    eventually(lambda: [nodes_named() for _ in range(8)] == [1] * 8)  # while nobody reloads it
-    eventually(read_from_all)
+    eventually(lambda: len({request().keys[:24] for _ in range(16)}) == 2)
     for node in cluster.nodes:
         node.pause()
         deadline_s = time.monotonic() + 15

@@ -10,7 +10,7 @@ import numpy
 import pytest
 
 from kvpact import HostPool, Namespace, Span, derive_key
-from kvpact.chains import ORIGIN_BYTES, RUN, hash_of
+from kvpact.chains import ORIGIN_BYTES, PIECE, hash_of
 from kvpact.client.arguments import checked_keys, checked_slots, placed_keys
 from kvpact.client.slots import SlotClaims
 from kvpact.ipc.ring import Ring
@@ -114,7 +114,7 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
     runs = [(rng.getrandbits(32), end - start) for start, end in pairwise(cuts)]
     generation = rng.randbytes(ORIGIN_BYTES)
     placed = placed_keys(generation, runs, tuple(keys))
-    packed_runs = b"".join(RUN.pack(*run) for run in runs)
+    packed_runs = b"".join(PIECE.pack(*run) for run in runs)
     assert checked_keys(map(kind, placed)) == (
         tuple(placed),
         lengths,

@@ -1,4 +1,4 @@
-"""The real dispatcher and tracker of a one-rank replica, over modelled nodes and time."""
+"""The real transfers and tracker of a one-rank replica, over modelled nodes and time."""
 
 import itertools
 from array import array
@@ -11,7 +11,7 @@ from unittest import mock
 
 from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, OFFER, PUT, Slots, Task
-from kvpact.executor import dispatch
+from kvpact.executor import transfers
 from kvpact.health.tracker import Healed, Tracker
 from kvpact.wire.store_messages import Offload, Part
 
@@ -23,7 +23,6 @@ STEPS_A_TICK = 5
 class Link:
     jobs: deque = field(default_factory=deque)  # [bytes left, batch or None, what happens then]
     moved: int = 0
-    stalled: bool = False
 
 
 @dataclass
@@ -37,9 +36,12 @@ class Node:
 
 
 class Backend:
-    obstacle, scope, version, offers = "", "", 0, True
+    """With `grants_turns` it is like kvpact's own nodes, and otherwise like Valkey."""
 
-    def __init__(self, nodes, context):
+    obstacle, scope, version = "", "", 0
+
+    def __init__(self, nodes, grants_turns, context):
+        self.grants_turns = grants_turns
         self.nodes = self.owners = list(nodes)
         self.sent, self.settled = [], []
         self.models, self._context = nodes, context
@@ -83,12 +85,10 @@ class Backend:
         return self.models[node].links[writes].moved
 
     def abandon(self, batch):
-        return False
-
-    def cut(self, batch):
-        links, writes = self.models[batch.node].links, batch.step in (PUT, OFFER)
-        lost, links[writes] = links[writes], Link()
-        return [batch for _, batch, _ in lost.jobs if batch]
+        if self.grants_turns:
+            for link in self.models[batch.node].links:
+                link.jobs = deque(job for job in link.jobs if job[1] is not batch)
+        return self.grants_turns
 
     def reset(self, node):
         self.models[node].links = None
@@ -96,8 +96,8 @@ class Backend:
     def step(self):
         for model in self.models.values():
             for link in [] if model.paused else list(model.links or ()):
-                budget = 0 if link.stalled else model.bytes_per_s * STEP_S
-                for _ in range(len(link.jobs) if budget else 0):
+                budget = model.bytes_per_s * STEP_S
+                for _ in range(len(link.jobs)):
                     job = link.jobs[0]
                     moved = min(job[0], budget)
                     job[0], budget, link.moved = job[0] - moved, budget - moved, link.moved + moved
@@ -110,7 +110,7 @@ class Backend:
 
 
 class Rank:
-    def __init__(self, node_count, slice_bytes=256 << 10, seed=0, paused=0):
+    def __init__(self, node_count, slice_bytes=256 << 10, seed=0, paused=0, grants_turns=True):
         self.nodes = {f"n{n}": Node(paused=n < paused) for n in range(node_count)}
         self.loop = SimpleNamespace(now=0.0)
         self.reports, self.done_s = [], {}
@@ -118,23 +118,25 @@ class Rank:
         self._names, self._steps = itertools.count(), itertools.count()
         network = SimpleNamespace(loop=self.loop, rng=Random(seed))
         slots = Slots(None, [(0, slice_bytes, slice_bytes)])
-        with mock.patch.object(dispatch, "open_backend", lambda _, c: Backend(self.nodes, c)):
-            self.dispatcher = dispatch.Dispatcher("", 0, network, slots, self._done, self._report)
-        self.backend = self.dispatcher.backend
+        with mock.patch.object(
+            transfers, "open_backend", lambda _, c: Backend(self.nodes, grants_turns, c)
+        ):
+            self.transfers = transfers.Transfers("", 0, network, slots, self._done, self._report)
+        self.backend = self.transfers.backend
         self.run(0.1)
 
-    def start(self, step, *runs, keys=None, placed=False):
+    def start(self, step, *runs, placed=False):
         """Each run is a place and a number of blocks."""
         stops = list(itertools.accumulate((count for _, count in runs), initial=0))
         count = stops[-1]
-        blocks = keys or [next(self._names).to_bytes(16) for _ in range(count)]
+        blocks = [next(self._names).to_bytes(16) for _ in range(count)]
         offload = Offload(bytes(16), bytes(16), count, 1, 1) if step in (PUT, CLAIM) else None
         zeroes, unhealthy = array("Q", bytes(8 * count)), bytearray([codes.NODE_UNHEALTHY]) * count
         ids = b"".join(block.ljust(16) for block in blocks)
         task = Task(0, Part(0, 0, 1), ids, zeroes, range(count), offload, unhealthy, zeroes[:])
-        task.runs = [(place, stops[n], stops[n + 1]) for n, (place, _) in enumerate(runs)]
+        task.stretches = [(place, stops[n], stops[n + 1]) for n, (place, _) in enumerate(runs)]
         task.placed = placed
-        self.dispatcher.start(task, step)
+        self.transfers.start(task, step)
         return task
 
     def run(self, seconds):
@@ -142,8 +144,8 @@ class Rank:
             self.loop.now += STEP_S
             self.backend.step()
             if not next(self._steps) % STEPS_A_TICK:
-                self.dispatcher.tick()
-                self.dispatcher.see(self.tracker.view(self.loop.now))
+                self.transfers.tick(verdicts_can_come=True)
+                self.transfers.nodes.see(self.tracker.view(self.loop.now))
 
     def succeeded(self, task):
         return task in self.done_s and max(task.codes) <= codes.HIT

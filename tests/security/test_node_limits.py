@@ -11,17 +11,16 @@ import pytest
 from cluster import eventually
 from msgspec import msgpack
 from nonsense import Nonsense, mangle
-from raw import RawClient, RawLink, block_id, encode_frame
+from raw import RawClient, RawLink, block_id, encode_frame, get_request
 
 from kvpact import codes
 from kvpact.store.clients import MAX_BACKLOG_BYTES
-from kvpact.store.session import STALL_S
+from kvpact.timing import CLIENT_STALL_S
 from kvpact.wire.links import Refusal
 from kvpact.wire.proofs import PROTOCOL_VERSION, Challenge, Hello, Proof
 from kvpact.wire.store_messages import (
     PURPOSE,
     Answer,
-    Get,
     Offload,
     Part,
     Ping,
@@ -83,6 +82,8 @@ def test_requests_that_mean_nothing(cluster, seed):
         ranks=lambda: rng.choice([1, 1, 2]),
         rank=lambda: rng.choice([0, 0, 1]),
         offset=lambda: 0,
+        slice_bytes=lambda: rng.choice([1, 600, 40_000]),
+        patience_s=lambda: rng.choice([0.0, 1.0]),
         map_version=lambda: 0,
         codes=lambda: bytes([codes.STORED] * 3),
         blocks=lambda: bytes([rng.randrange(6)]) * 16,
@@ -136,9 +137,9 @@ def test_clients_that_never_read_share_one_bound(cluster, clients, requests):
     with RawClient(node.address) as reader, contextlib.ExitStack() as stack:
         reader.store(A, bytes(30_000))
         before = peak_bytes(node)
-        get = encode_frame(Get(1, 0, Part(0, 0, 30_000), A * 250, False))
+        gets = b"".join(encode_frame(get_request(n, A * 250, 30_000)) for n in range(requests))
         for _ in range(clients):
-            stack.enter_context(RawClient(node.address)).sock.sendall(get * requests)
+            stack.enter_context(RawClient(node.address)).sock.sendall(gets)
             assert reader.get(A, 30_000)
         assert peak_bytes(node) - before < 1.5 * MAX_BACKLOG_BYTES
 
@@ -208,7 +209,7 @@ def test_clients_that_stop_half_way_are_dropped_and_idle_ones_kept(cluster):
         assert reader.get(A, 1 << 20)  # and never releases it, though it keeps talking
         half_a_put(writer, 1 << 20)
         with pytest.raises(ConnectionError):
-            for _ in range(int(2 * STALL_S)):
+            for _ in range(int(2 * CLIENT_STALL_S)):
                 time.sleep(1)
                 reader.ask(Ping(1))
         for link in (writer, silent):

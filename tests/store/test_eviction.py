@@ -4,7 +4,7 @@ from array import array
 from collections import OrderedDict
 
 import pytest
-from indexes import complete, held, run_of, store
+from indexes import complete, held, run_of, store, walk
 
 from kvpact import codes
 from kvpact.store.eviction import FLOOR_SHARE
@@ -180,7 +180,7 @@ def test_a_run_is_evicted_from_its_tail(walks):
     chain, lengths = run_of(rng, 120), set()
     for at in range(0, 120, 30):
         if walks:
-            index.walk(chain[: at + 30], index.order, False, 0)
+            walk(index, chain[: at + 30])
         store(index, chain[at : at + 30], SIZE)
         store(index, run_of(rng, 10), SIZE)
     for _ in range(700):
@@ -195,7 +195,7 @@ def test_a_walk_keeps_blocks_that_nobody_reloads():
     rng, index = random.Random(0), Index(100 * SIZE)
     store(index, prompt := run_of(rng, 10), SIZE)
     for _ in range(100):
-        assert index.walk(prompt + run_of(rng, 1), index.order, False, 0).held == 10
+        assert walk(index, prompt + run_of(rng, 1)).held.index(0) == 10
         store(index, run_of(rng, 20), SIZE)
 
 
@@ -206,7 +206,7 @@ def tiers(index, blocks):
 def test_a_walk_and_the_reload_after_it_are_one_sighting():
     index = Index(100 * SIZE)
     store(index, chain := run_of(random.Random(0), 10), SIZE)
-    index.walk(chain, index.order, False, 0)
+    walk(index, chain)
     walked = tiers(index, chain)
     for batch in (chain[:4], chain[4:]):
         index.published.touch(batch, 0)
@@ -276,7 +276,7 @@ def test_its_own_memory_stays_within_its_limit_however_small_the_blocks(length):
     try:
         for _ in range(4000 // length):
             store(index, chain := run_of(rng, length), 2048)
-            index.walk(chain + run_of(rng, 1), index.order, False, 0)
+            walk(index, chain + run_of(rng, 1))
         peak = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()

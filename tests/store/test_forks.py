@@ -3,10 +3,11 @@
 import random
 
 import pytest
-from indexes import complete, run_of, store
+from indexes import complete, run_of, store, walk
 
-from kvpact.store.forks import BUSHY_BLOCKS, COPY_GAP_S, SHARED_CHAINS, SHARED_WINDOW_S
+from kvpact.store.forks import COPY_GAP_S, SHARED_CHAINS, SHARED_WINDOW_S
 from kvpact.store.index import Index
+from kvpact.wire.store_messages import HELD, PENDING
 
 
 class Walker:
@@ -15,8 +16,8 @@ class Walker:
         self.chain = run_of(self.rng, 20)
         store(self.index, self.chain)
 
-    def walk(self, blocks, may_wait=False):
-        return self.index.walk(blocks, self.index.order, may_wait, self.now)
+    def walk(self, blocks):
+        return walk(self.index, blocks, self.now)
 
     def branch(self, length):
         return self.chain[:length] + run_of(self.rng, 3, self.chain[0][:4])
@@ -31,9 +32,9 @@ def test_the_second_way_on_from_a_block_makes_a_fork_point_in_that_very_answer(w
     first = walker.branch(8)
     assert [walker.walk(first).forks for _ in range(5)] == [[]] * 5
     reach = walker.walk(walker.branch(8))
-    assert (reach.held, reach.forks) == (8, [8])
+    assert (reach.held.count(HELD), reach.forks) == (8, [8])
     reach = walker.walk(walker.chain)
-    assert (reach.held, reach.forks) == (20, [8])
+    assert (reach.held.count(HELD), reach.forks) == (20, [8])
 
 
 def test_it_takes_three_chains_that_end_at_a_block(walker):
@@ -45,18 +46,8 @@ def test_an_agent_that_drops_its_last_block_each_turn_makes_no_fork(walker):
     for _ in range(30):
         chain = chain[:-1] + run_of(walker.rng, 4, chain[0][:4])
         reach = walker.walk(chain)
-        assert (reach.held, reach.forks, reach.shared) == (len(chain) - 4, [], 0)
-        store(walker.index, chain[reach.held :])
-
-
-@pytest.mark.parametrize("aside", [BUSHY_BLOCKS - 1, BUSHY_BLOCKS])
-def test_a_chain_leaves_a_run_that_holds_many_blocks_of_others(walker, aside):
-    store(walker.index, run_of(walker.rng, aside, walker.chain[0][:4]))
-    store(walker.index, (joined := walker.branch(20))[20:])
-    assert walker.walk(walker.branch(10)).forks == []  # it has yet to join
-    assert walker.walk(joined).forks == []  # it has nothing to store
-    reach = walker.walk(joined + run_of(walker.rng, 1, joined[0][:4]))
-    assert reach.forks == [23] * (aside == BUSHY_BLOCKS)
+        assert (reach.held.count(HELD), reach.forks, reach.shared) == (len(chain) - 4, [], 0)
+        store(walker.index, chain[-4:])
 
 
 def test_a_fork_point_stays_one_when_its_block_is_written_again(walker):
@@ -65,13 +56,13 @@ def test_a_fork_point_stays_one_when_its_block_is_written_again(walker):
     assert walker.walk(walker.chain).forks == [8]
 
 
-def test_a_walk_waits_only_for_a_verdict_that_could_take_it_further(walker):
-    longer = walker.branch(20)
-    tag, verdict = complete(walker.index, longer[20:])
-    assert walker.walk(longer, may_wait=True) is None
-    assert walker.walk(walker.branch(5) + longer[20:], may_wait=True).held == 5
-    walker.index.settle(tag, verdict)
-    assert walker.walk(longer, may_wait=True).held == 23
+def test_a_block_is_pending_only_while_its_write_may_have_been_agreed(walker):
+    index, longer = walker.index, walker.branch(20)
+    tag, verdict = complete(index, longer[20:])
+    assert index.holdings(longer, index.order, ()) == (HELD * 20 + PENDING * 3, {tag})
+    assert index.holdings(longer, index.order, {tag}) == (HELD * 20 + bytes(3), {tag})
+    index.settle(tag, verdict)
+    assert index.holdings(longer, index.order, ()) == (HELD * 23, set())
 
 
 def test_a_prefix_is_shared_only_while_many_different_chains_pass_it(walker):
@@ -106,5 +97,5 @@ def test_a_node_says_when_it_remembers_the_block_that_is_missing(walker):
     for _ in range(30):
         store(walker.index, run_of(walker.rng, 100))
     reach = walker.walk(walker.chain)
-    assert (reach.held, reach.remembered) == (0, True)
+    assert (reach.held.count(HELD), reach.remembered) == (0, True)
     assert not walker.walk(walker.branch(0)).remembered

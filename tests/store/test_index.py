@@ -5,13 +5,14 @@ from array import array
 from dataclasses import dataclass, field
 
 import pytest
-from indexes import BLOCKS, CELLS, Disk, complete, held, run_of, served, store
+from indexes import BLOCKS, CELLS, Disk, complete, held, run_of, served, store, walk
 
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
-from kvpact.store.index import EXPIRY_S, Index
+from kvpact.store.index import Index
 from kvpact.store.ledger import CELL_BYTES, Unproven
 from kvpact.store.staging import NOT_SERVED
+from kvpact.timing import EXPIRY_S
 from kvpact.wire.store_messages import Offload, first_stamp
 
 
@@ -105,7 +106,7 @@ class Traffic:
     def read(self):
         blocks, index = self.some_blocks(), self.index
         if self.rng.random() < 0.5:
-            index.walk(blocks, index.order, False, self.now)
+            walk(index, blocks, self.now)
             return
         if found := served(index, blocks):
             self.lent.append((index.published.lend(index.find(blocks, index.order)[1]), found))
@@ -220,12 +221,12 @@ def test_long_offloads_and_their_fork_points_come_back_after_a_restart():
     index, chain = disk.open(1 << 20), run_of(rng, 300)
     store(index, chain)
     for length in (5, 5, 128, 128, 200, 200):
-        index.walk(chain[:length] + run_of(rng, 1), index.order, False, 0)
+        walk(index, chain[:length] + run_of(rng, 1))
     index.drop(chain[250], served(index, chain[250:251])[chain[250]][0])
     again = disk.open(1 << 20)
     assert served(again, chain) == served(index, chain) and len(served(again, chain)) == 299
-    reach = again.walk(chain[:257], 0, False, 0)
-    assert (reach.held, reach.forks) == (250, [5, 128, 200])
+    reach = walk(again, chain[:257])
+    assert (reach.held.index(0), reach.forks) == (250, [5, 128, 200])
 
 
 @pytest.mark.parametrize("length", [1, 7, 1000])

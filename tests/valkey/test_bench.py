@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from kvpact.harness import history
-from kvpact.health.patience import SHORTEST_TIMEOUT_S
+from kvpact.timing import NODE_SILENCE_S
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 FAULTS = """
@@ -38,7 +38,7 @@ def test_the_promises_hold_through_faults_evictions_and_old_snapshots(binary, se
 
 @pytest.mark.parametrize(("size", "rate"), [("16MiB", "12MB"), ("8MiB", "6MB")])
 def test_a_slow_link_is_not_taken_for_a_dead_one(binary, size, rate):
-    """A slice takes three timeouts to arrive. The relay acknowledges its last MB or so early.
+    """A slice takes 1.4 s to arrive. The relay acknowledges its last MB or so early.
 
     At the lower rate, the sender's own socket buffer takes more than a timeout to drain.
     """
@@ -49,7 +49,7 @@ def test_a_slow_link_is_not_taken_for_a_dead_one(binary, size, rate):
     )
     assert result["stored_ratio"] == 1
     # Or else the link was not slow enough to tell.
-    assert result["offload_p50_ms"] > 2000 * SHORTEST_TIMEOUT_S
+    assert result["offload_p50_ms"] > 1250 * NODE_SILENCE_S
 
 
 def test_a_history_does_not_hold_the_password(start, tmp_path):

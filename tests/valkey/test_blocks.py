@@ -12,7 +12,6 @@ from secret_memory import reopen_over_secret_memory
 from kvpact import HostPool, Reason, Span, Verdict, codes
 from kvpact.backends.valkey.keys import write_key
 from kvpact.backends.valkey.library import FUNCTION
-from kvpact.executor.watch import LATE_MEMORY_S
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS = [b"key %d" % n for n in range(8)]
@@ -291,8 +290,7 @@ def test_waiting_for_a_verdict_that_never_comes_ends_in_time_and_blames_no_serve
     store = start(2)
     replica = cluster.replica(store=store.url, slice_bytes=1 << 20)
     offload(replica, "hidden")
-    assert reloads(replica, "hidden")  # so both servers' speeds are known
-    time.sleep(LATE_MEMORY_S)  # a rank that ran late at its start judges nobody
+    assert reloads(replica, "hidden")
     for key in store[0].ask("KEYS", "*"):
         store[0].ask("HSET", write_key(key, 1), "slice", "bytes")
         store[0].ask("HDEL", key, *set(store[0].ask("HKEYS", key)) - {b"state"})  # no bytes move
@@ -301,7 +299,7 @@ def test_waiting_for_a_verdict_that_never_comes_ends_in_time_and_blames_no_serve
         )
     began_s = time.monotonic()
     first = replica.submit("reload", KEYS, range(8, 16))
-    time.sleep(0.2)  # a server counts as slow only if one wait follows another
+    time.sleep(0.2)  # so that one wait follows another
     for submissions in (first, replica.submit("reload", KEYS, SLOTS)):
         assert set(agreed(submissions).reasons) == {None, Reason.RIVAL_WRITE}
     assert time.monotonic() - began_s < 2

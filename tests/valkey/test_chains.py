@@ -110,7 +110,7 @@ def test_the_library_walks_as_a_node_does(start, seed):
         keys = block_keys(ids, placed=True)
         held = next((n for n, block in enumerate(ids) if block not in stored), len(ids))
         if held:
-            stored[ids[held - 1]].stopped(ids[held] if held < len(ids) else None, 0, 0.0)
+            stored[ids[held - 1]].stopped(ids[held] if held < len(ids) else None, 0.0)
         forks = [n + 1 for n in range(held) if stored[ids[n]].is_fork]
         answer = server.ask("FCALL", FUNCTION, 0, "walk", b" ".join(keys), "go")
         assert (answer[0], answer[2:]) == (held, forks)

@@ -7,7 +7,7 @@ from hashlib import blake2b
 import pytest
 
 from kvpact.backends._blocks import block_ids, mix_salts
-from kvpact.chains import RUN
+from kvpact.chains import PIECE
 from kvpact.sizes import MAX_KEY_BYTES
 
 RNG = random.Random(0)
@@ -25,7 +25,7 @@ def test_a_placed_id_is_its_place_and_a_shorter_digest():
     runs = [(0xA1B2C3D4, 1), (5, 0), (7, 200), (0, len(KEYS) - 201)]
     places = [place.to_bytes(4, "little") for place, count in runs for _ in range(count)]
     names = [blake2b(SCOPE + key, digest_size=12).digest() for key in KEYS]
-    ids = block_ids(SCOPE, *PACKED, b"".join(RUN.pack(*run) for run in runs))
+    ids = block_ids(SCOPE, *PACKED, b"".join(PIECE.pack(*run) for run in runs))
     assert ids == b"".join(place + name for place, name in zip(places, names, strict=True))
 
 
@@ -35,8 +35,8 @@ def test_a_placed_id_is_its_place_and_a_shorter_digest():
         (b"\2", b"k", b""),
         (b"\1", b"kk", b""),
         (b"\xff", bytes(255), b""),
-        (b"\1", b"k", RUN.pack(0, 2)),
-        (b"\1\1", b"kk", RUN.pack(0, 1)),
+        (b"\1", b"k", PIECE.pack(0, 2)),
+        (b"\1\1", b"kk", PIECE.pack(0, 1)),
         (b"\1", b"k", b"cut"),
     ],
 )
