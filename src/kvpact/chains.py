@@ -77,6 +77,7 @@ class Tail(Struct, array_like=True, gc=False):
     offset: int  # blocks since the last boundary
     # Blocks from the head of a narrow run to that boundary, if the run may reach across it.
     overhang: int = 0
+    away: tuple[int, ...] = ()  # entries of the table whose nodes take no offloads
 
     def grow(self, hashes: Sequence[bytes]) -> "tuple[list[Piece], Tail]":
         """The pieces of the blocks that follow, and the tail after those."""
@@ -86,7 +87,7 @@ class Tail(Struct, array_like=True, gc=False):
         at = 0
         while at < len(hashes):
             if not lanes:
-                lanes, in_run = groups.lanes(next(candidates(hashes[at]))), 0
+                lanes, in_run = self._new_lanes(hashes[at]), 0
             count = min(groups.run_blocks - offset, len(hashes) - at)
             pieces += [
                 (lanes[lane], stop - start)
@@ -95,7 +96,18 @@ class Tail(Struct, array_like=True, gc=False):
             at, in_run, offset = at + count, in_run + count, offset + count
             if offset == groups.run_blocks:
                 lanes, in_run, offset, overhang = (), 0, 0, 0
-        return pieces, Tail(groups, lanes, in_run, offset, overhang)
+        return pieces, Tail(groups, lanes, in_run, offset, overhang, self.away)
+
+    def _new_lanes(self, head: bytes) -> tuple[int, ...]:
+        """At the run's first home, but for a lane whose node is away."""
+        groups = self.groups
+        if not self.away:
+            return groups.lanes(next(candidates(head)))
+        both = [groups.lanes(home) for home in homes(head, range(groups.entries))]
+        return tuple(
+            other if own % groups.entries in self.away else own
+            for own, other in zip(both[0], both[-1], strict=True)
+        )
 
 
 class Cursor(Struct, array_like=True, gc=False):

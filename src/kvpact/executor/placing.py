@@ -45,6 +45,9 @@ class Store(Protocol):
     @property
     def node_count(self) -> int: ...
 
+    @property
+    def away(self) -> tuple[int, ...]: ...
+
     def usable(self, place: int) -> bool: ...
 
     def walk(
@@ -206,7 +209,7 @@ class Answers:
             head = at = end
         offset = (length - self._first_boundary) % groups.run_blocks
         tail = Tail(groups, lanes if head < length else (), length - head, offset)
-        tail.overhang = self._overhang(length - offset)
+        tail.overhang, tail.away = self._overhang(length - offset), self._store.away
         return pieces, tail
 
     def _head_to_join(self) -> int:

@@ -47,6 +47,7 @@ from kvpact.wire.store_messages import (
 )
 
 WINS_BEFORE_OFFERS = 32  # so at most one offload in 33 sends slices that are not wanted
+MAX_AWAY = 8  # nodes that a match names to its scheduler
 
 _NO_PART = Part(0, 0, 1)
 
@@ -109,6 +110,16 @@ class Transfers:
     @property
     def node_count(self) -> int:
         return len(self.nodes.members)
+
+    @property
+    def away(self) -> tuple[int, ...]:
+        """As in `Tail`. A scheduler can name a run's second home only if it knows which entries of
+        the table belong to one node, so this is empty unless each node has a single entry."""
+        owners, troubled = self.backend.owners, self.nodes.shares
+        if not troubled or not len(owners) == self.node_count == self.groups.entries:
+            return ()
+        away = [entry for entry, node in enumerate(owners) if node in troubled]
+        return tuple(away) if len(away) <= MAX_AWAY else ()
 
     def usable(self, place: int) -> bool:
         """Whether an offload to the place would be sent now."""
