@@ -1,0 +1,45 @@
+"""The order of a replica's offloads of one plain key."""
+
+from math import inf
+from random import Random
+
+import pytest
+
+from kvpact.executor.offload_order import OffloadOrder
+
+
+def enter(order, handle, keys):
+    order.enter(handle, bytes(map(len, keys)), b"".join(keys))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_an_offload_starts_only_when_all_earlier_ones_of_its_keys_are_decided(seed):
+    rng, started, undecided = Random(seed), [], {}
+    order = OffloadOrder(started.append)
+    for turn in range(150):
+        if turn < 40:
+            undecided[turn] = [bytes([rng.randrange(12)]) for _ in range(rng.randint(1, 3))]
+            enter(order, turn, undecided[turn])
+            if not order.holds_up(turn):
+                started.append(turn)
+        earlier = set()
+        for handle, keys in undecided.items():
+            assert handle not in started or earlier.isdisjoint(keys)
+            assert order.holds_up(handle) == (handle not in started)
+            earlier.update(keys)
+        cancelled = rng.sample(list(undecided), bool(undecided) and rng.random() < 0.2)
+        for handle in cancelled + [h for h in started if rng.random() < 0.6]:
+            if undecided.pop(handle, None):
+                order.leave(handle, turn)
+    assert not undecided and len(started) == len(set(started))
+    assert not (order._offloads or order._latest)
+
+
+def test_a_line_gets_further_only_while_its_first_offload_does():
+    order = OffloadOrder(lambda handle: None)
+    for handle, keys in enumerate([[b"a"], [b"a", b"b"], [b"b"], [b"c"]]):
+        enter(order, handle, keys)
+    order.pass_on_progress({0: 5.0, 1: 9.0, 2: 9.0, 3: 9.0}.get)
+    assert [order.moved_s(handle) for handle in (1, 2, 3)] == [5.0, 5.0, -inf]
+    order.leave(0, -inf)  # it failed
+    assert (order.holds_up(1), order.holds_up(2), order.moved_s(2)) == (False, True, 5.0)
