@@ -99,6 +99,7 @@ class Answers:
         self._first_boundary = after.overhang if after else 0
         self._start = after.overhang + after.offset if after else 0  # of the match's own blocks
         self.hits = self._start  # the position of the first block that no answer has
+        self.unbroken = 0  # the same, counting the earlier match's blocks too
         self.viral = 0  # as in `Reach`, but a position in the chain
         self.arriving: set[bytes] = set()
         self._shared = 0
@@ -129,7 +130,8 @@ class Answers:
         held = 0  # a byte for each position
         for question in self._holders:
             held |= int.from_bytes(question.holdings.replace(PENDING, _NOT_HELD), "little")
-        self.hits = held.to_bytes(len(self._hashes) + 1, "little").index(0, self._start)
+        flags = held.to_bytes(len(self._hashes) + 1, "little")
+        self.hits, self.unbroken = flags.index(0, self._start), flags.index(0)
 
     def heads(self) -> list[int]:
         """Where runs are known to be able to begin."""

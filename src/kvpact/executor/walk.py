@@ -105,7 +105,8 @@ class Walk:
             return len(answers.questions) > asked
         # A run may begin where the others end: after a narrow one, or if a node has lost the mark
         # of a fork point. That is rare, so one lane is asked first.
-        self._ask_homes(answers.hits, 1)
+        for head in (answers.unbroken, answers.hits):
+            self._ask_homes(head, 1)
         for question in [q for q in answers.questions if q.is_first_lane and q.reach]:
             self._follow_first_lane(question)
         for head in sorted(self._lanes_asked.keys() - self._spares_asked):

@@ -1,0 +1,286 @@
+"""Where walks put blocks and read them, on many nodes' indexes and with no I/O."""
+
+from collections import Counter
+from dataclasses import dataclass
+from itertools import groupby, pairwise
+from operator import itemgetter
+from random import Random
+
+import pytest
+from indexes import store
+
+from kvpact import codes
+from kvpact.chains import LANE_BLOCKS, PIECE_BLOCKS, WIDTH, Cursor, Groups, homes
+from kvpact.executor.walk import NARROW_CUTS, Walk
+from kvpact.identity import split_ids
+from kvpact.store.index import Index
+from kvpact.timing import AVOIDED_WAIT_S, NEEDLESS_ANSWER_S
+
+RUN_BLOCKS = WIDTH * LANE_BLOCKS
+NODE_COUNTS = [1, 2, 3, 4, 6, 48]
+
+
+@dataclass
+class Match:
+    hits: int
+    places: list  # one for each block
+    end: Cursor
+    miss: int
+
+
+class Nodes:
+    """As a walk sees the store. A block's hash is also its name. Answers come in a seeded order."""
+
+    def __init__(self, count, seed=0):
+        self.rng, self.now = Random(seed), 0.0
+        self.owners, self.node_count = range(count), count
+        self.groups = Groups(count, min(WIDTH, count))
+        self.indexes = [Index(1 << 26) for _ in self.owners]
+        self.away = ()  # known to be sick
+        self.silent = set()  # not known to be
+        self.waits_s, self.asked = Counter(), Counter()
+        self._answers = []
+
+    def names(self, count):
+        return [self.rng.randbytes(12) for _ in range(count)]
+
+    def node(self, place):
+        return place % self.node_count
+
+    def usable(self, place):
+        return self.node(place) not in self.away
+
+    def walk(self, place, ids, successors, answered):
+        if not self.usable(place):
+            return answered(None)
+        self.asked[node := self.node(place)] += 1
+        if node not in self.silent:
+            self._answers.append((node, split_ids(ids), successors, answered))
+
+    def match(self, hashes, after=None, most_answers=1 << 30):
+        """Copies are made at once. With `most_answers`, a deadline may cut it short."""
+        results, chain = [], [*after.hashes, *hashes] if after else hashes
+        walk = Walk(self, chain, chain, after and after.tail, results.append)
+        walk.start()
+        while self._answers and most_answers and not results:
+            most_answers -= 1
+            self._answer(*self._answers.pop(self.rng.randrange(len(self._answers))))
+        if most_answers:
+            walk.tick(0), walk.tick(NEEDLESS_ANSWER_S)
+        walk.stop(codes.DEADLINE)
+        self._answers.clear()
+        (result,) = results
+        self.save([chain[c.position] for c in result.copies], [c.target for c in result.copies])
+        plan = result.plan
+        places = places_of(plan.pieces)
+        assert len(places) == len(hashes)
+        assert all(map(self.holds, hashes[: plan.hits], places))
+        return Match(plan.hits, places, Cursor.at_end(after, tuple(hashes), plan.tail), plan.miss)
+
+    def hits_in_parts(self, hashes, ends=None):
+        if ends is None:
+            inner = range(1, len(hashes))
+            ends = self.rng.sample(inner, min(len(inner), self.rng.choice((0, 1, 3))))
+        after = None
+        for start, stop in pairwise([0, *sorted(ends), len(hashes)]):
+            found = self.match(hashes[start:stop], after)
+            if start + found.hits < stop:
+                return start + found.hits
+            after = found.end
+        return len(hashes)
+
+    def holds(self, name, place):
+        return block_id(name, place) in self.indexes[self.node(place)].published.segments
+
+    def save(self, hashes, places):
+        for place, same in groupby(
+            sorted(zip(places, hashes, strict=False), key=itemgetter(0)), itemgetter(0)
+        ):
+            absent = [block_id(name, place) for _, name in same if not self.holds(name, place)]
+            if absent and self.usable(place):
+                store(self.indexes[self.node(place)], absent)
+
+    def serve(self, hashes):
+        found = self.match(hashes)
+        self.save(hashes, found.places)
+        return found
+
+    def save_narrow(self, hashes, heads):
+        """As release 0.2 did: each run on one node, at either of its homes."""
+        for head, end in pairwise([*heads, len(hashes)]):
+            place = self.rng.choice(homes(hashes[head], self.owners))
+            self.save(hashes[head:end], [place] * (end - head))
+
+    def _answer(self, node, blocks, successors, answered):
+        index = self.indexes[node]
+        held, _ = index.holdings(blocks, index.order, ())
+        reach = index.published.walk(blocks, held, successors, self.now, 0.0)
+        reach.offload_wait_s = reach.reload_wait_s = self.waits_s[node]
+        answered(reach)
+
+
+def block_id(name, place):
+    return place.to_bytes(4, "little") + name
+
+
+def places_of(pieces):
+    return [place for place, count in pieces for _ in range(count)]
+
+
+@pytest.mark.parametrize("count", NODE_COUNTS)
+def test_a_run_is_dealt_in_pieces_over_one_group(count):
+    nodes = Nodes(count)
+    width = nodes.groups.width
+    used = [nodes.node(place) for place in nodes.serve(nodes.names(width * LANE_BLOCKS)).places]
+    assert len(set(used)) == width
+    assert used == [node for node in used[::PIECE_BLOCKS][:width] for _ in range(16)] * 16
+
+
+def test_the_groups_of_48_nodes_are_twelve_and_get_even_shares():
+    nodes = Nodes(48)
+    chains = [nodes.match(nodes.names(64)).places for _ in range(1200)]
+    groups = Counter(frozenset(map(nodes.node, places)) for places in chains)
+    assert len(groups) == 12 and max(groups.values()) < 130
+
+
+@pytest.mark.parametrize("count", NODE_COUNTS)
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("cut_short", [0, 0.3])
+def test_a_tree_of_chains_is_found_whole_however_its_writers_raced(count, seed, cut_short):
+    """Writers match in parts, extend, and later store any prefix of their misses. Nodes' waits
+    change all the time, and some walks end after only a few answers."""
+    nodes = Nodes(count, seed)
+    rng = nodes.rng
+    for _ in range(6):
+        chains, pending, stored = [nodes.names(rng.choice((3, 40, 300, 1100)))], [], []
+        for _ in range(24):
+            nodes.waits_s = Counter({node: rng.choice((0, 0, 0.1, 2)) for node in nodes.owners})
+            if pending and rng.random() < 0.5:
+                hashes, places = pending.pop(rng.randrange(len(pending)))
+                hashes = hashes[: rng.choice((len(hashes), rng.randint(1, len(hashes))))]
+                nodes.save(hashes, places)
+                stored.append(hashes)
+                if rng.random() < 0.5:  # a check makes fork points too
+                    assert nodes.hits_in_parts(hashes) == len(hashes)
+                continue
+            parent = rng.choice(chains)
+            kept = rng.choice((len(parent), rng.randint(1, len(parent)), 16, 64))
+            chains.append(hashes := parent[:kept] + nodes.names(rng.choice((0, 1, 20, 150, 900))))
+            pending.append((hashes, plan_in_parts(nodes, hashes, cut_short)))
+        assert [nodes.hits_in_parts(hashes) for hashes in stored] == list(map(len, stored))
+
+
+def plan_in_parts(nodes, hashes, cut_short):
+    rng, places, after, inner = nodes.rng, [], None, range(1, len(hashes))
+    ends = sorted(rng.sample(inner, min(len(inner), rng.choice((0, 0, 1, 2)))))
+    for start, stop in pairwise([0, *ends, len(hashes)]):
+        if after and rng.random() < 0.4:
+            pieces, tail = after.tail.grow(hashes[start:stop])
+            places += places_of(pieces)
+            after = Cursor.at_end(after, tuple(hashes[start:stop]), tail)
+        else:
+            answers = rng.randrange(20) if rng.random() < cut_short else 1 << 30
+            found = nodes.match(hashes[start:stop], after, answers)
+            places, after = places + found.places, found.end
+    return places
+
+
+@pytest.mark.parametrize("count", NODE_COUNTS)
+@pytest.mark.parametrize("run_blocks", [8, 85, 128, 255, 256])
+def test_narrow_runs_are_found_whole_and_in_parts_and_can_be_continued(count, run_blocks):
+    nodes = Nodes(count, run_blocks)
+    boundary = nodes.groups.run_blocks
+    for length in (5, 17, 200, boundary + 3, boundary + 300):
+        hashes, cuts = nodes.names(length), NARROW_CUTS if run_blocks > 192 else ()
+        heads = {*range(0, length, run_blocks), *(cut for cut in cuts if cut < length)}
+        nodes.save_narrow(hashes, sorted(heads))
+        assert nodes.match(hashes).hits == length
+        for end in {1, 16, run_blocks, boundary - 1, boundary, boundary + 1, length - 1}:
+            assert end >= length or nodes.hits_in_parts(hashes, [end]) == length, end
+        for more in (1, 40, 300):
+            assert nodes.serve(hashes := hashes + nodes.names(more)).hits == len(hashes) - more
+            assert nodes.hits_in_parts(hashes) == len(hashes)
+
+
+@pytest.mark.parametrize("count", NODE_COUNTS)
+@pytest.mark.parametrize("seed", range(3))
+def test_holes_end_the_hits_and_one_request_fills_them(count, seed):
+    nodes = Nodes(count, seed)
+    for length in (20, 100, 700, RUN_BLOCKS + 200):
+        hashes = nodes.names(length)
+        places = nodes.serve(hashes).places
+        holes = nodes.rng.sample(range(length), 3)
+        for at in holes:
+            nodes.indexes[nodes.node(places[at])].published.drop([block_id(hashes[at], places[at])])
+        again = nodes.serve(hashes)
+        assert (again.hits, again.miss) == (min(holes), codes.ABSENT)
+        assert again.places == places  # so the blocks that were left are not stored twice
+        assert nodes.hits_in_parts(hashes) == length
+
+
+@pytest.mark.parametrize("count", NODE_COUNTS[1:])
+def test_while_a_node_is_away_chains_are_stored_whole_and_stay_so_once_it_is_back(count):
+    nodes = Nodes(count)
+    old = [nodes.names(150) for _ in range(30)]
+    places = [nodes.serve(hashes).places for hashes in old]
+    nodes.away = (0,)
+    for hashes, its in zip(old, places, strict=True):
+        first = next((at for at, place in enumerate(its) if not nodes.usable(place)), 150)
+        found = nodes.serve(hashes)
+        assert found.hits == first and (first == 150 or found.miss == codes.NODE_UNHEALTHY)
+    new = [nodes.names(2 * RUN_BLOCKS + 50) for _ in range(8)]
+    for hashes in new:
+        pieces, _ = nodes.serve(hashes[:300]).end.tail.grow(hashes[300:])
+        nodes.save(hashes[300:], places_of(pieces))
+    for nodes.away in ((0,), ()):
+        assert [nodes.hits_in_parts(hashes) for hashes in old + new] == list(map(len, old + new))
+
+
+def test_a_walk_waits_for_a_silent_node_only_if_that_may_have_its_next_block():
+    nodes = Nodes(48)
+    hashes = nodes.names(64)
+    places = nodes.serve(hashes).places
+    nodes.silent = set(nodes.owners) - set(map(nodes.node, places))
+    assert (found := nodes.match(hashes)).hits == 64 and found.miss != codes.DEADLINE
+    nodes.silent = {nodes.node(places[32])}
+    assert (found := nodes.match(hashes)).hits == 32 and found.miss == codes.DEADLINE
+
+
+def test_a_new_run_goes_to_the_home_with_the_shorter_wait_and_a_lane_avoids_a_long_one():
+    nodes = Nodes(48)
+    hashes = nodes.names(64)
+    first, second = map(nodes.groups.lanes, homes(hashes[0], nodes.owners))
+    assert set(map(nodes.node, first)).isdisjoint(map(nodes.node, second))
+    assert nodes.match(hashes).places[::PIECE_BLOCKS] == list(first)
+    nodes.waits_s[nodes.node(first[2])] = AVOIDED_WAIT_S / 2
+    assert nodes.match(hashes).places[::PIECE_BLOCKS] == list(second)
+    nodes.save(hashes[:16], first[:1] * 16)
+    assert nodes.match(hashes).places[::PIECE_BLOCKS] == list(first)
+    nodes.waits_s[nodes.node(first[2])] = 2 * AVOIDED_WAIT_S
+    assert nodes.match(hashes).places[::PIECE_BLOCKS] == [*first[:2], second[2], first[3]]
+
+
+def test_chats_behind_a_prompt_go_on_in_runs_of_their_own():
+    nodes = Nodes(48)
+    prompt = nodes.names(100)
+    chats = [prompt + nodes.names(24) for _ in range(30)]
+    assert len({nodes.serve(chat).places[-1] for chat in chats}) >= len(chats) - 1
+    assert {nodes.match(chat).hits for chat in chats} == {124}
+
+
+@pytest.mark.parametrize("count", [3, 6, 9, 48])
+def test_a_viral_prompt_is_read_from_all_nodes_and_survives_any_one(count):
+    nodes = Nodes(count)
+    prompt, read = nodes.names(192), Counter()
+    for _ in range(200):
+        nodes.now += 0.25
+        nodes.serve(prompt + nodes.names(1))
+    for _ in range(400):
+        nodes.now += 0.01
+        found = nodes.serve(prompt + nodes.names(1))
+        assert found.hits == len(prompt) and len(set(found.places[: found.hits])) <= WIDTH
+        read.update(map(nodes.node, found.places[: found.hits]))
+    assert max(read.values()) <= 1.5 * read.total() / count
+    for node in nodes.owners:
+        nodes.away = (node,)
+        assert nodes.match(prompt + nodes.names(1)).hits == len(prompt)
