@@ -19,6 +19,19 @@ def test_replicas_that_race_to_offload_one_prefix_move_it_about_once(cluster):
     assert 1 <= sum(node.stats().slices_in for node in nodes) / (rounds * blocks) <= 1.1
 
 
+def test_rivals_whose_offloads_begin_in_different_pieces_do_not_wait_for_each_other(cluster):
+    """A run's lanes repeat, so each begins on a node on which the other has later blocks."""
+    for _ in range(2):
+        cluster.node()
+    rivals = [cluster.replica(ranks=1, slots=64, slice_bytes=64) for _ in range(2)]
+    for turn in range(40):
+        keys = rivals[0].run("match", [b"%d %d" % (turn, n) for n in range(64)]).keys
+        races = [
+            r.submit("offload", keys[16 * n :], range(16 * n, 64)) for n, r in enumerate(rivals)
+        ]
+        assert all(all(agreed(race).ok) for race in races)
+
+
 def test_a_writer_that_was_overtaken_ends_as_hit_and_replaces_nothing(cluster):
     node = cluster.node()
     slow, quick = (cluster.replica(ranks=2, peer_timeout_s=20) for _ in range(2))
