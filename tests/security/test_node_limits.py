@@ -9,7 +9,7 @@ from array import array
 import psutil
 import pytest
 from cluster import eventually
-from msgspec import msgpack
+from msgspec import inspect, msgpack
 from nonsense import Nonsense, mangle
 from raw import RawClient, RawLink, block_id, encode_frame, get_request
 
@@ -21,6 +21,8 @@ from kvpact.wire.proofs import PROTOCOL_VERSION, Challenge, Hello, Proof
 from kvpact.wire.store_messages import (
     PURPOSE,
     Answer,
+    Ask,
+    Get,
     Offload,
     Part,
     Ping,
@@ -58,6 +60,8 @@ def test_garbage_before_the_handshake(cluster):
 
 def nonsense_frame(requests):
     rng, request = requests.rng, requests.value()
+    if rng.random() < 0.1:  # most links are closed before they come to one by chance
+        request = requests.value(inspect.type_info(rng.choice([Get, Ask, Put])))
     slices = []
     if isinstance(request, Put) and rng.random() < 0.95:
         size, count = rng.choice([1, 700, 40_000]), rng.randint(1, 3)
@@ -83,6 +87,7 @@ def test_requests_that_mean_nothing(cluster, seed):
         rank=lambda: rng.choice([0, 0, 1]),
         offset=lambda: 0,
         slice_bytes=lambda: rng.choice([1, 600, 40_000]),
+        most_slices=lambda: rng.choice([1, 3]),
         patience_s=lambda: rng.choice([0.0, 1.0]),
         map_version=lambda: 0,
         codes=lambda: bytes([codes.STORED] * 3),
