@@ -1,8 +1,9 @@
 """Slices cross a link whole, with the checksums that stored data has, however TCP cuts them."""
 
 import socket
+import time
 from array import array
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from itertools import pairwise
 from random import Random
 
@@ -12,7 +13,7 @@ from xxhash import xxh3_64_intdigest
 from kvpact.memory import Region
 from kvpact.wire._pump import gather, mix_checksums, scatter
 from kvpact.wire.address import tune
-from kvpact.wire.connection import PREFIX, Connection
+from kvpact.wire.connection import PREFIX, Connection, frame
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.transfer import DISCARD, Payload, pack_spans
@@ -161,3 +162,43 @@ def test_small_slices_are_copied_before_send_returns_even_if_nobody_reads():
         assert sender.link.queued_bytes
         sender.far.settimeout(20)
         assert sender.far.makefile("rb").read(len(expected)) == expected
+
+
+@pytest.mark.parametrize("slice_bytes", [100, 20_000, 40_000, 1 << 20])
+@pytest.mark.parametrize("seed", range(8))
+def test_slices_that_are_discarded_half_way_touch_no_slot_and_cost_no_frame(seed, slice_bytes):
+    """The largest are received by a worker, which may be in the middle of them, or just done."""
+    rng, size = Random(seed), 4 * slice_bytes
+    region, spans = random_pool(rng, slice_bytes)
+    data = PREFIX.pack(6, 4, slice_bytes) + b"slices" + bytes(32) + rng.randbytes(size)
+    cut = len(data) - rng.choice([size, 1, rng.randint(1, size), rng.randint(1, size)])
+    with ExitStack() as stack:
+        stack.callback((loop := Loop()).close)
+        stack.callback((pump := Pump(loop, 2)).close)
+        end = End(stack, loop, pump)
+        for slots in ([0, 1, 2, 3], [5, 4, 3, 2]):
+            end.expected.append(
+                Payload(region, (pack_spans(spans), slots), slice_bytes, None, True)
+            )
+
+        def send(data, until):
+            deadline_s = time.monotonic() + 20
+            while data or not until():
+                with suppress(BlockingIOError):
+                    data = data[end.far.send(data) :]
+                if data or not until():
+                    loop.run_once(0.001)
+                assert time.monotonic() < deadline_s
+
+        send(data[:cut], until=lambda: len(end.expected) == 1)
+        if seed % 2:  # the rest is in the kernel by then
+            cut += end.far.send(data[cut : cut + 1000])
+            time.sleep(0.01)
+        end.link.discard_slices()
+        region.view[:] = mine = rng.randbytes(SLOTS * slice_bytes)
+        send(data[cut:] + frame(b"after"), until=lambda: len(end.messages) == 2)
+        assert end.messages == [b"slices", b"after"] and region.view == mine
+        end.link.discard_slices()  # with none on their way
+        send(data, until=lambda: len(end.messages) == 3)
+        assert b"".join(slice_in(region, spans, slot) for slot in (5, 4, 3, 2)) == data[-size:]
+        assert end.link.received == 2 * len(data) + len(frame(b"after"))
