@@ -198,7 +198,8 @@ def test_narrow_runs_are_found_whole_and_in_parts_and_can_be_continued(count, ru
         for end in {1, 16, run_blocks, boundary - 1, boundary, boundary + 1, length - 1}:
             assert end >= length or nodes.hits_in_parts(hashes, [end]) == length, end
         for more in (1, 40, 300):
-            assert nodes.serve(hashes := hashes + nodes.names(more)).hits == len(hashes) - more
+            hashes = hashes + nodes.names(more)
+            assert nodes.serve(hashes).hits == len(hashes) - more
             assert nodes.hits_in_parts(hashes) == len(hashes)
 
 
