@@ -14,7 +14,7 @@ from kvpact.chains import LANE_BLOCKS, PIECE_BLOCKS, WIDTH, Cursor, Groups, home
 from kvpact.executor.walk import NARROW_CUTS, Walk
 from kvpact.identity import split_ids
 from kvpact.store.index import Index
-from kvpact.timing import AVOIDED_WAIT_S, NEEDLESS_ANSWER_S
+from kvpact.timing import SHORT_WAIT_S, TICK_S
 
 RUN_BLOCKS = WIDTH * LANE_BLOCKS
 NODE_COUNTS = [1, 2, 3, 4, 6, 48]
@@ -66,7 +66,7 @@ class Nodes:
             most_answers -= 1
             self._answer(*self._answers.pop(self.rng.randrange(len(self._answers))))
         if most_answers:
-            walk.tick(0), walk.tick(NEEDLESS_ANSWER_S)
+            walk.tick(0), walk.tick(TICK_S)
         walk.stop(codes.DEADLINE)
         self._answers.clear()
         (result,) = results
@@ -253,11 +253,11 @@ def test_a_new_run_goes_to_the_home_with_the_shorter_wait_and_a_lane_avoids_a_lo
     first, second = map(nodes.groups.lanes, homes(hashes[0], nodes.owners))
     assert set(map(nodes.node, first)).isdisjoint(map(nodes.node, second))
     assert nodes.match(hashes).places[::PIECE_BLOCKS] == list(first)
-    nodes.waits_s[nodes.node(first[2])] = AVOIDED_WAIT_S / 2
+    nodes.waits_s[nodes.node(first[2])] = SHORT_WAIT_S / 2
     assert nodes.match(hashes).places[::PIECE_BLOCKS] == list(second)
     nodes.save(hashes[:16], first[:1] * 16)
     assert nodes.match(hashes).places[::PIECE_BLOCKS] == list(first)
-    nodes.waits_s[nodes.node(first[2])] = 2 * AVOIDED_WAIT_S
+    nodes.waits_s[nodes.node(first[2])] = 2 * SHORT_WAIT_S
     assert nodes.match(hashes).places[::PIECE_BLOCKS] == [*first[:2], second[2], first[3]]
 
 

@@ -15,7 +15,7 @@ from raw import RawClient, RawLink, block_id, encode_frame, get_request
 
 from kvpact import codes
 from kvpact.store.clients import MAX_BACKLOG_BYTES
-from kvpact.timing import CLIENT_STALL_S
+from kvpact.timing import RECOVERY_S
 from kvpact.wire.links import Refusal
 from kvpact.wire.proofs import PROTOCOL_VERSION, Challenge, Hello, Proof
 from kvpact.wire.store_messages import (
@@ -214,7 +214,7 @@ def test_clients_that_stop_half_way_are_dropped_and_idle_ones_kept(cluster):
         assert reader.get(A, 1 << 20)  # and never releases it, though it keeps talking
         half_a_put(writer, 1 << 20)
         with pytest.raises(ConnectionError):
-            for _ in range(int(2 * CLIENT_STALL_S)):
+            for _ in range(int(2 * RECOVERY_S)):
                 time.sleep(1)
                 reader.ask(Ping(1))
         for link in (writer, silent):
