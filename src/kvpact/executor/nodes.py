@@ -398,7 +398,18 @@ class Nodes:
             self._lose(self._close(node))  # for which the node is not blamed
         elif min(quiet_s, now - node.pinged_s) > HEARTBEAT_S and node.contact.connected:
             self._probe(node)
+            self._probe_next_claims(node)
         self._feed(node)
+
+    def _probe_next_claims(self, quiet: _Node) -> None:
+        """An offload claims one node after another. If several are silent, it must not find that
+        out one silence after another, or it would end before it came to those that are well."""
+        flying = (*quiet.questions.flying, *quiet.offloads.flying)
+        for address in dict.fromkeys(later.node for b in flying for later in b.task.unclaimed):
+            if address in self.members:
+                node = self._use(address)
+                if node.contact.connected and not node.waiting:
+                    self._probe(node)
 
     def _wait_for_name(self, node: _Node, now: float) -> None:
         """A look-up may take as long as it does for any program, but no operation waits it out."""
