@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from kvpact.executor.welcome import LoadNews, Welcome
+from kvpact.timing import RECOVERY_S
 
 SERVICE_S, STEP_S, SHEDS_AT_S = 0.01, 0.001, 0.5
 
@@ -76,8 +77,8 @@ def test_overload_turns_conversations_away_keeps_most_of_the_goodput_and_then_en
     model = Model(seed, starved)
     model.run(0.8, 2)
     model.run(load, 12)
-    _, served = model.run(load, 8)
-    assert model.news.pressure == 1 and model.news.turned_away > 0.3
+    refused, served = model.run(load, 8)
+    assert refused > (load - 2) * 8 / SERVICE_S
     assert served > 0.7 * 8 / SERVICE_S
-    model.run(0.8, 8)
+    model.run(0.8, RECOVERY_S)
     assert model.run(0.8, 2)[0] == 0 and model.news.turned_away == 0
