@@ -22,6 +22,8 @@ from kvpact.backends.base import (
     pick,
     salts,
 )
+from kvpact.chains import PLACES
+from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEYS
 from kvpact.timing import HEARTBEAT_S
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
@@ -30,6 +32,7 @@ from kvpact.wire.store_messages import (
     MAX_HOLD_TAGS,
     MAX_MESSAGE_BYTES,
     PURPOSE,
+    TICKETS,
     Answer,
     Ask,
     Claim,
@@ -233,7 +236,10 @@ class NodeLink:
     def _job(self, batch: Batch) -> Job:
         task = batch.task
         patience_s = min(max(task.deadline_s - self._network.loop.now, 0.0), 1e12)
-        return Job(task.job, len(batch.positions) * task.moved_bytes, patience_s)
+        # An id begins with its place, whose high bits are the same for all of a run.
+        place = int.from_bytes(task.packed_ids[-ID_BYTES:][:4], "little")
+        ticket = place * TICKETS // PLACES + 1
+        return Job(task.job, len(batch.positions) * task.moved_bytes, patience_s, ticket)
 
     def _send_slices(self, request_id: int, batch: Batch) -> None:
         slices = len(batch.positions)

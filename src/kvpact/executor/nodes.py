@@ -8,7 +8,7 @@ A node that is not in use has no record, no link and no timer here, and is taken
 """
 
 import logging
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -55,11 +55,31 @@ class Owner(Protocol):
 class _Line:
     """A node's batches of one kind: questions, reloads or offloads."""
 
-    queued: OrderedDict[Batch, None] = field(default_factory=OrderedDict)
+    queued: OrderedDict[Task, deque[Batch]] = field(default_factory=OrderedDict)
     flying: dict[Batch, None] = field(default_factory=dict)
     flying_blocks: int = 0
     moved_s: float = 0.0  # when one of them last got further
     progress: int | None = None  # the backend's count, once they have been quiet for a tick
+
+    @property
+    def waiting(self) -> list[Batch]:
+        return [batch for batches in self.queued.values() for batch in batches]
+
+    def take(self) -> Batch:
+        """Reloads take turns, so that a short one does not wait for all of a long one."""
+        task, batches = next(iter(self.queued.items()))
+        batch = batches.popleft()
+        if not batches:
+            del self.queued[task]
+        elif batch.step is GET:
+            self.queued.move_to_end(task)
+        return batch
+
+    def unqueue(self, batch: Batch) -> None:
+        if batch in (batches := self.queued.get(batch.task, deque())):
+            batches.remove(batch)
+            if not batches:
+                del self.queued[batch.task]
 
     def land(self, batch: Batch) -> None:
         del self.flying[batch]
@@ -74,8 +94,8 @@ class _Node:
     reloads: _Line = field(default_factory=_Line)
     offloads: _Line = field(default_factory=_Line)
     owed: OrderedDict[Task, tuple[bytes, float]] = field(default_factory=OrderedDict)  # until when
-    # Batches that should have left their slots, and for how long each may stand still first.
-    unwanted: dict[Batch, float] = field(default_factory=dict)
+    # Batches that should have left their slots: since when, and the grace that each has.
+    unwanted: dict[Batch, tuple[float, float]] = field(default_factory=dict)
     linked: bool = False  # a probe has succeeded since a link last closed, so batches may go
     probing: bool = False
     greeting: bool = False  # its first probe has not ended
@@ -96,6 +116,13 @@ class _Node:
         """Whether the node owes an answer."""
         flying = self.questions.flying or self.reloads.flying or self.offloads.flying
         return bool(flying or self.probing or (self.linked and self.owed))
+
+    def keeps_slots_too_long(self, now: float) -> bool:
+        harmless = len(self.unwanted) == sum(len(line.flying) for line in self.lines)
+        return any(
+            now - (since_s if harmless else self.line_of(batch).moved_s) > grace_s
+            for batch, (since_s, grace_s) in self.unwanted.items()
+        )
 
     def line_of(self, batch: Batch) -> _Line:
         step = batch.step
@@ -157,20 +184,20 @@ class Nodes:
     def submit(self, batch: Batch) -> None:
         node = self._use(batch.node)
         batch.queued_s = self._loop.now
-        node.line_of(batch).queued[batch] = None
+        node.line_of(batch).queued.setdefault(batch.task, deque()).append(batch)
         self._feed(node)
 
     def withdraw(self, batch: Batch, grace_s: float) -> bool:
         """Whether the batch is out of its slots now. If not, it soon ends as usual, or else its
-        link is closed once that has stood still for `grace_s`."""
+        link is closed: after `grace_s`, or if that costs other work, once it stands still."""
         if (node := self.in_use.get(batch.node)) is None:
             return True
         line = node.line_of(batch)
-        line.queued.pop(batch, None)
+        line.unqueue(batch)
         if batch not in line.flying:
             return True
         if not self.backend.abandon(batch):
-            node.unwanted[batch] = min(grace_s, node.unwanted.get(batch, inf))
+            node.unwanted.setdefault(batch, (self._loop.now, grace_s))
             return False
         if not node.probing:  # or short deadlines would keep a silent node from being noticed
             self._probe(node)
@@ -218,7 +245,7 @@ class Nodes:
                 self._note_standing(node)
                 self.changed = True
                 if standing and not standing.share:  # so no operation waits for it any longer
-                    batches = [b for line in node.lines for b in (*line.queued, *line.flying)]
+                    batches = [b for line in node.lines for b in (*line.waiting, *line.flying)]
                     self._lose([batch for batch in batches if self.withdraw(batch, TICK_S)])
 
     def tick(self) -> None:
@@ -354,7 +381,7 @@ class Nodes:
                 self._expect_answer(node)
                 if not line.flying:
                     line.moved_s, line.progress = self._loop.now, None
-                batch, _ = line.queued.popitem(last=False)
+                batch = line.take()
                 line.flying[batch] = None
                 line.flying_blocks += len(batch.positions)
                 self.backend.send(batch)
@@ -394,7 +421,7 @@ class Nodes:
         quiet_s = now - max(node.heard_s, node.awaited_s)
         if quiet_s > NODE_SILENCE_S:
             return self.failed(node.address, f"no answer for {NODE_SILENCE_S:g} s", final=False)
-        if any(now - node.line_of(b).moved_s > grace_s for b, grace_s in node.unwanted.items()):
+        if node.keeps_slots_too_long(now):
             self._lose(self._close(node))  # for which the node is not blamed
         elif min(quiet_s, now - node.pinged_s) > HEARTBEAT_S and node.contact.connected:
             self._probe(node)
@@ -436,7 +463,7 @@ class Nodes:
         return batches
 
     def _unqueue(self, node: _Node) -> list[Batch]:
-        batches = [batch for line in node.lines for batch in line.queued]
+        batches = [batch for line in node.lines for batch in line.waiting]
         for line in node.lines:
             line.queued.clear()
         return batches

@@ -324,7 +324,8 @@ class Operations:
     def decide(self, verdict: Decided) -> None:
         operation = self.open[verdict.handle]
         operation.verdict, operation.stage = verdict, VOTED
-        self.welcome.ended(verdict.codes[0] == codes.OVERLOADED)
+        if verdict.codes[0] == codes.OVERLOADED:
+            self.welcome.shed()
         self._roll_call.forget(operation.id)
         self._summing.pop(verdict.handle, None)
         if walk := self._walks.pop(verdict.handle, None):

@@ -1,24 +1,22 @@
-"""The share of conversations that a replica takes on. Pure: no I/O and no clock.
+"""The share of conversations that a replica takes on while it is short of cores. Pure.
 
-Nodes shed the operations that their links cannot carry. But a chat whose last turn was shed has
-nothing to reload, and where cores are short, shedding an operation costs much of what doing it
-would. So while either goes on, the leader has the schedulers turn away whole conversations, the
-same ones on every rank and replica, until the rest are served promptly.
+Nodes shed what their links cannot carry. But where cores are the limit, shedding an operation costs
+much of what doing it would. So the leader has the schedulers turn requests away before they cost
+anything: whole conversations, and the same ones on every rank and replica.
+
+The longer operations wait, the smaller the share. That leaves a short queue at any load, so the
+cores never idle, and the share comes back as soon as the queue has gone.
 """
 
 from msgspec import Struct
 
 from kvpact.timing import OVERDUE_S
 
-# The level is the share that is let in. It has room above 1, so that a few shed operations, as
-# from one slow node, turn nobody away.
-TOP_LEVEL, LOWEST_LEVEL = 2.0, 0.02
-AFTER_SHED, AFTER_SERVED = 0.85, 1.02  # its change; they balance when one operation in 9 is shed
-CUT = (0.4, 0.85)  # the bounds of its change while operations wait for cores
-RISE, CALM_RISE = 1.1, 1.5  # at a review that finds no queue, with cores short or not
-CALM_REVIEWS = 4  # since an operation was last shed, before it rises by itself
+HALVING = 1 / 3  # of OVERDUE_S: each such wait beyond OVERDUE_S halves the share
+LOWEST_SHARE = 0.02
+RISE, CALM_RISE = 1.3, 2.5  # the most that it grows at a review, with cores short or not
 QUEUE_OPERATIONS = 5  # fewer than this are no queue, however long they take
-SLOW_REVIEWS = 2  # in a row; one burst is no overload
+SLOW_REVIEWS = 2  # in a row, with more calls coming; one burst is no overload
 
 
 class LoadNews(Struct, array_like=True, gc=False, tag=32):
@@ -31,44 +29,31 @@ class LoadNews(Struct, array_like=True, gc=False, tag=32):
 
 class Welcome:
     def __init__(self) -> None:
-        self._level = TOP_LEVEL
+        self._share = 1.0
         self._reviewed_s = 0.0
         self._slow_reviews = 0
-        self._calm_reviews = CALM_REVIEWS
-        # Since the last review.
-        self._arrived = self._ended = 0
+        self._arrived = self._shed = False  # since the last review
 
     def arrived(self) -> None:
-        self._arrived += 1
+        self._arrived = True
 
-    def ended(self, shed: bool) -> None:
-        if shed:
-            self._calm_reviews = 0
-        else:
-            self._ended += 1
-        if shed or self._calm_reviews < CALM_REVIEWS:
-            self._change(AFTER_SHED if shed else AFTER_SERVED)
+    def shed(self) -> None:
+        self._shed = True
 
     def due(self, now: float) -> bool:
-        return now - self._reviewed_s >= OVERDUE_S
+        return now - self._reviewed_s >= OVERDUE_S / 2
 
     def review(self, now: float, ages_s: list[float], starved: bool) -> LoadNews:
         """`ages_s` are of the open operations, the oldest first. `starved` says that this process
         has had to wait for a core."""
         wait_s = ages_s[len(ages_s) // 2] if len(ages_s) >= QUEUE_OPERATIONS else 0.0
-        slow = starved and wait_s > OVERDUE_S / 2
-        growing = self._arrived > 0.9 * self._ended and self._arrived > 0
-        self._slow_reviews = self._slow_reviews + 1 if slow and growing else 0
-        self._calm_reviews += 1
-        if self._slow_reviews >= (SLOW_REVIEWS if self._level >= 1 else 1):
-            self._level = min(self._level, 1.0)
-            self._change(min(max(0.9 * self._ended / self._arrived, CUT[0]), CUT[1]))
-        elif not slow and self._calm_reviews > CALM_REVIEWS:
-            self._change(RISE if starved else CALM_RISE)
-        self._reviewed_s, self._arrived, self._ended = now, 0, 0
-        overloaded = self._level < 1 or self._calm_reviews <= CALM_REVIEWS
+        slow = starved and wait_s > OVERDUE_S
+        self._slow_reviews = self._slow_reviews + 1 if slow and self._arrived else 0
+        share = min(self._share * (RISE if starved else CALM_RISE), 1.0)
+        if slow and (self._share < 1 or self._slow_reviews >= SLOW_REVIEWS):
+            share = min(share, 0.5 ** ((wait_s / OVERDUE_S - 1) / HALVING))
+        self._share = max(share, LOWEST_SHARE)
+        overloaded = self._share < 1 or self._shed
+        self._reviewed_s, self._arrived, self._shed = now, False, False
         pressure = 1.0 if overloaded else round(min(wait_s, 0.9), 1)
-        return LoadNews(max(1 - self._level, 0.0), pressure, OVERDUE_S if overloaded else 0.0)
-
-    def _change(self, factor: float) -> None:
-        self._level = min(max(self._level * factor, LOWEST_LEVEL), TOP_LEVEL)
+        return LoadNews(1 - self._share, pressure, OVERDUE_S if overloaded else 0.0)

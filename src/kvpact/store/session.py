@@ -150,7 +150,7 @@ class Session:
 
     def line_up(self, turns: Turns, request_id: int, transfer: Transfer, job: Job) -> bool:
         """False if the job is shed, of which the client is then told."""
-        if turns.add(transfer, job.name, job.size_bytes, job.patience_s, self.node.loop.now):
+        if turns.add(transfer, job, self.node.loop.now):
             self.node.clients.charge(self)
             return True
         self.send(Shed(request_id, job.patience_s < min(turns.wait_s, LONGEST_WAIT_S)))

@@ -16,12 +16,18 @@ from bisect import bisect
 from collections import OrderedDict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from math import inf
+from math import inf, log2
 from operator import attrgetter
 
 from kvpact.store.gauges import Demand, Path
 from kvpact.timing import LONGEST_WAIT_S, SHORT_WAIT_S
+from kvpact.wire.store_messages import TICKETS, Job
 
+# A chat whose last turn was shed has nothing to reload, so overload sheds conversations and not
+# calls. The lower a job's ticket, the longer it may wait, and the queue settles at the length that
+# lets in just as many tickets as the link can serve. These two are shares of SHORT_WAIT_S.
+LAST_WAIT = 0.2  # for the highest ticket
+WAIT_A_HALVING = 0.4  # more for a ticket that is half as high
 MAX_SHED_NAMES = 4096  # remembered for the ranks that have yet to ask
 
 _due = attrgetter("due_s")
@@ -93,17 +99,16 @@ class Turns:
         """Whether the job waits for nothing but the link."""
         return name in self.jobs and not self.jobs[name].lapsed
 
-    def add(
-        self, transfer: Transfer, name: bytes, job_bytes: int, patience_s: float, now: float
-    ) -> bool:
+    def add(self, transfer: Transfer, asked: Job, now: float) -> bool:
         """False if the job is shed, because it would wait longer than the node or the caller
         allows. That is decided when its first rank asks, and holds for the others."""
+        name, job_bytes = asked.name, asked.size_bytes
         if name in self._shed:
             return False
         if (job := self.jobs.get(name)) is None:
             job = _Job(name, now + self._stretch * job_bytes / self.path.rate, job_bytes)
             self._demand.offered(job_bytes)
-            if self._is_hopeless(job, patience_s):
+            if self._is_hopeless(job, asked):
                 self.shed_jobs += 1
                 self._shed[name] = None
                 if len(self._shed) > MAX_SHED_NAMES:
@@ -160,14 +165,18 @@ class Turns:
         self._demand.look(chosen is not None, now)
         return next(iter(flying)).granted_s + path.lapse_s - now if chosen else inf
 
-    def _is_hopeless(self, job: _Job, patience_s: float) -> bool:
+    def _is_hopeless(self, job: _Job, asked: Job) -> bool:
         # Only a link that has been full for a while has shown how fast it is.
         if not (rate := self._demand.full_rate):
             return False
         behind = self._queue[bisect(self._queue, job.due_s, key=_due) :]
         ahead_bytes = self._queued_bytes - sum([other.queued_bytes for other in behind])
-        longest_s = SHORT_WAIT_S if self._demand.overloaded else LONGEST_WAIT_S
-        return ahead_bytes / rate > min(longest_s, patience_s)
+        wait_s, longest_s = ahead_bytes / rate, LONGEST_WAIT_S
+        if wait_s > longest_s:
+            self._demand.overloaded = True
+        elif self._demand.overloaded:
+            longest_s = SHORT_WAIT_S * (LAST_WAIT + WAIT_A_HALVING * log2(TICKETS / asked.ticket))
+        return wait_s > min(longest_s, asked.patience_s)
 
     def _has_room(self, now: float) -> bool:
         if self.path.should_drain(now):

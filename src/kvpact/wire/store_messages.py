@@ -13,6 +13,7 @@ MAX_BATCH_BLOCKS = 256
 MAX_WALK_BLOCKS = 2 * MAX_BATCH_BLOCKS  # a lane, and the blocks of a narrow run
 MAX_OPEN_REQUESTS = 1024  # on a link: those that wait, and answers that are not released
 SUCCESSOR_BYTES = 4
+TICKETS = 1 << 12
 CLOCK_TOLERANCE = 1.05  # for the rates of two machines' clocks
 MAX_HOLD_TAGS = 1024
 MAX_DESCRIPTION_CHARACTERS = 1024
@@ -55,6 +56,8 @@ class Job(Plain):
     name: Id
     size_bytes: Annotated[int, Meta(ge=1, le=MAX_KEYS * MAX_RANKS * MAX_SLICE_BYTES)]
     patience_s: Age  # it is of no use if it cannot begin by then
+    # Under overload the highest are shed first. A conversation keeps its ticket from turn to turn.
+    ticket: Annotated[int, Meta(ge=1, le=TICKETS)] = TICKETS
 
 
 def first_stamp(tag: bytes) -> int:
