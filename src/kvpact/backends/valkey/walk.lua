@@ -60,7 +60,6 @@ local function walk(blocks, waits)
     last_asked = block
     local fields = call('HMGET', block, 'state', 'ways') -- which also counts as a use, for the LRU
     local published, in_doubt = parse_state(block, fields[1])
-    if in_doubt ~= '' then published, in_doubt = load(block) end
     if waits and awaited(in_doubt) then return {} end
     if published == NO_STAMP or in_doubt ~= '' then break end
     held, last_ways = held + 1, fields[2] or '0'
