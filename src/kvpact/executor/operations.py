@@ -30,6 +30,7 @@ from xxhash import xxh3_128_digest
 
 from kvpact import codes, crashpoints
 from kvpact.agreement import messages
+from kvpact.agreement.log import LEADER
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, Decided, Offer, Operation, Phase, Started, Vote
 from kvpact.backends.base import Slots, Step, Task
@@ -54,7 +55,7 @@ from kvpact.ipc.records import (
     Submit,
     keys_digest,
 )
-from kvpact.timing import HEARTBEAT_S, STILL_S, VERDICT_S
+from kvpact.timing import HEARTBEAT_S, OVERDUE_S, STILL_S, VERDICT_S
 from kvpact.wire.links import EventLoop
 
 _encode = msgpack.Encoder().encode
@@ -296,7 +297,9 @@ class Operations:
                 rival = operation.task is not None and codes.RIVAL_WRITE in operation.task.codes
                 self._give_up(operation, codes.RIVAL_WRITE if rival else codes.NODE_UNHEALTHY)
             elif self._order.holds_up(operation.handle):
-                self._give_up(operation, codes.RIVAL_WRITE)
+                # If ranks have opposite orders, the leader's stands, and only one offload fails.
+                if self._member.rank == LEADER or now - moved_s > STILL_S + OVERDUE_S:
+                    self._give_up(operation, codes.RIVAL_WRITE)
             elif now - moved_s > self._peer_timeout_s:
                 self._give_up(operation, codes.PEER_LATE)
 
