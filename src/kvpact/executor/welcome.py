@@ -32,10 +32,11 @@ class Welcome:
         self._share = 1.0
         self._reviewed_s = 0.0
         self._slow_reviews = 0
-        self._arrived = self._shed = False  # since the last review
+        self._open = 0  # operations, at the last review
+        self._arrived, self._shed = 0, False  # since then
 
     def arrived(self) -> None:
-        self._arrived = True
+        self._arrived += 1
 
     def shed(self) -> None:
         self._shed = True
@@ -47,13 +48,17 @@ class Welcome:
         """`ages_s` are of the open operations, the oldest first. `starved` says that this process
         has had to wait for a core."""
         wait_s = ages_s[len(ages_s) // 2] if len(ages_s) >= QUEUE_OPERATIONS else 0.0
-        slow = starved and wait_s > OVERDUE_S
+        # Ages show a growing queue late, so the share would swing. Its length shows it at once.
+        ended = max(self._open + self._arrived - len(ages_s), 1)
+        next_wait_s = len(ages_s) * (now - self._reviewed_s) / ended
+        queued = wait_s > 0 and (self._share < 1 or ages_s[0] > OVERDUE_S)
+        slow = starved and queued and next_wait_s > OVERDUE_S
         self._slow_reviews = self._slow_reviews + 1 if slow and self._arrived else 0
         share = min(self._share * (RISE if starved else CALM_RISE), 1.0)
         if slow and (self._share < 1 or self._slow_reviews >= SLOW_REVIEWS):
-            share = min(share, 0.5 ** ((wait_s / OVERDUE_S - 1) / HALVING))
+            share = min(share, 0.5 ** ((next_wait_s / OVERDUE_S - 1) / HALVING))
         self._share = max(share, LOWEST_SHARE)
         overloaded = self._share < 1 or self._shed
-        self._reviewed_s, self._arrived, self._shed = now, False, False
+        self._reviewed_s, self._open, self._arrived, self._shed = now, len(ages_s), 0, False
         pressure = 1.0 if overloaded else round(min(wait_s, 0.9), 1)
         return LoadNews(1 - self._share, pressure, OVERDUE_S if overloaded else 0.0)
