@@ -56,12 +56,24 @@ def test_a_node_that_grants_no_turns_is_sent_a_window_each_way():
     assert len(rank.done_s) > done and reload not in rank.done_s and offloads[-1] not in rank.done_s
 
 
-def test_equal_reloads_end_one_after_another():
+def test_a_short_reload_does_not_wait_for_a_long_one():
     rank = Rank(1, grants_turns=False)
     rank.nodes["n0"].bytes_per_s = 100 * MB
-    began_s, reloads = rank.loop.now, [rank.start(GET, (0, 100)) for _ in range(8)]
-    rank.run(2.5)
-    assert [round((rank.done_s[task] - began_s) / 0.25) for task in reloads] == list(range(1, 9))
+    long, short = rank.start(GET, (0, 2000)), rank.start(GET, (0, 4))
+    rank.run(1)
+    assert rank.succeeded(short) and long not in rank.done_s
+
+
+def test_a_transfer_that_cannot_be_abandoned_loses_its_link_if_nothing_else_is_on_it():
+    rank = Rank(1, slice_bytes=8 * MB, grants_turns=False)
+    rank.nodes["n0"].bytes_per_s = 4 * MB
+    for _ in range(6):
+        offload = rank.start(PUT, (0, 4))
+        rank.run(0.1)
+        rank.transfers.stop(offload, codes.CANCELLED)
+        rank.run(1)
+        assert offload in rank.done_s and not rank.succeeded(offload)
+    assert not rank.reports
 
 
 def test_cancelling_costs_the_same_however_much_is_queued():
@@ -197,8 +209,20 @@ def test_no_verdict_is_lost_while_a_link_is_broken_for_nine_seconds():
     assert rank.backend.settled == tasks and rank.transfers.idle
 
 
+def test_a_node_that_has_left_the_store_is_owed_no_verdict():
+    rank = Rank(2)
+    task = rank.start(PUT, (0, 1), (1, 1))
+    rank.run(0.1)
+    rank.backend.nodes = rank.backend.owners = ["n1"]
+    rank.transfers.nodes.nodes_changed()
+    rank.transfers.settle(task, bytes([codes.STORED]))
+    rank.transfers.decided(task)
+    rank.run(0.2)
+    assert rank.backend.settled == [task] and rank.transfers.idle
+
+
 def test_slices_go_with_their_claim_only_if_they_are_few_and_claims_are_being_won():
-    rank = Rank(1, slice_bytes=4096)
+    rank = Rank(1, slice_bytes=8192)
 
     def first_step(blocks=16, placed=True):
         sent = len(rank.backend.sent)
@@ -207,7 +231,7 @@ def test_slices_go_with_their_claim_only_if_they_are_few_and_claims_are_being_wo
         return rank.backend.sent[sent].step
 
     assert [first_step() for _ in range(34)] == [CLAIM] * 32 + [OFFER] * 2
-    assert first_step(placed=False) is first_step(blocks=1000) is CLAIM
+    assert first_step(placed=False) is first_step(blocks=256) is CLAIM
     rank.nodes["n0"].lost_claims = codes.HIT
     assert [first_step() for _ in range(3)] == [OFFER, CLAIM, CLAIM]
 

@@ -36,7 +36,6 @@ def log(tmp_path, monkeypatch):
     popen = subprocess.Popen
     with open(tmp_path / "log", "a") as file:
         monkeypatch.setattr(subprocess, "Popen", partial(popen, stderr=file))
-        monkeypatch.setattr("kvpact.client.process._stderr", file.fileno)
         yield Log(tmp_path / "log")
 
 

@@ -8,6 +8,7 @@ from indexes import BLOCKS, complete, served, store
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
 from kvpact.store.index import Index
+from kvpact.timing import STILL_S
 from kvpact.wire.store_messages import Offload, first_stamp
 
 
@@ -43,10 +44,10 @@ def test_of_two_offloads_that_wait_for_each_others_verdict_one_gives_up():
         index.claim(staging, [at], [BLOCKS[at]], 0)
         index.staged(index.stage(staging, [at], [BLOCKS[at]], 0, 0), array("Q", [0]))
     for at, staging in enumerate([high, low]):
-        index.claim(staging, [at], [BLOCKS[at]], 0.7)
+        index.claim(staging, [at], [BLOCKS[at]], 0.7 * STILL_S)
     assert high.answers[0] == codes.RIVAL_WRITE and 1 not in low.answers
     index.settle(high.offload.tag, bytes([codes.RIVAL_WRITE, codes.STORED]))
-    assert index.claim(low, [1], [BLOCKS[1]], 0.8)[0][0] == codes.HIT
+    assert index.claim(low, [1], [BLOCKS[1]], 0.8 * STILL_S)[0][0] == codes.HIT
 
 
 def test_nobody_waits_for_a_rival_whose_write_found_no_room():

@@ -11,6 +11,8 @@ import pytest
 from kvpact.store.node import OFFLOAD_STRETCH, RELOAD_STRETCH
 from kvpact.store.turns import Transfer, Turns
 from kvpact.timing import LONGEST_WAIT_S, TICK_S
+from kvpact.wire import store_messages
+from kvpact.wire.store_messages import TICKETS
 
 RATE, ROUND_TRIP_S, SLICE_BYTES, RANKS = 100e6, 0.0005, 8 << 10, 4
 
@@ -19,6 +21,7 @@ RATE, ROUND_TRIP_S, SLICE_BYTES, RANKS = 100e6, 0.0005, 8 << 10, 4
 class Job:
     blocks: int
     came_s: float
+    ticket: int = TICKETS
     transfers: list = field(default_factory=list)
     admitted: list = field(default_factory=list)  # for each rank that has asked
     arrived: int = 0  # slices
@@ -74,7 +77,8 @@ class Link:
         transfer = Transfer(job.blocks, SLICE_BYTES, 128, lambda t: self._granted(job, wakes_s, t))
         job.transfers.append(transfer)
         size_bytes = job.blocks * RANKS * SLICE_BYTES
-        job.admitted.append(self.turns.add(transfer, name, size_bytes, patience_s, self.now))
+        asked = store_messages.Job(name, size_bytes, patience_s, job.ticket)
+        job.admitted.append(self.turns.add(transfer, asked, self.now))
 
     def _granted(self, job, wakes_s, turn):
         self._open = {t for t in self._open if t.transfer.job}
@@ -103,6 +107,7 @@ def traffic(link, rng, load, seconds, **options):
     while at_s < seconds:
         skews_s = [rng.uniform(0, 0.003) for _ in range(RANKS)]
         jobs.append(link.offer(rng.choice((1, 4, 16, 64, 64, 400)), at_s, skews_s, **options))
+        jobs[-1].ticket = rng.randint(1, TICKETS)
         at_s += jobs[-1].link_s / load * rng.uniform(0, 2)
     return jobs
 
@@ -186,13 +191,17 @@ def test_a_rank_that_never_asks_leaves_no_wait_behind():
 
 @pytest.mark.parametrize("load", [3, 10])
 @pytest.mark.parametrize("seed", range(2))
-def test_overload_sheds_whole_jobs_keeps_the_link_full_and_then_ends(seed, load):
+def test_overload_sheds_whole_jobs_by_ticket_keeps_the_link_full_and_then_ends(seed, load):
     link, rng = Link(OFFLOAD_STRETCH), Random(seed)
     jobs = traffic(link, rng, load, 9)
     link.run(9)
     assert link.moved_bytes > 0.95 * 9 * RATE
     link.run(2 * LONGEST_WAIT_S)
     assert {tuple(job.admitted) for job in jobs} == {(True,) * RANKS, (False,) * RANKS}
+    late = [job for job in jobs if job.came_s > 5 and job.blocks == 64]
+    assert all(job.admitted[0] for job in late if job.ticket < TICKETS / load / 2)
+    high = [job.admitted[0] for job in late if job.ticket > TICKETS / load * 2]
+    assert sum(high) < len(high) / 10
     assert link.turns.shed_jobs == sum(not job.admitted[0] for job in jobs)
     assert max(job.took_s for job in jobs if job.admitted[0]) < 2 * LONGEST_WAIT_S
     assert_empty(link.turns)

@@ -3,10 +3,11 @@
 import subprocess
 import sys
 import time
+from contextlib import contextmanager
 
 import pytest
 from cluster import agreed, eventually
-from proxy import DOWN, UP, Proxy
+from proxy import DOWN, Proxy
 from secret_memory import reopen_over_secret_memory
 
 from kvpact import HostPool, Reason, Span, Verdict, codes
@@ -16,6 +17,7 @@ from kvpact.backends.valkey.library import FUNCTION
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS = [b"key %d" % n for n in range(8)]
 SLOTS = range(8)
+MIB = 1 << 20
 
 
 def offload(replica, label, keys=KEYS, **options):
@@ -124,17 +126,14 @@ def test_a_writer_that_was_overtaken_ends_as_hit_and_replaces_nothing(cluster, s
 
 
 def test_a_complete_write_is_not_overtaken_while_its_verdict_is_awaited(cluster, start):
-    """The ranks are one shard, so the first sends all and the second only votes."""
-    store = start()
-    slow = cluster.replica(ranks=2, store=store.url, shard=0, peer_timeout_s=20)
-    rival = cluster.replica(ranks=2, store=store.url, shard=0)
-    call = next(slow.ids), [b"a"], [0]
-    first = slow.ranks[0].offload(*call, if_absent=True)
-    eventually(lambda: any(key.endswith(b"}") for _, key in store.held()))
-    assert rival.run("offload", [b"a"], [0], if_absent=True).reasons == (Reason.RIVAL_WRITE,)
-    done = agreed([first, slow.ranks[1].offload(*call, if_absent=True)])
-    assert done.verdicts == (Verdict.STORED,)
-    assert rival.run("offload", [b"a"], [0], if_absent=True).verdicts == (Verdict.HIT,)
+    store, keys = start(), [b"%d" % n for n in range(16)]
+    rival = cluster.replica(ranks=1, store=store.url, slice_bytes=MIB)
+    with slow_offload(cluster, store, keys, if_absent=True) as (_, submissions):
+        eventually(lambda: any(key.endswith(b"}") for _, key in store.held()))
+        done = rival.run("offload", keys[:1], [0], if_absent=True)
+        assert done.verdicts == (Verdict.HIT,) or done.reasons == (Reason.RIVAL_WRITE,)
+        assert set(agreed(submissions).verdicts) == {Verdict.STORED}
+        assert rival.run("offload", keys[:1], [0], if_absent=True).verdicts == (Verdict.HIT,)
 
 
 def absent_block(store, replica):
@@ -261,26 +260,30 @@ def test_retire_drops_and_refuses_one_generation(cluster, start, servers):
     assert not any(old.run("lookup", KEYS).ok)
 
 
-@pytest.mark.parametrize("open_s", [0, 3])
+@contextmanager
+def slow_offload(cluster, store, keys, **options):
+    """Its first block is complete at once, and each further one takes 0.2 s."""
+    with Proxy(store[0].address) as proxy:
+        writer = cluster.replica(ranks=1, store=f"valkey://{proxy.address}", slice_bytes=MIB)
+        proxy.bytes_per_s = 5 * MIB
+        yield proxy, writer.submit("offload", keys, range(len(keys)), **options)
+
+
+@pytest.mark.parametrize("blocks", [1, 16])
 @pytest.mark.parametrize("kind", ["reload", "lookup", "match"])
 def test_a_reader_waits_for_a_verdict_that_is_slow_to_reach_the_server(
-    cluster, start, kind, open_s
+    cluster, start, kind, blocks
 ):
-    """The ranks are one shard, so the write is complete for `open_s` before the second votes."""
-    store = start()
-    reader = cluster.replica(ranks=2, store=store.url, shard=0)
-    with Proxy(store[0].address) as proxy:
-        url = f"valkey://{proxy.address}"
-        writer = cluster.replica(ranks=2, store=url, shard=0, peer_timeout_s=20)
-        keys = reader.run("match", [b"a"]).keys if kind == "match" else [b"a"]
-        call = next(writer.ids), keys, [0]
-        sender, voter = writer.ranks[:: -1 if kind == "match" else 1]  # placed keys choose theirs
-        first = sender.offload(*call)
-        eventually(lambda: b"cmdstat_hlen" in store[0].ask("INFO", "commandstats"))
-        time.sleep(open_s)
-        proxy.hold(UP)
-        assert agreed([first, voter.offload(*call)]).ok == (True,)
-        reading = reader.submit(kind, [b"a"], *[[1]] * (kind == "reload"))
+    """Slices and verdicts have a link each. The latter is held while the last slice arrives."""
+    store, hashes = start(), [b"%d" % n for n in range(blocks)]
+    reader = cluster.replica(ranks=1, store=store.url, slice_bytes=MIB)
+    keys = reader.run("match", hashes).keys if kind == "match" else hashes
+    with slow_offload(cluster, store, keys) as (proxy, submissions):
+        eventually(lambda: max(proxy.sent_up.values()) > (blocks - 0.7) * MIB)
+        for link in sorted(proxy.sent_up, key=proxy.sent_up.get)[:-1]:
+            proxy.stall(link)
+        assert all(agreed(submissions).ok)
+        reading = reader.submit(kind, hashes[:1], *[[1]] * (kind == "reload"))
         time.sleep(0.35)
         proxy.release()
         assert agreed(reading).ok == (True,)

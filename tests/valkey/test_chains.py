@@ -89,7 +89,7 @@ def test_a_walk_counts_leading_blocks_in_any_of_a_servers_hash_slots(start):
     def walk(*keys):
         return server.ask("FCALL", FUNCTION, 0, "walk", b" ".join(keys), "go")
 
-    assert walk(own, other, absent, own)[:2] == [2, 256 << 20]
+    assert walk(own, other, absent, own) == [2, 0, 0, 0]
     assert walk(own, foreign) == [0]
 
 
@@ -113,7 +113,7 @@ def test_the_library_walks_as_a_node_does(start, seed):
             stored[ids[held - 1]].stopped(ids[held] if held < len(ids) else None, 0.0)
         forks = [n + 1 for n in range(held) if stored[ids[n]].is_fork]
         answer = server.ask("FCALL", FUNCTION, 0, "walk", b" ".join(keys), "go")
-        assert (answer[0], answer[2:]) == (held, forks)
+        assert (answer[0], answer[4:]) == (held, forks)
         seen.add(len(forks))
         for block, key in zip(ids, keys, strict=True):
             if rng.random() < 0.5:  # which may be a second write of the block

@@ -4,8 +4,10 @@ A reshard costs only misses, and offloads are stored again within 10 s.
 """
 
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 from cluster import agreed, eventually
 
@@ -89,28 +91,34 @@ def found(replica, *labels, keys=(b"a",)):
     }
 
 
-def undecided_rewrite(cluster, store):
-    """A complete write whose verdict waits for the second rank, which has no slice to send."""
-    replica = cluster.replica(ranks=2, store=store.url, slots=32, shard=0, peer_timeout_s=30)
-    replica.pools[1][0][:] = replica.pools[0][0][:] = b"e" * 4096
-    assert replica.run("offload", [b"a"], [0]).ok == replica.run("lookup", [b"a"]).ok == (True,)
+def undecided_rewrite(cluster, store, stored=True):
+    """A complete write whose verdict waits for a rank that paused after its vote. If that is the
+    leader, and it dies, nobody has proposed the write, so it fails."""
+    replica = cluster.replica(ranks=2, store=store.url, slots=32, peer_timeout_s=30)
+    write(replica, "earlier")
     server, key = only_block(store)
     state = server.ask("HGET", key, "state")
-    replica.pools[1][0][:] = replica.pools[0][0][:] = b"l" * 4096
+    replica.fill(0, "later")
     call = next(replica.ids), [b"a"], [0]
-    first = replica.ranks[0].offload(*call)
+    paused, last = replica.ranks[:: -1 if stored else 1]
+    executor, first = psutil.Process(paused.stats().executor_pid), paused.offload(*call)
+    eventually(lambda: len(store.held()) == 2)
+    time.sleep(0.3)  # for its vote
+    executor.suspend()
+    cluster.callback(lambda: executor.is_running() and executor.resume())
+    second = last.offload(*call)
     eventually(lambda: server.ask("HGET", key, "state") != state)
-    assert replica.run("lookup", [b"a"] * 2).ok == (False, False)  # and the put has been answered
+    eventually(lambda: not last.stats().ready)  # by when the put has been answered
 
-    def decide(stored):
-        replica.pools[1][0][0] ^= not stored
-        assert agreed([first, replica.ranks[1].offload(*call)]).ok == (stored,)
+    def decide():
+        executor.resume() if stored else executor.kill()
+        assert agreed([first, second]).ok == (stored,)
 
     return replica, Move(store, server, key), decide
 
 
 def assert_misses_and_is_stored_again(cluster, store):
-    reader = cluster.replica(ranks=2, store=store.url, shard=0)
+    reader = cluster.replica(ranks=2, store=store.url)
     assert found(reader) == {None}
     for pool in reader.pools:
         pool[0][:] = b"n" * 4096
@@ -123,9 +131,9 @@ def assert_misses_and_is_stored_again(cluster, store):
 @pytest.mark.parametrize("way", [Move.by_key, Move.atomic])
 def test_a_slot_moves_between_a_write_and_its_verdict(cluster, start, way, stored):
     store = start(2)
-    _, move, decide = undecided_rewrite(cluster, store)
+    _, move, decide = undecided_rewrite(cluster, store, stored)
     way(move)
-    decide(stored)
+    decide()
     assert_misses_and_is_stored_again(cluster, store)
 
 
@@ -137,7 +145,7 @@ def test_a_verdict_comes_to_a_half_migrated_slot(cluster, start, block_moved, wr
     replica, move, decide = undecided_rewrite(cluster, store)
     move.begin()
     move.carry(lambda key: block_moved if is_block(key) else write_moved)
-    decide(True)
+    decide()
     replica.close()
     end(move)
     assert_misses_and_is_stored_again(cluster, store)
@@ -151,7 +159,7 @@ def test_the_documented_permissions_suffice_for_a_migration(cluster, start, rule
     _, move, decide = undecided_rewrite(cluster, store)
     move.begin()
     move.carry()
-    decide(True)
+    decide()
     move.finish()
     assert_misses_and_is_stored_again(cluster, store)
     write(cluster.replica(store=store.url, slots=32), "afterwards", KEYS)
@@ -163,7 +171,7 @@ def test_a_verdict_comes_during_an_atomic_migration(cluster, start):
     replica, move, decide = undecided_rewrite(cluster, store)
     move.target.ask("CLIENT", "PAUSE", 30_000, "WRITE")
     move.order()
-    decide(True)
+    decide()
     replica.close()
     move.target.ask("CLIENT", "UNPAUSE")
     move.wait()
@@ -172,12 +180,11 @@ def test_a_verdict_comes_during_an_atomic_migration(cluster, start):
 
 def test_a_server_gives_its_last_slots_away_before_a_verdict(cluster, start):
     store = start(2, "--cluster-allow-replica-migration", "no")
-    replica, move, decide = undecided_rewrite(cluster, store)
+    _, move, decide = undecided_rewrite(cluster, store)
     move.slot = 8192 * (move.slot // 8192)
     move.order(move.slot + 8191)
     move.wait()
-    assert found(replica, keys=KEYS) == {None}  # so both ranks have followed
-    decide(True)
+    decide()
     assert_misses_and_is_stored_again(cluster, store)
 
 
