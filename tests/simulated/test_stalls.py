@@ -3,10 +3,10 @@
 from types import SimpleNamespace
 
 import pytest
-
-from kvpact import Kind, codes
 from kvpact.executor.prompts import Prompts
 from kvpact.executor.stalls import REVIEW_S, Stalls
+
+from kvpact import Kind, codes
 from kvpact.executor.walk import Walk
 from kvpact.wire.store_messages import Reach
 from simulation.clock import Clock
