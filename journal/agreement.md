@@ -61,10 +61,24 @@ check was right, and the protocol had to change.
 |---|---|---|
 | A deadline on whole operations | Not built | Fails a healthy 1,500-block reload on a busy machine |
 | End the epoch when an entry is unacknowledged for 0.5 s, not 1 s | 2 of 15,000, both with the leader slow | Any stall of 0.5 s fails the replica's open work |
-| **End it when an operation is 1.3 s old and a round trip has lately passed 0.3 s** | 0 of 10,000; the longest wait is 1.4 s | A long operation fails if the ranks stall during it |
+| End it when an operation is 1.3 s old and a round trip has lately passed 0.3 s (d101ca9) | 0 of 10,000; the longest wait is 1.4 s | A long operation fails if the ranks stalled for a moment, even before it began |
+| End it when any operation is 1.35 s old | Not built here | Fails long reloads, and ranks that lag within a longer `peer_timeout_s` |
+| **Add up the time for which a peer's news is over 0.3 s old. End it at 0.7 s of that, if an operation is 1 s old** | 0 of 2,400 that had only slow, lossy or paused ranks; the longest wait is 1.95 s | Less margin |
+| The same, from 0.2 s | 0 of the same; 1.82 s | By reading, an idle peer's heartbeats can be 0.3 s apart, and would count |
 
 A slow rank and a rank with much to copy look alike in their votes, but not in their round trips.
-Followers echo the leader's timestamp, so no two clocks need agree.
+Each side echoes the other's timestamp, so no two clocks need agree. We first had followers compare
+one-way delays with the quickest seen. But an executor's clock stands still through a long pause, so
+after one hiccup the leader would have looked late for half a minute.
+
+**Starved cores** look like slow links. With 48 ranks on three cores of a busy machine, offered 6,000 blocks a second,
+every follower took the leader for lagging, and forming a new epoch took 4 s. Ranks now say when they wait for cores,
+and then only silence counts.
+
+**A rank that is just too late.** The leader heard of a call up to a tick and a hop after it was made, so it let in
+ranks that were 1.02 s late, whose own waits then passed 2 s. A second deadline for nearly late calls covered that.
+Now a report says how long ago its calls were made, and the timeout counts from then. Such a rank is simply refused,
+and one that is within a tick and a round trip of the limit may be too.
 
 ## What the simulation is weak at
 

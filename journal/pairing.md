@@ -5,6 +5,34 @@ mixed two writes.
 
 ## Calls without ids
 
+**Conclusion: a call is paired by its name, and by nothing else.** A name is the kind, the keys and a label, and stands
+for one attempt. All that follows under "What we tried first" is deleted.
+
+Each rule there closed one way of pairing wrongly, and left another. At d101ca9 a mixed hit still needed no fault: in
+6 of 20 retries under the label that the manual recommended, when one rank had skipped the first try. The messages of
+such a run equal those of a correct one, so no rule at the leader can help. Only the caller knows which attempt is meant.
+
+| Option | |
+|---|---|
+| Keep guessing, and warn | A wrong answer with a warning is still wrong |
+| Ids only | Safe, but SGLang and asyncio schedulers share no order of calls |
+| Derive the write id from the name, and skip the leader's round trip | Two attempts would share a write id once a name is forgotten. Dropped on paper |
+| **The leader gives each name a fresh id once all ranks have offered it. A rank raises if it reuses a name** | About 110 lines in place of 370, and no counts or timing |
+
+Three details remain. The leader remembers failed names, so that a late rank fails at once: if it waited a timeout of
+its own, a blocking caller would stay one call behind for good. A rank remembers its last 16,384 names in tables of
+512, since rehashing one large table took 1.5 ms. And reads still begin before the id comes.
+
+What is left to the caller: a rank that skipped an attempt cannot know that its peers reuse the name. A peer that made
+both calls raises, but its first call may by then be paired with the skipper's second.
+
+**SGLang** gives a backup no request, and may back the same pages up twice. Its operation and node ids are counts that
+each rank keeps. But pages have other bytes only if they were computed again, which puts a request into the tree on
+all ranks at the same step. So the last such request names the attempt. A prefetch that SGLang reissues for the same
+pages before any request has entered the tree reuses its name, and is a miss.
+
+### What we tried first
+
 **The problem.** The leader paired equal calls in order of arrival. A refusal was no vote, so the
 peers' call paired with the refused rank's next one. An outside check got a hit with rank 0's slice of
 one write and rank 1's of another, with no fault at all. The rule for latecomers did the same after
@@ -75,6 +103,21 @@ Labels or ids remove both. Equal calls that ranks make in different orders are p
 Pairing costs a round trip. Reads now overlap with it. Offloads cannot: their tag must be new for every
 write, and a scheduler's counts are forgotten.
 
+## Returning to a generation
+
+After a rollback with `same_weights=True`, a match must find the old blocks while keys from before the switch stay
+refused. Keys can be pickled, so the difference has to be in their bytes, and be the same on all ranks.
+
+| Option | |
+|---|---|
+| Remember the keys that were matched | Unbounded, and a new match gives the same ones. Dropped on paper |
+| Each rank counts its returns | A restarted rank is out of step for good. It is now a planted bug |
+| The rank that walks puts its count into the plan | A restarted walker's keys are refused until it learns better. Dropped on paper |
+| **The highest count of any rank, passed around with the tokens** | A restarted rank has it before its epoch forms. Keys are unchanged until the first return |
+
+We first refused a call that mixed keys of two visits. The simulation's last reload mixes keys from several replicas,
+and failed in 147 of 150 seeds. The oldest visit in a call now counts.
+
 ## Private generations
 
 The name was a digest of a count of switches. A rank that switched and then restarted was one off for
@@ -91,6 +134,9 @@ The question was when a token is spent.
 | The same, unless some rank says that it left the name without a call (23900ae) | Mends that, but the slow rank may as well be a quick one that is an update ahead. 7 of 100,000 seeds stored mixed weights, so it was taken out |
 
 The third row is the contract's rule, and so is its price: a rank that has made a call must switch again.
+
+After one rank restarts, its peers cannot know that it has their weights, so no name forms until they switch. The
+pressure, `stats().obstacle` and their logs say so.
 
 A switch returns once every peer has its token. Without that, the first call after the last switch
 could fix a name from an outdated list.

@@ -153,6 +153,18 @@ def private_names_are_counted():
     return _wrap(Generations, "switch", count)
 
 
+def current_name_is_accepted():
+    return _disable(Generations, "check_fresh")
+
+
+def return_forgets_the_visit():
+    return _edit(Generations, "is_current", 'not self.has_left(self.in_use or "", visit)', "True")
+
+
+def restarted_rank_keeps_its_own_visit():
+    return _edit(Generations, "use", "self._offered().visit", "0")
+
+
 def submit_sleeps():
     def sleepy(submit, *args, **named):
         time.sleep(0.003)

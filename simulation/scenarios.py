@@ -9,6 +9,7 @@ from simulation.deadlines import deadlines
 from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import Faults
 from simulation.rivals import failed_rival, stuck_replica
+from simulation.rollbacks import rollbacks
 from simulation.workload import Traffic
 from simulation.world import RECOVERY_BOUND_S, Setup, running
 
@@ -124,6 +125,7 @@ def stragglers(clock, ranks):
 # In percent of the seeds. Those with none run only by name.
 SCENARIOS = {race: 72, conversations: 22, full: 2, long: 2, stragglers: 2}
 SCENARIOS |= {busy: 0, deadlines: 0, flooded: 0, stuck_replica: 0, failed_rival: 0}
+SCENARIOS |= {rollbacks: 0}
 BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS}
 
 

@@ -59,7 +59,9 @@ def test_a_return_finds_the_old_blocks_and_refuses_the_old_keys(cluster, between
         assert new.leading_hits == 2
         assert all(replica.run("reload", new.keys, [0, 1]).ok)
         assert all(replica.run("offload", new.extend([b"3"]), [0], generation="g1").ok)
-        assert all(fleet.run("reload", new.extend([b"3"]), [0]).ok)
+        assert all(fleet.run("reload", (old.keys[0], *new.extend([b"3"])), [0, 1]).ok)
+        mixed = (new.keys[0], old.keys[1])
+        assert refusals(replica, "reload", mixed, [0, 1]) == {Pressure.WRONG_GENERATION}
 
 
 def test_ranks_that_restart_after_a_return_get_the_same_keys_as_their_peers(cluster):

@@ -6,6 +6,7 @@ import pytest
 from planted import assert_caught
 
 from simulation import bugs
+from simulation.rollbacks import rollbacks
 from simulation.scenarios import conversations, full, long, race, simulate, stragglers
 
 SEEDS_TO_CATCH_A_BUG = 1500
@@ -68,6 +69,9 @@ CASES = {
     ),
     bugs.ids_repeat_across_epochs: ("one write", {"scenario": stragglers}),
     bugs.private_names_are_counted: ("recovery", under("crash_rank", private_replicas=1)),
+    bugs.current_name_is_accepted: ("no old weights", {"scenario": rollbacks}),
+    bugs.return_forgets_the_visit: ("no old weights", {"scenario": rollbacks}),
+    bugs.restarted_rank_keeps_its_own_visit: ("saved means readable", {"scenario": rollbacks}),
     bugs.submit_sleeps: ("no waiting", CALM),
     bugs.offloads_overtake: (
         "one write",

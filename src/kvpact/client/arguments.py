@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from numbers import Real
 from typing import NamedTuple
 
-from kvpact.chains import MARK, ORIGIN_BYTES, Piece, hash_of, is_placed
+from kvpact.chains import MARK, ORIGIN_BYTES, VISIT_BYTES, Piece, hash_of, is_placed
 from kvpact.client._pack import pack_keys, pack_slots, prefix_keys
 from kvpact.identity import digest
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
@@ -30,7 +30,7 @@ class Keys(NamedTuple):
     lengths: bytes
     joined: bytes
     runs: bytes
-    origin: bytes | None  # of placed keys; empty if they differ in that
+    origin: bytes | None  # of placed keys; empty if their generations differ
 
 
 def checked_keys(keys: Iterable[bytes]) -> Keys:
@@ -46,6 +46,11 @@ def checked_keys(keys: Iterable[bytes]) -> Keys:
         return packed
     if not all(map(is_placed, keys)):
         raise ValueError("an operation takes placed keys or plain ones, not both")
+    # Replicas number their visits apart, so their keys may differ in that alone. The oldest counts.
+    at, end = len(MARK), len(MARK) + VISIT_BYTES
+    oldest = min(key[at:end] for key in keys)
+    if packed := _pack(tuple(key[:at] + oldest + key[end:] for key in keys)):
+        return packed._replace(keys=keys)
     return checked_keys(map(hash_of, keys))._replace(keys=keys, origin=b"")
 
 
