@@ -28,6 +28,10 @@ hold the chain, so there it is judged.
 The same knowledge narrows promise 2: a lost node releases only the writes that rest on it. It also
 shows a healed node that placement goes around for ever, which fails nothing.
 
+Moving a real fault to the wrong node in a history showed an older hole. A miss was not judged
+while a rival wrote the block. But each miss is followed by its own request's offload, which a quick
+rank submits before a slow one has reported. That counted as a rival, on many machines always.
+
 ## What links carry
 
 The rate is in the plan. The trouble is the load. A store that loses a turn has the whole prefix

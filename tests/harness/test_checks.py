@@ -526,3 +526,14 @@ def test_each_replica_must_place_keys_on_a_healed_node(story, back, other_fault,
     story.node(3, published=5)  # a backlog proves nothing
     story.node(11, published=9)
     assert story.broken() == expected
+
+
+@pytest.mark.parametrize("skew_ms", [0, 100])
+@pytest.mark.parametrize(("request_number", "expected"), [(90, {"unmatched"}), (91, set())])
+def test_the_offload_that_follows_a_miss_is_not_its_rival(story, skew_ms, request_number, expected):
+    two_nodes(story, "2.5 pause node:1 for=3")
+    story.offload(1, [1], node=0)
+    story.match(3, [1], 0, request=90, on={2: {"took": 0.05}})
+    story.offload(3.02, [1], node=1, replica=1, request=request_number, on={2: {"at": 3.06}})
+    until_the_end(story)
+    assert story.broken(skew_ms) == expected

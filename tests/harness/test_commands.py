@@ -258,10 +258,11 @@ def test_a_real_failure_is_excused_only_by_a_fault_on_its_own_node(tmp_path):
     words = "--store-nodes 5 --seconds 6 --rate 200 --history"
     bench(words, tmp_path / "h", "--faults", "2 pause node:0 for=3")
     history = load(tmp_path / "h")
-    history.faults = [msgspec.structs.replace(history.faults[0], index=1)]
     history.cores["busy_permille"] = 0
-    rules = check_history(history)[0].rules
-    assert rules["failed"].violations > 0 < rules["taken_for_sick"].violations
+    history.faults = [msgspec.structs.replace(history.faults[0], index=1)]
+    assert check_history(history)[0].rules["taken_for_sick"].violations
+    history.faults = []
+    assert check_history(history)[0].rules["failed"].violations
 
 
 @pytest.mark.slow

@@ -36,15 +36,19 @@ class Footprints:
         using: Array = np.bincount(self._requests, self.uses(node))[self._requests] > 0
         return using
 
-    def offloaded_among(self, offloads: Array) -> Array:
-        """For each block, whether its key is that of an offloaded block in the mask."""
-        marked = np.zeros(self.keys.max() + 1, bool)
-        marked[self.keys[offloads & self._offloaded]] = True
-        among: Array = marked[self.keys]
-        return among
+    def offloaded_before(self, offloads: Array) -> Array:
+        """For each block, whether all ranks had offloaded its key, as a block in the mask, when its
+        operation ended. So the offload that follows a miss does not count for that miss."""
+        outcomes, chosen = self.outcomes, offloads & self._offloaded
+        first_us = np.full(self.keys.max() + 1, NEVER_US)
+        np.minimum.at(first_us, self.keys[chosen], outcomes.of_blocks("last_submit_us", chosen))
+        before: Array = first_us[self.keys] < outcomes.of_blocks("last_report_us")
+        return before
 
-    def offloaded_by(self, replica: int) -> Array:
-        return self.offloaded_among(self.outcomes.of_blocks("replica") == replica)
+    def shares_with(self, replica: int) -> Array:
+        """For each operation, whether that replica ever offloaded one of its blocks."""
+        own = self._offloaded & (self.outcomes.of_blocks("replica") == replica)
+        return self.outcomes.count(np.isin(self.keys, self.keys[own])) > 0
 
 
 def overlaps(spans_s: Iterable[Span], begin_us: Array, end_us: Array) -> Array:

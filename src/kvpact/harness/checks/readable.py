@@ -39,11 +39,11 @@ class _Rules:
         self._kinds, self._verdicts = outcomes.of_blocks("kind"), outcomes.blocks["verdict"]
         absent = outcomes.blocks["cause"] == history.causes.index("absent")
         self._absent = absent & (self._verdicts == t.MISS)
-        self._shares = functools.cache(lambda r: outcomes.count(reach.offloaded_by(r)) > 0)
-        offloads = Blocks(outcomes, keys, self._kinds == t.OFFLOAD)
+        self._shares = functools.cache(reach.shares_with)
+        offloads = self._offloads = Blocks(outcomes, keys, self._kinds == t.OFFLOAD)
         ended = offloads["first_report_us"] < NEVER_US
-        ended_us = np.where(ended, offloads["last_report_us"], NEVER_US)
-        self._rivals = Timeline(offloads.key, offloads["first_submit_us"], ended_us)
+        self._ended_us = np.where(ended, offloads["last_report_us"], NEVER_US)
+        self._rivals = Timeline(offloads.key, offloads["first_submit_us"], self._ended_us)
 
     def _window_us(self, asked: Blocks) -> tuple[Array, Array]:
         return asked["first_submit_us"] - self._skew_us, asked["last_report_us"] + self._skew_us
@@ -58,9 +58,26 @@ class _Rules:
         promised: Array = kept.highest_before(asked.key, begin_us) >= end_us
         return promised
 
-    def _unrivalled(self, asked: Blocks) -> Array:
+    def _unrivalled(self, asked: Blocks, among: Array) -> Array:
+        """A miss is followed by its own request's offload of the block, which a quick rank submits
+        before a slow one has reported the miss. That is no rival, and would hide the miss. It is
+        told from real rivals one by one, so only `among` the blocks where that matters."""
         begin_us, end_us = self._window_us(asked)
         unrivalled: Array = self._rivals.highest_before(asked.key, end_us) < begin_us
+        doubts = np.flatnonzero(~unrivalled & among)
+        offloads, requests = self._offloads, self._outcomes.requests()
+        near = np.flatnonzero(np.isin(offloads.key, asked.key[doubts]))
+        near = near[np.argsort(offloads.key[near])]
+        keys, rows = offloads.key[near], offloads.rows["operation"][near]
+        began_us, ended_us = (
+            self._outcomes.operations["first_submit_us"][rows],
+            self._ended_us[near],
+        )
+        for doubt in doubts.tolist():
+            same = slice(*np.searchsorted(keys, [asked.key[doubt], asked.key[doubt] + 1]))
+            others = requests[rows[same]] != requests[asked.rows["operation"][doubt]]
+            meet = (began_us[same] < end_us[doubt]) & (ended_us[same] >= begin_us[doubt])
+            unrivalled[doubt] = not (others & meet).any()
         return unrivalled
 
     def _blocks(self, mask: Array) -> Blocks:
@@ -78,7 +95,7 @@ class _Rules:
         cases = self._promised(self._blocks(stored), asked, lambda _: everywhere)
         own = self._under_own_keys(stored), self._under_own_keys(reads)
         cases |= self._promised(*own, self._reach.uses)
-        cases &= self._unrivalled(asked)
+        cases &= self._unrivalled(asked, among=cases & self._absent[asked.at])
         self._findings.judge("unreadable", cases, self._absent[asked.at], asked.name)
 
     def check_written_once(self) -> None:
@@ -101,8 +118,9 @@ class _Rules:
         stored = self._blocks(positive & (self._verdicts == t.STORED))
         reached = self._in_whole_prefix(self._verdicts == t.HIT, and_next=True)
         asked = self._blocks(reached & (self._kinds == t.MATCH) & (self._verdicts > t.UNDECIDED))
-        owed = self._promised(stored, asked, self._reach.request_uses) & self._unrivalled(asked)
+        owed = self._promised(stored, asked, self._reach.request_uses)
         missed = asked.rows["verdict"] != t.HIT
+        owed &= self._unrivalled(asked, among=owed & missed)
         if (ends := np.flatnonzero(owed & missed)).size:
             owed[ends] = ~self._prefix_stored_again(asked, ends)
         cases = owed & ~self._during_fault(asked)
@@ -121,16 +139,17 @@ class _Rules:
         for (group, index), own in spans.items():
             held = overlaps(own, *self._window_us(asked))
             if group == "node":
-                held &= self._reach.offloaded_among(np.isin(nodes, (index, t.NO_NODE)))[asked.at]
+                held &= self._reach.offloaded_before(np.isin(nodes, (index, t.NO_NODE)))[asked.at]
             elif group == "replica":
-                held &= self._reach.offloaded_by(index)[asked.at]
+                own_blocks = self._outcomes.of_blocks("replica") == index
+                held &= self._reach.offloaded_before(own_blocks)[asked.at]
             during |= held
         return during
 
     def _prefix_stored_again(self, asked: Blocks, ends: Array) -> Array:
         """An older part of the prefix may be lost and stored again, in a run of another name."""
         stored = self._blocks(self._verdicts == t.STORED)
-        writes = Timeline(stored.key, stored["first_submit_us"], stored["first_submit_us"])
+        writes = Timeline(stored.key, stored["last_submit_us"], stored["first_submit_us"])
         requests, end_us = (
             self._outcomes.requests()[asked.rows["operation"]],
             asked["last_report_us"],

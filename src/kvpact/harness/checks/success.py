@@ -102,7 +102,7 @@ class _Rules:
             # one, it needs only those that hold its chain.
             here = np.isin(blocks["node"], (node, t.NO_NODE))
             holds = here & (blocks["verdict"] == t.HIT)
-            holds |= reach.offloaded_among(here & (blocks["verdict"] == t.STORED))
+            holds |= reach.offloaded_before(here & (blocks["verdict"] == t.STORED))
             asks = (outcomes.count(holds) > 0) | failed & ~lost_prefix
             touched |= np.where(matches, asks, reach.uses(node)) & self._during(spans)
         return touched
