@@ -29,11 +29,12 @@ SHAPES = (  # a slice's bytes, the prefixes in flight, and the blocks of each
     (64 << 10, 8, 1024),
 )
 SCHEDULER_CALLS = (
+    "on_new_request",
     "get_num_new_matched_tokens",
     "update_state_after_alloc",
     "build_connector_meta",
     "update_connector_output",
-    "request_finished",
+    "request_finished_all_groups",
 )
 WORKER_CALLS = ("bind_connector_metadata", "wait_for_save", "build_connector_worker_meta")
 

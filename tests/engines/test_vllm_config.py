@@ -7,12 +7,19 @@ from unittest import mock
 
 import pytest
 import torch
-from engines.vllm_rig import MODEL, cache_configs, engine_config, make_scheduler, transfer_config
+from engines.vllm_rig import (
+    MODEL,
+    cache_configs,
+    engine_config,
+    make_scheduler,
+    multi_config,
+    transfer_config,
+)
 from huggingface_hub import hf_hub_download
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1.worker.gpu_worker import Worker
 
-from kvpact.adapters.vllm import KVPactConnector, connector, layout
+from kvpact.adapters.vllm import KVPactConnector, layout
 from kvpact.adapters.vllm.hooks import UpdateFlag
 from kvpact.adapters.vllm.identity import namespace_of
 from kvpact.adapters.vllm.model import fingerprint_model
@@ -35,15 +42,9 @@ def config_with(path=None, value=None, settings=SETTINGS, **model):
 @pytest.mark.parametrize(
     ("path", "value", "fix"),
     [
-        (
-            "kv_transfer_config.kv_load_failure_policy",
-            "fail",
-            '"kv_load_failure_policy": "recompute"',
-        ),
         ("cache_config.prefix_caching_hash_algo", "xxhash", "--prefix-caching-hash-algo sha256"),
         ("cache_config.enable_prefix_caching", False, "--enable-prefix-caching"),
         ("cache_config.prefix_match_unit", 8, "Remove --prefix-match-unit"),
-        ("speculative_config", SimpleNamespace(method="eagle"), '"method": "ngram"'),
         ("parallel_config.decode_context_parallel_size", 2, "--decode-context-parallel-size"),
         ("parallel_config.prefill_context_parallel_size", 2, "--prefill-context-parallel-size"),
         ("parallel_config.distributed_executor_backend", "external_launcher", "backend mp"),
@@ -66,6 +67,8 @@ def test_engine_options_are_refused_with_the_fix(path, value, fix, role):
         (SETTINGS | {"pool_size": "plenty"}, "plenty"),
         (SETTINGS | {"pool_size": 0}, "size"),
         (SETTINGS | {"peer_timeout_s": 0}, "peer_timeout_s"),
+        (SETTINGS | {"deadline_margin_s": 0}, "deadline_margin_s"),
+        (SETTINGS | {"harmless": "environment.X"}, "Expected `array`"),
         (SETTINGS | {"immutable_adapters": "false"}, "Expected `bool`"),
     ],
 )
@@ -75,8 +78,15 @@ def test_bad_settings_are_named(settings, cause):
 
 
 def test_all_problems_are_given_at_once():
-    with pytest.raises(ValueError, match=r"(?s)recompute.*`store`"):
-        read_settings(config_with("kv_transfer_config.kv_load_failure_policy", "fail", settings={}))
+    with pytest.raises(ValueError, match=r"(?s)--enable-prefix-caching.*`store`"):
+        read_settings(config_with("cache_config.enable_prefix_caching", False, settings={}))
+
+
+@pytest.mark.parametrize("wrap", [dict, multi_config])
+def test_a_policy_that_would_fail_requests_is_refused(wrap):
+    config = engine_config(wrap(transfer_config(SETTINGS)) | {"kv_load_failure_policy": "fail"})
+    with pytest.raises(ValueError, match='"kv_load_failure_policy": "recompute"'):
+        make_scheduler(config, cache_configs(config, 200)[0]).get_kv_connector()
 
 
 def test_a_cache_of_another_kind_is_refused():
@@ -86,15 +96,6 @@ def test_a_cache_of_another_kind_is_refused():
         pytest.raises(ValueError, match=r"SlidingWindowManager.*without the connector"),
     ):
         make_scheduler(config, cache_configs(config, 200, windows=[64, None])[0])
-
-
-def test_running_inside_another_connector_is_refused():
-    worker = KVPactConnector(config_with(), KVConnectorRole.WORKER, None)
-    with (
-        mock.patch.object(connector, "get_kv_transfer_group"),
-        pytest.raises(ValueError, match="MultiConnector"),
-    ):
-        worker.register_kv_caches({})
 
 
 @pytest.mark.parametrize(
@@ -188,7 +189,24 @@ def test_harmless_settings_keep_sharing(monkeypatch):
         namespace(config_with("kv_transfer_config.kv_role", "kv_consumer")),
     ]
     monkeypatch.setenv("VLLM_DP_RANK", "3")
+    monkeypatch.setenv("VLLM_IMAGE_TAG", "rebuilt")
+    monkeypatch.setenv("VLLM_LOOPBACK_IP", "127.0.0.9")
     assert set(others) == {namespace(config_with())}
+
+
+def test_an_operator_finds_the_setting_that_differs_and_declares_it_harmless(monkeypatch, tmp_path):
+    def in_zone(zone, **settings):
+        monkeypatch.setenv("HOME", str(tmp_path / zone))
+        return namespace(config_with("additional_config", {"zone": zone}, SETTINGS | settings))
+
+    assert in_zone("east") != in_zone("west")
+    east, west = (
+        {line for file in (tmp_path / zone).rglob("settings/*") for line in file.open()}
+        for zone in ("east", "west")
+    )
+    assert east - west == {"additional_config.zone = 'east'\n"}
+    declared = {"harmless": ["additional_config.zone"]}
+    assert in_zone("east", **declared) == in_zone("west", **declared)
 
 
 def test_model_name_joins_copies_in_different_places(tmp_path):

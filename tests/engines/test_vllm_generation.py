@@ -7,6 +7,7 @@ import mmap
 import random
 import re
 import shutil
+import socket
 import time
 from contextlib import contextmanager
 from pathlib import Path
@@ -17,7 +18,7 @@ import requests
 import torch
 import transformers
 from cluster import Cluster
-from engines.vllm_rig import MODEL, transfer_config
+from engines.vllm_rig import MODEL, multi_config, transfer_config
 from engines.vllm_server import BLOCK, Server
 from huggingface_hub import hf_hub_download
 from safetensors.torch import load_file, save_file
@@ -36,13 +37,14 @@ def new_prompt():
 
 
 @contextmanager
-def two_servers(folder, model, *options, **settings):
+def two_servers(folder, model, *options, wrap=lambda transfer, _: transfer, **settings):
     with Cluster() as cluster:
         fleet = SimpleNamespace(store=cluster.node("512MiB"))
         settings |= {"store": fleet.store.address, "generation": "first", "pool_size": "64MiB"}
         for name in ("first", "second"):
             log = folder / f"{name}.log"
-            setattr(fleet, name, Server(cluster, model, transfer_config(settings), log, *options))
+            transfer = wrap(transfer_config(settings), name)
+            setattr(fleet, name, Server(cluster, model, transfer, log, *options))
         fleet.first.wait_ready()
         fleet.second.wait_ready()
         yield fleet
@@ -136,6 +138,7 @@ class TestEightRanks:
         after = fleet.store.stats()
         assert after.slices_in - before.slices_in == 8 * 10
         assert after.slices_out - before.slices_out == 8 * 10
+        assert fleet.second.metric('vllm:kvpact_blocks_total.*"reloaded"') == 10
 
     def test_a_salt_separates_blocks(self, fleet):
         prompt = new_prompt()
@@ -225,14 +228,28 @@ class TestWeightUpdates:
             load_weights(server, checkpoint(1.4))
             assert server.complete(prompt) == warm
 
-    def test_a_weight_version_is_a_generation_and_is_not_used_twice(self, pair, checkpoint):
+    def test_a_canary_rolls_back_into_the_fleets_cache(self, pair, checkpoint):
         for server in (pair.first, pair.second):
             load_weights(server, checkpoint(1.6))
             name_weights(server, "second")
-        with pytest.raises(requests.HTTPError):
-            name_weights(pair.first, "first")
-        assert "a new name" in pair.first.log
+        prompt = new_prompt()
+        _, warm = offload(pair.first, prompt)
+        load_weights(pair.second, checkpoint(1.7))
+        name_weights(pair.second, "canary")
+        offload(pair.second, prompt)
+        load_weights(pair.second, checkpoint(1.6))
+        name_weights(pair.second, "second")
+        assert pair.second.complete(prompt) == warm
         assert_shared(pair)
+
+    def test_a_pause_keeps_the_stored_blocks_and_an_external_reset_hides_them(self, pair):
+        prompt = new_prompt()
+        cold, warm = offload(pair.first, prompt)
+        pair.first.post("/pause?mode=wait&clear_cache=true")
+        pair.first.post("/resume")
+        assert pair.first.complete(prompt) == warm
+        assert pair.first.post("/reset_prefix_cache?reset_external=true").json()["success"]
+        assert pair.first.complete(prompt) == cold
 
 
 def test_new_weights_at_the_same_path_share_nothing(cluster, checkpoint, tmp_path):
@@ -311,6 +328,50 @@ def test_a_speculated_answer_is_reloaded_for_the_next_turn(tmp_path):
         assert reloaded == fleet.first.complete(turn)
 
 
+def write_eagle_head(folder, target):
+    """One layer that reads the target's hidden states, with each position's next token."""
+    tensors = load_file(target / "model.safetensors")
+    head = {k.removeprefix("model."): v for k, v in tensors.items() if ".layers.0." in k}
+    del head["layers.0.input_layernorm.weight"]
+    head["fc.weight"] = torch.randn(128, 256, generator=torch.Generator().manual_seed(0)) / 16
+    folder.mkdir()
+    save_file(head, folder / "model.safetensors")
+    config = json.loads((target / "config.json").read_text()) | {"num_hidden_layers": 1}
+    (folder / "config.json").write_text(json.dumps(config))
+    return folder
+
+
+@pytest.mark.parametrize(("method", "reused"), [("draft_model", PREFIX), ("eagle", PREFIX - BLOCK)])
+def test_a_reload_under_a_draft_model_equals_a_local_hit(tmp_path, method, reused):
+    model = write_random_model(tmp_path / "model", "llama", num_hidden_layers=2)
+    draft = write_eagle_head(tmp_path / "draft", model) if method == "eagle" else model
+    speculation = {"method": method, "model": str(draft), "num_speculative_tokens": 2}
+    with two_servers(tmp_path, model, "--speculative-config", json.dumps(speculation)) as fleet:
+        prompt, accepted = new_prompt(), "vllm:spec_decode_num_accepted_tokens_total"
+        fleet.first.complete(prompt)
+        fleet.first.wait_for_offloads()
+        before = fleet.first.metric(accepted)
+        warm = fleet.first.complete(prompt)
+        assert warm.reused == reused
+        assert fleet.second.complete(prompt) == warm
+        assert "KV load failure" not in fleet.second.log
+        # The target is its own draft here, so a right draft cache has its guesses accepted.
+        assert fleet.second.metric(accepted) == fleet.first.metric(accepted) - before
+        assert fleet.second.metric(accepted) or method == "eagle"
+
+
+def test_a_reload_inside_a_multi_connector_equals_a_local_hit(tmp_path):
+    def beside_files(transfer, name):
+        files = {"shared_storage_path": str(tmp_path / name)}
+        example = {"kv_connector": "ExampleConnector", "kv_role": "kv_both"}
+        return multi_config(transfer, example | {"kv_connector_extra_config": files})
+
+    with two_servers(tmp_path, MODEL, wrap=beside_files) as fleet:
+        assert_shared(fleet)
+        assert any((tmp_path / "first").iterdir())
+        assert fleet.second.metric('vllm:kvpact_blocks_total.*"reloaded"') == 10
+
+
 def test_adapters_separate_blocks_on_one_rank(tmp_path):
     adapters = [f"{name}={write_adapter(tmp_path / name, seed)}" for seed, name in enumerate("ab")]
     options = ["--enable-lora", "--lora-dtype", "bfloat16", "--lora-modules", *adapters]
@@ -336,7 +397,10 @@ def test_a_server_starts_without_its_store_but_not_with_an_unsafe_option(cluster
     alone.wait_ready()
     offload(alone, new_prompt())
     assert "serving without the store" in alone.log
-    assert "store_unhealthy" in requests.get(f"http://{metrics}/metrics", timeout=10).text
+    scraped = requests.get(f"http://{metrics}/metrics", timeout=10).text
+    assert "store_unhealthy" in scraped
+    assert f'replica="{socket.gethostname()}:{metrics.rpartition(":")[2]}"' in scraped
+    assert alone.metric('vllm:kvpact_blocks_total.*"dropped"') >= 10
 
 
 @pytest.mark.parametrize("ranks", ["1", "2"])

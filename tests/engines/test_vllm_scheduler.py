@@ -3,12 +3,10 @@
 import random
 import signal
 import time
-from contextlib import ExitStack
 from functools import partial
-from unittest import mock
 
 import pytest
-from cluster import StoreNode
+from cluster import StoreNode, eventually
 from engines.vllm_rig import BLOCK, SAMPLED, Engine, image
 from vllm import SamplingParams
 from vllm.lora.request import LoRARequest
@@ -87,7 +85,7 @@ def test_a_prefix_longer_than_the_pool(start):
 
 
 def test_a_prefix_longer_than_one_match(start, monkeypatch):
-    monkeypatch.setattr("kvpact.adapters.vllm.planner.MAX_KEYS", 7)
+    monkeypatch.setattr("kvpact.adapters.vllm.chains.MAX_KEYS", 7)
     start().generate(PROMPT)
     assert start().generate(PROMPT) == PREFIX
 
@@ -98,8 +96,11 @@ def test_matches_beyond_the_limit_wait_their_turn(start, monkeypatch):
     for salt in "abc":
         first.generate(PROMPT, cache_salt=salt)
     requests = [second.add(PROMPT, cache_salt=salt) for salt in "abc"]
-    second.run(until=lambda: second.operations.total())
-    assert second.operations.total() == 1
+    with second.replies_held():
+        second.run(until=lambda: second.operations.total())
+        for _ in range(5):
+            second.step()
+        assert second.operations.total() == 1
     second.run()
     assert [second.reused[request.request_id] for request in requests] == [PREFIX] * 3
 
@@ -190,14 +191,10 @@ def test_a_store_lost_between_match_and_reload(start, store, fault, local):
 
 def test_a_reload_cut_short_keeps_its_leading_blocks(start, store):
     start().generate(PROMPT)
-    engine = start(pool_size=4 * SLICE_BYTES)
-    request = engine.add(PROMPT)
-    engine.run(until=lambda: is_reloading(request))
-    reload = engine.connector._planner._reloads[request.request_id]
-    engine.run(until=lambda: reload.loaded)
-    store.kill()
-    engine.run()
-    assert engine.reused[request.request_id] == 4 * BLOCK
+    engine = start(pool_size=4 * SLICE_BYTES)  # which moves one block at a time
+    engine.before_piece(4, store.kill)
+    assert engine.generate(PROMPT) == 4 * BLOCK
+    assert (engine.counts["reloaded"], engine.counts["lost"]) == (4, 16)
 
 
 def test_a_local_hit_that_the_store_lost_is_offloaded_again(start, store):
@@ -214,7 +211,7 @@ def test_a_local_hit_that_the_store_lost_is_offloaded_again(start, store):
 def test_frozen_executors_do_not_hang_requests(start, monkeypatch, frozen):
     monkeypatch.setattr(operations, "STALL_S", 3.0)
     start(ranks=3).generate(PROMPT)
-    engine = start(ranks=3)
+    engine = start(ranks=3, deadline_margin_s=3.0)
     request = engine.add(PROMPT)
     engine.run_until_matched(request)
     engine.signal_executors(signal.SIGSTOP, frozen)
@@ -236,8 +233,10 @@ def test_a_request_aborted_during_its_reload_frees_everything(start, store):
     start().generate(PROMPT)
     engine = start(pool_size=4 * SLICE_BYTES)
     request = engine.add(PROMPT)
-    engine.run(until=lambda: is_reloading(request))
-    engine.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
+    engine.run_until_matched(request)
+    with engine.replies_held():
+        engine.run(until=lambda: is_reloading(request))
+        engine.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
     engine.run()
     assert engine.scheduler.kv_cache_manager.usage == 0
     assert engine.generate(PROMPT) == PREFIX
@@ -248,9 +247,7 @@ def test_a_late_hit_is_not_copied_into_blocks_that_were_reused(start):
     engine = start()
     aborted = engine.add(PROMPT)
     engine.run_until_matched(aborted)
-    with ExitStack() as late:
-        for rank in engine.ranks:
-            late.enter_context(mock.patch.object(rank.executor, "poll", list))
+    with engine.replies_held():
         engine.step()
         (blocks,) = engine.scheduler.kv_cache_manager.get_block_ids(aborted.request_id)
         engine.scheduler.finish_requests(aborted.request_id, RequestStatus.FINISHED_ABORTED)
@@ -258,7 +255,9 @@ def test_a_late_hit_is_not_copied_into_blocks_that_were_reused(start):
         heir = engine.add(range(5), new_tokens=1000)
         engine.step()
         assert engine.scheduler.kv_cache_manager.get_block_ids(heir.request_id)[0][0] in blocks
-    engine.run(until=lambda: not engine.connector._operations or heir.is_finished())
+    for rank in engine.ranks:
+        reloads = rank.connector._worker._transfers.reloads
+        eventually(lambda reloads=reloads: not any(reloads._taken))
     engine.step()  # the model checks the heir's block
 
 
@@ -293,7 +292,7 @@ def test_random_traffic(start, seed):
     for engine in engines:
         engine.run()
         assert engine.scheduler.kv_cache_manager.usage == 0
-        assert not engine.connector._planner._chains
-        assert not any(engine.connector._operations._taken)
+        assert not engine.planner._chains
+        assert not any(engine.planner._operations._taken)
     assert all(request.num_output_tokens == request.max_tokens for _, request in live)
     assert sum(engine.operations[Kind.RELOAD] for engine in engines) > 0

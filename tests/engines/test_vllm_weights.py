@@ -1,12 +1,12 @@
 """Blocks are shared exactly where the weights are equal. The rig's model fails on a wrong block."""
 
-import time
+import threading
 from functools import partial
 from unittest import mock
 
 import pytest
+from cluster import eventually
 from engines.vllm_rig import BLOCK, SAMPLED, Engine, image
-from vllm.v1.request import RequestStatus
 
 from kvpact import Kind
 from kvpact.adapters.vllm import model
@@ -19,8 +19,8 @@ PREFIX = 20 * BLOCK
 
 # Every way in which the connector learns that tensors may have been written.
 SIGNS = {
-    "reset reaches the connector": lambda e: e.scheduler.reset_prefix_cache(reset_connector=True),
-    "reset does not reach it": lambda e: e.scheduler.reset_prefix_cache(),
+    "pause that clears caches": lambda e: e.core()._reset_caches(reset_running_requests=False),
+    "reset of vLLM's own cache": lambda e: e.scheduler.reset_prefix_cache(),
     "update in the workers": lambda e: e.load_weights(e.weights),
     "call of a worker extension": lambda e: e.core().collective_rpc("sync_from_trainer"),
     "weight version": lambda e: e.name_weights("ignored"),
@@ -61,7 +61,7 @@ def test_sharing_follows_the_weights_there_and_back(start, sign, overlap):
     assert engine.generate(PROMPT + [2] * BLOCK) == engine.generate(OTHER) == PREFIX
 
 
-@pytest.mark.parametrize("sign", SIGNS)
+@pytest.mark.parametrize("sign", [sign for sign in SIGNS if "pause" not in sign])
 def test_a_busy_engine_with_unchanged_weights_keeps_sharing(start, sign):
     start().generate(PROMPT)
     engine = start()
@@ -76,11 +76,35 @@ def test_a_busy_engine_with_unchanged_weights_keeps_sharing(start, sign):
 def test_sleeping_weights_are_not_read_and_sharing_goes_on_after_waking(start):
     engine = start()
     engine.generate(PROMPT)
-    assert engine.scheduler.reset_prefix_cache(True, True)  # what a sleep does
+    engine.core()._reset_caches()  # what a sleep does
     with mock.patch.object(engine.ranks[0], "get_model", side_effect=AssertionError):
         engine.scheduler.update_from_output(*engine.execute(engine.scheduler.schedule()))
     engine.core().wake_up()
-    engine.shake_hands()  # which vLLM 0.33 and later have just done too
+    assert engine.generate(PROMPT) == PREFIX
+
+
+@pytest.mark.parametrize("used", [False, True])
+def test_a_reset_of_the_external_cache_hides_its_blocks_from_this_engine_only(start, used):
+    start().generate(PROMPT)
+    engine = start()
+    if used:
+        assert engine.generate(PROMPT) == PREFIX
+    for _ in range(2):  # the second hides what the engine has stored since the first
+        assert engine.core().reset_prefix_cache(reset_connector=True)
+        assert engine.generate(PROMPT) == 0
+        engine.evict_local_blocks()
+        assert engine.generate(PROMPT) == PREFIX
+    assert start().generate(PROMPT) == PREFIX
+
+
+@pytest.mark.parametrize("used", [False, True])
+def test_a_reset_of_the_external_cache_for_new_weights_keeps_sharing(start, used):
+    start(weights="second").generate(PROMPT)
+    engine = start()
+    if used:
+        engine.generate(PROMPT)
+    engine.load_weights("second")
+    assert engine.core().reset_prefix_cache(reset_connector=True)
     assert engine.generate(PROMPT) == PREFIX
 
 
@@ -96,18 +120,22 @@ def test_old_image_embeddings_do_not_outlive_their_weights(start, sign):
     assert start(weights="second").generate(PROMPT, mm_features=image("cat")) == PREFIX
 
 
-@pytest.mark.parametrize("steps", [1, 2, 3])
+@pytest.mark.parametrize("overlap", [False, True])
+@pytest.mark.parametrize("piece", [0, 2, 19])
 @pytest.mark.parametrize("sign", ["update in the workers", "call of a worker extension"])
-def test_a_weight_update_in_the_middle_of_a_reload(start, sign, steps):
+def test_a_weight_update_in_the_middle_of_a_reload(start, sign, piece, overlap):
     start().generate(PROMPT)
-    engine = start(pool_size=2 * 3072)
+    engine = start(pool_size=2 * 3072, overlap=overlap)
+    reached, updated = threading.Event(), threading.Event()
+    engine.before_piece(piece, lambda: (reached.set(), updated.wait(60)))
     request = engine.add(PROMPT)
-    engine.run(until=lambda: request.status == RequestStatus.WAITING_FOR_REMOTE_KVS)
-    for _ in range(steps):
-        time.sleep(0.05)
-        engine.step()
+    engine.run(until=reached.is_set)
     engine.weights = "second"
     SIGNS[sign](engine)
+    updated.set()
+    for rank in engine.ranks:  # the rest arrives before the next step
+        reloads = rank.connector._worker._transfers.reloads
+        eventually(lambda reloads=reloads: not reloads._jobs)
     engine.run()
     assert engine.reused[request.request_id] == 0
 
@@ -150,6 +178,7 @@ def test_experts_that_other_engines_hold_count_and_are_unknown_after_an_update(s
     config.configure_mock(
         **{
             "model_config.is_moe": True,
+            "speculative_config": None,
             "parallel_config.data_parallel_size": 2,
             "parallel_config.enable_elastic_ep": False,
             "offload_config.prefetch.offload_group_size": 0,
@@ -190,12 +219,40 @@ def test_one_version_for_different_weights_shares_nothing(start):
         assert engine.generate(PROMPT) == 0
 
 
-@pytest.mark.parametrize("name", ["first", " "])
-def test_a_used_or_blank_version_is_refused(start, name):
+@pytest.mark.parametrize("name", [" ", "x" * 2000], ids=["blank", "long"])
+def test_a_version_that_is_no_name_is_refused(start, name):
     start().generate(PROMPT)
     engine = start(follow_weight_version=True)
-    engine.name_weights("v2")
-    with pytest.raises(ValueError, match="a new name"):
+    with pytest.raises(ValueError, match="stays in generation 'first'"):
         engine.name_weights(name)
-    assert engine.generate(PROMPT) == 0
-    assert start(generation="v2").generate(PROMPT) == PREFIX
+    assert engine.generate(PROMPT) == PREFIX
+
+
+@pytest.mark.parametrize(("weights", "reused"), [("first", PREFIX), ("third", 0)])
+def test_a_canary_rolls_back_into_the_fleets_cache_if_its_weights_do(start, weights, reused):
+    fleet, canary = start(), start(follow_weight_version=True)
+    fleet.generate(PROMPT)
+    canary.generate(OTHER)
+    canary.load_weights("second")
+    canary.name_weights("v2")
+    assert canary.generate(PROMPT) == 0
+    canary.load_weights(weights)
+    canary.name_weights("first")
+    assert canary.generate(PROMPT) == reused
+    canary.generate(PROMPT, cache_salt="new")
+    assert fleet.generate(PROMPT, cache_salt="new") == reused
+
+
+@pytest.mark.parametrize("names", [["v2"], ["v2", "first"]], ids=str)
+def test_a_request_that_spans_a_switch_is_not_offloaded_after_it(start, names):
+    engine = start(follow_weight_version=True)
+    spanning = engine.add(PROMPT, new_tokens=100)
+    engine.run(until=lambda: spanning.num_output_tokens and not engine.planner._operations)
+    stored, offloads = engine.counts["offloaded"], engine.operations[Kind.OFFLOAD]
+    for name in names:
+        engine.name_weights(name)
+        engine.step()
+    engine.run()
+    assert engine.operations[Kind.OFFLOAD] == offloads and engine.counts["dropped"]
+    reused = start(generation=names[-1]).generate([*PROMPT, *[SAMPLED] * 100])
+    assert reused == (stored * BLOCK if names[-1] == "first" else 0)

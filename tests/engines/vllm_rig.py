@@ -9,8 +9,11 @@ import hashlib
 import itertools
 import os
 import pickle
+import threading
 import time
 from collections import Counter, deque
+from contextlib import ExitStack, contextmanager
+from types import SimpleNamespace
 from unittest import mock
 
 import torch
@@ -20,7 +23,9 @@ from vllm.config import (
     DeviceConfig,
     KVTransferConfig,
     ModelConfig,
+    ParallelConfig,
     SchedulerConfig,
+    SpeculativeConfig,
     VllmConfig,
 )
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
@@ -42,7 +47,7 @@ from vllm.v1.request import Request
 from vllm.v1.structured_output import StructuredOutputManager
 from vllm.v1.worker.utils import allocate_kv_cache
 
-from kvpact import Executor
+from kvpact import Executor, Kind
 from kvpact.adapters.vllm import connector, hooks
 from kvpact.adapters.vllm.identity import namespace_of
 
@@ -63,15 +68,36 @@ def transfer_config(settings, **overrides):
         "kv_connector_module_path": "kvpact.adapters.vllm",
         "kv_role": "kv_both",
         "kv_load_failure_policy": "recompute",
-        "kv_connector_extra_config": settings,
+        # The margin is so that a busy machine cuts no reload short.
+        "kv_connector_extra_config": {"deadline_margin_s": 30} | settings,
     } | overrides
 
 
+def multi_config(*connectors):
+    inner = [each | {"kv_load_failure_policy": "fail"} for each in connectors]  # the default
+    return {
+        "kv_connector": "MultiConnector",
+        "kv_role": "kv_both",
+        "kv_load_failure_policy": "recompute",
+        "kv_connector_extra_config": {"connectors": inner},
+    }
+
+
+def kvpact_in(outer):
+    found = hooks.connectors_of(SimpleNamespace(connector=outer))
+    return next(each for each in found if isinstance(each, connector.KVPactConnector))
+
+
 @mock.patch.object(type(current_platform), "support_hybrid_kv_cache", lambda _: True)  # as a GPU
-def engine_config(transfer, *, overlap=False, max_tokens=2048, step_tokens=256, **model):
+def engine_config(
+    transfer, *, overlap=False, max_tokens=2048, step_tokens=256, speculation=None, **model
+):
     model = {"model": MODEL, "dtype": "bfloat16", "skip_tokenizer_init": True} | model
+    model = ModelConfig(**model)
+    target = {"target_model_config": model, "target_parallel_config": ParallelConfig()}
     config = VllmConfig(
-        model_config=ModelConfig(**model),
+        model_config=model,
+        speculative_config=speculation and SpeculativeConfig(**speculation, **target),
         cache_config=CacheConfig(block_size=BLOCK, enable_prefix_caching=True),
         scheduler_config=SchedulerConfig(
             max_num_seqs=min(256, step_tokens),
@@ -139,6 +165,11 @@ def sent(message):
     return pickle.loads(pickle.dumps(message))
 
 
+def _nothing_soon():
+    time.sleep(0.001)
+    return []
+
+
 def image(identifier):
     place = PlaceholderRange(offset=2 * BLOCK, length=BLOCK)
     return [
@@ -158,10 +189,14 @@ class Rank:
             for name in spec.layer_names
         ]
         self.model = torch.nn.Linear(32, 1, bias=False).requires_grad_(False)
+        self.draft = torch.nn.Linear(1, 1, bias=False).requires_grad_(False)
+        self.draft.weight.fill_(1)
+        self.draft.load_weights = self.draft.weight.fill_
         self.embeddings = {}  # by image: the weights that encoded it
-        self.connector = KVConnectorFactory.create_connector(
+        self.outer = KVConnectorFactory.create_connector(
             config, KVConnectorRole.WORKER, cache_config
         )
+        self.connector = kvpact_in(self.outer)
 
         def join_replica(config, settings, pages, equal_ranks):
             self.shard = rank // equal_ranks
@@ -178,14 +213,17 @@ class Rank:
 
         with (
             mock.patch.object(connector, "join_replica", join_replica),
-            mock.patch.object(connector, "get_kv_transfer_group", lambda: self.connector),
+            mock.patch.object(connector, "host_for_scheduler", lambda _: "127.0.0.1"),
             mock.patch.object(hooks.UpdateFlag, "watch"),
             mock.patch.object(hooks, "find_worker", lambda _, found: found(self)),
         ):
-            self.connector.register_kv_caches(caches)
+            self.outer.register_kv_caches(caches)
 
     def get_model(self):
         return self.model
+
+    def get_draft_model(self):
+        return self.draft
 
     def reset_encoder_cache(self):
         self.embeddings.clear()
@@ -195,21 +233,24 @@ class Rank:
 
     def finish_step(self, finished_requests):
         """The calls that vLLM's model runners make after the forward pass, in their order."""
-        self.connector.start_load_kv(None)
-        self.connector.wait_for_save()
-        results = self.connector.get_transfer_results(finished_requests)
+        self.outer.start_load_kv(None)
+        self.outer.wait_for_save()
+        results = self.outer.get_transfer_results(finished_requests)
         output = KVConnectorOutput(
             finished_recving=results.finished_recving,
             failed_recving=results.failed_recving,
-            invalid_block_ids=self.connector.get_block_ids_with_load_errors(),
-            kv_connector_worker_meta=sent(self.connector.build_connector_worker_meta()),
+            invalid_block_ids=self.outer.get_block_ids_with_load_errors(),
+            kv_connector_worker_meta=sent(self.outer.build_connector_worker_meta()),
         )
-        self.connector.clear_connector_metadata()
+        self.outer.clear_connector_metadata()
         return output
 
 
 class Engine:
-    """`overlap` plans each step before the last one's output is in, as vLLM does on a GPU."""
+    """`overlap` plans each step before the last one's output is in, as vLLM does on a GPU.
+
+    `wrap` is given the connector's configuration, and may put it inside a MultiConnector's.
+    """
 
     def __init__(
         self,
@@ -222,11 +263,12 @@ class Engine:
         weights="first",
         cache=(),
         engine=(),
+        wrap=dict,
         **settings,
     ):
         settings = {"store": cluster.store, "generation": "first", "pool_size": "1MiB"} | settings
         config = engine_config(
-            transfer_config(settings, kv_role=role), overlap=overlap, **dict(engine)
+            wrap(transfer_config(settings, kv_role=role)), overlap=overlap, **dict(engine)
         )
         config.parallel_config.tensor_parallel_size = ranks
         scheduler_cache, worker_cache = cache_configs(config, blocks, **dict(cache))
@@ -237,13 +279,16 @@ class Engine:
         self.ranks = [Rank(config, worker_cache, rank, addresses, windows) for rank in range(ranks)]
         cluster.callback(self.close)
         self.scheduler = make_scheduler(config, scheduler_cache)
-        self.connector = self.scheduler.get_kv_connector()
-        self.shake_hands()
+        self.connector = kvpact_in(self.scheduler.get_kv_connector())
+        cluster.callback(self.connector.shutdown)
+        self.planner = self.connector._planner
         for rank in self.ranks:
             rank.executor.wait_ready(30)
         self.weights = weights
         self.reused = {}  # by request: the tokens that it did not have to compute
         self.operations = Counter()  # by kind
+        self.counts = Counter()  # blocks, by the outcome that vLLM's metrics would show
+        self._watch_operations()
         self._aggregator = KVOutputAggregator(ranks)
         self._in_flight = deque()
         self._overlap = overlap
@@ -261,9 +306,25 @@ class Engine:
         for rank in self.ranks:
             rank.load(weights)
 
-    def shake_hands(self):
-        shapes = [rank.connector.get_handshake_metadata() for rank in self.ranks]
-        self.connector.set_xfer_handshake_metadata_pp_aware(dict(enumerate(shapes)))
+    def _watch_operations(self):
+        operations, take_counts = self.planner._operations, self.connector.get_kv_connector_stats
+        match, end_step = operations.match, operations.end_step
+
+        def counted_match(*arguments, **options):
+            self.operations[Kind.MATCH] += 1
+            match(*arguments, **options)
+
+        def counted_step(plan):
+            end_step(plan)
+            self.operations += {Kind.RELOAD: len(plan.reloads), Kind.OFFLOAD: len(plan.offloads)}
+
+        def kept_counts():
+            stats = take_counts()
+            self.counts.update(stats.data if stats else {})
+            return stats
+
+        operations.match, operations.end_step = counted_match, counted_step
+        self.connector.get_kv_connector_stats = kept_counts
 
     def close(self):
         for rank in self.ranks:
@@ -273,7 +334,8 @@ class Engine:
         sampling = extras.pop("sampling", None) or SamplingParams(
             max_tokens=new_tokens, ignore_eos=True
         )
-        hasher = kv_cache_utils.get_request_block_hasher(BLOCK, sha256)
+        ahead = getattr(self.scheduler, "num_hash_lookahead_tokens", 0)  # 0.31 has none
+        hasher = kv_cache_utils.get_request_block_hasher(BLOCK, sha256, *[ahead] * bool(ahead))
         request = Request(
             f"r{next(self._ids)}", list(tokens), sampling, None, block_hasher=hasher, **extras
         )
@@ -295,13 +357,34 @@ class Engine:
                 time.sleep(0.001)
 
     def is_matched(self, request):
-        chain = self.connector._planner._chains.get(request.request_id)
+        chain = self.planner._chains.get(request.request_id)
         return chain is not None and chain.end is not None and not chain.matching
 
     def run_until_matched(self, request):
         """Leaves the reload to the next step."""
-        self.run(until=lambda: self.is_matched(request))
-        assert self.connector._planner._chains[request.request_id].hits
+        with self.requests_held():
+            self.run(until=lambda: self.is_matched(request))
+        assert self.planner._chains.get(request.request_id).hits
+
+    @contextmanager
+    def replies_held(self):
+        """The workers hear nothing from their executors."""
+        with ExitStack() as held:
+            for rank in self.ranks:
+                held.enter_context(mock.patch.object(rank.executor, "poll", _nothing_soon))
+            yield
+
+    def before_piece(self, number, action):
+        """Call `action` once all ranks are about to ask for this piece of a reload, from 0."""
+        together = threading.Barrier(len(self.ranks), action)
+        for rank in self.ranks:
+
+            def reload(*arguments, pieces=itertools.count(), real=rank.executor.reload, **options):  # noqa: B008
+                if next(pieces) == number:
+                    together.wait(RUN_LIMIT_S)
+                return real(*arguments, **options)
+
+            rank.executor.reload = reload
 
     def requests_held(self):
         """The connector is asked about waiting requests, but vLLM hears "not known yet"."""
@@ -331,10 +414,7 @@ class Engine:
         engine = core.EngineCore.__new__(core.EngineCore)
         engine.scheduler, engine.model_executor = self.scheduler, mock.MagicMock(is_sleeping=False)
         engine._checkpoint_state, engine._kv_cache_reclaimable = mock.Mock(is_restored=True), False
-        engine.model_executor.get_kv_connector_handshake_metadata.return_value = [
-            {(0, index): rank.connector.get_handshake_metadata()}
-            for index, rank in enumerate(self.ranks)
-        ]
+        engine.mm_receiver_cache = None
         return engine
 
     def name_weights(self, name):
@@ -349,9 +429,8 @@ class Engine:
             os.kill(self.ranks[rank].executor.stats().executor_pid, number)
 
     def execute(self, scheduled):
-        self.operations.update(op.kind for op in scheduled.kv_connector_metadata.operations)
         for rank in self.ranks:
-            rank.connector.bind_connector_metadata(sent(scheduled.kv_connector_metadata))
+            rank.outer.bind_connector_metadata(sent(scheduled.kv_connector_metadata))
         for request_id, inputs in scheduled.scheduled_encoder_inputs.items():
             media = self.scheduler.requests[request_id].mm_features
             self.ranks[0].embeddings |= {media[index].identifier: self.weights for index in inputs}

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -88,6 +89,11 @@ class Server:
         ).json()
         reused = (reply["usage"]["prompt_tokens_details"] or {}).get("cached_tokens", 0)
         return Answer(reused, reply["choices"][0]["logprobs"]["top_logprobs"])
+
+    def metric(self, pattern):
+        """The sum of the series that begin so."""
+        lines = requests.get(f"{self._url}/metrics", timeout=120).text.splitlines()
+        return sum(float(line.rpartition(" ")[2]) for line in lines if re.match(pattern, line))
 
     def extend(self, prompt, tokens):
         """The prompt and its greedy continuation."""

@@ -6,15 +6,21 @@ engine adds can then cost sharing, but never a right answer.
 
 import dataclasses
 import enum
+import functools
 import inspect
 import json
+import logging
+import os
 from collections.abc import Collection, Iterator, Mapping, Set
 from fnmatch import fnmatchcase
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from kvpact.identity import digest
+
+SETTINGS_FOLDER = "~/.cache/kvpact/settings"
 
 
 def list_settings(settings: object, harmless: Collection[str]) -> dict[str, str]:
@@ -28,6 +34,25 @@ def list_settings(settings: object, harmless: Collection[str]) -> dict[str, str]
 def digest_settings(listed: Mapping[str, str]) -> str:
     """What `list_settings` returned, short enough for a namespace's `layout`."""
     return digest("settings", json.dumps(listed, sort_keys=True), size=32).hex()
+
+
+def save_settings(subject: str, listed: Mapping[str, str], logger: logging.Logger) -> None:
+    """Write them to a file, one a line, so that `diff` names those in which two servers differ."""
+    text = "".join(f"{path} = {value}\n" for path, value in listed.items())
+    _save_once(subject, digest_settings(listed)[:16], text, logger)
+
+
+@functools.cache
+def _save_once(subject: str, name: str, text: str, logger: logging.Logger) -> None:
+    file = Path(os.path.expanduser(SETTINGS_FOLDER), f"{name}.txt")
+    try:
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.touch(0o600)  # a variable may hold a secret
+        file.write_text(text)
+    except OSError as error:
+        logger.warning("kvpact cannot list the %s settings that count: %s", subject, error)
+    else:
+        logger.info("kvpact: the %s settings that count are listed in %s", subject, file)
 
 
 def _flatten(

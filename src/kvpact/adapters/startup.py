@@ -1,11 +1,34 @@
-"""What both adapters do between opening an executor and serving."""
+"""What both adapters do when they open an executor."""
 
 import logging
+import os
+import socket
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
+from typing import Annotated
+
+import msgspec
 
 from kvpact import Executor
 
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
 READY_WAIT_S = 10.0
+
+
+def metrics_address(
+    host: str, first_port: int | None, worker: int, gather: Callable[[str], Sequence[str]]
+) -> str | None:
+    """Where this worker of a server serves metrics, if it does. Every rank calls it.
+
+    The ranks listen on any free port, so their addresses would give the replica a new label at each
+    start. Unless the operator has named it, it is named after where rank 0 serves metrics.
+    """
+    if first_port is None:
+        return None
+    port = first_port + worker
+    os.environ.setdefault("KVPACT_REPLICA", gather(f"{socket.gethostname()}:{port}")[0])
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def await_store(executor: Executor, logger: logging.Logger) -> None:

@@ -1,5 +1,10 @@
 """The vLLM connector. vLLM loads it from here by name; see docs/vllm.md."""
 
+from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+
 from kvpact.adapters.vllm.connector import KVPactConnector
 
 __all__ = ["KVPactConnector"]
+
+# MultiConnector finds the class that reads a connector's counts by this name.
+KVConnectorFactory.register_connector("KVPactConnector", __name__, "KVPactConnector")

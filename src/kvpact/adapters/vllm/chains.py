@@ -1,57 +1,135 @@
-"""What the scheduler knows of one request: its chain in the store, and its reload."""
+"""What the scheduler knows of each request's chain, and the matches that tell it.
 
-from collections.abc import Sequence
+A block is named by the weights' fingerprint and vLLM's own chained hash, which covers the tokens,
+the cache salt, the adapter's name and path, and the multimodal inputs.
+"""
+
+import time
+from collections import deque
 from dataclasses import dataclass, field
+from functools import partial
 
 from vllm.v1.request import Request
 
 from kvpact import ChainEnd
-from kvpact.adapters.vllm.messages import Outcome, Page
+from kvpact.adapters.fingerprint import keys_under
+from kvpact.adapters.vllm.layout import ChainLayout
+from kvpact.adapters.vllm.messages import Generation, Outcome
+from kvpact.adapters.vllm.operations import OpenOperations
+from kvpact.adapters.vllm.pace import Pace
+from kvpact.adapters.vllm.weights import Weights
+from kvpact.sizes import MAX_KEYS
 
 
-@dataclass(slots=True)
+@dataclass(eq=False, slots=True)
 class Chain:
-    """A request's blocks, until it ends, is preempted, or gets other weights or another name."""
+    """A request's blocks, until it is preempted, or gets other weights or another generation."""
 
     request: Request
     weights_version: int
+    generation: Generation
     preemptions: int
+    spans_switch: bool = False  # the request began to run in another generation
+    asked: bool = False  # vLLM has tried to admit it
     admitted: bool = False  # vLLM has given it blocks, so it is too late for a reload
     local: int = 0  # leading blocks that vLLM has
     to_match: int = 0  # leading blocks to ask the store about; 0 until the asking begins
     matching: bool = False  # a match is open, or waits for room
+    matching_since: float = 0.0
     keys: list[bytes] = field(default_factory=list)  # placed keys of the leading blocks
     end: ChainEnd | None = None  # of `keys`; it places the blocks that follow
     hits: int = 0  # leading blocks that the store had
+    filled: int = 0  # leading blocks that vLLM has filled, or fills in a planned step
     offloaded: int = 0  # leading blocks that need no offload any more
-    given_up: bool = False  # there is a gap that nothing will fill, so offloads would be wasted
+    given_up: bool = False  # nothing more is offloaded
 
-    def note_match(self, outcome: Outcome) -> None:
-        if outcome.end is None:
-            self.given_up, self.matching = True, False
+
+class Chains:
+    def __init__(
+        self, layout: ChainLayout, weights: Weights, operations: OpenOperations, pace: Pace
+    ) -> None:
+        self._layout = layout
+        self._weights = weights
+        self._operations = operations
+        self._pace = pace
+        self._by_request: dict[str, Chain] = {}
+        self._unmatched: deque[Chain] = deque()  # waiting to send a match, oldest first
+
+    def __len__(self) -> int:
+        return len(self._by_request)
+
+    def get(self, request_id: str) -> Chain | None:
+        return self._by_request.get(request_id)
+
+    def pop(self, request_id: str) -> Chain | None:
+        return self._by_request.pop(request_id, None)
+
+    def is_current(self, chain: Chain) -> bool:
+        return (
+            chain.weights_version == self._weights.version
+            and chain.preemptions == chain.request.num_preemptions
+        )
+
+    def current(self, request: Request) -> Chain:
+        """The request's chain, begun afresh if it is out of date."""
+        old, weights = self.get(request.request_id), self._weights
+        if old is not None and self.is_current(old):
+            return old
+        chain = Chain(request, weights.version, weights.generation, request.num_preemptions)
+        if old is not None:
+            switched = old.admitted and old.generation != chain.generation
+            chain.given_up = chain.spans_switch = old.spans_switch or switched
+        self._by_request[request.request_id] = chain
+        return chain
+
+    def start_matching(self, chain: Chain) -> None:
+        """The local hit is included: what the store has lost of it is offloaded again."""
+        if not chain.to_match and (blocks := self._layout.hashed_blocks(chain.request)):
+            chain.to_match, chain.matching, chain.matching_since = blocks, True, time.monotonic()
+            self._unmatched.append(chain)
+            self.send_matches()
+
+    def send_matches(self) -> None:
+        while self._unmatched:
+            chain = self._unmatched[0]
+            start = len(chain.keys)
+            stop = min(chain.to_match, start + MAX_KEYS)
+            if self.is_current(chain) and not self._operations.stalled:
+                if stop - start > self._operations.match_room:
+                    return
+                # A request that already runs wants only the keys, and is in no hurry.
+                tokens = self._layout.tokens_in(chain.to_match)
+                deadline_s = None if chain.admitted else self._pace.for_match(tokens)
+                self._operations.match(
+                    chain.generation,
+                    self._hashes(chain, start, stop),
+                    chain.end,
+                    deadline_s,
+                    on_answer=partial(self._note_match, chain),
+                )
+            else:
+                chain.given_up, chain.matching = True, False
+            self._unmatched.popleft()
+
+    def place(self, chain: Chain, blocks: int) -> None:
+        """Give a matched chain keys for its first `blocks` blocks."""
+        assert chain.end is not None
+        if blocks > len(chain.keys):
+            keys, chain.end = chain.end.grow(self._hashes(chain, len(chain.keys), blocks))
+            chain.keys += keys
+
+    def _note_match(self, chain: Chain, outcome: Outcome) -> None:
+        if outcome.end is None:  # no keys, so offloads would leave a gap that nothing fills
+            chain.given_up, chain.matching = True, False
             return
-        self.keys += outcome.keys
-        self.end = outcome.end
-        self.hits = self.offloaded = self.hits + outcome.leading_hits
-        self.matching = self.hits == len(self.keys) < self.to_match
+        chain.keys += outcome.keys
+        chain.end = outcome.end
+        chain.hits = chain.offloaded = chain.hits + outcome.blocks
+        chain.matching = chain.hits == len(chain.keys) < chain.to_match
+        if chain.matching:  # all of a long chain's first part was stored
+            self._unmatched.append(chain)
+            self.send_matches()
 
-
-@dataclass(slots=True)
-class Reload:
-    """The blocks that a request waits for. 0 <= loaded, issued <= len(keys); loaded <= end."""
-
-    chain: Chain
-    keys: Sequence[bytes]
-    pages: Sequence[Page]
-    end: int  # the first miss, or len(keys)
-    issued: int = 0
-    loaded: int = 0  # leading blocks that are in every rank's cache
-    pieces: dict[int, int] = field(default_factory=dict)  # answered out of order: start -> stop
-
-    def note_piece(self, start: int, stop: int, outcome: Outcome) -> None:
-        if start + outcome.leading_hits < stop:
-            self.end = min(self.end, start + outcome.leading_hits)
-        self.pieces[start] = stop
-        while self.loaded in self.pieces:
-            self.loaded = self.pieces.pop(self.loaded)
-        self.loaded = min(self.loaded, self.end)
+    def _hashes(self, chain: Chain, start: int, stop: int) -> list[bytes]:
+        hashes = self._layout.hashes(chain.request, start, stop)
+        return keys_under(self._weights.fingerprint, hashes)

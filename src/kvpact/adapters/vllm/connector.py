@@ -4,7 +4,6 @@ from typing import Any
 
 import torch
 from vllm.config import VllmConfig
-from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
     KVConnectorRole,
@@ -19,14 +18,15 @@ from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
 from kvpact.adapters.vllm import hooks
+from kvpact.adapters.vllm.counts import BlockCounts, BlockMetrics
+from kvpact.adapters.vllm.foreign import ForeignBlocks
 from kvpact.adapters.vllm.layout import ChainLayout
-from kvpact.adapters.vllm.messages import Plan, PoolShape, Report
+from kvpact.adapters.vllm.messages import Plan, Report
 from kvpact.adapters.vllm.model import LoadedModel
-from kvpact.adapters.vllm.operations import OpenOperations
 from kvpact.adapters.vllm.pages import Pages
 from kvpact.adapters.vllm.planner import Planner
-from kvpact.adapters.vllm.replica import count_equal_ranks, join_replica
-from kvpact.adapters.vllm.settings import read_settings, refusal
+from kvpact.adapters.vllm.replica import count_equal_ranks, host_for_scheduler, join_replica
+from kvpact.adapters.vllm.settings import check_scheduler, read_settings, refusal
 from kvpact.adapters.vllm.weights import Weights
 from kvpact.adapters.vllm.worker import Worker
 
@@ -37,8 +37,8 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
     ) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
         self._settings = read_settings(vllm_config)
-        self._scheduler: Scheduler | None = None
-        self._weights: Weights | None = None  # in the scheduler, from the first handshake
+        self._weights: Weights | None = None  # in the scheduler
+        self._pausing = False
         self._worker: Worker | None = None
         self._model: LoadedModel | None = None
         self.update_flag = hooks.UpdateFlag()
@@ -47,28 +47,48 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
     def requires_kv_delivery(self) -> bool:
         return False  # a lost offload costs a later miss, no more
 
+    @classmethod
+    def build_kv_connector_stats(cls, data: dict[str, int] | None = None) -> BlockCounts:
+        return BlockCounts(data or {})
+
+    @classmethod
+    def build_prom_metrics(cls, *arguments: Any) -> BlockMetrics:
+        return BlockMetrics(*arguments)
+
+    def shutdown(self) -> None:
+        if self._weights is not None:
+            self._planner.close()
+        if self._worker is not None:
+            self._worker.close()
+            self._worker = None
+
     # In the scheduler
 
     def bind_kv_cache_manager(self, kv_cache_manager: KVCacheManager) -> None:
-        self._layout = ChainLayout(kv_cache_manager, self._kv_cache_config)
+        if not issubclass(self._vllm_config.scheduler_config.get_scheduler_cls(), Scheduler):
+            raise refusal("--scheduler-cls must name a subclass of vLLM's Scheduler.")
+        self._layout = ChainLayout(kv_cache_manager, self._kv_cache_config, self._vllm_config)
         super().bind_kv_cache_manager(kv_cache_manager)
         hooks.watch_engine()
 
     def bind_scheduler(self, scheduler: Scheduler) -> None:
-        self._scheduler = scheduler
-
-    def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[Any, PoolShape]) -> None:
-        if self._weights is not None:  # vLLM shakes hands again when it wakes up
+        if self._weights is not None:
             return
-        if self._scheduler is None:
-            raise refusal("--scheduler-cls must name a subclass of vLLM's Scheduler.")
-        caches = hooks.LocalCaches(self._scheduler, on_reset=self.doubt_weights)
-        self._weights = Weights(self._settings.generation, len(metadata), caches)
-        smallest = min(metadata.values(), key=lambda pool: pool.slots)
-        self._operations = OpenOperations(len(metadata), smallest)
-        self._planner = Planner(
-            self._vllm_config, self._settings, self._layout, self._weights, self._operations
-        )
+        check_scheduler(scheduler)
+        config, parallel = self._vllm_config, self._vllm_config.parallel_config
+        ranks = parallel.tensor_parallel_size * parallel.pipeline_parallel_size
+        caches = hooks.LocalCaches(scheduler, on_reset=self.doubt_weights)
+        weights = Weights(self._settings.generation, ranks, caches)
+        alone = len(hooks.connectors_of(scheduler)) == 1
+        foreign = None if alone else ForeignBlocks(scheduler.kv_cache_manager)
+        self._planner = Planner(config, self._settings, self._layout, weights, foreign)
+        self._weights = weights
+
+    def set_xfer_handshake_metadata_pp_aware(self, metadata: object) -> None:
+        """MultiConnector passes on one connector's handshake only, so ours is in the reports."""
+
+    def on_new_request(self, request: Request) -> None:
+        self._planner.arrive(request)
 
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int
@@ -92,14 +112,27 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
             )
 
     def request_finished_all_groups(self, request: Request, block_ids: object) -> tuple[bool, None]:
-        self._planner.forget(request.request_id)
+        self._planner.finish(request.request_id)
         return False, None
 
     def has_pending_push_work(self) -> bool:
         return self._planner.has_work()
 
+    def get_kv_connector_stats(self) -> BlockCounts | None:
+        if self._weights is None:
+            return None
+        counts = dict(+self._planner.counts)
+        self._planner.counts.clear()
+        return BlockCounts(counts) if counts else None
+
+    def note_pausing(self, pausing: bool) -> None:
+        self._pausing = pausing
+
     def reset_cache(self) -> bool:
+        """A pause or a sleep resets caches lest the weights change, which the fingerprint shows."""
         self.doubt_weights()
+        if self._weights is not None and not self._pausing:
+            self._weights.hide_stored_blocks()
         return True
 
     def doubt_weights(self) -> None:
@@ -114,11 +147,6 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
     # In a worker
 
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
-        if get_kv_transfer_group() is not self:
-            raise refusal(
-                "Blocks that another connector loads may come from other weights. "
-                'Set "kv_connector": "KVPactConnector" in place of MultiConnector.'
-            )
         cache = self._kv_cache_config
         # A layer that is in no group reads another layer's cache.
         groups = {
@@ -129,18 +157,19 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         }
         layers = [kv_caches[name] for name in groups]
         pages = Pages(layers, cache.num_blocks, self._settings.pool_bytes, list(groups.values()))
-        self._pool_shape = PoolShape(pages.pool.slots, pages.pool.slice_bytes)
         equal_ranks = count_equal_ranks(self._vllm_config, cache)
         executor = join_replica(self._vllm_config, self._settings, pages, equal_ranks)
-        self._worker = Worker(executor, pages)
+        self._worker = Worker(
+            executor, pages, host_for_scheduler(self._vllm_config), self.update_flag
+        )
         self.update_flag.watch(self._vllm_config)
         hooks.find_worker(self._vllm_config, self.bind_vllm_worker)
 
     def bind_vllm_worker(self, vllm_worker: Any) -> None:
-        self._model = self._model or LoadedModel(self._vllm_config, vllm_worker)
-
-    def get_handshake_metadata(self) -> PoolShape:
-        return self._pool_shape
+        if self._model is None:  # vLLM shakes hands again when it wakes up
+            self._model = LoadedModel(self._vllm_config, vllm_worker, self._settings.harmless)
+            if (draft := self._model.draft()) is not None:
+                self.update_flag.watch_model(draft)
 
     def bind_connector_metadata(self, connector_metadata: Plan) -> None:
         super().bind_connector_metadata(connector_metadata)
@@ -148,7 +177,7 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         self._plan = connector_metadata
         if self._plan.clear_encoder_cache:
             self._model.clear_encoder_cache()
-        self._worker.begin_step(self._plan, self._model, saw_update=self.update_flag.take())
+        self._worker.begin_step(self._plan, self._model)
 
     def start_load_kv(self, forward_context: object, **kwargs: object) -> None:
         """Nothing to do: reloads started when the plan was bound."""
@@ -173,11 +202,6 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
     def get_block_ids_with_load_errors(self) -> set[int]:
         return {block for blocks in self._plan.abandoned.values() for block in blocks or ()}
 
-    def build_connector_worker_meta(self) -> Report | None:
+    def build_connector_worker_meta(self) -> Report:
         assert self._worker is not None
-        return self._worker.end_step()
-
-    def shutdown(self) -> None:
-        if self._worker is not None:
-            self._worker.close()
-            self._worker = None
+        return self._worker.report

@@ -1,6 +1,7 @@
 """Wrappers that let the connector hear of weight changes, which vLLM does not tell it about.
 
-Each one calls the original method unchanged. This file is all that the connector alters in vLLM.
+Each one calls the original method unchanged. With `foreign.py`, this is all that the connector
+alters in vLLM.
 """
 
 import functools
@@ -39,10 +40,10 @@ class UpdateFlag:
     """Raised in a worker's process whenever something starts to write weights."""
 
     def __init__(self) -> None:
-        self._raised = False
+        self.raised = False
 
     def take(self) -> bool:
-        raised, self._raised = self._raised, False
+        raised, self.raised = self.raised, False
         return raised
 
     def watch(self, config: VllmConfig) -> None:
@@ -51,10 +52,13 @@ class UpdateFlag:
             if hasattr(worker, name):
                 _before(worker, name, self.set)
         # Trainers that bypass the engine go straight to the model.
-        _before(get_model_architecture(config.model_config)[0], "load_weights", self.set)
+        self.watch_model(get_model_architecture(config.model_config)[0])
+
+    def watch_model(self, model: Any) -> None:
+        _before(model, "load_weights", self.set)
 
     def set(self, *_: object, **__: object) -> None:
-        self._raised = True
+        self.raised = True
 
 
 def find_worker(config: VllmConfig, found: Callable[[Any], None]) -> None:
@@ -62,13 +66,26 @@ def find_worker(config: VllmConfig, found: Callable[[Any], None]) -> None:
     _before(_worker_class(config), "get_kv_connector_handshake_metadata", found)
 
 
+def connectors_of(scheduler: Any) -> list[Any]:
+    """Its connector, or those inside its MultiConnector."""
+    found, unopened = [], [scheduler.connector]
+    while unopened:
+        connector = unopened.pop()
+        if inner := getattr(connector, "sub_connectors", None):
+            unopened += inner
+        else:
+            found.append(connector)
+    return found
+
+
 @functools.cache  # once a process
 def watch_engine() -> None:
     """Tell the scheduler's connector, if it is ours, of its scheduler and of calls on workers."""
 
     def tell(scheduler: Any, method: str, *arguments: object) -> None:
-        if hasattr(scheduler.connector, method):
-            getattr(scheduler.connector, method)(*arguments)
+        for connector in connectors_of(scheduler):
+            if hasattr(connector, method):
+                getattr(connector, method)(*arguments)
 
     def on_call(engine: EngineCore, method: object, *_: object, **__: object) -> None:
         if method not in _READ_ONLY_CALLS:
@@ -77,7 +94,18 @@ def watch_engine() -> None:
     def on_version(engine: EngineCore, weight_version: str) -> None:
         tell(engine.scheduler, "name_weights", weight_version)
 
-    # The engine asks for the connector before it passes on the workers' handshakes.
+    clear_caches = EngineCore._reset_caches
+
+    @functools.wraps(clear_caches)
+    def clear_caches_for_pause(engine: EngineCore, *args: Any, **kwargs: Any) -> Any:
+        tell(engine.scheduler, "note_pausing", True)
+        try:
+            return clear_caches(engine, *args, **kwargs)
+        finally:
+            tell(engine.scheduler, "note_pausing", False)
+
+    EngineCore._reset_caches = clear_caches_for_pause
+    # The engine asks for the connector before its first step.
     _before(Scheduler, "get_kv_connector", lambda it: tell(it, "bind_scheduler", it))
     _before(EngineCore, "collective_rpc", on_call)
     _before(EngineCore, "set_weight_version", on_version)

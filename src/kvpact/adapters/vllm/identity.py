@@ -13,8 +13,8 @@ from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_bac
 from vllm.platforms import current_platform
 
 from kvpact import Namespace
-from kvpact.adapters.identity import digest_settings, list_settings
-from kvpact.adapters.vllm.settings import Settings
+from kvpact.adapters.identity import digest_settings, list_settings, save_settings
+from kvpact.adapters.vllm.settings import Settings, has_draft_model
 from kvpact.identity import digest
 
 logger = logging.getLogger("vllm.kvpact")
@@ -22,19 +22,22 @@ logger = logging.getLogger("vllm.kvpact")
 # By why they are harmless. Like the mix of a batch, some may change how sums are rounded.
 _HARMLESS = {
     "where the weights came from: the namespace and the fingerprint cover that": """
-        load_config weight_transfer_config model_share_config offload_config
+        *load_config weight_transfer_config model_share_config offload_config
         model_config.{model,model_weights,revision,_hf_config_revision,hf_config_path,hf_token}
+        speculative_config.{model,revision,target_*}
         model_config.{config_format,seed} *._name_or_path *._commit_hash *.transformers_version
     """,
     "what happens before the tokens are hashed, or after the logits": """
-        structured_outputs_config reasoning_config watermark_config speculative_config
+        structured_outputs_config reasoning_config watermark_config
         model_config.{tokenizer*,skip_tokenizer_init,served_model_name,allowed_*,renderer_*}
         model_config.{*generation_config,max_logprobs,logprobs_mode,logits_processors}
+        environment.{*_BAD_WORDS*,VLLM_MAX_STOP_*,VLLM_MAX_N_*,VLLM_MAX_COMPLETION_*,*_DOWNLOAD_*}
+        environment.{*_API,*_API_STORE,*_TOOL_*,*_HARMONY_*,*_OUTLINES_*,*XGRAMMAR_*,*_START_DATE}
         model_config.multimodal_config.{limit_per_prompt,mm_processor_cache_*,mm_shm_*}
     """,
     "when work runs, and how it is compiled": """
         scheduler_config compilation_config optimization_level performance_mode
-        kernel_config.*_warmup
+        kernel_config.*_warmup environment.{*_WARMUP,*_COMPILE_CACHE*,*_COMPILE_ON_ONE_RANK}
         model_config.enforce_eager parallel_config.disable_nccl_for_dp_synchronization
     """,
     "how much memory there is": """
@@ -49,13 +52,19 @@ _HARMLESS = {
         parallel_config.{_api_process_*,ray_*,placement_group,distributed_executor_backend}
         parallel_config.{*numa_bind*,assigned_physical_gpu_ids,*_timeout_seconds}
         parallel_config.max_parallel_loading_workers
-        environment.{*_PORT,*_HOST,*_HOSTNAME,*_DIR,*_PATH,*_TIMEOUT*,VLLM_DP_*,*RAY_*}
+        environment.{*_PORT,*_HOST,*_HOSTNAME,*_IP,*_DIR,*_PATH,*_TIMEOUT*,VLLM_DP_*,*RAY_*}
+        environment.{*_NIC_*,*_PROCESS_NAME_PREFIX,VLLM_MOONCAKE_*,VLLM_MQ_*,VLLM_MSGPACK_*}
         environment.{VLLM_CPU_OMP_THREADS_BIND,VLLM_CPU_NUM_OF_RESERVED_CPU}
+    """,
+    "how vLLM was built and packed: its version, and the commit of a build, still count": """
+        environment.{VLLM_IMAGE_TAG,VLLM_BUILD_PIPELINE,VLLM_BUILD_URL,VLLM_DOCKER_BUILD_CONTEXT}
+        environment.{CMAKE_BUILD_TYPE,NVCC_THREADS,VERBOSE,CUDA_HOME,*_PRECOMPILED*}
     """,
     "what is reported": """
         observability_config logging_config profiler_config watchdog_config shutdown_timeout
         kv_events_config ec_events_config
         environment.{VLLM_USAGE_SOURCE,VLLM_CONFIGURE_LOGGING,VLLM_LOG_*,*_LOG_LOGO}
+        environment.{*_DEBUG,VLLM_DEBUG_*,*_FOR_PROFILING,VLLM_TRACE_FUNCTION,VLLM_KV_EVENTS_*}
     """,
 }
 
@@ -75,9 +84,11 @@ def namespace_of(config: VllmConfig, settings: Settings, rank: list[Any]) -> Nam
         "vllm": vllm.__version__,
         "environment": envs.compile_factors(),  # vLLM's variables, less addresses and secrets
         "rank": rank,
+        # A draft model's layers are part of each block.
+        "speculative_config": config.speculative_config if has_draft_model(config) else None,
     }
-    listed = list_settings(everything, _harmless_paths())
-    logger.debug("kvpact: blocks are shared only where these are equal: %s", listed)
+    listed = list_settings(everything, [*_harmless_paths(), *settings.harmless])
+    save_settings("engine's", listed, logger)
     model = config.model_config
     commit = (
         model.revision.resolved if isinstance(model.revision, ResolvedRevision) else model.revision
@@ -98,9 +109,10 @@ def namespace_of_replica(ranks: list[Namespace]) -> Namespace:
 
 
 def _harmless_paths() -> list[str]:
-    """Expand `a.{b,c}` to `a.b` and `a.c`."""
+    """Expand `a.{b,c}` to `a.b` and `a.c`. What is harmless of a model is of its draft too."""
     paths = []
     for word in " ".join(_HARMLESS.values()).split():
         stem, _, endings = word.removesuffix("}").partition("{")
         paths += [stem + ending for ending in endings.split(",")]
-    return paths
+    own = [path for path in paths if path.startswith(("model_config", "parallel_config"))]
+    return paths + [f"speculative_config.draft_{path}" for path in own]

@@ -7,6 +7,11 @@ those of the next. So one match covers all groups, and a reload can leave out wh
 reaches.
 """
 
+import math
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from vllm.config import VllmConfig
 from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.core.single_type_kv_cache_manager import (
     ChunkedLocalAttentionManager,
@@ -23,8 +28,22 @@ from kvpact.adapters.vllm.settings import refusal
 _SUPPORTED = (FullAttentionManager, SlidingWindowManager, ChunkedLocalAttentionManager)
 
 
+class CachedBlock(NamedTuple):
+    """A block that no request may hold any more, with the hash that vLLM had given it."""
+
+    page: Page
+    block: Any
+    hash: bytes | None
+
+    def is_intact(self) -> bool:
+        """A block that was evicted and filled again has another hash object, even if equal."""
+        return self.page == DROPPED or (
+            self.hash is not None and self.block.block_hash is self.hash
+        )
+
+
 class ChainLayout:
-    def __init__(self, cache: KVCacheManager, config: KVCacheConfig) -> None:
+    def __init__(self, cache: KVCacheManager, config: KVCacheConfig, engine: VllmConfig) -> None:
         self._managers = cache.coordinator.single_type_managers
         kinds = [type(manager) for manager in self._managers]
         if not kinds or any(kind not in _SUPPORTED for kind in kinds):
@@ -42,6 +61,12 @@ class ChainLayout:
         self.keeps_partial_reloads = kinds == [FullAttentionManager]
         self.period_tokens: int = cache.coordinator.scheduler_block_size
         self._hash_tokens: int = cache.block_pool.hash_block_size
+        # A drafter such as EAGLE fills a block from some tokens that follow it too, so the block's
+        # name must cover them. If vLLM's hashes do not, a block takes those of a later period.
+        ahead: int = engine.num_prefill_lookahead_tokens
+        unhashed = max(ahead - getattr(engine, "num_hash_lookahead_tokens", 0), 0)
+        self._periods_ahead = math.ceil(unhashed / self.period_tokens)
+        self._rewritten_tokens = max(ahead - 1, 0)  # the newest, which it first fills from guesses
         counts = [self.period_tokens // manager.block_size for manager in self._managers]
         # For each block of a period: its group, that group's blocks in a period, and which it is.
         self._period = [
@@ -57,24 +82,44 @@ class ChainLayout:
 
     def hashed_blocks(self, request: Request) -> int:
         """Draft tokens, and those of a step whose output is not in yet, have no hash."""
-        return self.blocks_in(len(request.block_hashes) * self._hash_tokens)
+        tokens = len(request.block_hashes) * self._hash_tokens
+        return self.blocks_in(max(tokens - self._periods_ahead * self.period_tokens, 0))
+
+    def filled_blocks(self, request: Request, computed_tokens: int) -> int:
+        """The leading blocks that have their name and their final bytes."""
+        final_tokens = max(computed_tokens - self._rewritten_tokens, 0)
+        return min(self.blocks_in(final_tokens), self.hashed_blocks(request))
 
     def hashes(self, request: Request, start: int, stop: int) -> list[bytes]:
         """vLLM's chained hash of each block's period, and the block's number within the period."""
         width, stride = len(self._period), self.period_tokens // self._hash_tokens
-        hashes = request.block_hashes
+        hashes, ahead = request.block_hashes, self._periods_ahead
         return [
-            hashes[(position // width + 1) * stride - 1] + (position % width).to_bytes(2)
+            hashes[(position // width + 1 + ahead) * stride - 1] + (position % width).to_bytes(2)
             for position in range(start, stop)
         ]
 
     def pages(self, request_id: str, start: int, stop: int) -> list[Page]:
-        tables = [manager.req_to_blocks[request_id] for manager in self._managers]
-        width, pages = len(self._period), []
+        blocks = self._blocks(request_id, start, stop)
+        return [DROPPED if block is None else (group, block.block_id) for group, block in blocks]
+
+    def cached_blocks(self, request_id: str, start: int, stop: int) -> list[CachedBlock]:
+        cached = []
+        for group, block in self._blocks(request_id, start, stop):
+            # Of a window's blocks, vLLM may cache only those that a later hit could use.
+            has_window = type(self._managers[group]) is not FullAttentionManager
+            if block is None or (has_window and block.block_hash is None):
+                cached.append(CachedBlock(DROPPED, None, None))
+            else:
+                cached.append(CachedBlock((group, block.block_id), block, block.block_hash))
+        return cached
+
+    def _blocks(self, request_id: str, start: int, stop: int) -> Iterator[tuple[int, Any]]:
+        """Each position's group, and vLLM's block, or None if it has left its window."""
+        tables = [manager.req_to_blocks.get(request_id, ()) for manager in self._managers]
+        width = len(self._period)
         for position in range(start, stop):
             group, count, index = self._period[position % width]
             index += position // width * count
             table = tables[group]
-            held = index < len(table) and not table[index].is_null
-            pages.append((group, table[index].block_id) if held else DROPPED)
-        return pages
+            yield group, table[index] if index < len(table) and not table[index].is_null else None

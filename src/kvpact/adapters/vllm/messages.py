@@ -1,40 +1,59 @@
-"""What the scheduler and the workers tell each other, through vLLM's own channels."""
+"""What the scheduler and the workers tell each other.
+
+A `Plan` and a `Report` travel with one of vLLM's steps. A `Match`, an `Outcome` and a `Doubt` take
+the line in `line.py`, so that they wait for no step.
+"""
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
-    KVConnectorHandshakeMetadata,
     KVConnectorMetadata,
     KVConnectorWorkerMetadata,
 )
 
-from kvpact import ChainEnd, Kind
-
-
-@dataclass
-class PoolShape(KVConnectorHandshakeMetadata):
-    """A worker's host pool, sent at start."""
-
-    slots: int
-    slice_bytes: int
-
+from kvpact import ChainEnd
 
 Page = tuple[int, int]  # where a block is in vLLM's cache: its group of layers, and its id there
 DROPPED: Page = (-1, 0)  # a block that has left its layers' window, and that vLLM no longer has
 
 
-class Operation(NamedTuple):
-    """The same on every rank. A match has hashes for keys, and no pages or slots."""
+class Generation(NamedTuple):
+    """A name may come back, so the switches are numbered."""
+
+    number: int
+    name: str
+
+
+class Match(NamedTuple):
+    op_id: int
+    generation: Generation
+    hashes: Sequence[bytes]
+    after: ChainEnd | None
+    deadline_s: float | None
+
+
+class Reload(NamedTuple):
+    """All that one request waits for. The workers move it in pieces, with ids from `op_id` on."""
 
     op_id: int
-    kind: Kind
-    request_id: str  # an offload may carry other requests' blocks too
+    generation: Generation
+    request_id: str
     keys: Sequence[bytes]
-    pages: Sequence[Page] = ()
-    slots: range = range(0)  # in the host pool
-    after: ChainEnd | None = None  # where a match goes on from
+    pages: Sequence[Page]
+    piece_blocks: int
+    deadline_s: float
+
+
+class Offload(NamedTuple):
+    """It may carry the blocks of several requests."""
+
+    op_id: int
+    generation: Generation
+    keys: Sequence[bytes]
+    pages: Sequence[Page]
+    slots: range  # in the host pool
 
 
 @dataclass
@@ -42,26 +61,38 @@ class Plan(KVConnectorMetadata):
     """One step's orders to every worker."""
 
     step: int
-    generation: str
     doubted_step: int  # a fingerprint taken before this step may be out of date
     known_steps: list[int]  # by rank: when it took the fingerprint that this plan's keys carry
     may_fingerprint: bool  # the weights are resident, and the answer is of use
     clear_encoder_cache: bool  # only in a step that computes nothing
-    operations: list[Operation] = field(default_factory=list)
+    reloads: list[Reload] = field(default_factory=list)
+    offloads: list[Offload] = field(default_factory=list)
+    # An offload reads free blocks, which another connector may fill as soon as this step is over.
+    await_copies: bool = False
     # Reloads given up, by request: the ids of the blocks to recompute, or None to start again.
     abandoned: dict[str, list[int] | None] = field(default_factory=dict)
 
 
 class Outcome(NamedTuple):
-    """One rank is done with an operation and its slots. A reloaded hit is in vLLM's cache."""
+    """One rank is done with an operation."""
 
     op_id: int
-    leading_hits: int = 0
+    # The leading blocks that a match found or that a reload has put in vLLM's cache, or the blocks
+    # of an offload that the store now has.
+    blocks: int = 0
     decisive: bool = True  # no other rank's outcome can change the answer
+    late: bool = False  # a reload's deadline cut it short
     retry_after_s: float = 0.0
     # Of a match that placed its chain. Only rank 0 sends them, since all ranks have the same.
     keys: Sequence[bytes] = ()
     end: ChainEnd | None = None
+
+
+class Doubt(NamedTuple):
+    """A worker has seen an update, which no step has reported yet. It says so before it matches,
+    so that the request is not admitted on top of vLLM's own blocks of the old weights."""
+
+    rank: int
 
 
 class Fingerprint(NamedTuple):
@@ -70,19 +101,32 @@ class Fingerprint(NamedTuple):
     rank: int
     step: int
     digest: bytes
+    updated: bool  # something has loaded weights since the launch
+
+
+class Greeting(NamedTuple):
+    """A worker's end of the line, and its host pool."""
+
+    address: str
+    key: bytes
+    offload_slots: int  # the first slots of the pool, which the scheduler hands out
+    reload_slots: int  # the rest, which the worker does
+    slice_bytes: int
 
 
 @dataclass
 class Report(KVConnectorWorkerMetadata):
-    """What the workers finished in one step."""
+    """What the workers learned in one step."""
 
-    outcomes: list[Outcome] = field(default_factory=list)
+    step: int
     fingerprints: list[Fingerprint] = field(default_factory=list)
+    greetings: list[Greeting] = field(default_factory=list)  # in each worker's first report
     doubts_weights: bool = False  # a worker saw an update, and could not take a fingerprint yet
 
     def aggregate(self, other: "Report") -> "Report":
         return Report(
-            self.outcomes + other.outcomes,
+            self.step,
             self.fingerprints + other.fingerprints,
+            self.greetings + other.greetings,
             self.doubts_weights or other.doubts_weights,
         )

@@ -2,6 +2,7 @@
 
 import logging
 import time
+from collections.abc import Collection
 from typing import Any
 
 import torch
@@ -15,6 +16,7 @@ from kvpact.adapters.fingerprint import (
     weights_of,
 )
 from kvpact.adapters.vllm.replica import gather
+from kvpact.adapters.vllm.settings import has_draft_model
 
 logger = logging.getLogger("vllm.kvpact")
 
@@ -26,33 +28,48 @@ class LoadedModel:
     others' weights. They can compare fingerprints only now, since later they step apart.
     """
 
-    def __init__(self, config: VllmConfig, vllm_worker: Any) -> None:
+    def __init__(
+        self, config: VllmConfig, vllm_worker: Any, harmless: Collection[str] = ()
+    ) -> None:
+        self._harmless = harmless
         self._config = config
         self._vllm_worker = vllm_worker
         parallel = config.parallel_config
         self._is_divided = parallel.data_parallel_size > 1 and config.model_config.is_moe
         self._at_launch: bytes | None = None
         if self._is_divided and not parallel.enable_elastic_ep:
-            own = fingerprint_model(config, vllm_worker.get_model())
-            self._at_launch = fingerprint_replica(gather(own, get_dp_group()))
+            self._at_launch = fingerprint_replica(gather(self._read(), get_dp_group()))
 
     def fingerprint(self, untouched: bool) -> bytes:
         """`untouched` says that there has been no sign of an update since the launch."""
         if not self._is_divided:
-            return fingerprint_model(self._config, self._vllm_worker.get_model())
+            return self._read()
         if untouched and self._at_launch:
             return self._at_launch
         return share_nothing("other engines' experts now")
+
+    def draft(self) -> torch.nn.Module | None:
+        return self._vllm_worker.get_draft_model() if has_draft_model(self._config) else None
+
+    def _read(self) -> bytes:
+        models = (self._vllm_worker.get_model(), self.draft())
+        return fingerprint_replica(
+            fingerprint_model(self._config, model, self._harmless)
+            for model in models
+            if model is not None
+        )
 
     def clear_encoder_cache(self) -> None:
         self._vllm_worker.reset_encoder_cache()
 
 
-def fingerprint_model(config: VllmConfig, model: torch.nn.Module) -> bytes:
+def fingerprint_model(
+    config: VllmConfig, model: torch.nn.Module, harmless: Collection[str] = ()
+) -> bytes:
     if config.offload_config.prefetch.offload_group_size:
         return share_nothing("weights that are prefetched")
     started_at = time.monotonic()
-    digest = fingerprint_rank(weights_of(model, unpack=_packed_weight))
+    digest = fingerprint_rank(weights_of(model, harmless, _packed_weight))
     taken_s = time.monotonic() - started_at
     logger.info("kvpact: this rank's weights have fingerprint %s (%.2f s)", digest.hex(), taken_s)
     return digest

@@ -19,6 +19,8 @@ _WIDEST = max(_WORDS)
 # stored as this, followed by zeros. A real slice that began so would only be recomputed.
 _FILLER = b"kvpact: dropped."
 
+POLL_S = 0.001  # between looks at an event, since waiting on one would hold up other transfers
+
 
 class Event(Protocol):
     def query(self) -> bool: ...
@@ -54,8 +56,9 @@ class Pages:
     `groups` gives each layer's group, if there are several. A slice is one block of every layer
     in a group, padded with zeros to the size of the largest group's.
 
-    Copies are queued on the model's own stream, so they are ordered with the steps that fill and
-    reuse a block, and no block has to be held back from vLLM. Each returns the event of its end.
+    Copies to the pool are queued on the model's own stream, so they are ordered with the steps that
+    fill and reuse a block, and no block has to be held back from vLLM. Copies to the cache have a
+    stream of their own, so they run beside the steps.
     """
 
     def __init__(
@@ -74,7 +77,8 @@ class Pages:
             for group, members in by_group.items()
         }
         self._device = layers[0].device
-        self._new_event = torch.get_device_module(self._device).Event
+        self._devices = torch.get_device_module(self._device)
+        self._reload_stream = self._devices.Stream()
         largest = max(sum(stack[0].nbytes for stack in stacks) for stacks in self._stacks.values())
         slice_bytes = math.ceil(max(largest, len(_FILLER)) / _WIDEST) * _WIDEST
         if pool_bytes < 2 * slice_bytes:
@@ -95,6 +99,7 @@ class Pages:
         ]
 
     def to_pool(self, placement: Placement) -> Event:
+        """Returns the event of the copy's end."""
         for group, slots, blocks in placement.by_group(len(placement.slots)):
             host = self._slots[slots]
             if group == DROPPED[0]:
@@ -110,7 +115,7 @@ class Pages:
                 rows[:, used:] = 0
             if not on_host:
                 host.copy_(rows, non_blocking=True)
-        return self._record()
+        return self.mark()
 
     def count_whole(self, placement: Placement, hits: int) -> int:
         """How many of the leading `hits` come before the first that is only a filler."""
@@ -119,18 +124,25 @@ class Pages:
         fillers = (starts == self._filler.numpy()).all(axis=1)
         return int(fillers.argmax()) if fillers.any() else hits
 
-    def to_cache(self, placement: Placement, count: int) -> Event:
-        for group, slots, blocks in placement.by_group(count):
-            rows, index = (
-                self._slots[slots].to(self._device, non_blocking=True),
-                self._index(blocks),
-            )
-            for stack, columns in self._columns(group, rows):
-                stack[index] = columns
-        return self._record()
+    def to_cache(self, placement: Placement, count: int) -> None:
+        """Returns once the first `count` blocks are there."""
+        with self._devices.stream(self._reload_stream):
+            for group, slots, blocks in placement.by_group(count):
+                rows = self._slots[slots].to(self._device, non_blocking=True)
+                index = self._index(blocks)
+                for stack, columns in self._columns(group, rows):
+                    stack[index] = columns
+            self.mark().synchronize()
+
+    def mark(self) -> Event:
+        """The event of the end of all that this thread has queued on the device."""
+        event = self._devices.Event()
+        event.record()
+        recorded: Event = event
+        return recorded
 
     def close(self) -> None:
-        self._record().synchronize()
+        self.mark().synchronize()
         if self._device.type == "cuda":
             torch.cuda.cudart().cudaHostUnregister(self._slots.data_ptr())
         del self._slots
@@ -148,12 +160,6 @@ class Pages:
 
     def _index(self, blocks: list[int]) -> torch.Tensor:
         return torch.tensor(blocks, dtype=torch.int64).to(self._device, non_blocking=True)
-
-    def _record(self) -> Event:
-        event = self._new_event()
-        event.record()
-        recorded: Event = event
-        return recorded
 
 
 def _by_block(layer: torch.Tensor, blocks: int) -> torch.Tensor:

@@ -1,25 +1,45 @@
-"""The scheduler's side: decide what to match, reload and offload. It does no I/O.
+"""The scheduler's side: a request's life, from its arrival to its last offload.
 
-A request matches its prompt's chain, reloads the stored blocks that follow its local hit, and
-offloads each block that the store lacks in the step that fills it. It asks once: a reload that
-misses is recomputed. A block is named by the weights' fingerprint and vLLM's own chained hash,
-which covers the tokens, the cache salt, the adapter's name and path, and the multimodal inputs.
+1. `arrive` sends the match of the prompt's chain.
+2. `stored_tokens` tells vLLM how much of it the store has, beyond vLLM's own hit.
+3. `admit` orders the reload, and `record` says when it is in. It is asked for once: what misses,
+   or comes too late, is recomputed.
+4. `plan` offloads the blocks that each step fills, and `finish` keeps what is left for later steps.
 """
 
-from functools import partial
+import time
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
 
 from vllm.config import VllmConfig
 from vllm.v1.request import Request
 
-from kvpact import Kind
-from kvpact.adapters.fingerprint import keys_under
-from kvpact.adapters.vllm.chains import Chain, Reload
+from kvpact.adapters.vllm.chains import Chain, Chains
+from kvpact.adapters.vllm.foreign import ForeignBlocks
 from kvpact.adapters.vllm.layout import ChainLayout
-from kvpact.adapters.vllm.messages import DROPPED, Outcome, Plan, Report
+from kvpact.adapters.vllm.messages import DROPPED, Outcome, Page, Plan, Report
+from kvpact.adapters.vllm.offloads import Offloads
 from kvpact.adapters.vllm.operations import OpenOperations
+from kvpact.adapters.vllm.pace import Pace
 from kvpact.adapters.vllm.settings import Settings
 from kvpact.adapters.vllm.weights import Weights
-from kvpact.sizes import MAX_KEYS
+
+
+@dataclass(slots=True)
+class _Awaited:
+    """A reload that a request waits for."""
+
+    chain: Chain
+    pages: Sequence[Page]
+    outcome: Outcome | None = None
+
+    def note_outcome(self, outcome: Outcome) -> None:
+        self.outcome = outcome
+
+    @property
+    def loaded(self) -> int:
+        return self.outcome.blocks if self.outcome else 0
 
 
 class Planner:
@@ -29,101 +49,128 @@ class Planner:
         settings: Settings,
         layout: ChainLayout,
         weights: Weights,
-        operations: OpenOperations,
+        foreign: ForeignBlocks | None,  # None if this is the only connector
     ) -> None:
+        self.counts: Counter[str] = Counter()  # blocks by outcome, until vLLM takes them
         self._reads: bool = config.kv_transfer_config.is_kv_consumer
         self._writes: bool = config.kv_transfer_config.is_kv_producer
         self._encodes_elsewhere = config.ec_transfer_config is not None
         self._immutable_adapters = settings.immutable_adapters
         self._layout = layout
         self._weights = weights
-        self._operations = operations
-        self._asked = False  # vLLM tried to admit a request in this step, so it is not asleep
-        self._chains: dict[str, Chain] = {}
-        self._unmatched: dict[str, Chain] = {}  # waiting to send a match, oldest first
-        self._reloads: dict[str, Reload] = {}  # oldest first
+        self._foreign = foreign
+        self._pace = Pace(settings.deadline_margin_s)
+        self._operations = OpenOperations(weights.ranks, self.counts, weights.doubt)
+        self._chains = Chains(layout, weights, self._operations, self._pace)
+        self._offloads = Offloads(layout, self._chains, self._operations, self.counts)
+        self._reloads: dict[str, _Awaited] = {}
+        # When vLLM first tried to admit a request in this step. If it has, it is not asleep.
+        self._asked_at: float | None = None
 
     def has_work(self) -> bool:
         """Whether the engine should keep stepping although no request needs it to."""
-        return bool(self._reloads) or (len(self._operations) > 0 and not self._operations.stalled)
+        moving = len(self._operations) > 0 and not self._operations.stalled
+        return moving or bool(self._reloads) or self._offloads.has_tails()
+
+    def close(self) -> None:
+        self._operations.close()
+
+    def arrive(self, request: Request) -> None:
+        if self._is_cacheable(request) and not (self._weights.in_doubt or self._weights.mixed):
+            self._chains.start_matching(self._chains.current(request))
 
     def stored_tokens(self, request: Request, local_tokens: int) -> int | None:
         """How many tokens after `local_tokens` can be reloaded, or None if not known yet."""
-        self._asked = True
+        self._asked_at = self._asked_at or time.monotonic()
+        if self._foreign is not None:
+            self._foreign.note_question(request, local_tokens)
         if self._weights.holds_requests():
             return None
         if not self._is_cacheable(request):
             return 0
-        chain = self._current_chain(request)
+        chain, layout = self._chains.current(request), self._layout
         if chain.admitted or self._weights.mixed or self._operations.stalled:
             return 0
-        layout = self._layout
         chain.local = layout.blocks_in(local_tokens)
-        self._start_matching(chain)
-        if chain.matching:
-            # With nothing to reload or to offload in its first step, the request need not wait.
-            return None if chain.to_match > chain.local else 0
+        self._chains.start_matching(chain)
         if not self._reads or local_tokens % layout.period_tokens:
             return 0
         reloadable = layout.blocks_in(request.num_tokens - 1)  # one token is always computed
+        wanted = min(reloadable, chain.to_match) - chain.local
+        if wanted > 0 and self._is_worth_waiting(chain, layout.tokens_in(wanted), self._asked_at):
+            return None
+        if self._weights.holds_requests():  # a doubt came with the match
+            return None
         return max(layout.tokens_in(min(chain.hits, reloadable)) - local_tokens, 0)
 
     def admit(self, request: Request, reload_tokens: int) -> None:
         """vLLM has given the request blocks, and waits for `reload_tokens` to arrive in them."""
+        if self._foreign is not None:
+            self._foreign.note_admission(request, reload_tokens)
         chain = self._chains.get(request.request_id)
         if chain is None or chain.admitted:
             return
         chain.admitted = True
-        if reload_tokens:
-            layout = self._layout
-            stop = chain.local + layout.blocks_in(reload_tokens + layout.period_tokens - 1)
-            pages = layout.pages(request.request_id, chain.local, stop)
-            keys = chain.keys[chain.local : stop]
-            keys = [key for key, page in zip(keys, pages, strict=True) if page != DROPPED]
-            pages = [page for page in pages if page != DROPPED]
-            self._reloads[request.request_id] = Reload(chain, keys, pages, end=len(keys))
-
-    def forget(self, request_id: str) -> None:
-        self._chains.pop(request_id, None)
-        self._unmatched.pop(request_id, None)
+        if not reload_tokens:
+            return
+        layout = self._layout
+        stop = chain.local + layout.blocks_in(reload_tokens + layout.period_tokens - 1)
+        pages = layout.pages(request.request_id, chain.local, stop)
+        keys = chain.keys[chain.local : stop]
+        keys = [key for key, page in zip(keys, pages, strict=True) if page != DROPPED]
+        pages = [page for page in pages if page != DROPPED]
+        awaited = self._reloads[request.request_id] = _Awaited(chain, pages)
+        deadline_s = self._pace.for_reload(reload_tokens)
+        self._operations.reload(
+            chain.generation, request.request_id, keys, pages, deadline_s, awaited.note_outcome
+        )
 
     def plan(self, scheduled_tokens: dict[str, int]) -> Plan:
         plan = self._weights.begin_plan(
             self._operations.step,
-            awake=self._asked or bool(scheduled_tokens),
+            awake=self._asked_at is not None or bool(scheduled_tokens),
             fills_cache=bool(scheduled_tokens or self._reloads),
         )
-        self._asked = False
-        for request_id, reload in list(self._reloads.items()):
-            if reload.loaded < reload.end and self._is_wanted(reload):
-                self._issue_reloads(reload)
-            else:
+        self._asked_at = None
+        self._pace.note_plan(plan.step, sum(scheduled_tokens.values()))
+        self._operations.collect()
+        self._chains.send_matches()
+        if self._foreign is not None:
+            self._foreign.end_step()
+        for request_id, awaited in list(self._reloads.items()):
+            if self._has_failed(awaited):
                 plan.abandoned[request_id] = self._abandon(self._reloads.pop(request_id))
-        if not self._weights.mixed:
-            if self._writes:
-                self._plan_offloads(scheduled_tokens)
-            self._issue_matches()
-        plan.operations = self._operations.end_step()
+        if self._writes and not self._weights.mixed:
+            self._plan_offloads(scheduled_tokens)
+        reads_free_blocks = self._offloads.plan_tails(usable=not self._weights.mixed)
+        plan.await_copies = reads_free_blocks and self._foreign is not None
+        self._operations.end_step(plan)
         return plan
 
     def record(self, report: Report) -> set[str]:
         """Take in the workers' report, and return the requests whose whole reload has arrived."""
+        self._pace.note_report(report.step)
+        for greeting in report.greetings:
+            self._operations.greet(greeting)
         if report.doubts_weights:
             self._weights.doubt()
         for fingerprint in report.fingerprints:
             self._weights.note_fingerprint(fingerprint)
-        for outcome in report.outcomes:
-            self._operations.record(outcome)
+        self._operations.collect()
         arrived = {
             request_id
-            for request_id, reload in self._reloads.items()
-            if reload.loaded == len(reload.keys) and self._is_trusted(reload)
+            for request_id, awaited in self._reloads.items()
+            if awaited.loaded == len(awaited.pages) and self._is_trusted(awaited)
         }
         for request_id in arrived:
-            del self._reloads[request_id]
+            self.counts["reloaded"] += self._reloads.pop(request_id).loaded
         return arrived
 
-    # Chains and their matches
+    def finish(self, request_id: str) -> None:
+        if self._foreign is not None:
+            self._foreign.forget(request_id)
+        if (chain := self._chains.pop(request_id)) is not None:
+            self._offloads.note_finished(chain)
 
     def _is_cacheable(self, request: Request) -> bool:
         if request.resumable:  # streamed input rewrites tokens that were hashed already
@@ -134,109 +181,43 @@ class Planner:
         adapter = request.lora_request
         return adapter is None or (self._immutable_adapters and not adapter.load_inplace)
 
-    def _is_current(self, chain: Chain) -> bool:
-        return (
-            chain.weights_version == self._weights.version
-            and chain.preemptions == chain.request.num_preemptions
-        )
+    def _is_worth_waiting(self, chain: Chain, tokens: int, asked_at: float) -> bool:
+        """Whether the request should sit out this step for its match.
 
-    def _current_chain(self, request: Request) -> Chain:
-        chain = self._chains.get(request.request_id)
-        if chain is None or not self._is_current(chain):
-            self.forget(request.request_id)
-            chain = Chain(request, self._weights.version, request.num_preemptions)
-            self._chains[request.request_id] = chain
-        return chain
-
-    def _hashes(self, chain: Chain, start: int, stop: int) -> list[bytes]:
-        hashes = self._layout.hashes(chain.request, start, stop)
-        return keys_under(self._weights.fingerprint, hashes)
-
-    def _start_matching(self, chain: Chain) -> None:
-        """The local hit is included: what the store has lost of it is offloaded again."""
-        if not chain.to_match and (blocks := self._layout.hashed_blocks(chain.request)):
-            chain.to_match, chain.matching = blocks, True
-            self._unmatched[chain.request.request_id] = chain
-
-    def _issue_matches(self) -> None:
-        for request_id, chain in list(self._unmatched.items()):
-            stop = min(chain.to_match, len(chain.keys) + MAX_KEYS)
-            if stop - len(chain.keys) > self._operations.match_room:
+        The first time, the step itself waits a little, since a match takes far less than a step.
+        """
+        due_at = chain.matching_since + self._pace.for_match(tokens)
+        wait_until = 0.0 if chain.asked else min(due_at, asked_at + self._pace.step_wait_s)
+        chain.asked = True
+        while chain.matching:
+            wait_s = max(wait_until - time.monotonic(), 0)
+            self._operations.collect(wait_s)
+            if not wait_s:
                 break
-            del self._unmatched[request_id]
-            if self._is_current(chain):
-                hashes = self._hashes(chain, len(chain.keys), stop)
-                answer = partial(self._note_match, chain)
-                self._operations.open(
-                    Kind.MATCH, request_id, hashes, after=chain.end, on_answer=answer
-                )
-
-    def _note_match(self, chain: Chain, outcome: Outcome) -> None:
-        chain.note_match(outcome)
-        request_id = chain.request.request_id
-        if chain.matching and self._chains.get(request_id) is chain:
-            self._unmatched[request_id] = chain  # all of a long chain's first part was stored
-
-    # Reloads
-
-    def _is_trusted(self, reload: Reload) -> bool:
-        """Whether its blocks are of the weights that the request will run on."""
-        return self._is_current(reload.chain) and not self._weights.in_doubt
-
-    def _is_wanted(self, reload: Reload) -> bool:
-        over = reload.chain.request.is_finished() or self._operations.stalled
-        return self._is_trusted(reload) and not over
-
-    def _issue_reloads(self, reload: Reload) -> None:
-        request_id = reload.chain.request.request_id
-        while reload.issued < reload.end and (
-            slots := self._operations.free_slots(Kind.RELOAD, reload.end - reload.issued)
-        ):
-            start, stop = reload.issued, reload.issued + len(slots)
-            keys, pages = reload.keys[start:stop], reload.pages[start:stop]
-            answer = partial(reload.note_piece, start, stop)
-            self._operations.open(Kind.RELOAD, request_id, keys, pages, slots, on_answer=answer)
-            reload.issued = stop
-
-    def _abandon(self, reload: Reload) -> list[int] | None:
-        """What vLLM recomputes is offloaded again. Returns the entry for `Plan.abandoned`."""
-        in_part = self._layout.keeps_partial_reloads
-        kept = reload.loaded if in_part and self._is_trusted(reload) else 0
-        reload.chain.offloaded = reload.chain.local + kept
-        return [block_id for _, block_id in reload.pages[kept:]] if in_part else None
-
-    # Offloads
+        return chain.matching and time.monotonic() < due_at
 
     def _plan_offloads(self, scheduled_tokens: dict[str, int]) -> None:
-        shedding = self._operations.sheds_offloads()
-        blocks_in, version = self._layout.blocks_in, self._weights.version
         for request_id, tokens in scheduled_tokens.items():
-            chain = self._chains.get(request_id)
-            if chain is None:
-                continue
-            request = chain.request
-            filled = blocks_in(request.num_computed_tokens + tokens)
-            if filled <= chain.offloaded and chain.weights_version == version:
-                continue
-            chain = self._current_chain(request)
-            chain.admitted = True
-            chain.given_up |= shedding  # for good: a store that recovers gets no backlog
-            if not chain.given_up:
-                self._start_matching(chain)
-                if chain.end is not None and not chain.matching:
-                    self._issue_offloads(chain, min(filled, self._layout.hashed_blocks(request)))
+            foreign = self._foreign is not None and request_id in self._foreign
+            if not foreign and (chain := self._chains.get(request_id)) is not None:
+                self._offloads.plan_running(chain, chain.request.num_computed_tokens + tokens)
 
-    def _issue_offloads(self, chain: Chain, filled: int) -> None:
-        """Whatever finds no slot now is tried again in the request's next step."""
-        assert chain.end is not None
-        request_id = chain.request.request_id
-        if filled > len(chain.keys):
-            keys, chain.end = chain.end.grow(self._hashes(chain, len(chain.keys), filled))
-            chain.keys += keys
-        while chain.offloaded < filled and (
-            slots := self._operations.free_slots(Kind.OFFLOAD, filled - chain.offloaded)
-        ):
-            start, stop = chain.offloaded, chain.offloaded + len(slots)
-            pages = self._layout.pages(request_id, start, stop)
-            self._operations.open(Kind.OFFLOAD, request_id, chain.keys[start:stop], pages, slots)
-            chain.offloaded = stop
+    def _is_trusted(self, awaited: _Awaited) -> bool:
+        """Whether its blocks are of the weights that the request will run on."""
+        return self._chains.is_current(awaited.chain) and not self._weights.in_doubt
+
+    def _has_failed(self, awaited: _Awaited) -> bool:
+        fell_short = awaited.outcome is not None and awaited.loaded < len(awaited.pages)
+        over = awaited.chain.request.is_finished() or self._operations.stalled
+        return fell_short or over or not self._is_trusted(awaited)
+
+    def _abandon(self, awaited: _Awaited) -> list[int] | None:
+        """What vLLM recomputes is offloaded again. Returns the entry for `Plan.abandoned`."""
+        in_part = self._layout.keeps_partial_reloads
+        kept = awaited.loaded if in_part and self._is_trusted(awaited) else 0
+        chain, late = awaited.chain, awaited.outcome is not None and awaited.outcome.late
+        if not late:  # late blocks are still in the store, which is better off without copies
+            chain.offloaded = chain.local + kept
+        self.counts["reloaded"] += kept
+        self.counts["late" if late else "lost"] += len(awaited.pages) - kept
+        return [block_id for _, block_id in awaited.pages[kept:]] if in_part else None

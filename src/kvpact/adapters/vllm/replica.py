@@ -1,6 +1,7 @@
 """Start a worker's executor. The ranks find each other through vLLM's own process groups."""
 
 import logging
+import math
 from typing import Any
 
 import torch.distributed
@@ -10,11 +11,11 @@ from vllm.utils.network_utils import get_ip, join_host_port
 from vllm.v1.kv_cache_interface import KVCacheConfig
 
 from kvpact import Executor
-from kvpact.adapters.startup import await_store
+from kvpact.adapters.startup import await_store, metrics_address
 from kvpact.adapters.vllm.identity import describe_rank, namespace_of, namespace_of_replica
 from kvpact.adapters.vllm.operations import MAX_MATCH_BLOCKS
 from kvpact.adapters.vllm.pages import Pages
-from kvpact.adapters.vllm.settings import Settings
+from kvpact.adapters.vllm.settings import Settings, has_draft_model
 
 logger = logging.getLogger("vllm.kvpact")
 
@@ -24,6 +25,8 @@ def join_replica(
 ) -> Executor:
     tensor, pipeline = get_tp_group(), get_pp_group()
     rank = pipeline.rank_in_group * tensor.world_size + tensor.rank_in_group
+    parallel = config.parallel_config
+    worker = parallel.data_parallel_index * parallel.world_size + rank
     host = "127.0.0.1" if len(set(_from_all_ranks(get_ip()))) == 1 else get_ip()
     namespace = namespace_of(config, settings, [describe_rank(config), pages.describe()])
     executor = Executor(
@@ -37,7 +40,9 @@ def join_replica(
         generation=settings.generation,
         peer_timeout_s=settings.peer_timeout_s,
         max_queued_blocks=max(pages.pool.slots, MAX_MATCH_BLOCKS),
-        metrics=_metrics_address(config, settings, rank),
+        metrics=metrics_address(
+            settings.metrics_host, settings.metrics_port, worker, _from_all_ranks
+        ),
     )
     await_store(executor, logger)
     return executor
@@ -48,21 +53,28 @@ def count_equal_ranks(config: VllmConfig, cache: KVCacheConfig) -> int:
 
     A count that is too high costs offloads and never an answer, since the ranks compare checksums.
     """
-    model, ranks = config.model_config, config.parallel_config.tensor_parallel_size
+    ranks = config.parallel_config.tensor_parallel_size
+    equal = _count_equal_ranks(config.model_config, ranks, cache)
+    if has_draft_model(config):
+        draft = config.speculative_config.draft_model_config
+        equal = math.gcd(equal, _count_equal_ranks(draft, ranks, cache))
+    return equal
+
+
+def _count_equal_ranks(model: Any, ranks: int, cache: KVCacheConfig) -> int:
     heads = model.get_total_num_kv_heads()
     # Quantizing at load gives each rank a scale of its own, which takes in its query heads.
     scaled_by_rank = model.quantization and not model.model_arch_config.quantization_config
-    if model.use_mla or scaled_by_rank or ranks % heads:
+    if model.use_mla or scaled_by_rank or not heads or ranks % heads:
         return int(cache.kv_tp_replicas)  # vLLM counts them only for latent attention
     return int(ranks // heads)
 
 
-def _metrics_address(config: VllmConfig, settings: Settings, rank: int) -> str | None:
-    if settings.metrics_port is None:
-        return None
+def host_for_scheduler(config: VllmConfig) -> str:
+    """Where the scheduler can reach this worker."""
     parallel = config.parallel_config
-    port = settings.metrics_port + parallel.data_parallel_index * parallel.world_size + rank
-    return str(join_host_port(settings.metrics_host, port))
+    together = parallel.nnodes == 1 and parallel.distributed_executor_backend in ("uni", "mp")
+    return "127.0.0.1" if together else str(get_ip())
 
 
 def gather(value: Any, group: GroupCoordinator) -> list[Any]:

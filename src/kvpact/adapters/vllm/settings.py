@@ -1,11 +1,13 @@
 """The connector's settings, and the engine configurations that it refuses."""
 
 from collections.abc import Iterator
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 from vllm.config import VllmConfig
 
+from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, Margin
+from kvpact.adapters.startup import Port
 from kvpact.sizes import parse_size
 
 Name = Annotated[str, msgspec.Meta(pattern=r"\S")]
@@ -22,10 +24,12 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     model_name: Name | None = None
     pool_size: str | int = "1GiB"
     peer_timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 1.0
+    deadline_margin_s: Margin = DEFAULT_MARGIN_S
     metrics_host: Name = "127.0.0.1"
-    metrics_port: Annotated[int, msgspec.Meta(ge=1, le=65535)] | None = None
+    metrics_port: Port | None = None
     follow_weight_version: bool = False
     immutable_adapters: bool = False
+    harmless: tuple[Name, ...] = ()
 
     def __post_init__(self) -> None:
         if self.pool_bytes <= 0:
@@ -51,17 +55,26 @@ def read_settings(config: VllmConfig) -> Settings:
     return settings
 
 
+def has_draft_model(config: VllmConfig) -> bool:
+    speculation = config.speculative_config
+    return speculation is not None and speculation.method not in _DRAFTLESS_SPECULATION
+
+
+def check_scheduler(scheduler: Any) -> None:
+    """Only the scheduler knows this, since MultiConnector hides its own settings from ours."""
+    if not scheduler.recompute_kv_load_failures:
+        raise refusal(
+            "A block evicted between match and reload would fail its request. "
+            'Add "kv_load_failure_policy": "recompute" to --kv-transfer-config.'
+        )
+
+
 def refusal(*problems: str) -> ValueError:
     return ValueError("\n- ".join(["kvpact cannot run in this configuration:", *problems]))
 
 
 def _engine_problems(config: VllmConfig) -> Iterator[str]:
     cache, parallel = config.cache_config, config.parallel_config
-    if config.kv_transfer_config.kv_load_failure_policy != "recompute":
-        yield (
-            "A block evicted between match and reload would fail its request. "
-            'Add "kv_load_failure_policy": "recompute" to --kv-transfer-config.'
-        )
     if not cache.prefix_caching_hash_algo.startswith("sha256"):
         yield (
             f"With {cache.prefix_caching_hash_algo} a crafted prompt can take another's key. "
@@ -74,12 +87,6 @@ def _engine_problems(config: VllmConfig) -> Iterator[str]:
         )
     if cache.prefix_match_unit not in (None, cache.block_size):
         yield "Block hashes must cover whole blocks. Remove --prefix-match-unit."
-    speculation = config.speculative_config
-    if speculation and speculation.method not in _DRAFTLESS_SPECULATION:
-        yield (
-            f"Speculation by {speculation.method} keeps a draft cache that the keys do not cover. "
-            'Use "method": "ngram" in --speculative-config, or remove that option.'
-        )
     if parallel.decode_context_parallel_size > 1 or parallel.prefill_context_parallel_size > 1:
         yield (
             "Context parallelism is not supported. Set --decode-context-parallel-size and "

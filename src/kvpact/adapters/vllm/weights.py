@@ -8,10 +8,12 @@ whatever is computed on top of them belongs to no weights.
 """
 
 import logging
+import os
 from typing import Protocol
 
 from kvpact.adapters.fingerprint import fingerprint_replica
-from kvpact.adapters.vllm.messages import Fingerprint, Plan
+from kvpact.adapters.vllm.messages import Fingerprint, Generation, Plan
+from kvpact.client.generations import MAX_NAME_CHARS
 
 logger = logging.getLogger("vllm.kvpact")  # a child of vLLM's logger, so it shares its output
 
@@ -25,11 +27,12 @@ class Caches(Protocol):
 
 class Weights:
     def __init__(self, generation: str, ranks: int, caches: Caches) -> None:
+        self.ranks = ranks
+        self.generation = Generation(0, generation)
         self.fingerprint = b""
         self.version = 0  # rises with each new fingerprint or generation; keys last for one
         self.mixed = False
-        self._generation = generation
-        self._names = {generation}
+        self._salt = b""  # keeps this engine's blocks to itself
         self._caches = caches
         self._next_step = 1
         self._doubted_step = 0  # the first step after the latest sign of an update, if any
@@ -51,17 +54,29 @@ class Weights:
         return self._caches.are_idle() if self.mixed else self.in_doubt
 
     def name(self, generation: str) -> None:
-        if generation == self._generation:
+        """An earlier name may come back. Its blocks are found if the fingerprint is back too."""
+        if generation == self.generation.name:
             return
-        if generation in self._names or not generation.strip():
+        if not generation.strip() or len(generation) > MAX_NAME_CHARS:
             raise ValueError(
-                f"kvpact: weight version {generation!r} is blank or has been used on this server, "
-                f"which stays in generation {self._generation!r}. Give the weights a new name, "
-                "even for a rollback."
+                f"kvpact: a weight version is not blank and has at most {MAX_NAME_CHARS} "
+                f"characters. This server stays in generation {self.generation.name!r}."
             )
         logger.info("kvpact: moving to generation %s", generation)
-        self._names.add(generation)
-        self._generation = generation
+        self.generation = Generation(self.generation.number + 1, generation)
+        self._rekey(salt=b"")
+
+    def hide_stored_blocks(self) -> None:
+        """Other replicas share the store, so this engine takes new keys and deletes nothing."""
+        logger.warning(
+            "kvpact: the external cache was reset. This server shares no blocks with others until "
+            "it has other weights or another generation."
+        )
+        self._rekey(salt=os.urandom(16))
+
+    def _rekey(self, salt: bytes) -> None:
+        self._salt = salt
+        self.fingerprint = fingerprint_replica([*self._digests, salt])
         self.version += 1
 
     def begin_plan(self, step: int, *, awake: bool, fills_cache: bool) -> Plan:
@@ -74,7 +89,6 @@ class Weights:
         self._next_step = step + 1
         return Plan(
             step,
-            self._generation,
             self._doubted_step,
             known_steps=self._changed_steps.copy(),
             may_fingerprint=awake and not self.mixed,
@@ -85,9 +99,9 @@ class Weights:
         self._checked_steps[taken.rank] = taken.step
         if taken.digest == self._digests[taken.rank]:
             return
+        as_launched = not self._digests[taken.rank] and not taken.updated
         self._digests[taken.rank], self._changed_steps[taken.rank] = taken.digest, taken.step
-        self.fingerprint = fingerprint_replica(self._digests)
-        self.version += 1
+        self._rekey(salt=self._salt if as_launched else b"")
         used_before = self._first_used_step is not None and self._first_used_step < taken.step
         if used_before and not self.mixed:
             self.mixed = True

@@ -1,0 +1,26 @@
+"""How long the store is worth waiting for: about as long as recomputing would take."""
+
+from typing import Annotated
+
+import msgspec
+
+Margin = Annotated[float, msgspec.Meta(gt=0, le=3600)]
+
+DEFAULT_MARGIN_S = 0.05  # for the round trips, which even one block needs
+MAX_RECOMPUTE_S = 10.0  # also what is assumed until the engine's speed is known
+MATCH_SHARE = 0.25  # a match moves no bytes, and its reload is still to come
+
+
+class Deadlines:
+    def __init__(self, margin_s: float) -> None:
+        self.seconds_per_token = MAX_RECOMPUTE_S
+        self._margin_s = margin_s
+
+    def for_match(self, tokens: int) -> float:
+        return self._margin_s + MATCH_SHARE * self._recompute_s(tokens)
+
+    def for_reload(self, tokens: int) -> float:
+        return self._margin_s + self._recompute_s(tokens)
+
+    def _recompute_s(self, tokens: int) -> float:
+        return min(tokens * self.seconds_per_token, MAX_RECOMPUTE_S)

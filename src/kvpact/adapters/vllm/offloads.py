@@ -1,0 +1,97 @@
+"""Decides which blocks to offload: each that the store lacks, in the step that fills it.
+
+Blocks that find no slot then are tried again in later steps, even after their request has ended.
+They are not held back for that. vLLM keeps a finished request's blocks in its prefix cache until it
+needs the memory, and a block is read only while it still has the hash that it had.
+"""
+
+from collections import Counter, deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from kvpact.adapters.vllm.chains import Chain, Chains
+from kvpact.adapters.vllm.layout import CachedBlock, ChainLayout
+from kvpact.adapters.vllm.messages import Page
+from kvpact.adapters.vllm.operations import OpenOperations
+
+
+@dataclass(slots=True)
+class _Tail:
+    """What a finished request has left to offload."""
+
+    chain: Chain
+    start: int  # the position of the first of `blocks`
+    blocks: Sequence[CachedBlock]
+
+    def pages(self, start: int, stop: int) -> list[Page]:
+        """Those before the first that vLLM has evicted."""
+        pages = []
+        for block in self.blocks[start - self.start : stop - self.start]:
+            if not block.is_intact():
+                break
+            pages.append(block.page)
+        return pages
+
+
+class Offloads:
+    def __init__(
+        self, layout: ChainLayout, chains: Chains, operations: OpenOperations, counts: Counter[str]
+    ) -> None:
+        self._layout = layout
+        self._chains = chains
+        self._operations = operations
+        self._counts = counts
+        self._tails: deque[_Tail] = deque()  # oldest first
+
+    def has_tails(self) -> bool:
+        return bool(self._tails)
+
+    def plan_running(self, chain: Chain, computed_tokens: int) -> None:
+        """`computed_tokens` includes those of the step being planned."""
+        filled = self._layout.filled_blocks(chain.request, computed_tokens)
+        if filled <= chain.offloaded and self._chains.is_current(chain):
+            return
+        chain = self._chains.current(chain.request)
+        chain.admitted, chain.filled = True, filled
+        # For good: a store that recovers gets no backlog.
+        chain.given_up |= self._operations.sheds_offloads()
+        if not chain.given_up:
+            self._chains.start_matching(chain)
+            self._issue(chain, partial(self._layout.pages, chain.request.request_id))
+
+    def note_finished(self, chain: Chain) -> None:
+        """Called while the request still has its blocks."""
+        if chain.offloaded < chain.filled:
+            blocks = self._layout.cached_blocks(
+                chain.request.request_id, chain.offloaded, chain.filled
+            )
+            self._tails.append(_Tail(chain, chain.offloaded, blocks))
+
+    def plan_tails(self, *, usable: bool) -> bool:
+        """Use the slots that running requests have left. Returns whether any block is read."""
+        issued, usable = False, usable and not self._operations.sheds_offloads()
+        while self._tails:
+            tail = self._tails[0]
+            chain = tail.chain
+            if usable and self._chains.is_current(chain) and not chain.given_up:
+                issued |= self._issue(chain, tail.pages)
+                if tail.pages(chain.offloaded, chain.offloaded + 1):
+                    break
+            self._counts["dropped"] += max(chain.filled - chain.offloaded, 0)
+            self._tails.popleft()
+        return issued
+
+    def _issue(self, chain: Chain, find_pages: Callable[[int, int], list[Page]]) -> bool:
+        if chain.end is None or chain.matching:
+            return False
+        before = chain.offloaded
+        self._chains.place(chain, chain.filled)
+        while (start := chain.offloaded) < chain.filled:
+            slots = self._operations.free_slots(chain.filled - start)
+            if not (pages := find_pages(start, start + len(slots))):
+                break
+            chain.offloaded += len(pages)
+            keys = chain.keys[start : chain.offloaded]
+            self._operations.offload(chain.generation, keys, pages, slots[: len(pages)])
+        return chain.offloaded > before

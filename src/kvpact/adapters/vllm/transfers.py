@@ -1,0 +1,179 @@
+"""A worker's transfer thread. It alone uses the executor, so no transfer waits for a step."""
+
+import logging
+import math
+import os
+import threading
+import time
+from collections import deque
+
+import torch
+import zmq
+
+from kvpact import Completion, Executor, Kind, Pressure, Submission
+from kvpact.adapters.vllm.hooks import UpdateFlag
+from kvpact.adapters.vllm.line import WorkerEnd
+from kvpact.adapters.vllm.messages import (
+    Doubt,
+    Generation,
+    Greeting,
+    Match,
+    Offload,
+    Outcome,
+    Reload,
+)
+from kvpact.adapters.vllm.pages import POLL_S, Event, Pages, Placement
+from kvpact.adapters.vllm.reloads import Reloads
+
+logger = logging.getLogger("vllm.kvpact")
+
+OFFLOAD_SHARE = 0.75  # of the pool; the rest is for reloads
+SWITCH_WAIT_S = 0.25  # if the switch takes longer, the next operation tries again
+
+
+class Transfers:
+    """Its public methods are for the model's thread, which calls `wake` once it has added work."""
+
+    def __init__(self, executor: Executor, pages: Pages, host: str, updates: UpdateFlag) -> None:
+        self._executor = executor
+        self._updates = updates
+        self._line = WorkerEnd(host)
+        pool = pages.pool
+        offload_slots = int(pool.slots * OFFLOAD_SHARE)
+        self.greeting = Greeting(
+            self._line.address,
+            self._line.key,
+            offload_slots,
+            pool.slots - offload_slots,
+            pool.slice_bytes,
+        )
+        self.reloads = Reloads(pages, offload_slots, self._reload, self._line.send, updates)
+        self._generation = Generation(0, executor.generation or "")  # that the executor is in
+        self._newest = self._generation  # that the scheduler has spoken of
+        self._pressure: Pressure | None = None
+        self._leaving: deque[tuple[Offload, Placement, Event]] = deque()  # on their way to the pool
+        self._declined: deque[int] = deque()
+        self._closing = False
+        self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        self._error: BaseException | None = None
+        self._thread = threading.Thread(target=self._run, name="kvpact-transfers", daemon=True)
+        self._thread.start()
+
+    def add_offload(self, offload: Offload, placement: Placement, copied: Event) -> None:
+        self._leaving.append((offload, placement, copied))
+
+    def decline(self, op_id: int) -> None:
+        """Tell the scheduler that this rank does not carry out an operation."""
+        self._declined.append(op_id)
+
+    def wake(self) -> None:
+        os.eventfd_write(self._bell, 1)
+
+    def raise_error(self) -> None:
+        if self._error is not None:
+            raise RuntimeError("kvpact: the transfer thread has failed") from self._error
+
+    def close(self) -> None:
+        self._closing = True
+        self.wake()
+        self._thread.join()
+        self._line.close()
+        os.close(self._bell)
+
+    def _run(self) -> None:
+        try:
+            with torch.inference_mode():  # as vLLM made its cache
+                self._serve()
+        except BaseException as error:  # noqa: BLE001 (the next step raises it)
+            self._error = error
+
+    def _serve(self) -> None:
+        poller = zmq.Poller()
+        for source in (self._line.socket, self._bell, self._executor.fileno()):
+            poller.register(source, zmq.POLLIN)
+        while not self._closing:
+            for match in self._line.receive():
+                self._match(match)
+            for done in self._executor.poll():
+                self._complete(done)
+            while self._declined:
+                self._line.send(Outcome(self._declined.popleft()))
+            while self._leaving and self._leaving[0][2].query():
+                self._offload(*self._leaving.popleft()[:2])
+            wait_s = min(self.reloads.advance() - time.monotonic(), POLL_S if self._leaving else 1)
+            if self._bell in dict(poller.poll(math.ceil(max(wait_s, 0) * 1000))):
+                os.eventfd_read(self._bell)
+
+    def _enter(self, generation: Generation) -> bool:
+        """Whether the executor is in this generation. It never goes back to an earlier switch."""
+        self._newest = max(self._newest, generation)
+        if generation == self._newest != self._generation:
+            try:
+                # A key carries its weights' fingerprint, so under a name that was used before it
+                # means the weights that it meant then.
+                earlier = self._executor.switch_generation(
+                    generation.name, SWITCH_WAIT_S, same_weights=True
+                )
+            except TimeoutError:
+                return False
+            self._generation = generation
+            for done in earlier:
+                self._complete(done)
+        return generation == self._newest
+
+    def _match(self, match: Match) -> None:
+        if self._updates.raised:
+            self._line.send(Doubt(self._executor.rank))
+        if not self._enter(match.generation):
+            self._line.send(Outcome(match.op_id))
+            return
+        self._answer_if_refused(
+            self._executor.match(
+                match.op_id, match.hashes, after=match.after, deadline_s=match.deadline_s
+            )
+        )
+
+    def _offload(self, offload: Offload, placement: Placement) -> None:
+        if not self._enter(offload.generation):
+            self._line.send(Outcome(offload.op_id))
+            return
+        self._answer_if_refused(
+            self._executor.offload(offload.op_id, offload.keys, placement.slots)
+        )
+
+    def _reload(
+        self, order: Reload, op_id: int, blocks: range, slots: list[int], deadline_s: float
+    ) -> Submission | None:
+        if order.generation != self._generation:  # its match has made any switch
+            return None
+        keys = order.keys[blocks.start : blocks.stop]
+        submission = self._executor.reload(op_id, keys, slots, deadline_s=deadline_s)
+        self._note_pressure(submission)
+        return submission if submission.accepted else None
+
+    def _answer_if_refused(self, submission: Submission) -> None:
+        """A refusal gets no completion."""
+        self._note_pressure(submission)
+        if not submission.accepted:
+            assert submission.op_id is not None
+            self._line.send(Outcome(submission.op_id, retry_after_s=submission.retry_after_s))
+
+    def _note_pressure(self, submission: Submission) -> None:
+        if submission.pressure != self._pressure:
+            self._pressure = submission.pressure
+            if self._executor.rank == 0:
+                logger.warning("kvpact: pressure is now %s", self._pressure or "gone")
+
+    def _complete(self, done: Completion) -> None:
+        if done.kind is Kind.RELOAD:
+            self.reloads.note_completion(done)
+            return
+        assert done.op_id is not None
+        outcome = Outcome(done.op_id, retry_after_s=done.retry_after_s)
+        if done.kind is Kind.OFFLOAD:
+            outcome = outcome._replace(blocks=sum(done.ok))
+        elif done.end.placed and self._executor.rank == 0:
+            outcome = Outcome(done.op_id, done.leading_hits, keys=done.keys, end=done.end)
+        elif done.end.placed:
+            outcome = Outcome(done.op_id, done.leading_hits, decisive=False)
+        self._line.send(outcome)

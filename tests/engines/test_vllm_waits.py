@@ -1,0 +1,159 @@
+"""What a request waits for: steps, the pool and a slow store. And what becomes of a long prompt."""
+
+import time
+from functools import partial
+
+import pytest
+import zmq
+from cluster import eventually
+from engines.vllm_rig import BLOCK, Engine
+from vllm.lora.request import LoRARequest
+
+from kvpact import Kind
+from kvpact.adapters.deadlines import MAX_RECOMPUTE_S
+from kvpact.adapters.vllm.line import SchedulerEnd, WorkerEnd
+from kvpact.adapters.vllm.messages import Greeting
+from kvpact.adapters.vllm.pace import Pace
+
+PREFIX = 32 * BLOCK
+PROMPT = list(range(100, 100 + PREFIX + 1))
+OTHER = PROMPT[::-1]
+SLICE_BYTES = 3072
+
+
+@pytest.fixture
+def store(cluster):
+    return cluster.node()
+
+
+@pytest.fixture
+def start(cluster, store):
+    return partial(Engine, cluster, pool_size=8 * SLICE_BYTES)
+
+
+class SlowEngine(Engine):
+    """Each step outlasts any transfer, so only the number of steps counts."""
+
+    steps = 0
+
+    def execute(self, scheduled):
+        self.steps += 1
+        self.planner._pace.note_report = lambda _: None
+        self.planner._pace.step_wait_s = 30
+        result = super().execute(scheduled)
+        for rank in self.ranks:
+            reloads = rank.connector._worker._transfers.reloads
+            eventually(lambda reloads=reloads: not reloads._jobs)
+        self.planner._operations.collect(0.2)
+        time.sleep(0.05)  # for the other ranks' outcomes to cross the line
+        return result
+
+    def steps_to_first_token(self, prompt):
+        request, before = self.add(prompt), self.steps
+        self.run(until=lambda: self.reused.get(request.request_id) is not None)
+        self.run(until=lambda: request.num_computed_tokens >= len(prompt))
+        return self.steps - before, self.reused[request.request_id]
+
+
+@pytest.mark.parametrize(("overlap", "after_a_hit"), [(False, 2), (True, 3)])
+def test_neither_a_match_nor_the_pool_costs_steps(cluster, start, overlap, after_a_hit):
+    start().generate(PROMPT)
+    engine = SlowEngine(cluster, overlap=overlap, pool_size=8 * SLICE_BYTES)
+    engine.generate([1, 2, 3])  # the weights' fingerprint
+    assert engine.steps_to_first_token(PROMPT) == (after_a_hit, PREFIX)
+    assert engine.steps_to_first_token(OTHER) == (3, 0)  # as without the connector
+
+
+def test_a_match_starts_when_its_request_arrives(start):
+    start().generate(PROMPT)
+    engine = start()
+    engine.generate([1, 2, 3])
+    request = engine.add(PROMPT)
+    eventually(lambda: engine.planner._operations.collect() or engine.is_matched(request))
+    assert engine.planner._chains.get(request.request_id).hits == 32
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+@pytest.mark.parametrize("cache", [{}, {"windows": [3 * BLOCK, None]}], ids=["full", "windows"])
+def test_a_long_prompt_with_a_short_answer_is_stored_whole(start, overlap, cache):
+    engine = start(overlap=overlap, cache=cache)
+    engine.generate(PROMPT)
+    assert engine.counts == {"offloaded": 32 * len(cache.get("windows", "a"))}
+    assert start(cache=cache).generate(PROMPT) == PREFIX
+
+
+@pytest.mark.parametrize("loss", ["reused", "reset", "other weights"])
+def test_a_tail_that_leaves_the_cache_is_dropped_and_counted(start, loss):
+    start = partial(start, blocks=34, engine={"max_tokens": 33 * BLOCK})
+    engine = start()
+    request = engine.add(PROMPT)
+    with engine.requests_held():
+        engine.run(until=lambda: engine.is_matched(request))
+    with engine.replies_held():  # so that no slot comes free
+        engine.run(until=request.is_finished)
+        engine.step()
+        assert engine.scheduler.kv_cache_manager.usage == 0  # no block is held back for the store
+        if loss == "reused":
+            changing = LoRARequest("stays out of the store", 1, "/adapter")
+            other = engine.add(OTHER, lora_request=changing)
+            engine.run(until=other.is_finished)
+        elif loss == "reset":
+            assert engine.scheduler.reset_prefix_cache()
+        else:
+            engine.load_weights("second")
+    engine.run()
+    assert engine.counts == {"offloaded": 6, "dropped": 26}
+    assert start().generate(PROMPT) == 6 * BLOCK
+
+
+def test_a_deadline_follows_the_best_speed_that_the_engine_has_shown(monkeypatch):
+    clock = iter([0.0, 0.5, 1.0, 1.1])
+    monkeypatch.setattr("kvpact.adapters.vllm.pace.time.monotonic", clock.__next__)
+    pace = Pace(margin_s=0.05)
+    assert pace.for_reload(16) == 0.05 + MAX_RECOMPUTE_S
+    for step, tokens in enumerate((8192, 4)):
+        pace.note_plan(step, tokens)
+        pace.note_report(step)
+    monkeypatch.undo()
+    assert (pace.for_match(16384), pace.for_reload(16384)) == pytest.approx((0.3, 1.05))
+
+
+@pytest.mark.parametrize("paused_before", [Kind.MATCH, Kind.RELOAD])
+def test_a_paused_store_is_given_up_at_the_deadline(start, store, paused_before):
+    start().generate(PROMPT)
+    engine = start()
+    engine.generate([1, 2, 3])
+    pace = engine.planner._pace
+    pace.seconds_per_token = 1e-6
+    if paused_before is Kind.MATCH:
+        pace._margin_s = 0.05
+        store.pause()
+    request = engine.add(PROMPT)
+    if paused_before is Kind.RELOAD:
+        engine.run_until_matched(request)
+        pace._margin_s = 0.05
+        store.pause()
+    engine.run(until=request.is_finished)
+    assert engine.reused[request.request_id] == 0
+    assert engine.counts["late"] == (32 if paused_before is Kind.RELOAD else 0)
+    for rank in engine.ranks:
+        eventually(
+            lambda rank=rank: rank.executor.stats().reasons.keys() & {"deadline", "cancelled"}
+        )
+
+
+def test_only_who_has_a_workers_key_can_speak_on_its_line():
+    worker, scheduler, stranger = WorkerEnd("127.0.0.1"), SchedulerEnd(), SchedulerEnd()
+    stranger.connect(Greeting(worker.address, zmq.curve_keypair()[0], 1, 1, 1))
+    stranger.send("with another key")
+    with zmq.Context.instance().socket(zmq.DEALER) as plain:
+        plain.linger = 0
+        plain.connect(worker.address)
+        plain.send_pyobj("with no key")
+        assert not worker.socket.poll(500)
+        scheduler.connect(Greeting(worker.address, worker.key, 1, 1, 1))
+        scheduler.send("from the scheduler")
+        assert worker.socket.poll(10_000)
+        assert list(worker.receive()) == ["from the scheduler"]
+    for end in (worker, scheduler, stranger):
+        end.close()
