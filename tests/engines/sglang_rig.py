@@ -38,6 +38,7 @@ from sglang.srt.distributed import parallel_state
 from sglang.srt.layers.dp_attention import initialize_dp_attention_flags
 from sglang.srt.lora.lora_registry import LoRARef
 from sglang.srt.managers import io_struct, mm_schedule
+from sglang.srt.managers.req import Req
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.allocator import PagedTokenToKVPoolAllocator
 from sglang.srt.mem_cache.base_prefix_cache import (
@@ -53,6 +54,7 @@ from sglang.srt.mem_cache.radix_cache import RadixKey
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.mem_cache.utils import get_storage_hash_str
 from sglang.srt.runtime_context import SpawnRanks, get_parallel, publish
+from sglang.srt.sampling.sampling_params import SamplingParams
 from sglang.srt.server_args import ServerArgs
 
 common._cuda_host_register = lambda *args, **kwargs: None
@@ -68,6 +70,7 @@ BACKEND = {
     "class_name": "KvpactStorage",
     "interface_v1": 1,
     "allocator": "shm",
+    "deadline_margin_s": 30,  # so that a busy machine cuts no read short
 }
 
 
@@ -214,6 +217,7 @@ class Rank:
         written, as if an earlier backup had covered them.
         """
         queued = {}
+        self.finish_request(f"request {next(self._requests)}")  # which computed the pages
         for prompt in prompts:
             keys = self.keys(prompt, pages)
             indices = self.host.alloc((pages - held) * PAGE_TOKENS)
@@ -309,10 +313,22 @@ class Rank:
         with patch.object(self.tree, "disable", True):
             self.tree.checkpoint_into_tree(req, up_to=0)
 
-    def forget_the_last_write(self, rank):
+    def forget_the_unfinished_write(self, rank):
         """As if this rank alone had seen it end undecided."""
         if rank == self.rank:
-            self.controller.storage_backend._pages._written = None
+            self.controller.storage_backend._pages._unfinished = None
+
+    def count_again(self, prompt, pages, retry):
+        """As when the scheduler asks once more for a request that is still waiting."""
+        req = Req("waiting", "", array("q", _tokens(prompt, pages)), SamplingParams())
+        req.storage_prefetch_retry_attempts = retry
+        req.init_next_round_input()
+        self.controller.prefetch(req.cache_request_handle, _tokens(prompt, pages), None, [])
+        operation = self.controller.prefetch_hit_queue.get(timeout=REPLY_TIMEOUT_S)
+        return operation.storage_hit_count // PAGE_TOKENS
+
+    def reasons(self):
+        return dict(self.controller.storage_backend.executor.stats().reasons)
 
     def verdicts(self):
         return dict(self.controller.storage_backend.executor.stats().verdicts)

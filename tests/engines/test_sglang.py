@@ -120,19 +120,26 @@ def test_a_backup_that_one_rank_skipped_is_not_paired_with_the_next_of_its_pages
     with Replica(node.address, ranks=2) as replica:
         prompt = new_prompt()
         replica.start("backup", [prompt], 4, "a", skip=(1, prompt))
-        replica.start("finish_request", "computes the pages again")
         replica.start("backup", [prompt], 4, "b")
-        first, _, second = (replica.results() for _ in range(3))
+        first, second = replica.results(), replica.results()
         assert (first, second) == ([[0]] * 2, [[4]] * 2)
         assert replica.prefetch(prompt, 4, "ab") == [["b"] * 4] * 2
 
 
 def test_ranks_that_remember_different_writes_get_back_in_step(node):
     with Replica(node.address, ranks=2) as replica:
-        assert replica.backup([new_prompt()], 4, "a") == [[4]] * 2
-        replica.forget_the_last_write(1)
-        counts = [replica.backup([new_prompt()], 4, "a") for _ in range(6)]
-        assert counts == [[[0]] * 2] * 4 + [[[4]] * 2] * 2
+        prompt = new_prompt()
+        assert replica.backup([prompt], 128, "a") == [[128]] * 2
+        replica.forget_the_unfinished_write(1)
+        counts = [replica.backup([prompt], 132, "a", held=128) for _ in range(2)]
+        assert counts == [[[0]] * 2, [[4]] * 2]
+
+
+def test_a_retried_prefetch_finds_what_was_stored_meanwhile(a, b):
+    prompt = new_prompt()
+    assert b.count_again(prompt, 4, retry=0) == [0] * RANKS
+    a.backup([prompt], 4, "a")
+    assert b.count_again(prompt, 4, retry=1) == [4] * RANKS
 
 
 @pytest.mark.parametrize("step", ["skip_query", "skip_read"])
@@ -162,6 +169,16 @@ def test_a_paused_store_costs_misses_and_service_resumes():
             assert time.monotonic() < deadline
             time.sleep(0.1)
         assert replica.prefetch(2, 4, "a") == [[]] * RANKS
+
+
+def test_a_prefetch_gives_up_on_a_paused_store_at_its_deadline():
+    extra = {"deadline_margin_s": 0.05}
+    with store_node() as node, Replica(node.address, ranks=2, extra=extra) as replica:
+        replica.backup([1], 4, "a")
+        node.pause()
+        assert replica.prefetch(1, 4, "a") == [[]] * 2
+        for reasons in replica.reasons():
+            assert reasons.get("deadline") and "node_unhealthy" not in reasons
 
 
 def test_a_server_starts_without_its_store():

@@ -2,11 +2,13 @@
 
 import os
 import re
+import socket
 import sys
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+import requests
 import torch
 from engines.sglang_rig import Rank, RankError, Replica, store_node
 
@@ -75,12 +77,51 @@ def test_ranks_listen_where_they_are_told(store, extra, host):
         assert replica.prefetch(1, 2, "a") == [["a", "a"]] * 2
 
 
+def test_metrics_are_labelled_alike_at_every_start(store, cluster):
+    address = cluster.address()
+    port = int(address.rpartition(":")[2])
+    for _ in range(2):
+        with Replica(store, ranks=1, extra={"metrics_port": port}):
+            scraped = requests.get(f"http://{address}/metrics", timeout=10).text
+        assert f'replica="{socket.gethostname()}:{port}"' in scraped
+
+
 def test_harmless_settings_do_not_keep_pages_apart(store):
     harmless = {"model": {"pages": 64}, "port": 30001, "random_seed": 7, "hicache_ratio": 3.0}
     harmless |= {"log_level": "error", "api_key": "k", "max_running_requests": 9}
-    environment = {"SGLANG_RUN_ID": "another", "SGLANG_SERVICE_HOST": "127.0.0.9"}
+    environment = {
+        "SGLANG_RUN_ID": "another",
+        "SGLANG_IMAGE_TAG": "rebuilt",
+        "SGLANG_SERVICE_HOST": "127.0.0.9",
+    }
     with Replica(store, ranks=2, environment=environment, **harmless) as replica:
         assert replica.prefetch(1, 2, "a") == [["a", "a"]] * 2
+
+
+@pytest.mark.parametrize(
+    ("environment", "model"), [({"SGLANG_USE_HND_KVCACHE": "1"}, {}), ({}, {"mla": True})], ids=str
+)
+def test_the_size_of_a_pool_of_any_layout_is_harmless(store, environment, model):
+    with Replica(store, ranks=1, environment=environment, model=model) as replica:
+        assert replica.backup([6], 2, "a") == [[2]]
+    with Replica(store, ranks=1, environment=environment, model=model | {"pages": 511}) as replica:
+        assert replica.prefetch(6, 2, "a") == [["a", "a"]]
+
+
+def test_an_operator_finds_the_setting_that_differs_and_declares_it_harmless(store, tmp_path):
+    def server(zone, **extra):
+        environment = {"SGLANG_ZONE": zone, "HOME": str(tmp_path / zone)}
+        return Replica(store, ranks=1, environment=environment, extra=extra)
+
+    for prompt, harmless, found in [(7, [], []), (8, ["environment.SGLANG_ZONE"], ["a", "a"])]:
+        with server("east", harmless=harmless) as east, server("west", harmless=harmless) as west:
+            assert east.backup([prompt], 2, "a") == [[2]]
+            assert west.prefetch(prompt, 2, "a") == [found]
+    east, west = (
+        {line for file in (tmp_path / zone).rglob("settings/*") for line in file.open()}
+        for zone in ("east", "west")
+    )
+    assert east - west == {"environment.SGLANG_ZONE = 'east'\n"}
 
 
 class VectorizedRank(Rank):

@@ -183,12 +183,21 @@ def test_a_name_does_not_make_other_weights_share(store, server):
     assert served_to_a_new_server(store, "ckpt-1", 2, weights="first") is None
 
 
-def test_a_server_can_roll_back_to_a_name_that_it_has_left(server):
+def test_a_canary_rolls_back_into_the_fleets_pages(store, server):
     assert from_disk(server, weight_version="ckpt-2")
     assert saves(server, 1, "new")
     assert from_disk(server, to="first", weight_version="ckpt-1")
-    assert saves(server, 1, "old")
     assert served(server, 1) == "old"
+    assert saves(server, 2, "old")
+    assert served_to_a_new_server(store, "ckpt-1", 2, weights="first") == "old"
+
+
+def test_an_earlier_name_for_other_weights_finds_none_of_its_pages(server):
+    assert from_disk(server, weight_version="ckpt-2")
+    assert served(server, 1) is None
+    assert from_disk(server, to="third", weight_version="ckpt-1")
+    assert served(server, 1) is None
+    assert saves(server, 1, "new")
 
 
 def test_a_rank_that_makes_no_call_between_two_updates_keeps_up(server):
@@ -196,6 +205,11 @@ def test_a_rank_that_makes_no_call_between_two_updates_keeps_up(server):
     assert server.backup([2], PAGES, "old", skip=(1, 2)) == [[0], [0]]
     assert from_disk(server, to="third", weight_version="ckpt-3")
     assert saves(server, 3, "new")
+    for name in ("ckpt-1", "ckpt-2"):  # and between two returns
+        assert from_disk(server, to="first", weight_version=name)
+        assert server.backup([4], PAGES, "old", skip=(1, 4)) == [[0], [0]]
+    assert from_disk(server, to="first", weight_version="ckpt-1")
+    assert served(server, 1) == "old"
 
 
 def test_an_update_while_detached_is_seen(server):
@@ -219,7 +233,7 @@ def test_clearing_the_backend_hides_its_pages_from_this_server_only(store, serve
 @pytest.mark.parametrize("seed", range(50))
 def test_a_version_never_names_pages_of_two_sets_of_weights(seed):
     rng, weights = random.Random(seed), Weights("0")
-    loaded, cached, in_session, stored, generations = b"0", set(), False, {}, ["0"]
+    loaded, cached, in_session, stored = b"0", set(), False, {}
     for _ in range(200):
         event = rng.choice(["compute", "compute", "flush", "step", "update", "rename", "clear"])
         if event == "compute":
@@ -238,7 +252,5 @@ def test_a_version_never_names_pages_of_two_sets_of_weights(seed):
         if version := weights.current:
             assert cached <= {loaded}
             assert stored.setdefault(version.fingerprint, loaded) == loaded
-        if weights.generation != generations[-1]:
-            assert weights.generation not in generations
-            generations.append(weights.generation)
+            assert weights.generations[version.number] == version.generation
     assert len(stored) > 1

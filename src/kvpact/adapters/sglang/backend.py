@@ -21,11 +21,12 @@ from sglang.srt.mem_cache.hicache_storage import (
 from sglang.srt.runtime_context import get_parallel
 
 from kvpact import Executor, GenerationError, HostPool
+from kvpact.adapters.deadlines import Deadlines
 from kvpact.adapters.sglang import config, hooks, identity, pool
 from kvpact.adapters.sglang.pages import Pages, Stretch
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.sglang.weights import Version
-from kvpact.adapters.startup import await_store
+from kvpact.adapters.startup import await_store, metrics_address
 from kvpact.client.names import NameUsedError
 
 SWITCH_TIMEOUT_S = 2.0
@@ -48,8 +49,9 @@ class KvpactStorage(HiCacheStorage):
         config.check_engine(storage_config)
         self._config = storage_config
         self._weights = hooks.watch_weights()
-        hooks.pass_whole_prefixes()
+        hooks.configure_prefetches()
         hooks.name_attempts()
+        self._deadlines = Deadlines(self._options.deadline_margin_s)
         self._switching = threading.Lock()
         self._executor: Executor | None = None
         self._pool: HostPool | None = None
@@ -64,7 +66,7 @@ class KvpactStorage(HiCacheStorage):
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
         self._pool = pool.wrap(mem_pool_host)
-        self._generation_number = self._weights.number
+        self._generation_number = len(self._weights.generations) - 1
         self._executor = Executor(
             self._pool,
             store=self._options.store,
@@ -73,10 +75,16 @@ class KvpactStorage(HiCacheStorage):
             exchange=gather,
             listen=config.listen_address(self._options),
             namespace=identity.namespace(self._config, mem_pool_host),
-            generation=self._weights.generation,
+            generation=self._weights.generations[-1],
             peer_timeout_s=self._options.peer_timeout_s,
+            metrics=metrics_address(
+                self._options.metrics_host,
+                self._options.metrics_port,
+                get_parallel().tp_group.rank_in_group,
+                gather,
+            ),
         )
-        self._pages = Pages(self._executor)
+        self._pages = Pages(self._executor, self._deadlines, mem_pool_host.page_size)
         await_store(self._executor, log)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
@@ -86,6 +94,9 @@ class KvpactStorage(HiCacheStorage):
                 "pool (sliding-window, state-space, sparse-index or draft state). "
                 "Use another --hicache-storage-backend for it."
             )
+
+    def note_recompute_cost(self, seconds_per_token: float) -> None:
+        self._deadlines.seconds_per_token = seconds_per_token
 
     def batch_exists(self, keys: Sequence[str], extra_info: ExtraInfo = None) -> int:
         """Count the leading pages that every rank agrees are stored."""
@@ -144,15 +155,22 @@ class KvpactStorage(HiCacheStorage):
         return negative
 
     def _switch_to(self, version: Version) -> bool:
-        """Follow the weights. This runs in a storage thread, so the scheduler never waits."""
+        """Follow the weights. This runs in a storage thread, so the scheduler never waits.
+
+        A rank that made no call in some generation still passes through it, so that all ranks have
+        returned to a name equally often, and give a match the same keys.
+        """
         with self._switching:
-            if version.number > self._generation_number:
+            while self._generation_number < version.number:
+                name = self._weights.generations[self._generation_number + 1]
                 try:
-                    self.executor.switch_generation(version.generation, SWITCH_TIMEOUT_S)
+                    # A key carries its weights' fingerprint, so under a name that was used before
+                    # it means the weights that it meant then.
+                    self.executor.switch_generation(name, SWITCH_TIMEOUT_S, same_weights=True)
                 except TimeoutError as cause:
                     log.warning("kvpact will try again to switch generation: %s", cause)
                     return False
-                self._generation_number = version.number
+                self._generation_number += 1
             return version.number == self._generation_number
 
 

@@ -1,5 +1,6 @@
 """What the backend reads from SGLang's configuration, and what it refuses."""
 
+import json
 from typing import Annotated, Any
 
 import msgspec
@@ -7,6 +8,9 @@ import sglang
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
 from sglang.srt.runtime_context import get_context, get_parallel, process_model_config
 from sglang.srt.utils.network import NetworkAddress, get_local_ip_auto
+
+from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, Margin
+from kvpact.adapters.startup import Port
 
 # Weight updates are seen by wrapping SGLang's own methods. Another release may add one.
 SUPPORTED_RELEASE = "1.0"
@@ -20,6 +24,10 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     store: str
     host: str | None = None
     peer_timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 1.0
+    deadline_margin_s: Margin = DEFAULT_MARGIN_S
+    metrics_host: str = "127.0.0.1"
+    metrics_port: Port | None = None
+    harmless: tuple[str, ...] = ()
 
 
 def parse_options(extra_config: dict[str, Any]) -> Options:
@@ -32,8 +40,8 @@ def parse_options(extra_config: dict[str, Any]) -> Options:
         return msgspec.convert(ours, Options)
     except msgspec.ValidationError as cause:
         raise ValueError(
-            f'{FLAG}: {cause}. kvpact takes "store": "HOST:PORT,..." and, '
-            'optionally, "host" and "peer_timeout_s"'
+            f'{FLAG}: {cause}. kvpact takes "store": "HOST:PORT,..." and, optionally, '
+            + ", ".join(Options.__struct_fields__[1:])
         ) from None
 
 
@@ -66,6 +74,11 @@ def weights_at_launch() -> str:
             f"server: launch with it in {FLAG}, as inline JSON"
         )
     return str(argument("weight_version") or "default")
+
+
+def declared_harmless() -> tuple[str, ...]:
+    """The operator's own list. It is read from the launch, as the weights are watched from then."""
+    return tuple(json.loads(argument("hicache_storage_backend_extra_config")).get("harmless", ()))
 
 
 def shard(storage: HiCacheStorageConfig, host: Any) -> int:

@@ -13,6 +13,7 @@ from typing import Any
 
 from sglang.srt.managers import mm_schedule
 from sglang.srt.managers.cache_controller import HiCacheController
+from sglang.srt.managers.req import Req
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.hybrid_cache import hybrid_cache_controller
 from sglang.srt.mem_cache.unified_cache.storage_attachment import StorageAttachment
@@ -53,15 +54,18 @@ def watch_weights() -> Weights:
 
 
 @functools.cache
-def pass_whole_prefixes() -> None:
-    """A match needs its chain from the first page.
+def configure_prefetches() -> None:
+    """A match needs its chain from the first page, and a deadline needs the cost of a token.
 
     SGLang passes the earlier pages only if asked to, and for a prefetch it leaves out those of the
-    last node that it holds.
+    last node that it holds. Its timeout for a prefetch says what its operator thinks tokens cost.
     """
 
     def configure(method: Callable[..., None], attachment: Any, **settings: Any) -> None:
         method(attachment, **settings | {"hicache_storage_pass_prefix_keys": True})
+        backend = attachment._cache.cache_controller.storage_backend
+        if hasattr(backend, "note_recompute_cost"):
+            backend.note_recompute_cost(settings["prefetch_timeout_per_ki_token"] / 1024)
 
     def list_prefix(method: Callable[[Any, Any], list[str]], cache: Any, node: Any) -> list[str]:
         return [*method(cache, node), *cache.tree_core.get_hash_values(node)]
@@ -76,9 +80,17 @@ def name_attempts() -> None:
 
     A backup has no request, and the same pages may be backed up twice with other bytes. But they
     must have been computed again in between, and so some request has entered SGLang's tree. So an
-    attempt is named after the last request that did, and a prefetch after its own request too.
+    attempt is named after the last request that did.
+
+    A prefetch is named after its own request too, and after the number that SGLang has given to
+    that request's retry. The ranks' schedulers run in lock step, so each rank has the same.
     """
-    latest = ""
+    latest, retry = "", 0
+
+    def prepare(method: Callable[..., None], req: Any, *args: Any, **options: Any) -> None:
+        nonlocal retry
+        retry = req.storage_prefetch_retry_attempts
+        method(req, *args, **options)
 
     def enter_tree(method: Callable[..., None], cache: Any, req: Any, **options: Any) -> None:
         nonlocal latest
@@ -87,12 +99,13 @@ def name_attempts() -> None:
 
     def create(method: Callable[..., None], operation: Any, *args: Any, **options: Any) -> None:
         method(operation, *args, **options)
-        operation.kvpact_after = latest
+        prefetch = f"{operation.handle} retry {retry} " if hasattr(operation, "handle") else ""
+        operation.kvpact_attempt = f"{prefetch}after {latest}"
 
     def describe(method: Callable[..., Any], operation: Any, *args: Any, **options: Any) -> Any:
-        attempt = f"{getattr(operation, 'handle', '')} after {operation.kvpact_after}"
-        return method(operation, *args, **options) | {"attempt": attempt}
+        return method(operation, *args, **options) | {"attempt": operation.kvpact_attempt}
 
+    _wrap(Req, "init_next_round_input", prepare)  # the scheduler calls it just before a prefetch
     _wrap(UnifiedRadixCache, "_checkpoint_into_tree", enter_tree)
     _wrap(hybrid_cache_controller.StorageOperation, "__init__", create)
     _wrap(hybrid_cache_controller, "_storage_trace_extra", describe)

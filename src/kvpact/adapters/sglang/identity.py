@@ -19,8 +19,8 @@ from kvpact.adapters.fingerprint import (
     share_nothing,
     weights_of,
 )
-from kvpact.adapters.identity import digest_settings, list_settings
-from kvpact.adapters.sglang.config import argument
+from kvpact.adapters.identity import digest_settings, list_settings, save_settings
+from kvpact.adapters.sglang.config import argument, declared_harmless
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.identity import digest
 
@@ -64,10 +64,12 @@ _HARMLESS_ARGUMENTS = {
 _HARMLESS_VARIABLES = """
     *_PORT *_PORT_* *_HOST *_HOSTNAME *_IP *_ADDR *_URL *_DIR *_TIMEOUT* *_API_KEY SGLANG_RUN_ID
     SGLANG_LOG_* SGLANG_LOGGING_* SGLANG_OTLP_* SGLANG_DP_RANK SGLANG_IS_FIRST_RANK_ON_NODE
+    SGLANG_IMAGE_TAG SGLANG_BUILD_URL
 """
 # Of a pool: how many pages it has, where it lies, and what it is doing now.
 _HARMLESS_IN_POOLS = """
-    size page_num _kv_rows *capacity* staging_* fd device pin_memory *custom_mem_pool
+    size logical_size _alloc_size index_buf_size page_num num_pages _kv_rows _backed_view_rows
+    *capacity* staging_* fd device pin_memory *custom_mem_pool
     num_release_slots post_capture_active load_block_quota
 """
 _HARMLESS = [
@@ -82,6 +84,7 @@ def namespace(storage: HiCacheStorageConfig, host: Any) -> Namespace:
     """The same on every rank. `model_name` holds the served name, the page format and the dtype."""
     scales = argument("quantization_param_path")
     own = _digest(
+        "server's",
         sglang=sglang.__version__,
         arguments=get_context().resolved_server_args_dict(),
         environment={
@@ -106,7 +109,7 @@ def describe_device(pool: Any) -> str:
     """The hardware and the device's pool, whose layout a page keeps when it goes to the host."""
     module = torch.get_device_module(argument("device"))
     name = module.get_device_name() if hasattr(module, "get_device_name") else module.__name__
-    return _digest(device=name, pool=_describe_pool(pool))
+    return _digest("device's", device=name, pool=_describe_pool(pool))
 
 
 def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
@@ -115,8 +118,8 @@ def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
         return share_nothing("the experts that KTransformers keeps")
     parts: list[bytes | str] = [device]
     for role, runner in runners:
-        parts += [role, fingerprint_rank(weights_of(runner.model))]
-        parts.append(_digest(model=runner.model_config.hf_config))
+        parts += [role, fingerprint_rank(weights_of(runner.model, declared_harmless()))]
+        parts.append(_digest("model's", model=runner.model_config.hf_config))
         # An adapter given at launch is known to page hashes by its name and path alone. One that is
         # loaded later gets a random id.
         loaded = runner.lora_manager.loras if runner.lora_manager else {}
@@ -137,7 +140,7 @@ def _describe_pool(pool: Any) -> dict[str, Any]:
     return plain | {"type": type(pool)}
 
 
-def _digest(**settings: object) -> str:
-    listed = list_settings(settings, _HARMLESS)
-    log.debug("kvpact: pages are shared only where these are equal: %s", listed)
+def _digest(subject: str, /, **settings: object) -> str:
+    listed = list_settings(settings, [*_HARMLESS, *declared_harmless()])
+    save_settings(subject, listed, log)
     return digest_settings(listed)

@@ -5,7 +5,7 @@ again while it holds one, so if the store has lost the prefix, no match could re
 Such pages get plain keys instead, and are found by servers that hold the same prefix.
 
 Ranks must make the same kvpact calls. So whatever is remembered here comes from an agreed success,
-which every rank has seen. One failure changes nothing, as some rank may have skipped that call.
+and is no part of any label. Should one rank have seen that as undecided, one later call fails.
 """
 
 from collections.abc import Sequence
@@ -14,14 +14,12 @@ from typing import NamedTuple
 from sglang.srt.mem_cache.hicache_storage import STORAGE_BATCH_SIZE
 
 from kvpact import ChainEnd, Executor
+from kvpact.adapters.deadlines import Deadlines
 from kvpact.adapters.fingerprint import keys_under
 from kvpact.adapters.sglang.weights import Version
 from kvpact.sizes import MAX_KEYS
 
 MAX_REQUESTS = 256  # whose pages have been found and not yet read
-# A success that one rank saw as undecided leaves the ranks remembering different writes. Their
-# later writes then fail, and after this many in a row each of them forgets.
-FAILURES_TO_FORGET = 4
 
 
 class Stretch(NamedTuple):
@@ -41,23 +39,25 @@ class _Placement(NamedTuple):
 class Pages:
     """`count`, `read` and `write` are each called by one thread."""
 
-    def __init__(self, executor: Executor) -> None:
+    def __init__(self, executor: Executor, deadlines: Deadlines, page_tokens: int) -> None:
+        self._deadlines = deadlines
+        self._page_tokens = page_tokens
         self._executor = executor
         self._found: dict[tuple[Version, str], dict[str, bytes]] = {}  # by attempt, then by page
         # The last page of a write that SGLang may be about to continue, and its chain's end.
         self._unfinished: tuple[Version, str, ChainEnd] | None = None
-        self._written: tuple[Version, str] | None = None  # the last page of the last good write
-        self._failures = 0  # of writes, since then
 
     def count(self, stretch: Stretch, attempt: str) -> int:
         """How many of the leading pages are stored."""
         label = f"count {attempt}"
-        placement = self._place(stretch, label)
+        deadline_s = self._deadlines.for_match(len(stretch.pages) * self._page_tokens)
+        placement = self._place(stretch, label, deadline_s)
         if placement is None:
             return 0
         hits = placement.hits
         if placement.end is None:
-            lookup = self._executor.lookup(None, placement.keys[:MAX_KEYS], label=label)
+            keys = placement.keys[:MAX_KEYS]
+            lookup = self._executor.lookup(None, keys, label=label, deadline_s=deadline_s)
             hits = lookup.result().leading_hits
         if hits:
             found = dict(zip(stretch.pages[:hits], placement.keys, strict=False))
@@ -68,34 +68,24 @@ class Pages:
 
     def read(self, stretch: Stretch, slots: Sequence[int], attempt: str) -> list[bool]:
         label = f"read {attempt}"
+        deadline_s = self._deadlines.for_reload(len(slots) * self._page_tokens)
         found = self._found.get((stretch.version, attempt), {})
         try:
             keys: Sequence[bytes] = [found[page] for page in stretch.pages]
         except KeyError:  # SGLang took the pages for stored without asking
-            if (placement := self._place(stretch, label)) is None:
+            if (placement := self._place(stretch, label, deadline_s)) is None:
                 return [False] * len(slots)
             keys = placement.keys
-        ok = list(self._executor.reload(None, keys, slots, label=label).result().ok)
+        reload = self._executor.reload(None, keys, slots, label=label, deadline_s=deadline_s)
+        ok = list(reload.result().ok)
         if found and ok[-1] and stretch.pages[-1] == next(reversed(found)):
             self._found.pop((stretch.version, attempt), None)
         return ok
 
     def write(self, stretch: Stretch, slots: Sequence[int], attempt: str) -> list[bool]:
-        """The label also names the last write that succeeded, in which every rank took part. So
-        pages may be written again while no request is being served."""
-        version, last_page = self._written or (None, "")
-        label = f"write {attempt} and {last_page if version == stretch.version else ''}"
-        ok = self._write(stretch, slots, label)
-        if all(ok):
-            self._written, self._failures = (stretch.version, stretch.pages[-1]), 0
-        else:
-            self._failures += 1
-            if self._failures >= FAILURES_TO_FORGET:
-                self._written = self._unfinished = None
-        return ok
-
-    def _write(self, stretch: Stretch, slots: Sequence[int], label: str) -> list[bool]:
-        placement = self._continue_write(stretch) or self._place(stretch, label)
+        """No request waits for a write, so it has no deadline."""
+        label = f"write {attempt}"
+        placement = self._continue_write(stretch) or self._place(stretch, label, None)
         if placement is None:
             return [False] * len(slots)
         keys, hits, end = placement
@@ -106,22 +96,22 @@ class Pages:
             None, keys[hits:], slots[hits:], if_absent=True, generation=generation, label=label
         )
         ok = [True] * hits + list(offload.result().ok)
-        if all(ok):
-            full = len(slots) == STORAGE_BATCH_SIZE
-            self._unfinished = (stretch.version, stretch.pages[-1], end) if end and full else None
+        if all(ok) and end and len(slots) == STORAGE_BATCH_SIZE:
+            self._unfinished = (stretch.version, stretch.pages[-1], end)
         return ok
 
     def _continue_write(self, stretch: Stretch) -> _Placement | None:
         """Pages that follow new ones are new too, so they need no match."""
-        if self._unfinished is None or not stretch.prefix:
+        unfinished, self._unfinished = self._unfinished, None
+        if unfinished is None or not stretch.prefix:
             return None
-        version, last_page, end = self._unfinished
+        version, last_page, end = unfinished
         if (version, last_page) != (stretch.version, stretch.prefix[-1]):
             return None
         keys, end = end.grow(_hashes(version, stretch.pages))
         return _Placement(keys, 0, end)
 
-    def _place(self, stretch: Stretch, label: str) -> _Placement | None:
+    def _place(self, stretch: Stretch, label: str, deadline_s: float | None) -> _Placement | None:
         """None if the match failed."""
         hashes = _hashes(stretch.version, [*stretch.prefix, *stretch.pages])
         label += stretch.pages[-1]  # the stretches of a long chain match the same first part
@@ -129,7 +119,8 @@ class Pages:
         hits, end, skipped = 0, None, len(stretch.prefix)
         for start in range(0, len(hashes), MAX_KEYS):
             part = hashes[start : start + MAX_KEYS]
-            done = self._executor.match(None, part, after=end, label=label).result()
+            match = self._executor.match(None, part, after=end, label=label, deadline_s=deadline_s)
+            done = match.result()
             end = done.end
             if not end.placed:
                 return None

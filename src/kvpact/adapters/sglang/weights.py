@@ -7,7 +7,6 @@ the weights that are loaded. Only the scheduler's thread changes this state; sto
 """
 
 import logging
-from collections import Counter
 from dataclasses import dataclass
 
 from kvpact.adapters.fingerprint import FINGERPRINT_BYTES
@@ -20,7 +19,7 @@ log = logging.getLogger(__name__)
 class Version:
     """What names a page in the store, beside its hash. It is the same on every rank."""
 
-    number: int  # of the generation, in this server's life
+    number: int  # the generation's position in `Weights.generations`
     generation: str
     fingerprint: bytes
 
@@ -28,9 +27,7 @@ class Version:
 class Weights:
     def __init__(self, name: str) -> None:
         self.current: Version | None = None
-        self.number, self.generation = 0, name
-        self._name = name
-        self._uses = Counter([name])
+        self.generations = [name]  # all that this server has been in, in order
         self._cached: bytes | None = None  # the weights behind every cached page, if they are one
         self._salt = b""  # keeps this server's pages to itself, until it has other weights
 
@@ -43,11 +40,10 @@ class Weights:
         self.current = self._cached = None
 
     def rename(self, name: str) -> None:
-        """A generation that was left cannot be entered again, so a name used again gets a count."""
-        if name != self._name:
-            self._uses[name] += 1
-            self._name, self._salt, self.number = name, b"", self.number + 1
-            self.generation = name if self._uses[name] == 1 else f"{name}#{self._uses[name]}"
+        """An earlier name may come back. Its pages are found if the fingerprint is back too."""
+        if name != self.generations[-1]:
+            self.generations.append(name)
+            self._salt = b""
 
     def resume(self, fingerprint: bytes, *, cache_is_empty: bool) -> None:
         """These weights are loaded, and stay so until `suspend`."""
@@ -66,4 +62,4 @@ class Weights:
         self.current = None
         if self._cached is not None:
             fingerprint = digest(self._cached, self._salt, size=FINGERPRINT_BYTES)
-            self.current = Version(self.number, self.generation, fingerprint)
+            self.current = Version(len(self.generations) - 1, self.generations[-1], fingerprint)
