@@ -35,6 +35,14 @@ tests:
           - exp_labels: {severity: warning, node: flaps}
             exp_annotations: {summary: "Replicas that hold back from store node flaps: 1."}
 
+  - name: no alert begins after a node has healed
+    interval: 15s
+    input_series:
+      - {series: 'kvpact_rank_node_share{replica="a", rank="0", node="n"}', values: 0x10 stale}
+    alert_rule_test:
+      - {alertname: KvpactNodeAvoided, eval_time: 3m}
+      - {alertname: KvpactNodeAvoided, eval_time: 3m30s}
+
   - name: a replica that stays incomplete, but not one that formed again
     interval: 1m
     input_series:
@@ -131,7 +139,7 @@ tests:
         eval_time: 145m
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "The prefix hit ratio is under half of its mean over six hours."}
+            exp_annotations: {summary: "Matches find under half as much as their mean over six hours."}
       - alertname: KvpactNoPrefixHits
         eval_time: 145m
         exp_alerts:

@@ -8,10 +8,15 @@ groups:
         annotations:
           summary: "Store node {{ $labels.instance }} does not answer, or has no lease from etcd."
 
-      # Also fires for a node that Prometheus reaches and executors do not.
+      # Also fires for a node that Prometheus reaches and executors do not. It asks for the present
+      # and for each of three earlier minutes, so a node that flaps counts and a healed one does not.
       - alert: KvpactNodeAvoided
-        expr: count by (node) (count by (node, replica) (last_over_time(kvpact_rank_node_share[1m])))
-        for: 3m
+        expr: >
+          count by (node) (count by (node, replica) (kvpact_rank_node_share))
+          and on (node) last_over_time(kvpact_rank_node_share[1m] offset 1m)
+          and on (node) last_over_time(kvpact_rank_node_share[1m] offset 2m)
+          and on (node) last_over_time(kvpact_rank_node_share[1m] offset 3m)
+        keep_firing_for: 1m
         labels: {severity: warning}
         annotations:
           summary: "Replicas that hold back from store node {{ $labels.node }}: {{ $value }}."
@@ -44,7 +49,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The prefix hit ratio is under half of its mean over six hours."
+          summary: "Matches find under half as much as their mean over six hours."
 
       - alert: KvpactNoPrefixHits
         expr: >

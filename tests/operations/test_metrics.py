@@ -90,6 +90,13 @@ def test_prefix_hits_and_a_private_or_retired_generation_show(watched):
     eventually(lambda: gauges() == [1, 0, 1])
 
 
+def test_a_replica_is_labelled_by_the_name_that_it_is_given(cluster, monkeypatch):
+    cluster.node()
+    monkeypatch.setenv("KVPACT_REPLICA", "chat-3")
+    for executor in cluster.replica(ranks=2, metrics=0).ranks:
+        assert value(executor.metrics_address, "kvpact_rank_ready", replica="chat-3") == 1
+
+
 def test_a_dead_node_shows(watched):
     node, _, replica, rank = watched
     assert value(rank, "kvpact_rank_node_share") is None
@@ -169,7 +176,8 @@ class TestWithPrometheus:
     def test_a_server_scrapes_draws_every_panel_and_alerts(self, cluster, watched, tmp_path):
         node, node_address, replica, _ = watched
         config = (ROOT / "deploy/prometheus.yml").read_text().replace("15s", "1s")
-        config = config.replace("- alerts.yml", f"- {ROOT / 'deploy/alerts.yml'}")
+        alerts = (ROOT / "deploy/alerts.yml").read_text()
+        (tmp_path / "alerts.yml").write_text(re.sub(r"(offset \d)m", r"\1s", alerts))
         targets = [node_address, *(executor.metrics_address for executor in replica.ranks)]
         (tmp_path / "config.yml").write_text(
             re.sub(r"127\.0\.0\.1:\d+", lambda _: targets.pop(0), config)
@@ -196,7 +204,17 @@ class TestWithPrometheus:
             for target in panel["targets"]
         }
         store_a_chain(replica)
-        eventually(lambda: query(queries["Prefix hit ratio", "A"]) == [pytest.approx(3 / 7)], 30)
+        saved = "Blocks that the store saves"
+        eventually(lambda: query(queries[saved, "B"]) == [pytest.approx(3 / 7)], 30)
+        assert query(queries[saved, "A"]) == [0]  # as when the engine has the blocks itself
+        assert replica.run("reload", KEYS[:2], range(2)).leading_hits == 2
+        # Prometheus extrapolates a counter that did not start at 0 a little further.
+        eventually(lambda: query(queries[saved, "A"]) == [pytest.approx(2 / 7, 0.1)], 30)
+        assert query(queries["Blocks on time", "A"]) == [1]
+        node.pause()
+        replica.run("reload", KEYS[:2], range(2), deadline_s=0.05)
+        node.resume()
+        eventually(lambda: query(queries["Blocks on time", "A"]) == [pytest.approx(1 / 2, 0.1)], 30)
         assert query(queries["Nodes serving", "A"]) == [1]
         assert query(queries["Replicas not ready", "A"]) == [0]
         avoided = queries.pop(("Nodes that replicas avoid", "A"))

@@ -1,5 +1,6 @@
 """One rank's metrics. The counts live in its channel, so they outlast an executor process."""
 
+import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
@@ -11,13 +12,14 @@ from kvpact import codes
 from kvpact.client.results import KINDS, REASONS, VERDICTS, Pressure
 from kvpact.client.stats import read_stats
 from kvpact.ipc.channel import CODES, OUTCOMES, STATE
-from kvpact.ipc.records import OFFLOAD, READY, RELOAD, Config, Readiness
+from kvpact.ipc.records import MATCH, OFFLOAD, READY, RELOAD, Config, Readiness
 
 LATENCY_BUCKETS_S = (0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5)
 
 _ALWAYS = {
     *((OFFLOAD, code) for code in (codes.STORED, codes.UNDECIDED)),
     *((RELOAD, code) for code in (codes.HIT, codes.ABSENT, codes.CHECKSUM, codes.UNDECIDED)),
+    *((kind, codes.DEADLINE) for kind in (RELOAD, MATCH)),
 }
 
 Labels = tuple[str, ...]
@@ -30,7 +32,8 @@ class ExecutorMetrics(Collector):
         self._words = words
         self._readiness = readiness
         self._limit = config.max_queued_blocks
-        self._who = {"replica": config.ranks[0], "rank": str(config.rank)}
+        replica = os.environ.get("KVPACT_REPLICA") or config.ranks[0]
+        self._who = {"replica": replica, "rank": str(config.rank)}
         self._latency = Histogram(
             "kvpact_rank_operation_seconds",
             "From the executor's taking an operation to its verdict.",
@@ -56,7 +59,7 @@ class ExecutorMetrics(Collector):
             ("generation_private", "1 while it shares no blocks.", stats.generation_private),
             ("generation_retired", "1 once the store refuses it.", stats.generation_retired),
             ("prefix_blocks_total", "Blocks in the chains of matches.", stats.prefix_blocks),
-            ("prefix_hits_total", "Blocks of those that were found.", stats.prefix_hits),
+            ("prefix_hits_total", "Of those, found: reloaded or not.", stats.prefix_hits),
         ):
             yield self._family(name, about, {(): value})
         yield self._family("pressure", "0 when idle, 1 when work is refused.", {(): stats.pressure})
