@@ -123,9 +123,19 @@ def stragglers(clock, ranks):
 
 
 # In percent of the seeds. Those with none run only by name.
-SCENARIOS = {race: 72, conversations: 22, full: 2, long: 2, stragglers: 2}
-SCENARIOS |= {busy: 0, deadlines: 0, flooded: 0, stuck_replica: 0, failed_rival: 0}
-SCENARIOS |= {rollbacks: 0}
+SCENARIOS = {
+    race: 66,
+    rollbacks: 1,
+    deadlines: 2,
+    stuck_replica: 2,
+    failed_rival: 1,
+    conversations: 22,
+    full: 2,
+    long: 2,
+    stragglers: 2,
+    busy: 0,  # a seed of these two costs as much as 25 and 100 others
+    flooded: 0,
+}
 BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS}
 
 

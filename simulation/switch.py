@@ -14,7 +14,6 @@ class Port:
 
     def __init__(self, clock, bytes_per_s, buffer_s):
         self.bytes_per_s = bytes_per_s
-        self.carried_bytes = 0
         self._clock = clock
         self._buffer_s = buffer_s
         self._empty_s = 0.0  # when the last byte in the queue leaves
@@ -28,7 +27,8 @@ class Port:
                 return
             full = [port for port in ports if port._line or port._is_full()]
             if full and count > PACKET_BYTES:
-                full[0]._wait(link, ports)
+                # In one line only: sent from one to the other, it might never get through both.
+                max(full, key=Port._wait_s)._wait(link, ports)
                 return
             Port._burst(link, ports)
 
@@ -42,11 +42,13 @@ class Port:
         """Returns how long these bytes take to get through."""
         now = self._clock.now
         self._empty_s = max(self._empty_s, now) + count / self.bytes_per_s
-        self.carried_bytes += count
         return self._empty_s - now
 
     def _is_full(self):
         return self._empty_s - self._buffer_s > self._clock.now
+
+    def _wait_s(self):
+        return self._empty_s - self._buffer_s + len(self._line) * BURST_S
 
     def _wait(self, link, ports):
         if not self._line:
@@ -61,8 +63,6 @@ class Port:
         ports = self._line.pop(link)
         if self._line:
             self._clock.after(0, self._call_next)  # once this link's burst is in the queue
-        if full := [port for port in ports if port is not self and port._is_full()]:
-            full[0]._wait(link, ports)
-        elif link.ready_bytes:
+        if link.ready_bytes:
             Port._burst(link, ports)
             Port.send(link, ports)
