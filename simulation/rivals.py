@@ -50,8 +50,8 @@ def stuck_replica(clock, ranks):
 
 
 def failed_rival(clock, ranks):
-    """Ranks share a shard, so one alone makes a rewrite complete. Its executor then dies, and the
-    others, who come later, fail the rewrite. The node must hear of that."""
+    """Ranks share a shard, so one alone makes a rewrite complete. Its executor dies at that moment,
+    however late the others are, and they fail the rewrite. The node must hear of that."""
     rng, ranks = clock.rng, min(max(ranks, 3), 8)
     setup = Setup(ranks, replicas=2, nodes=clock.draw("nodes", (1, 2)), ranks_a_shard=ranks)
     with running(clock, setup) as world:
@@ -60,20 +60,20 @@ def failed_rival(clock, ranks):
         world.wait_healthy()
         keys = world.fresh_keys(3)
         world.store_plain(rng.choice(world.replicas), keys)
-        # Ranks take turns to send, so each is the early one once.
         for early in writer.ranks:
             rival = world.history.new(writer, Kind.OFFLOAD, next(writer.ids), keys)
             early.submit(rival)
-            clock.run(clock.now + 0.02)
-            if world.history.deliveries.hosts_of(rival):
-                faults.strike("crash_executor_now", early, 0)
-                clock.run(clock.now + rng.choice((0, 0.002, 0.02, 0.3)))
+            late_s = clock.now + rng.choice((0.02, 0.3))
             for rank in writer.ranks:
                 if rank is not early:
-                    rank.submit(rival)
+                    clock.at(late_s, rank.submit, rival)
+            while not (rival.first or world.history.deliveries.hosts_of(rival)):
+                clock.step()
+            faults.strike("crash_executor_now", writer.ranks[0], 0)  # it sends all plain keys
             if not world.finish(rival).ok:
                 world.history.counts["failed rivals"] += 1
                 break
+            world.wait_healthy()
         for pause_s in (2, 8, 9):  # the last is after a write without a verdict has expired
             clock.run(clock.now + pause_s)
             reload = world.finish(world.run(reader, Kind.RELOAD, keys))

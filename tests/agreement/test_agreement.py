@@ -359,21 +359,10 @@ def test_a_rank_that_is_too_late_has_voted_no_even_if_no_peer_has_voted_yet():
     assert not replica.members[0]._leader._tally._late
 
 
-def test_a_deadline_ends_only_a_call_that_the_rank_has_not_voted_on():
-    replica = Replica(2)
-    replica.open([0, 1], 1), replica.open([0, 1], 2)
-    replica.vote([0], 1), replica.vote([0], 2)
-    replica.members[0].expire(1)
-    replica.members[1].expire(2)
-    assert replica.wait() == ["0: deadline", "1: deadline"]
-    replica.vote([1], 1)
-    assert replica.wait() == STORED
-
-
 def test_a_peer_hears_that_a_named_call_met_its_deadline_before_it_was_paired():
     replica = Replica(2)
     replica.call([0], 1)
-    replica.members[0].expire(1)
+    replica.members[0].cancel(1, codes.DEADLINE)
     assert replica.wait() == ["0: deadline"]
     replica.call([1], 1)
     assert replica.wait() == ["1: deadline"]

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 import pytest
 
 from simulation.busy import busy, flooded
-from simulation.checks import Violation
 from simulation.clock import Clock
 from simulation.link import Link
 from simulation.network import Network
@@ -14,7 +13,6 @@ from simulation.scenarios import simulate
 
 RATE = 10e6
 BUFFER_S = 0.02
-known = pytest.mark.xfail(strict=True, raises=Violation, reason="nobody schedules a node's link")
 
 
 class Switch:
@@ -76,14 +74,12 @@ def test_chats_succeed_where_links_are_no_limit():
     assert counts["stored"] > 8000 and counts["hit"] > 8000
 
 
-@known
 @pytest.mark.slow
 @pytest.mark.parametrize(("ranks", "buffer_s"), [(1, 0.002), (2, 0.02)])
 def test_chats_that_nearly_fill_the_links_succeed(ranks, buffer_s):
     simulate(0, scenario=busy, ranks=ranks, load=0.89, buffer_s=buffer_s)
 
 
-@known
 @pytest.mark.slow
 @pytest.mark.parametrize("load", [3, 10])
 def test_a_flood_of_chats_keeps_the_links_full_of_useful_work(load):

@@ -4,9 +4,8 @@ from statistics import median
 
 import pytest
 
-from simulation import bugs
 from simulation.flapping import MAX_LOAD, MAX_RESUME_S, flap
-from simulation.overload import full_link, reloads_behind_offloads, slow_node
+from simulation.overload import full_link, slow_node
 
 
 def missed(targets):
@@ -38,9 +37,3 @@ def test_a_full_link_sheds_load_and_keeps_its_goodput(ranks, factor):
 @pytest.mark.parametrize(("ranks", "factor"), [(1, 3), (8, 10), (16, 10)])
 def test_a_slow_node_costs_no_more_than_a_stopped_one(ranks, factor):
     assert not missed(slow_node(ranks, factor))
-
-
-def test_reloads_get_most_of_a_link_that_offloads_would_fill():
-    assert reloads_behind_offloads() > 1.2
-    with bugs.reloads_have_no_priority():
-        assert reloads_behind_offloads() < 1

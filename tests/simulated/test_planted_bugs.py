@@ -7,6 +7,7 @@ from planted import assert_caught
 
 from simulation import bugs
 from simulation.rollbacks import rollbacks
+from simulation.rivals import stuck_replica
 from simulation.scenarios import conversations, full, long, race, simulate, stragglers
 
 SEEDS_TO_CATCH_A_BUG = 1500
@@ -80,7 +81,7 @@ CASES = {
     bugs.long_offload_expires: ("saved means readable", {"scenario": long, "ranks": 1}),
     bugs.verdict_is_sent_once: ("saved means readable", under("reset_at_verdict")),
     bugs.nobody_republishes: ("saved means readable", under("crash_at_verdict")),
-    bugs.stalled_link_goes_unnoticed: (
+    bugs.silent_node_goes_unnoticed: (
         "completion",
         under("stall_link", slice_sizes=LARGE, ranks=1, longest_gap_s=0.1, fault_clusters=1),
     ),
@@ -93,6 +94,8 @@ CASES = {
     bugs.later_doubt_hides_a_prefix: ("saved means readable", CHAINS_IN_DOUBT),
     bugs.walk_leaves_a_home_that_awaits_a_verdict: ("saved means readable", CHAINS_IN_DOUBT),
     bugs.only_the_sender_aborts: ("saved means readable", SHARED_SHARD),
+    bugs.sender_does_not_wait_for_its_twins: ("saved means readable", SHARED_SHARD),
+    bugs.stuck_replica_holds_its_writes: ("saved means readable", {"scenario": stuck_replica}),
     bugs.expiry_drops_later_writes: ("saved means readable", under("crash_at_verdict", replicas=2)),
     bugs.incomplete_write_drops_the_stored_one: (
         "saved means readable",

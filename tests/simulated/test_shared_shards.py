@@ -1,4 +1,4 @@
-"""One rank sends a shard's slices for all, so a write can be complete before the others begin."""
+"""One rank sends a shard's slices for all, and must not complete a write that no other knows of."""
 
 from kvpact import Kind
 from simulation.clock import Clock
@@ -7,7 +7,7 @@ from simulation.world import Setup, running
 KEYS = (b"key",)
 
 
-def test_ranks_that_never_began_a_failed_rewrite_abort_it_for_its_dead_sender():
+def test_a_sender_that_dies_before_its_twins_begin_leaves_no_write_behind():
     clock = Clock(0)
     with running(clock, Setup(ranks=3, ranks_a_shard=3)) as world:
         world.wait_healthy()
@@ -21,7 +21,7 @@ def test_ranks_that_never_began_a_failed_rewrite_abort_it_for_its_dead_sender():
         for rank in replica.ranks:
             rank.submit(rewrite)
         clock.run(clock.now + 0.1)
-        assert node.stats().staged_writes == 1
+        assert node.stats().staged_writes == 0
         sender.crash(0.5)
         world.finish(rewrite)
         assert all(rewrite.calls[rank.index].accepted for rank in others) and not rewrite.ok

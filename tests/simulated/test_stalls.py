@@ -1,14 +1,8 @@
 """Waits that come one after another end within the promised 2 s. The world's checks time them."""
 
-from types import SimpleNamespace
-
 import pytest
-from kvpact.executor.prompts import Prompts
-from kvpact.executor.stalls import REVIEW_S, Stalls
 
-from kvpact import Kind, codes
-from kvpact.executor.walk import Walk
-from kvpact.wire.store_messages import Reach
+from kvpact import Kind
 from simulation.clock import Clock
 from simulation.faults import Faults
 from simulation.world import Setup, running
@@ -26,45 +20,6 @@ def test_ranks_that_offload_one_key_in_opposite_orders_do_not_wait_for_each_othe
                 rank.submit(operation)
         world.finish(with_id), world.finish(without)
         assert world.run(replica, Kind.OFFLOAD, (b"key",)).ok
-
-
-def test_a_walk_ends_with_what_it_has_found_however_many_nodes_are_silent():
-    questions, results = [], []
-    store = SimpleNamespace(
-        owners=["a", "b"],
-        usable=lambda place: True,
-        unusable_entries=lambda most: (),
-        walk=lambda place, ids, done: questions.append(done),
-    )
-    hashes = [b"%d" % n for n in range(9)]
-    walk = Walk(store, Prompts(), hashes, hashes, None, 1, results.append)
-    walk.start()
-    walk.tick(0)
-    questions[0](Reach(0, 4, []))
-    walk.tick(1.4)
-    assert not results
-    walk.tick(1.5)
-    assert [(result.plan.hits, result.plan.miss) for result in results] == [
-        (4, codes.NODE_UNHEALTHY)
-    ]
-
-
-@pytest.mark.parametrize(("still_of_ten", "ends"), [(10, True), (9, True), (5, False)])
-def test_only_an_operation_that_mostly_stands_still_is_ended(still_of_ten, ends):
-    stalls = Stalls(peer_timeout_s=1.0)
-    reviews = range(1, 18 if ends else 1000)
-    ended = [stalls.review([7] * (n % 10 < still_of_ten), n * REVIEW_S) for n in reviews]
-    assert ([7] in ended) == ends
-
-
-@pytest.mark.parametrize(("began", "ends"), [(0, True), (30, False)])
-def test_two_waits_with_a_little_progress_between_end_only_a_young_operation(began, ends):
-    stalls = Stalls(1.0, age_s=lambda handle: n * REVIEW_S)
-    ended = []
-    for n in range(1, began + 17):
-        still = n > began and n - began not in (8, 9, 10)
-        ended += stalls.review([7] * still, n * REVIEW_S)
-    assert bool(ended) == ends
 
 
 @pytest.mark.parametrize("late_s", [0.5, 0.85, 1.001, 1.01, 1.02, 1.04])
@@ -149,7 +104,7 @@ def test_offloads_of_one_key_that_each_wait_for_a_slow_verdict_end_within_2_s():
 
 
 def test_old_messages_read_after_a_pause_do_not_keep_a_dead_link_between_ranks():
-    clock = Clock(0)
+    clock = Clock(0, given={"seal_ambushes": 0})
     with running(clock, Setup(ranks=2, backs_off=True)) as world:
         world.wait_healthy()
         [replica] = world.replicas

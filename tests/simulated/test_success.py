@@ -24,7 +24,6 @@ FAILURES = [
     bugs.every_placed_reload_is_shed,
     bugs.every_if_absent_offload_fails,
 ]
-known = pytest.mark.xfail(strict=True, raises=Violation, reason="see conftest.py")
 
 
 @contextmanager
@@ -121,13 +120,11 @@ def test_a_call_ends_neither_after_its_deadline_nor_for_it_too_soon(bug, deadlin
         call_a_paused_node(deadline_s, pause_s=0.15)
 
 
-@known
 def test_calls_with_deadlines_get_what_had_come_and_blame_no_node():
     for seed in range(8):
         assert simulate(seed, scenario=deadlines).counts["deadlines judged"]
 
 
-@known
 def test_work_on_a_healthy_node_goes_on_while_most_nodes_are_away():
     with healthy(nodes=3) as world:
         *away, left = world.nodes
@@ -141,7 +138,6 @@ def test_work_on_a_healthy_node_goes_on_while_most_nodes_are_away():
         world.judge_work()
 
 
-@known
 def test_a_queue_at_one_node_sheds_no_work_of_another():
     with healthy(nodes=2, slice_sizes=(16 << 10,), slots=400) as world:
         slow = world.nodes[0]
@@ -156,7 +152,6 @@ def test_a_queue_at_one_node_sheds_no_work_of_another():
         world.judge_work()
 
 
-@known
 def test_a_writer_waits_for_a_rival_that_is_only_just_in_time():
     with healthy(replicas=2, ranks_a_shard=2) as world:
         slow, other = world.replicas

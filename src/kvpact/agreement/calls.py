@@ -110,9 +110,6 @@ class Calls:
             if operation[1] in self._unvoted[operation[0]]:
                 self._finish(operation, codes.whole(code))
 
-    def has_voted(self, handle: int) -> bool:
-        return handle in self._operations and self.voted_yes(self._operations[handle])
-
     def voted_yes(self, operation: Operation) -> bool:
         """Whether this rank has, and still awaits the verdict."""
         return operation in self._handles and operation[1] not in self._unvoted[operation[0]]

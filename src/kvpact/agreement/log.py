@@ -59,10 +59,6 @@ class Leader:
     def waiting(self) -> bool:
         return bool(self._tally.open or self._pairer.waiting)
 
-    def all_have_called(self, operation: Operation) -> bool:
-        series, op_id = operation
-        return all(seen[series] >= op_id for seen in self._tally.seen)
-
     def contradicts(self, rank: int, report: Report) -> bool:
         """A rank's log only grows, is a prefix of ours, and is acted on once it is committed."""
         grows = self._accepted[rank] <= report.accepted <= self._sent

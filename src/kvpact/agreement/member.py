@@ -136,15 +136,6 @@ class Member:
         if self.phase is Phase.RUNNING:
             self._calls.cancel(handle, code)
 
-    def expire(self, handle: int) -> None:
-        """The call's deadline has come. A vote that this rank has cast stands."""
-        if self.phase is Phase.RUNNING and not self._calls.has_voted(handle):
-            self._calls.cancel(handle, codes.DEADLINE)
-
-    def all_have_called(self, operation: Operation) -> bool:
-        """Whether the leader knows that no rank is late for the operation."""
-        return self._leader is not None and self._leader.all_have_called(operation)
-
     def link_up(self, peer: int, incarnation: int, now: float) -> None:
         self.link_down(peer, now)
         self._incarnations[peer] = incarnation
