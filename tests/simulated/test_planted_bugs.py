@@ -6,8 +6,8 @@ import pytest
 from planted import assert_caught
 
 from simulation import bugs
-from simulation.rollbacks import rollbacks
 from simulation.rivals import stuck_replica
+from simulation.rollbacks import rollbacks
 from simulation.scenarios import conversations, full, long, race, simulate, stragglers
 
 SEEDS_TO_CATCH_A_BUG = 1500

@@ -90,17 +90,31 @@ def test_a_late_call_without_an_id_that_then_waits_itself_ends_within_2_s(late_s
         assert in_time or not call.operation.ok
 
 
-def test_offloads_of_one_key_that_each_wait_for_a_slow_verdict_end_within_2_s():
+def line_of_offloads(world):
+    """Each waits for the verdict on the one before, which takes a fifth of a second."""
+    world.wait_healthy()
+    [replica] = world.replicas
+    world.network.slow(replica.ranks[0].name, 10, 0.05)
+    world.checks.throttled_until_s = 10  # the tests time them
+    return [world.start(replica, Kind.OFFLOAD, (b"key",)) for _ in range(20)]
+
+
+def test_a_line_of_offloads_of_one_key_is_stored_however_long_it_is():
+    with running(Clock(0), Setup(ranks=2)) as world:
+        assert all(world.finish(offload).ok for offload in line_of_offloads(world))
+        assert world.clock.now > 3
+
+
+@pytest.mark.parametrize("victim", ["node", "rank"])
+def test_a_line_of_offloads_of_one_key_ends_within_2_s_of_a_fault(victim):
     clock = Clock(0)
-    with running(clock, Setup(ranks=2)) as world:
-        world.wait_healthy()
-        [replica] = world.replicas
-        world.network.slow(replica.ranks[0].name, 10, 0.05)
-        began_s = clock.now
-        offloads = [world.start(replica, Kind.OFFLOAD, (b"key",)) for _ in range(20)]
-        for offload in offloads:
-            world.finish(offload)
-        assert offloads[0].ok and clock.now - began_s < 2.1  # `finish` looks ten times a second
+    with running(clock, Setup(ranks=3)) as world:
+        offloads = line_of_offloads(world)
+        clock.run(fault_s := clock.now + 0.5)
+        (world.nodes[0].process if victim == "node" else world.ranks[2].executor).pause(5)
+        clock.run(fault_s + 2)
+        assert offloads[0].ok
+        assert all(offload.calls[rank].completion for offload in offloads for rank in (0, 1))
 
 
 def test_old_messages_read_after_a_pause_do_not_keep_a_dead_link_between_ranks():
