@@ -38,6 +38,7 @@ from kvpact.wire.store_messages import (
     Claim,
     Displaced,
     Drop,
+    Echo,
     Get,
     Grant,
     Hold,
@@ -71,7 +72,7 @@ MAX_FRAME_EXTENTS = 1 << 16
 # A stretch of these is copied in one step, where a range would make an object for each number.
 _NUMBERS, _SHORT_NUMBERS = array("Q", range(MAX_KEYS)), array("H", range(MAX_KEYS))
 _encode = msgpack.Encoder().encode
-_decode = msgpack.Decoder(Answer | Grant | Shed | Reach | Working | Sightings).decode
+_decode = msgpack.Decoder(Answer | Grant | Echo | Shed | Reach | Working | Sightings).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
 
 
@@ -275,7 +276,11 @@ class NodeLink:
         if isinstance(answer, Answer):
             self._unasked_bytes = answer.unasked_bytes
             return self._on_answer(answer, sums, slice_bytes)
-        if isinstance(answer, Sightings):
+        if isinstance(answer, Echo):
+            assert self._link
+            self._tell(answer)
+            self._link.flush()
+        elif isinstance(answer, Sightings):
             late_s = lateness_s(answer.link_age_s, self._network.clock() - self._opened_s)
             answer.servers = [(server, age_s + late_s) for server, age_s in answer.servers]
             self._owner.link_sighted(self, answer)

@@ -5,9 +5,10 @@ same on 200 Gb/s as on a thousandth of that.
 """
 
 from collections import deque
-from statistics import median_high
+from math import inf
+from statistics import median_low
 
-from kvpact.timing import LINK_MEMORY_S, LINK_QUEUE_S
+from kvpact.timing import LINK_MEMORY_S, LINK_QUEUE_S, TICK_S
 
 TURNS_A_WINDOW = 3
 # How many jobs share the window. A link that is full moves much the same in every sample. Where
@@ -37,9 +38,9 @@ class Path:
         self.job_bytes = 0.0  # a job with this much in flight lets the next one go first
         self.lapse_s = 0.0
         self.busy_s = 0.0  # in all: the time with a turn in flight
-        # Of turns on an empty link, less the time of their own bytes.
+        # To a rank and back, with no slice of this direction in the way.
         self._round_trips_s = deque([0.0], maxlen=ROUND_TRIP_SAMPLES)
-        self._empty_s = 0.0  # when the link last was
+        self._empty_s = self._timed_s = -inf  # when the link last was, and was last timed
         self._turn_s = LINK_QUEUE_S  # of any turn
         self._busy_from_s: float | None = None  # up to when `busy_s` is counted, while it grows
         self._sharers = SHARERS[0]
@@ -60,18 +61,23 @@ class Path:
         self._count_time(now)
         self._busy_from_s = None
 
-    def arrived(self, size_bytes: int, took_s: float, lapsed: bool, first: bool) -> None:
-        """`first` says that the turn was granted on an empty link."""
+    def arrived(self, size_bytes: int, took_s: float, lapsed: bool) -> None:
         usual_s = self._turn_s
         self._turn_s += (min(took_s, OUTLIER * (usual_s + LINK_QUEUE_S)) - usual_s) * SMOOTHING
         if not lapsed:
             self._sample_bytes += size_bytes
-        if first:
-            self._round_trips_s.append(
-                max(min(took_s, self._turn_s * OUTLIER) - size_bytes / self.rate, 0.0)
-            )
-        if lapsed or first:
+        else:
             self._resize()
+
+    def wants_round_trip(self, now: float) -> bool:
+        """Ask when the link is empty. If so, the caller times one and gives it to `echoed`."""
+        wanted = now - self._timed_s >= TICK_S
+        self._timed_s = now if wanted else self._timed_s
+        return wanted
+
+    def echoed(self, took_s: float) -> None:
+        self._round_trips_s.append(took_s)
+        self._resize()
 
     def look(self, contended: bool, now: float) -> None:
         """Call it between batches of input. Arrivals bunch up while the node is busy, so a sample
@@ -98,7 +104,7 @@ class Path:
             self._busy_from_s = now
 
     def _resize(self) -> None:
-        flight_s = ROUND_TRIP_MARGIN * median_high(self._round_trips_s) + LINK_QUEUE_S
+        flight_s = ROUND_TRIP_MARGIN * median_low(self._round_trips_s) + LINK_QUEUE_S
         self.window_bytes = int(self.rate * flight_s)
         turns = max(TURNS_A_WINDOW, self._sharers)
         self.turn_bytes = max(int(self.window_bytes / turns), LEAST_TURN_BYTES)

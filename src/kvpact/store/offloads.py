@@ -112,6 +112,7 @@ class Offloads:
         return Payload(node.region, extents, slice_bytes, sums, False, arrived)
 
     def _grant(self, request_id: int, turn: Turn) -> None:
+        self._session.begin_turn(turn, inbound=True)
         self._session.send(Grant(request_id, turn.slices))
 
     def _batch(self, request: Put | Claim) -> tuple[list[int], list[bytes]]:

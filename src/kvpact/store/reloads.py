@@ -150,6 +150,7 @@ class Reloads:
         return True
 
     def _take_turn(self, get: Get, order: int, turn: Turn) -> None:
+        self._session.begin_turn(turn, inbound=False)
         blocks = get.blocks[turn.start * ID_BYTES : (turn.start + turn.slices) * ID_BYTES]
         if not self._answer(get, order, self._names(blocks), turn):
             self._end_turn(get, turn, moved=False)

@@ -13,7 +13,7 @@ from kvpact.store.identities import Use
 from kvpact.store.offloads import Offloads
 from kvpact.store.reloads import Reloads
 from kvpact.store.segment import shared_ids
-from kvpact.store.turns import Transfer, Turns
+from kvpact.store.turns import Transfer, Turn, Turns
 from kvpact.timing import LONGEST_WAIT_S, RECOVERY_S, VERDICT_WAIT_S
 from kvpact.wire.links import Link, ProtocolError
 from kvpact.wire.store_messages import (
@@ -25,6 +25,7 @@ from kvpact.wire.store_messages import (
     Claim,
     Displaced,
     Drop,
+    Echo,
     Get,
     Hold,
     Identify,
@@ -81,6 +82,7 @@ class Session:
         self.reloads = Reloads(self)
         self._opened_s = node.clock()
         self._index = node.index
+        self._echoes_s: dict[bool, float] = {}  # when each that is out was sent
         self._uncounted_bytes = 0
         self._progress = -1
         self._progress_s = 0.0
@@ -119,6 +121,10 @@ class Session:
                 self.offloads.hold(request)
             case Ping():
                 self.answer(Answer(request.id))
+            case Echo():
+                if (sent_s := self._echoes_s.pop(request.inbound, None)) is not None:
+                    turns = node.inbound if request.inbound else node.outbound
+                    turns.path.echoed(node.loop.now - sent_s)
             case Withdraw():
                 self.offloads.withdraw(request.id)
                 self.reloads.withdraw(request.id)
@@ -155,6 +161,12 @@ class Session:
             return True
         self.send(Shed(request_id, job.patience_s < min(turns.wait_s, LONGEST_WAIT_S)))
         return False
+
+    def begin_turn(self, turn: Turn, inbound: bool) -> None:
+        if turn.timed and inbound not in self._echoes_s:
+            self._echoes_s[inbound] = turn.granted_s
+            self.send(Echo(inbound))
+            self.link.flush()  # or it would share a packet with slices, and wait for them
 
     def answer(self, answer: Answer, payload: Payload | None = None) -> None:
         answer.unasked_bytes = self.node.inbound.unasked_bytes

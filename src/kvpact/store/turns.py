@@ -67,7 +67,7 @@ class Turn:
     slices: int
     size_bytes: int
     granted_s: float
-    first: bool  # no other was in flight
+    timed: bool  # the link is empty, so a round trip is to be timed before its slices go
     lapsed: bool = False  # it is so late that the link has been given to others
 
 
@@ -128,7 +128,7 @@ class Turns:
             return
         if moved:
             self._demand.moved(turn.size_bytes)
-            self.path.arrived(turn.size_bytes, now - turn.granted_s, turn.lapsed, turn.first)
+            self.path.arrived(turn.size_bytes, now - turn.granted_s, turn.lapsed)
         transfer.turns.remove(turn)
         self._forget(turn, job, now)
         if not transfer.turns and transfer.granted == transfer.slices:
@@ -203,7 +203,8 @@ class Turns:
         left = transfer.slices - transfer.granted
         slices = min(job.cuts[transfer.rounds], transfer.most_slices, left)
         size_bytes = slices * transfer.slice_bytes
-        turn = Turn(transfer, transfer.granted, slices, size_bytes, now, not self._flying)
+        timed = not self._flying and self.path.wants_round_trip(now)
+        turn = Turn(transfer, transfer.granted, slices, size_bytes, now, timed)
         transfer.granted += slices
         transfer.rounds += 1
         transfer.turns.append(turn)
@@ -215,7 +216,7 @@ class Turns:
         counted_bytes = min(turn.size_bytes, job.queued_bytes)
         job.queued_bytes -= counted_bytes
         self._queued_bytes -= counted_bytes
-        if turn.first:
+        if not self._flying:
             self.path.begin(now)
         self._flying[turn] = None
         self._flying_bytes += turn.size_bytes

@@ -120,6 +120,12 @@ class Shed(Tagged, tag=24):
     for_deadline: bool  # too long for the caller, and not for the node
 
 
+class Echo(Tagged, tag=27):
+    """From a node that is timing a round trip. The executor sends it back at once."""
+
+    inbound: bool  # the direction of its link that is empty
+
+
 class Withdraw(Tagged, tag=25):
     """An `Ask` or a `Get` wants no more turns. Not answered."""
 
@@ -337,5 +343,5 @@ class NodeStats(Struct, tag=11, array_like=True):
 
 
 BlockRequest = Put | Ask | Claim | Get | Lookup | Walk | Settle | Hold | Release | Withdraw | Drop
-NodeRequest = Ping | Identify | Seen | Displaced | Retire | AskStats | AskIdentities
+NodeRequest = Ping | Echo | Identify | Seen | Displaced | Retire | AskStats | AskIdentities
 Request = BlockRequest | NodeRequest
