@@ -8,14 +8,19 @@ from collections import deque
 from math import inf
 from statistics import median_low
 
-from kvpact.timing import LINK_MEMORY_S, LINK_QUEUE_S, TICK_S
+from kvpact.timing import LINK_MEMORY_S, LINK_QUEUE_S, SHORT_WAIT_S, TICK_S
 
 TURNS_A_WINDOW = 3
-# How many jobs share the window. A link that is full moves much the same in every sample. Where
-# samples fall far short of the best, the replicas are the limit, so more are served at once.
-SHARERS = (1.5, 16.0)
-SHORT_SAMPLE = 0.6  # of the best
-MORE_SHARERS, FEWER_SHARERS = 1.25, 0.95
+JOB_SHARE = 0.5  # of the tight window; with more in flight, a job lets the next one go first
+# A link that is kept full moves much the same all the time. If it often falls short of its best
+# although jobs are waiting, then ranks are late with their turns, or their own links are the limit.
+# The window then gets slack, which also has more jobs served at once.
+# That delays every question, so it is done only while the queue is long.
+MOST_SLACK = 10.0  # times LINK_QUEUE_S
+LONG_QUEUE = 0.25  # of SHORT_WAIT_S
+SHORT_OF_BEST = 0.92
+MORE_SLACK, LESS_SLACK = 1.15, 0.95  # at each look; they balance when one in four falls short
+FADING = 0.997  # of the best, at each look
 LEAST_TURN_BYTES = 64 << 10  # a turn costs about as much CPU as copying this
 ROUND_TRIP_MARGIN = 1.25
 ROUND_TRIP_SAMPLES = 16
@@ -43,7 +48,10 @@ class Path:
         self._empty_s = self._timed_s = -inf  # when the link last was, and was last timed
         self._turn_s = LINK_QUEUE_S  # of any turn
         self._busy_from_s: float | None = None  # up to when `busy_s` is counted, while it grows
-        self._sharers = SHARERS[0]
+        self._slack = 1.0
+        # While jobs have had to wait: what has moved since the last look, and the best rate.
+        self._full_bytes, self._full_s, self._full_best = 0, 0.0, 0.0
+        self._full_from_s: float | None = None  # up to when `_full_s` is counted, while it grows
         # The sample that is being taken, and the best ones of this period and the last.
         self._sample_bytes, self._sample_from_s = 0, 0.0
         self._best = [0.0, self.rate]
@@ -64,6 +72,8 @@ class Path:
     def arrived(self, size_bytes: int, took_s: float, lapsed: bool) -> None:
         usual_s = self._turn_s
         self._turn_s += (min(took_s, OUTLIER * (usual_s + LINK_QUEUE_S)) - usual_s) * SMOOTHING
+        if self._full_from_s is not None:
+            self._full_bytes += size_bytes
         if not lapsed:
             self._sample_bytes += size_bytes
         else:
@@ -79,7 +89,7 @@ class Path:
         self._round_trips_s.append(took_s)
         self._resize()
 
-    def look(self, contended: bool, now: float) -> None:
+    def look(self, now: float) -> None:
         """Call it between batches of input. Arrivals bunch up while the node is busy, so a sample
         must span several windows to say anything of the link."""
         self._count_time(now)
@@ -88,14 +98,26 @@ class Path:
         if not (enough and took_s and self._sample_bytes):
             return
         sample = self._sample_bytes / took_s
-        if contended:
-            change = MORE_SHARERS if sample < SHORT_SAMPLE * self.rate else FEWER_SHARERS
-            self._sharers = min(max(self._sharers * change, SHARERS[0]), SHARERS[1])
         self._best[0] = max(self._best[0], sample)
         self._sample_bytes, self._sample_from_s = 0, self.busy_s
         self.rate = max(self._best)
         if self.busy_s - self._period_from_s >= LINK_MEMORY_S / 2:
             self._best, self._period_from_s = [0.0, self._best[0]], self.busy_s
+        self._resize()
+
+    def note_room(self, full: bool, wait_s: float, now: float) -> None:
+        """`full` says that a job has to wait for the window, and `wait_s` how long the queue is."""
+        if self._full_from_s is not None:
+            self._full_s += now - self._full_from_s
+        self._full_from_s = now if full else None
+        if self._full_s < max(LINK_MEMORY_S / 8, 4 * self._turn_s):
+            return
+        rate, self._full_bytes, self._full_s = self._full_bytes / self._full_s, 0, 0.0
+        short = rate < SHORT_OF_BEST * self._full_best and wait_s > LONG_QUEUE * SHORT_WAIT_S
+        change = MORE_SLACK if short else LESS_SLACK
+        self._slack = min(max(self._slack * change, 1.0), MOST_SLACK)
+        # One lucky look must not set a mark that the link cannot keep up.
+        self._full_best = max(self._full_best * FADING, (self._full_best + 3 * rate) / 4)
         self._resize()
 
     def _count_time(self, now: float) -> None:
@@ -105,10 +127,10 @@ class Path:
 
     def _resize(self) -> None:
         flight_s = ROUND_TRIP_MARGIN * median_low(self._round_trips_s) + LINK_QUEUE_S
-        self.window_bytes = int(self.rate * flight_s)
-        turns = max(TURNS_A_WINDOW, self._sharers)
-        self.turn_bytes = max(int(self.window_bytes / turns), LEAST_TURN_BYTES)
-        self.job_bytes = max(self.window_bytes / self._sharers - self.turn_bytes / 2, 1)
+        tight_bytes = self.rate * flight_s
+        self.window_bytes = int(tight_bytes + self.rate * (self._slack - 1) * LINK_QUEUE_S)
+        self.job_bytes = tight_bytes * JOB_SHARE
+        self.turn_bytes = max(int(tight_bytes / TURNS_A_WINDOW), LEAST_TURN_BYTES)
         self.lapse_s = LAPSE * self._turn_s + LINK_QUEUE_S
 
 

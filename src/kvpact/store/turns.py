@@ -152,9 +152,10 @@ class Turns:
         """Grant what fits. Call it after each batch of input, and again within the time given."""
         path, flying = self.path, self._flying
         if not (self.jobs or self._demand.full_rate):
+            path.note_room(False, 0.0, now)
             self._demand.look(False, now)
             return inf
-        path.look(len(self._queue) > 1, now)
+        path.look(now)
         while flying and now - (turn := next(iter(flying))).granted_s >= path.lapse_s:
             assert turn.transfer.job
             self._forget(turn, turn.transfer.job, now)
@@ -162,6 +163,7 @@ class Turns:
             turn.transfer.job.lapsed += 1
         while (chosen := self._choose()) and self._has_room(now):
             self._grant(*chosen, now)
+        path.note_room(chosen is not None, self.wait_s, now)
         self._demand.look(chosen is not None, now)
         return next(iter(flying)).granted_s + path.lapse_s - now if chosen else inf
 
