@@ -324,3 +324,96 @@ and every replica stored again within 2.9 s. Naive retries sent 4.0 times, and 5
 within 10 s.
 
 Not simulated: executors that are short of CPU, and an address that leads to another server.
+
+## Noticing work that fails
+
+The checks punished lateness and let failure go free. With every match made to fail, none of 100 seeds
+noticed, and any fault anywhere excused every replica's misses for 10 s. So each new timeout looked
+like a gain. Now a failure or a miss needs a fault among the operation's own ranks and nodes.
+
+| How to know an operation's nodes | Why or why not |
+|---|---|
+| Ask the executor | It would be the judge of its own work, and the check would go with each rewrite |
+| Watch the links | Work that is refused, or kept from a node that is taken for sick, reaches no link. Those are the failures to judge |
+| **Compute them from the keys** | One small file, `places.py`. A test compares it with where offloads really went |
+
+A match counts the homes of all its blocks up to the first miss, since a run may begin at any. On five
+nodes that is often all of them, so the excuse for matches is narrow mainly by replica.
+
+Seeds of the first 20 that catch each change, made in the executor before its rewrite:
+
+| Change | As promise 7 | In all |
+|---|---|---|
+| Every match fails | 6 | 20 |
+| Every call without an id fails | 12 | 12 |
+| Every placed offload fails | 6 | 20 |
+| Every placed reload is shed | 20 | 20 |
+| Every `if_absent` offload fails | 16 | 20 |
+
+The others are caught as promise 6, which now also stores by placed keys. The planted copies wrap the
+scheduler's side, so that they outlive the executor.
+
+Unchanged, that executor failed 30 of seeds 1,000 to 2,499. Each cause then got a run built by hand,
+since a seed's number means another run after any change:
+
+| Cause | Seeds |
+|---|---|
+| With most nodes sick, work on the others was refused too | 1297, 1757, 1942, 2451 |
+| Work was shed for a queue at another node | 1635, 1964 |
+| An `if_absent` offload gave up on a rival that had no fault | 1415, 2400 |
+| A call ended from 20 ms to 0.5 s after its deadline | 22, such as 1006 and 1177 |
+
+Five first attempts at the rule were wrong:
+
+- **Placed keys need not reach every node.** A new chain takes the less loaded of two homes, so the busiest
+  node may get none, and 6 of 240 seeds failed. The proof may now leave out one node, but never the idlest.
+- **Ranks may name different reasons.** In seed 1213 one said `store_full`, and its peers
+  `incomplete_write`. Any rank's reason now counts.
+- **A rival's fault can hide a block from a healthy reader.** While a reset link delays a verdict, the node
+  can serve neither write. The old, wide excuse had covered that. The new one needs a fault among the
+  rival's ranks and that node.
+- **A rival may itself wait for a stuck one**, so the excuse follows such chains.
+- **The newest tenth of a node can be most of it**, if one offload brought it. In seed 1067 the node rightly
+  had nothing to evict.
+
+## Capped links
+
+The throttle of the faults serves connections in turn, so a short message never waits behind another
+connection's slices. A switch has one queue. `switch.py` keeps that queue as the time at which it will
+be empty, and lets a connection add 2 ms of bytes when there is room. Lost packets and congestion
+windows were not built: the queue's delay alone made the old executor fail.
+
+| Scenario | Seeds failed, before the executor's rewrite | At e40a4aa |
+|---|---|---|
+| `busy` | 9 of 9 | 0 of 9 |
+| `stuck_replica` | 8 of 12 | 0 of 40 |
+| `failed_rival` | 9 of 12 | 0 of 40, but its rival no longer failed, so it showed nothing |
+| `deadlines` | 19 of 20 | 0 of 40 |
+| `flooded` | Not reached: it failed at 80% load | 5 of 6 |
+
+As controls, the old executor passed `busy` without the caps, and `stuck_replica` without its holds.
+
+Four of the five floods kept their goodput and lost hits, which fell to between 71% and 98% of those at
+80% load. Offloads took about as long as a chat takes to come back, 0.8 to 1.6 s. With 2 to 4 s, two runs
+at 3 times the capacity had 119% and 140%. In the fifth the replicas' links were the limit: 2.3 MB of
+slices waited in one connection, and matches behind them ended as `node_unhealthy`.
+
+The first model made a connection wait for room at the sender's link, then at the receiver's, and again
+if the first had filled meanwhile. Between two full links it could starve. It now waits in one line
+only, and the longest such wait in three floods was 28 ms.
+
+## The cost of a seed
+
+On a busy machine, seeds 0 to 79 took 0.30 CPU-s each, and 0.23 after the changes below. Those changes
+alter the runs, so the two figures are not of the same work. `cProfile` cannot be used, since the count
+of calls before a death replaces its hook. Samples showed a flat profile: no function had over 2%, and the
+executors' turns had a third.
+
+| Share before | Change |
+|---|---|
+| 12%, the proof of recovery | It gives up on the busiest node after 3 probes a node, and not 10 |
+| 5%, garbage collection | None runs during a seed |
+| About 5%, verdicts, views of slots, and asking at each step whether an operation has ended | Each is computed once |
+
+A large gain would need fewer turns of the shipped code, which is what is being tested. After the
+executor's rewrite, 800 other seeds took 0.49 CPU-s each on a busier machine, or 14 CPU-hours for 100,000.
