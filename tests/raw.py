@@ -15,9 +15,22 @@ from kvpact.wire.address import numeric_address, split_address
 from kvpact.wire.connection import PREFIX
 from kvpact.wire.links import Refusal
 from kvpact.wire.proofs import NONCE_BYTES, PROTOCOL_VERSION, Challenge, Hello, Proof, prove
-from kvpact.wire.store_messages import PURPOSE, Answer, Get, Job, Offload, Part, Ping, Put, Settle
+from kvpact.wire.store_messages import (
+    PURPOSE,
+    Answer,
+    Echo,
+    Get,
+    Job,
+    Offload,
+    Part,
+    Ping,
+    Put,
+    Settle,
+)
 
 GENERATION = b"g" * 16
+
+_ECHOES = [msgpack.encode(Echo(inbound)) for inbound in (False, True)]
 
 
 def block_id(name):
@@ -64,7 +77,10 @@ class RawLink:
 
     def receive(self, kind):
         message_bytes, slices, slice_bytes = PREFIX.unpack(self.read(PREFIX.size))
-        self.last = msgpack.decode(self.read(message_bytes), type=kind)
+        message = self.read(message_bytes)
+        if message in _ECHOES:  # a node times its link, and manages without the reply
+            return self.receive(kind)
+        self.last = msgpack.decode(message, type=kind)
         self.read(8 * slices)
         self.slices = [self.read(slice_bytes) for _ in range(slices)]
         return self.last

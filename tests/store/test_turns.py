@@ -86,6 +86,9 @@ class Link:
         assert len(others) < 2 or sum(others) < self.turns.path.window_bytes
         assert turn.start + turn.slices == turn.transfer.granted <= job.blocks
         self._open.add(turn)
+        if turn.timed:
+            back_s = max(self.now, wakes_s) + self._round_trip_s
+            self.at(back_s, self.turns.path.echoed, back_s - self.now)
         self.at(max(self.now, wakes_s) + self._round_trip_s, self._send, job, turn)
 
     def _send(self, job, turn):

@@ -165,7 +165,7 @@ class Turns:
             self._grant(*chosen, now)
         path.note_room(chosen is not None, self.wait_s, now)
         self._demand.look(chosen is not None, now)
-        return next(iter(flying)).granted_s + path.lapse_s - now if chosen else inf
+        return max(next(iter(flying)).granted_s + path.lapse_s - now, 0) if chosen else inf
 
     def _is_hopeless(self, job: _Job, asked: Job) -> bool:
         # Only a link that has been full for a while has shown how fast it is.
