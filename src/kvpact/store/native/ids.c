@@ -13,6 +13,7 @@
 #include <unistd.h>
 
 #define SHARDS 1024
+#define FEW_SLOTS 16
 #define LEAST_SLAB_IDS (1 << 16)
 
 typedef struct {
@@ -28,7 +29,7 @@ typedef struct {
 struct Table {
     PyObject_HEAD
     size_t used;
-    Slot *slab, *slab_end; /* from `table_expect`; a shard leaves it when it grows or empties */
+    Slot *slab, *slab_end; /* from `table_expect`; a shard leaves it when it grows */
     Shard shards[SHARDS];
 };
 
@@ -192,7 +193,9 @@ static PyObject *table_remove(Table *table, PyObject *packed) {
         if (!old) return PyErr_SetString(PyExc_KeyError, "an id that the table lacks"), NULL;
         close_gap(shard, (size_t)(slot - shard->slots));
         shard->used--, table->used--;
-        if (!shard->used) free_slots(table, *shard), *shard = (Shard){0};
+        /* Large shards all empty at the same moment, and freeing them would take 30 ms. */
+        if (!shard->used && shard->size <= FEW_SLOTS)
+            free_slots(table, *shard), *shard = (Shard){0};
         Py_DECREF(old);
     }
     Py_RETURN_NONE;
