@@ -11,7 +11,7 @@ from collections import OrderedDict
 from msgspec import Struct
 
 PERIODS_A_CAPACITY = 64
-OWED_SHARE = 0.98  # of an LRU's hits. Below 1, so that doing as well as an LRU pays off a debt
+OWED_SHARE = 0.95  # of an LRU's hits. Below 1, so that doing as well as an LRU pays off a debt
 # Good times are soon forgotten, or they would excuse a long bad time after them.
 CREDIT_HALF_LIFE_TURNOVERS, DEBT_HALF_LIFE_TURNOVERS = 4, 32
 MAX_ACCOUNTS = 1 << 14
