@@ -4,7 +4,7 @@
 
 It drives real indexes with no network. Requests that share a timestamp are staged together before
 any is published, as they would be on running nodes. With several identities, each conversation
-belongs to one of them.
+belongs to one of them. It also prints what the nodes estimate for other capacities.
 """
 
 import argparse
@@ -13,10 +13,11 @@ from array import array
 from collections import Counter, OrderedDict
 from hashlib import blake2b
 from itertools import count, groupby
+from statistics import fmean
 
 from kvpact import codes
 from kvpact.store.index import Index
-from kvpact.wire.store_messages import Offload
+from kvpact.wire.store_messages import HIT_RATIOS, Offload
 
 SPLIT = 10  # the trace's blocks have 512 tokens
 WIDTH, PIECE_BLOCKS, RUN_BLOCKS = 4, 16, 1024
@@ -120,6 +121,10 @@ def main():
             f"the worst identity's {worst:.2f}",
             flush=True,
         )
+        stats = [index.snapshot() for index in indexes]
+        for scale, name in HIT_RATIOS.items():
+            ratio = fmean(getattr(node, name) for node in stats)
+            print(f"  the nodes give {ratio:.2%} for {scale * seconds:g} s")
 
 
 if __name__ == "__main__":

@@ -53,6 +53,8 @@ def test_the_counts_are_what_happened_and_name_nothing_private(watched):
     _, node, _, rank = watched
     assert value(node, "kvpact_node_received_bytes_total") == 3 * 2 * 4096
     assert value(node, "kvpact_node_hits_total") == value(node, "kvpact_node_blocks") == 3
+    assert value(node, "kvpact_node_missed_new_blocks_total") == 3
+    assert value(node, "kvpact_node_hit_ratio", capacity_scale="2") == 0.5
     assert value(rank, "kvpact_rank_blocks_total", verdict="stored", rank="1") == 3
     assert value(rank, "kvpact_rank_blocks_total", kind="reload", reason="absent") == 1
     assert value(rank, "kvpact_rank_operation_seconds_count", kind="reload") == 1

@@ -4,8 +4,10 @@ import subprocess
 import sys
 
 import pytest
+from cluster import eventually
 
 from kvpact.cli import main
+from kvpact.cli.status import _table
 from kvpact.cli.survey import Survey
 
 KEYS = [b"%d" % number for number in range(16)]
@@ -31,6 +33,25 @@ def test_rates_fill_and_eviction_age_and_no_rates_across_a_restart(cluster):
     node.kill()
     node.start()
     assert survey.look().nodes[0].rates is None
+
+
+def test_it_tells_evicted_blocks_from_new_ones_and_what_a_larger_store_would_hit(cluster):
+    node = cluster.node("128KiB")  # 32 blocks
+    replica, survey = cluster.replica(ranks=1), Survey(cluster.store, 10)
+    assert survey.look().hit_ratios == {}
+    for turn in range(40):  # a loop over 80 blocks
+        found = replica.run("match", [b"%d" % (turn % 10) + key for key in KEYS[:8]])
+        if found.leading_hits < 8:
+            assert all(replica.run("offload", found.keys, range(8)).ok)
+    eventually(lambda: not node.stats().staged_writes)
+    seen = survey.look()
+    stats, ratios = seen.nodes[0].stats, seen.hit_ratios
+    assert (stats["missed_new"], stats["missed_evicted"]) == (80, stats["published"] - 80)
+    assert ratios["0.5"] <= ratios["1"] < 0.4 and ratios["4"] == pytest.approx(0.75, abs=0.03)
+    headings, row, *_, last = _table(seen).splitlines()
+    once_held = row[: headings.index("ONCE HELD") + len("ONCE HELD")].split()
+    assert once_held[-1] == f"{stats['missed_evicted'] / stats['published']:.0%}"
+    assert once_held[-2] != "0" and f"{ratios['4']:.1%} at four times" in last
 
 
 def test_a_node_that_is_down_is_named_with_the_cause(cluster, capsys):

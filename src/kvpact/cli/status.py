@@ -16,7 +16,7 @@ SECONDS = (0.05, 3600.0)
 CLEAR_SCREEN = "\x1b[H\x1b[J"
 HEADINGS = (
     *("NODE", "HEALTH", "SHARE", "FILL", "CAPACITY", "BLOCKS", "IN/S", "OUT/S"),
-    *("STORED/S", "HITS/S", "MISSES/S", "EVICTED/S", "EVICTION AGE", "UP"),
+    *("STORED/S", "HITS/S", "MISSES/S", "ONCE HELD", "EVICTED/S", "EVICTION AGE", "UP"),
 )
 
 
@@ -119,6 +119,11 @@ def _table(status: "StoreStatus") -> str:
     down = [f"{node.address} is {node.health}: {node.cause}" for node in status.nodes if node.cause]
     drained = [f"drained and kept out: {', '.join(status.drained)}"] * bool(status.drained)
     lines += ["", *down, *drained, _summary(status)]
+    if ratios := status.hit_ratios:
+        lines.append(
+            f"hit ratio {ratios['1']:.1%}; it would be about {ratios['0.5']:.1%} at half the "
+            f"capacity, {ratios['2']:.1%} at twice, and {ratios['4']:.1%} at four times"
+        )
     if status.trouble:
         lines.append(f"these are the nodes last known: {status.trouble}")
     return _text(lines)
@@ -134,9 +139,13 @@ def _row(node: "NodeStatus") -> Sequence[str]:
         ]
         if rates := node.rates:
             cells += [format_size(rates["bytes_in"]), format_size(rates["bytes_out"])]
-            cells += [f"{rates[name]:,.0f}" for name in ("published", "hits", "misses", "evicted")]
+            # A match stops at its first miss, so a node learns of the rest when they are stored.
+            missed = rates["missed_new"] + rates["missed_evicted"]
+            cells += [f"{rate:,.0f}" for rate in (rates["published"], rates["hits"], missed)]
+            cells += [f"{rates['missed_evicted'] / missed:.0%}" if missed else "-"]
+            cells += [f"{rates['evicted']:,.0f}"]
         else:
-            cells += ["-"] * 6
+            cells += ["-"] * 7
         cells += [_duration(stats["eviction_age_s"]), _duration(stats["uptime_s"])]
     return cells + [""] * (len(HEADINGS) - len(cells))
 

@@ -1,18 +1,22 @@
 """How each node of a store is doing, from its own counters and the map."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from statistics import fmean
 from typing import TYPE_CHECKING
 
 from msgspec import Struct, structs
 
 from kvpact.store_option.locator import EtcdStore, FixedStore, parse_store
 from kvpact.wire.query import ask_nodes
-from kvpact.wire.store_messages import AskStats, NodeStats
+from kvpact.wire.store_messages import HIT_RATIOS, AskStats, NodeStats
 
 if TYPE_CHECKING:
     from kvpact.membership.registry import Snapshot
 
-RATED = ("requests", "bytes_in", "bytes_out", "hits", "misses", "published", "evicted")
+RATED = (
+    *("requests", "bytes_in", "bytes_out", "hits", "misses", "published", "evicted"),
+    *("missed_new", "missed_evicted"),
+)
 
 
 class NodeStatus(Struct):
@@ -30,6 +34,7 @@ class StoreStatus(Struct):
     map_version: int | None = None
     trouble: str | None = None  # with etcd; the nodes are then those last known
     drained: list[str] = []  # nodes that are kept out on purpose
+    hit_ratios: dict[str, float] = {}  # by multiples of the capacity; estimates, but for "1"
 
     @property
     def well(self) -> bool:
@@ -68,7 +73,8 @@ class Survey:
                 node = structs.replace(node, health="down", cause=cause)
             nodes.append(node)
         self._earlier = {a: o for a, o in outcomes.items() if isinstance(o, NodeStats)}
-        return structs.replace(members, nodes=nodes)
+        hit_ratios = _hit_ratios(self._earlier.values())
+        return structs.replace(members, nodes=nodes, hit_ratios=hit_ratios)
 
     def _find_members(self) -> StoreStatus:
         if isinstance(self._store, FixedStore):
@@ -105,6 +111,17 @@ def _members_in(snapshot: "Snapshot") -> StoreStatus:
     nodes += [NodeStatus(address, "evicted", cause, 0) for address in snapshot.missing]
     version = snapshot.map.version if snapshot.map else None
     return StoreStatus(nodes, version, drained=sorted(snapshot.unwanted - snapshot.draining))
+
+
+def _hit_ratios(nodes: Iterable[NodeStats]) -> dict[str, float]:
+    """A node's part of the traffic follows its capacity."""
+    used = [stats for stats in nodes if stats.hit_ratio is not None]
+    weights = [stats.capacity_bytes for stats in used]
+    return {
+        f"{scale:g}": fmean([getattr(stats, field) for stats in used], weights)
+        for scale, field in HIT_RATIOS.items()
+        if used
+    }
 
 
 def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> NodeStatus:

@@ -6,6 +6,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from kvpact.store.node import Node
+from kvpact.wire.store_messages import HIT_RATIOS
 
 _GAUGES = {
     "capacity_bytes": "Memory for blocks.",
@@ -23,6 +24,8 @@ _COUNTERS = {
     "bytes_out": ("sent_bytes", "Bytes of slices sent."),
     "hits": ("hits", "Blocks that a reload found."),
     "misses": ("misses", "Blocks that a reload did not find."),
+    "missed_new": ("missed_new_blocks", "Blocks stored that the node had never seen."),
+    "missed_evicted": ("missed_evicted_blocks", "Blocks stored again after their eviction."),
     "published": ("published_writes", "Writes whose verdict was stored."),
     "aborted": ("aborted_writes", "Writes whose verdict was failed."),
     "expired": ("expired_writes", "Writes that were dropped without a verdict."),
@@ -45,3 +48,9 @@ class NodeMetrics(Collector):
         if stats.eviction_age_s is not None:
             about = "How long the last evicted blocks had been stored."
             yield GaugeMetricFamily("kvpact_node_eviction_age_seconds", about, stats.eviction_age_s)
+        if stats.hit_ratio is not None:
+            about = "Of the bytes lately wanted, those held. Estimated, unless the scale is 1."
+            ratios = GaugeMetricFamily("kvpact_node_hit_ratio", about, labels=["capacity_scale"])
+            for scale, field in HIT_RATIOS.items():
+                ratios.add_metric([f"{scale:g}"], getattr(stats, field))
+            yield ratios

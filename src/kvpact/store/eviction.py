@@ -11,11 +11,15 @@ after it: published after it, or staged after it and not aborted.
 The clock is the count of bytes published. A turnover is one capacity of it.
 """
 
+from collections.abc import Iterable
+
 from kvpact.store.ghosts import Ghosts
 from kvpact.store.lru import Lru, would_hold
 from kvpact.store.ranking import Ranking
 from kvpact.store.segment import Segment
+from kvpact.store.sizing import Sizing
 from kvpact.store.worths import STEPS_PER_TURNOVER, Worths, tier_after
+from kvpact.wire.store_messages import NodeStats
 
 FLOOR_SHARE = 0.1
 LESSON_STEPS = 2  # between two updates of the worths
@@ -32,7 +36,7 @@ def _unused(segment: Segment) -> bool:
 class Policy:
     """Tracks one node's published segments."""
 
-    def __init__(self, capacity_bytes: int, ghost_limit_bytes: int) -> None:
+    def __init__(self, capacity_bytes: int, ghost_limit_bytes: int, stats: NodeStats) -> None:
         self.taken_bytes = 0  # by staged writes, less those that were never published
         self.held_bytes = 0
         self.held_segments = 0
@@ -45,9 +49,15 @@ class Policy:
         self._worths = Worths(capacity_bytes)
         self._ranking = Ranking(self._worths, self._step_bytes)
         self._lru = Lru(capacity_bytes)
+        self._sizing = Sizing(capacity_bytes)
+        self._stats = stats
 
     def remembers(self, block: bytes) -> bool:
         return block in self.ghosts.by_first_id
+
+    def hit_ratios(self, scales: Iterable[float]) -> dict[float, float]:
+        """As `Sizing.hit_ratios`."""
+        return self._sizing.hit_ratios(scales, max(self._clock, 1) / self._capacity_bytes)
 
     def resume(self, held_bytes: int) -> None:
         """The node has held so much since before a restart. `restore` will be given it all."""
@@ -60,7 +70,7 @@ class Policy:
 
     def sort(self, segment: Segment) -> list[Segment]:
         """Give a new segment its tier, splitting it where its blocks differ in their past."""
-        ghosts, parts = self.ghosts.by_first_id, [segment]
+        ghosts, parts, new_blocks = self.ghosts.by_first_id, [segment], segment.count
         while found := ghosts.first(segment.ids):
             at, ghost = found
             if at:
@@ -70,9 +80,12 @@ class Policy:
             rest = segment.split(count) if count < segment.count else None
             segment.tier, segment.used_at, segment.period = ghost.tier, ghost.used_at, ghost.period
             self._count_return(segment, hit=not ghost.evicted)
+            new_blocks -= count
+            self._stats.missed_evicted += count * ghost.evicted
             if rest is None:
                 break
             parts.append(segment := rest)
+        self._stats.missed_new += new_blocks
         return parts
 
     def add(self, segments: list[Segment], earlier: list[Segment]) -> None:
@@ -88,6 +101,7 @@ class Policy:
         if self._clock - self._learned_at >= LESSON_STEPS * self._step_bytes:
             self._learned_at = self._clock
             self._worths.learn(LESSON_STEPS, self.held_segments)
+            self._sizing.decay(LESSON_STEPS / STEPS_PER_TURNOVER)
             self._ranking.rank_again()
 
     def touch(self, segments: list[Segment]) -> None:
@@ -170,6 +184,7 @@ class Policy:
     def _count_use(self, segment: Segment) -> None:
         size = segment.total_bytes
         self._worths.count_entry(segment.tier, size)
+        self._sizing.count_entry(segment.tier, size)
         segment.period = self._lru.use(size, segment.period)
 
     def _count_return(self, segment: Segment, hit: bool) -> None:
@@ -177,5 +192,6 @@ class Policy:
         size, clock = segment.total_bytes, self._clock
         age = clock // self._step_bytes - segment.used_at // self._step_bytes
         self._lru.compare(segment.origin.identity, size, segment.period, hit, clock)
+        self._sizing.count_return(segment.tier, clock - segment.used_at, size, hit)
         self._worths.count_return(segment.tier, age, size)
         segment.tier = tier_after(segment.tier, age)

@@ -29,7 +29,7 @@ from kvpact.store.published import TURN_WORK, Published, Stretch
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
 from kvpact.store.staging import NOT_SERVED, Staging, Writes
 from kvpact.timing import EXPIRY_S, ORPHANED_S
-from kvpact.wire.store_messages import HELD, PENDING, NodeStats, Offload, first_stamp
+from kvpact.wire.store_messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload, first_stamp
 
 CROWDED_EXPIRY_S = 2.0  # for an offload with no complete write, when its space is needed
 CROWDED_SCAN_GAP_S = 0.1  # after a search for room that found none
@@ -98,6 +98,8 @@ class Index:
         stats = self.stats
         stats.blocks = len(self.published.segments)
         stats.used_bytes = self.arena.capacity_bytes - self.arena.free_bytes
+        for scale, ratio in self.published.policy.hit_ratios(HIT_RATIOS).items():
+            setattr(stats, HIT_RATIOS[scale], ratio)
         return stats
 
     # Writing

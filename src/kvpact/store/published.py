@@ -61,7 +61,7 @@ class Published:
         self.work = 0  # so far
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
-        self.policy = Policy(capacity_bytes, int(memory_bytes * GHOSTS_SHARE))
+        self.policy = Policy(capacity_bytes, int(memory_bytes * GHOSTS_SHARE), stats)
         self._arena = arena
         self._stats = stats
         self._persistence = persistence

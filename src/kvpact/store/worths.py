@@ -9,6 +9,8 @@ Time is the count of bytes that the node has published. A *turnover* is one capa
 *step* a quarter of that.
 """
 
+from collections.abc import Iterable, Iterator
+
 TIERS = 9
 STEPS_PER_TURNOVER = 4
 PROMPT_STEPS = 3 * STEPS_PER_TURNOVER
@@ -59,7 +61,8 @@ class Worths:
                 own + guessed_share * size
                 for own, size in zip(self._returned[tier], usual, strict=True)
             ]
-            worths = _worths_by_age(self._entered[tier] + guessed, returned)
+            rooms = _rooms(self._entered[tier] + guessed, returned)
+            worths = [*worths_by_age(zip(returned, rooms, strict=True)), 0.0]
             least = self.by_tier[tier] = list(map(max, worths, least))
 
         half_life = HALF_LIFE_TURNOVERS + HALF_LIFE_SEGMENTS / held_segments
@@ -68,20 +71,26 @@ class Worths:
         self._returned = [[size * decay for size in ages] for ages in self._returned]
 
 
-def _worths_by_age(entered: float, returned: list[float]) -> list[float]:
-    """For each age, the hits that keeping a tier's blocks one step longer earns for its room.
+def _rooms(entered: float, returned: list[float]) -> Iterator[float]:
+    """For each age, the room that keeping a tier's blocks one step longer takes."""
+    waiting = entered
+    for hits in returned:
+        yield max(waiting - hits / 2, entered * LEAST_WAITING_SHARE, 1.0)
+        waiting -= hits
 
-    A lean step is merged with a richer one after it, since a block must live through the first to
+
+def worths_by_age(ages: Iterable[tuple[float, float]]) -> list[float]:
+    """Given the hits and the room of each age in turn, returns the worth at each.
+
+    A lean age is merged with a richer one after it, since a block must live through the first to
     reach the second: a chat is seldom resumed within seconds, and often within minutes. So worth
     never rises with age, and nodes that hold parts of one chain keep or evict them alike.
     """
-    stays: list[tuple[float, float, int]] = []  # hits, room and steps; each pays less than the last
-    waiting = entered
-    for hits in returned:
-        room, steps = max(waiting - hits / 2, entered * LEAST_WAITING_SHARE, 1.0), 1
-        waiting -= hits
+    stays: list[tuple[float, float, int]] = []  # hits, room and ages; each pays less than the last
+    for hits, room in ages:
+        count = 1
         while stays and stays[-1][0] * room <= hits * stays[-1][1]:
-            lean_hits, lean_room, lean_steps = stays.pop()
-            hits, room, steps = hits + lean_hits, room + lean_room, steps + lean_steps
-        stays.append((hits, room, steps))
-    return [hits / room for hits, room, steps in stays for _ in range(steps)] + [0.0]
+            lean_hits, lean_room, lean_count = stays.pop()
+            hits, room, count = hits + lean_hits, room + lean_room, count + lean_count
+        stays.append((hits, room, count))
+    return [hits / room for hits, room, count in stays for _ in range(count)]

@@ -340,6 +340,23 @@ class NodeStats(Struct, tag=11, array_like=True):
     evicted: int = 0
     started_s: float = 0.0  # Unix time
     uptime_s: float = 0.0
+    # Blocks that had to be written: those that the node remembers evicting, and those it never saw.
+    missed_evicted: int = 0
+    missed_new: int = 0
+    # Of the bytes lately used or written, those that it held; and estimates for other capacities.
+    hit_ratio: float | None = None
+    hit_ratio_at_half: float | None = None
+    hit_ratio_at_twice: float | None = None
+    hit_ratio_at_four_times: float | None = None
+
+
+HIT_RATIOS = {
+    0.5: "hit_ratio_at_half",
+    1: "hit_ratio",
+    2: "hit_ratio_at_twice",
+    4: "hit_ratio_at_four_times",
+}
+"""The field of `NodeStats` for each multiple of the capacity."""
 
 
 BlockRequest = Put | Ask | Claim | Get | Lookup | Walk | Settle | Hold | Release | Withdraw | Drop
