@@ -63,8 +63,8 @@ check was right, and the protocol had to change.
 | End the epoch when an entry is unacknowledged for 0.5 s, not 1 s | 2 of 15,000, both with the leader slow | Any stall of 0.5 s fails the replica's open work |
 | End it when an operation is 1.3 s old and a round trip has lately passed 0.3 s (d101ca9) | 0 of 10,000; the longest wait is 1.4 s | A long operation fails if the ranks stalled for a moment, even before it began |
 | End it when any operation is 1.35 s old | Not built here | Fails long reloads, and ranks that lag within a longer `peer_timeout_s` |
-| **Add up the time for which a peer's news is over 0.3 s old. End it at 0.7 s of that, if an operation is 1 s old** | 0 of 2,400 that had only slow, lossy or paused ranks; the longest wait is 1.95 s | Less margin |
-| The same, from 0.2 s | 0 of the same; 1.82 s | By reading, an idle peer's heartbeats can be 0.3 s apart, and would count |
+| Add up the time for which a peer's news is over 0.3 s old. End it at 0.7 s of that, if an operation is 1 s old | 9 of 3,600 that had only slow, lossy or paused ranks | Misses hops of 0.2 s, and a named offload takes ten |
+| **The same from 0.2 s, and at 0.8 s** | 3 of the same, all with hops of 50 ms and lines of offloads of one key. 0 of 3,600 without such lines; the longest wait is 1.83 s | An idle executor must wake for its heartbeat on time |
 
 A slow rank and a rank with much to copy look alike in their votes, but not in their round trips.
 Each side echoes the other's timestamp, so no two clocks need agree. We first had followers compare
@@ -73,7 +73,8 @@ after one hiccup the leader would have looked late for half a minute.
 
 **Starved cores** look like slow links. With 48 ranks on three cores of a busy machine, offered 6,000 blocks a second,
 every follower took the leader for lagging, and forming a new epoch took 4 s. Ranks now say when they wait for cores,
-and then only silence counts.
+and then only silence counts. That replica keeps its epoch at 2,000 blocks a second, several times what it carries. At
+6,000 the leader is silent for a whole second, and the epoch still ends.
 
 **A rank that is just too late.** The leader heard of a call up to a tick and a hop after it was made, so it let in
 ranks that were 1.02 s late, whose own waits then passed 2 s. A second deadline for nearly late calls covered that.

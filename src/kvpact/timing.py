@@ -19,8 +19,10 @@ PEER_TIMEOUT_S: Final = 1.0
 """How far a rank may lag in making a call, unless `peer_timeout_s=` says otherwise."""
 HEARTBEAT_S: Final = 0.15
 """An idle executor speaks this often, to its peers and to its scheduler."""
+NEWS_S: Final = HEARTBEAT_S + 2 * TICK_S
+"""A peer's latest news is never older than this, unless it was held up."""
 OVERDUE_S: Final = 2 * HEARTBEAT_S
-"""News that is older than this has been held up, and a question may be asked again."""
+"""An answer that takes longer has been held up, and the question may be asked again."""
 SUSPECT_S: Final = 1.0
 """A process that is silent for this long is given up on. A busy one is heard from well before."""
 GOSSIP_S: Final = 0.6
@@ -76,7 +78,7 @@ EXPIRY_S: Final = 15.0
 
 assert OVERDUE_S < GOSSIP_S < SUSPECT_S, "one late heartbeat makes no rank stale or suspect"
 assert SUSPECT_S + 64 * PROPOSER_STAGGER_S + OVERDUE_S < VERDICT_S, "any rank can seal in time"
-assert 6 * OVERDUE_S < VERDICT_S, "a named call's six hops fit, over links that do not lag"
+assert 10 * HEARTBEAT_S < VERDICT_S, "a named offload's ten hops fit, over links that barely lag"
 assert PEER_TIMEOUT_S + 3 * OVERDUE_S < VERDICT_S, "so do the three that tell of a late rank"
 assert 4 * HEARTBEAT_S < NODE_SILENCE_S < STILL_S, "a silent node is named before operations end"
 assert STILL_S + 2 * OVERDUE_S < VERDICT_S, "there is time left for the slots and the verdict"

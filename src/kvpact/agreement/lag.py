@@ -9,9 +9,9 @@ Each side echoes the other's clock, so no two clocks need agree, or even run whi
 
 from math import inf
 
-from kvpact.timing import OVERDUE_S, SUSPECT_S
+from kvpact.timing import NEWS_S, SUSPECT_S
 
-LIMIT_S = SUSPECT_S - OVERDUE_S
+LIMIT_S = SUSPECT_S - NEWS_S
 FORGIVEN = 0.25  # seconds of lag, for each second without any
 
 
@@ -42,7 +42,7 @@ class Contact:
         end is short of cores, delay is overload, which a new epoch would only add to."""
         passed_s, self._judged_s = now - self._judged_s, now
         age_s = 0.0 if starved or self._starved else now - self.heard_s + self._hop_s
-        overdue_s = min(max(age_s - OVERDUE_S, 0), passed_s)
+        overdue_s = min(max(age_s - NEWS_S, 0), passed_s)
         lag_s = self._lag_s + overdue_s - FORGIVEN * (passed_s - overdue_s)
         self._lag_s = min(max(lag_s, 0), LIMIT_S)
         return lag_s > LIMIT_S

@@ -98,7 +98,8 @@ class Member:
         self._called_s = inf  # when it took the first call that the leader has not been told of
         self._acknowledged = 0  # how much of the log the leader has been told of
         self._report_due = False
-        self._heartbeat_s = self._propose_s = 0.0
+        self.heartbeat_s = 0.0  # `flush` is due by then, or peers take this rank for a lagging one
+        self._propose_s = 0.0
         self._retry_s = OVERDUE_S
 
     @property
@@ -139,7 +140,7 @@ class Member:
     def link_up(self, peer: int, incarnation: int, now: float) -> None:
         self.link_down(peer, now)
         self._incarnations[peer] = incarnation
-        self._heartbeat_s = now
+        self.heartbeat_s = now
 
     def link_down(self, peer: int, now: float) -> None:
         self._statuses.pop(peer, None)
@@ -227,9 +228,9 @@ class Member:
             self._pursue_seal(now)
         if self.phase is Phase.SETTLED and self.rank == LEADER:
             self._form_epoch(now)
-        heartbeat = now >= self._heartbeat_s
+        heartbeat = now >= self.heartbeat_s
         if heartbeat:
-            self._heartbeat_s = now + HEARTBEAT_S
+            self.heartbeat_s = now + HEARTBEAT_S
         if self.phase is Phase.RUNNING:
             self._run(heartbeat, now)
         elif heartbeat:
@@ -301,7 +302,7 @@ class Member:
                 self._join(status.roster, now)
                 return
             self._serial += 1
-            self._heartbeat_s = now
+            self.heartbeat_s = now
         if status.phase is not Phase.SETTLED:
             # This rank never voted in that epoch, so nothing in it is positive. (Or it has since
             # moved on, which took a later ticket from the peer: then the peer ignores this.)
@@ -334,7 +335,7 @@ class Member:
         self.applied = self._acknowledged = 0
         self._contacts = {peer: Contact(now) for peer in self._watched}
         self._called_s = inf
-        self._heartbeat_s = now
+        self.heartbeat_s = now
         if self.rank == LEADER:
             self._leader = Leader(self.epoch, self.size, self._log, self._peer_timeout_s)
         self.events.append(Joined(roster))
@@ -344,7 +345,7 @@ class Member:
             return
         self.phase, self._leader = Phase.SEALING, None
         self._seal = Seal(self.epoch, self.rank, self._log)
-        self._heartbeat_s = now
+        self.heartbeat_s = now
         self._propose_s = now + PROPOSER_STAGGER_S * self.rank
         self._retry_s = OVERDUE_S
         self.events.append(Frozen(cause))
@@ -408,5 +409,5 @@ class Member:
                 self.events += [Learned(self.epoch, e) for e in entries if codes.any_yes(e.codes)]
         code = codes.UNDECIDED if tail is None else codes.REPLICA_INCOMPLETE
         self._calls.end_epoch(code)
-        self.phase, self._seal, self._heartbeat_s = Phase.SETTLED, None, now
+        self.phase, self._seal, self.heartbeat_s = Phase.SETTLED, None, now
         self.events.append(Settled(code))

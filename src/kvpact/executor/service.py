@@ -54,7 +54,7 @@ from kvpact.ipc.channel import (
 )
 from kvpact.ipc.records import Cancel, Config, Done, Refused, Request, Result, Stop, Submit
 from kvpact.memory import Region
-from kvpact.timing import GOSSIP_S, HEARTBEAT_S, NODE_SILENCE_S, SUSPECT_S, TICK_S
+from kvpact.timing import GOSSIP_S, NODE_SILENCE_S, SUSPECT_S, TICK_S
 from kvpact.wire.links import Network, ProtocolError
 
 _encode = msgpack.Encoder().encode
@@ -161,7 +161,7 @@ class Service:
             return None
         if busy:
             return 0
-        return HEARTBEAT_S if self._idle() else min(self._tick_s, deadline_s) - now
+        return (self.member.heartbeat_s if self._idle() else min(self._tick_s, deadline_s)) - now
 
     def link_up(self, greeting: Greeting) -> None:
         self._greetings[greeting.rank] = greeting
