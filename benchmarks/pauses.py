@@ -202,12 +202,12 @@ def mixed(stack, options):
     for _ in range(3):
         big.store([fresh(96)])
     node.report("large blocks alone")
-    churn(small, capacity_bytes, options.turnovers)
+    churn(small, capacity_bytes, 1.25)
     node.report("small blocks take the node over")
-    for _ in range(3):
-        began_s, stored = time.monotonic(), big.store([fresh(96)])
+    for blocks in (1, 2, 96, 1, 2, 96):
+        began_s, stored = time.monotonic(), big.store([fresh(blocks)])
         node.report(
-            f"a large offload ({stored} of 96 stored in {time.monotonic() - began_s:.2f} s)"
+            f"a large offload ({stored} of {blocks} stored in {time.monotonic() - began_s:.2f} s)"
         )
 
 
@@ -217,7 +217,7 @@ def crumbs(stack, options):
     nodes = [Node(stack, capacity_bytes) for _ in range(2)]
     bigs = [Replica(stack, node, "big", 2 << 20, blocks, ranks) for node in nodes]
     with ExitStack() as visit:
-        churn(Replica(visit, nodes[1], "small", 4096, 16), capacity_bytes, options.turnovers)
+        churn(Replica(visit, nodes[1], "small", 4096, 16), capacity_bytes, 2)
     chains = capacity_bytes // (blocks * ranks * (2 << 20))
     for turnover in range(1, 21):
         walls_s, cpus_s = [[], []], [-node.times()[3] for node in nodes]
@@ -245,7 +245,6 @@ def main():
     )
     parser.add_argument("parts", nargs="*", metavar="PART", help="by default, all three")
     parser.add_argument("--blocks", type=int, default=5_000_000, help="for `large`")
-    parser.add_argument("--turnovers", type=float, default=2, help="of small blocks")
     parser.add_argument("--ranks", type=int, default=1, help="for `crumbs`")
     options = parser.parse_args()
     if unknown := set(options.parts) - set(parts):

@@ -3,19 +3,23 @@
 import gc
 import random
 import tracemalloc
+from array import array
+from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
 from durable import durable_node, restart
 from indexes import Disk, complete, held, run_of, served, store
+from msgspec import msgpack
 from raw import RawClient, block_id
 
 from kvpact.store import published
 from kvpact.store.arena import GRAIN_BYTES
 from kvpact.store.index import Index
 from kvpact.store.ledger import Unproven
+from kvpact.store.node import Node
 from kvpact.store.published import TURN_WORK
-from kvpact.wire.store_messages import Retire
+from kvpact.wire.store_messages import Ask, Grant, Job, Part, Retire
 
 OLD, NEW = b"o" * 16, b"n" * 16
 MANY = 20 * TURN_WORK  # segments
@@ -144,15 +148,21 @@ def test_a_running_node_finishes_its_jobs_with_no_request_to_prompt_it(cluster, 
 
 
 def test_room_for_a_large_offload_among_small_blocks_is_made_a_little_at_a_time():
-    index, size = Index(MANY * GRAIN_BYTES), MANY // 8 * GRAIN_BYTES
-    fill(index)
+    index, size = Index(4 * MANY * GRAIN_BYTES), MANY // 4 * GRAIN_BYTES
+    fill(index, 4 * MANY)
     ready = False
     while not ready:
-        before, ready = segments(index), index.prepare(4, size)
+        before, ready = segments(index), index.prepare(size)
         assert before - segments(index) <= MOST_AT_ONCE
-    assert segments(index) == MANY // 2
-    store(index, run_of(random.Random(0), 4), size)
-    assert segments(index) >= MANY // 2 - MOST_AT_ONCE
+    before = segments(index)
+    store(index, run_of(random.Random(0), 1), size)
+    assert before - segments(index) <= MOST_AT_ONCE
+
+
+def test_nothing_is_evicted_ahead_where_eviction_is_quick():
+    index = Index(MANY * GRAIN_BYTES)
+    fill(index, MANY // 8, size=8 * GRAIN_BYTES)
+    assert index.prepare(MANY * GRAIN_BYTES) and not index.stats.evicted
 
 
 @pytest.mark.parametrize("lasting_blocks", [0, 2])
@@ -194,3 +204,24 @@ def test_an_index_that_is_let_go_leaves_nothing_behind():
     finally:
         tracemalloc.stop()
     assert left_bytes < peak_bytes / 10
+
+
+def test_a_node_grants_no_turn_for_a_large_block_until_it_has_made_most_of_the_room():
+    index, size, sent, opened = Index(4 * MANY * GRAIN_BYTES), MANY // 4 * GRAIN_BYTES, [], []
+    fill(index, 4 * MANY)
+    network = SimpleNamespace(
+        loop=SimpleNamespace(now=0.0, flush=lambda: None),
+        rng=random.Random(0),
+        accept=lambda listener, purpose, admit, on_open, addresses: opened.append(on_open),
+    )
+    link = SimpleNamespace(queued_bytes=0, flush=lambda: None)
+    link.send = lambda message, payload: sent.append(message)
+    node = Node(network, None, None, index, lambda: 0.0)
+    opened[0](link, b"")
+    ask = Ask(1, Job(b"j" * 16, size, 10), Part(0, 0, size), 1, 1)
+    link.handler.on_frame(msgpack.encode(ask), array("Q"), 0)
+    assert node.turn() == 0 and not sent
+    for _ in range(MANY // TURN_WORK):
+        node.turn()
+    assert msgpack.encode(Grant(1, 1)) in sent
+    assert size - index.arena.free_bytes <= MOST_AT_ONCE * GRAIN_BYTES

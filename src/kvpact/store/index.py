@@ -25,7 +25,7 @@ from kvpact import codes
 from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.claims import Claims
 from kvpact.store.orphans import evictable
-from kvpact.store.published import TURN_WORK, Published, Stretch
+from kvpact.store.published import Published, Stretch
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
 from kvpact.store.staging import NOT_SERVED, Staging, Writes
 from kvpact.timing import EXPIRY_S, ORPHANED_S
@@ -94,6 +94,12 @@ class Index:
         has left, and returns True if the next turn should follow at once."""
         return self.published.tidy(self.clock_s)
 
+    def prepare(self, coming_bytes: int) -> bool:
+        """Call once a turn, with how much may be staged before the next. False if those writes
+        should wait for another turn: `stage` makes all their room in one step, and among small
+        blocks that would take long. This makes it a few milliseconds at a time."""
+        return self.published.evict_ahead(coming_bytes, self.clock_s)
+
     def snapshot(self) -> NodeStats:
         stats = self.stats
         stats.blocks = len(self.published.segments)
@@ -157,19 +163,6 @@ class Index:
         if staging.stamps:
             return outcome, array("Q", map(staging.stamps.get, positions, repeat(0))).tobytes()
         return outcome, bytes(8 * len(positions))
-
-    def prepare(self, count: int, block_bytes: int) -> bool:
-        """Evict for a few milliseconds at most, towards room for so many new blocks. False if it
-        should be called again at the next turn, before they are staged. `stage` makes all the room
-        that is missing in one step, and among small blocks that can take a second."""
-        arena, published = self.arena, self.published
-        most_bytes = arena.free_bytes + published.policy.held_bytes
-        wanted = min(count, most_bytes // footprint(block_bytes)) * footprint(block_bytes)
-        enough = published.work + TURN_WORK
-        while arena.free_bytes < wanted and published.evict(wanted, self.clock_s):
-            if published.work >= enough:
-                return False
-        return True
 
     def stage(
         self,

@@ -34,6 +34,8 @@ from kvpact.wire.store_messages import (
 # so short ones pass long ones freely. An offload keeps slots, so a long one must not wait long.
 RELOAD_STRETCH = 8
 OFFLOAD_STRETCH = 2
+# A block's first slice takes the room of all its ranks, so room is made well ahead of the window.
+ROOM_WINDOWS, LEAST_ROOM_BYTES = 16, 64 << 20
 
 log = logging.getLogger(__name__)
 
@@ -116,7 +118,8 @@ class Node:
             self._report_progress(now)
             if now - self._swept_s >= SWEEP_S:
                 self._sweep(now)
-        sleep_s = min(self.inbound.advance(now), self.outbound.advance(now))
+        has_room = not self.inbound.jobs or self.index.prepare(self._coming_bytes())
+        sleep_s = min(self.inbound.advance(now) if has_room else 0, self.outbound.advance(now))
         self.loop.flush()
         if self.index.tidy():
             return 0
@@ -167,6 +170,15 @@ class Node:
         session = Session(self, link)
         link.handler, link.max_message = session, MAX_MESSAGE_BYTES
         self.clients.add(session)
+
+    def _coming_bytes(self) -> int:
+        """At most how much room the turns that are in flight, or granted next, will take."""
+        asked_bytes = sum(
+            [job.queued_bytes + job.flying_bytes for job in self.inbound.jobs.values()]
+        )
+        return min(
+            asked_bytes, max(ROOM_WINDOWS * self.inbound.path.window_bytes, LEAST_ROOM_BYTES)
+        )
 
     def _wake_waiters(self) -> None:
         waiters, self.waiters = sorted(self.waiters, key=attrgetter("precedence")), []

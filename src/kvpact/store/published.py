@@ -25,6 +25,7 @@ from kvpact.wire.store_messages import HELD, NodeStats, Reach
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
 AGE_SMOOTHING = 0.02
 LEAST_EVICTION_SHARE = 1 / 1024  # of the capacity; a block at a time would cost a split each
+MOST_AHEAD_SHARE = 1 / 16  # of the capacity is freed before the writes that need it have begun
 
 # The node's own memory: what it takes to list blocks, and how much of it they may have.
 BLOCK_COST_BYTES = 88  # its id, start, stamp and ledger entry, and its slot in the table
@@ -208,17 +209,31 @@ class Published:
 
     def evict(self, incoming_bytes: int, clock_s: float) -> bool:
         """One step towards room for so many bytes. False if nothing may go."""
-        free_bytes, work = self._arena.free_bytes, self.work
-        while (tidied := self._tidy_a_little()) and self.work == work:
-            pass
-        if self._stale or self._arena.free_bytes > free_bytes:
+        if self._tidy_for_room():
             return True
         victim = self.policy.victim(incoming_bytes)
-        if not (victim or tidied):
-            victim = self.policy.last_resort()
-        if victim:
-            self._evict_tail(victim, incoming_bytes - free_bytes, clock_s)
-        return tidied or victim is not None
+        if not victim and self._tidy_a_little():  # older blocks may be unread, or stale
+            return True
+        if victim := victim or self.policy.last_resort():
+            self._evict_tail(victim, incoming_bytes - self._arena.free_bytes, clock_s)
+        return victim is not None
+
+    def evict_ahead(self, coming_bytes: int, clock_s: float) -> bool:
+        """Until what is left to evict for so many bytes is quickly done. False if the turn's work
+        ran out first. The bytes may never come, so they do not count as written."""
+        arena, policy, enough = self._arena, self.policy, self.work + TURN_WORK
+        coming_bytes = min(coming_bytes, int(arena.capacity_bytes * MOST_AHEAD_SHARE))
+        while (missing_bytes := coming_bytes - arena.free_bytes) > 0:
+            if not self._tidy_for_room():
+                if not (victim := policy.victim()):
+                    break
+                usual_bytes = min(victim.total_bytes, policy.held_bytes // policy.held_segments)
+                if missing_bytes <= usual_bytes * TURN_WORK // 2:
+                    break
+                self._evict_tail(victim, missing_bytes, clock_s)
+            if self.work >= enough:
+                return False
+        return True
 
     def avoid_crumbs(self, count: int, size: int, clock_s: float) -> None:
         """These blocks fit. If they would need crumbs, evict a little more: see arena.py."""
@@ -261,6 +276,13 @@ class Published:
             if self.work >= enough:
                 return True
         return False
+
+    def _tidy_for_room(self) -> bool:
+        """Stale segments go before any other. True if one has gone, or has been found."""
+        free_bytes, work = self._arena.free_bytes, self.work
+        while self._tidy_a_little() and self.work == work:
+            pass
+        return bool(self._stale) or self._arena.free_bytes > free_bytes
 
     def _tidy_a_little(self) -> bool:
         """False if there was nothing to do."""
