@@ -67,8 +67,8 @@ LONGEST_WAIT_S: Final = 4.0
 
 VERDICT_WAIT_S: Final = 0.25
 """A request waits this long for the verdict on a write that is in its way."""
-OVERTAKE_S: Final = 0.5
-"""An offload that has got no further for this long loses its unfinished blocks to a rival."""
+QUIET_S: Final = 0.7
+"""An offload that gets further on any node tells all its nodes so within this time."""
 DOUBT_S: Final = 3.0
 """A rank votes no on a write that its node has not confirmed for this long."""
 ORPHANED_S: Final = 7.0
@@ -82,6 +82,8 @@ assert 10 * HEARTBEAT_S < VERDICT_S, "a named offload's ten hops fit, over links
 assert PEER_TIMEOUT_S + 3 * OVERDUE_S < VERDICT_S, "so do the three that tell of a late rank"
 assert 4 * HEARTBEAT_S < NODE_SILENCE_S < STILL_S, "a silent node is named before operations end"
 assert STILL_S + 2 * OVERDUE_S < VERDICT_S, "there is time left for the slots and the verdict"
+assert OVERDUE_S + 2 * HEARTBEAT_S < QUIET_S < PEER_TIMEOUT_S, "an offload that moves is not quiet"
+assert PEER_TIMEOUT_S + HEARTBEAT_S < STILL_S, "a rival's late rank is waited for"
 assert DOUBT_S + RECOVERY_S + PROBE_GAP_S < EXPIRY_S, "a broken link loses no agreed write"
 assert VERDICT_S + ORPHANED_S < RECOVERY_S, "a stuck replica keeps no other out for longer"
 assert NODE_SILENCE_S + 4 * PROBE_GAP_S + RAMP_S < RECOVERY_S, "a node is in full use in time"

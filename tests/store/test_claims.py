@@ -1,6 +1,7 @@
 """Which of several `if_absent` writes of a block is stored."""
 
 from array import array
+from math import inf
 
 import pytest
 from indexes import BLOCKS, complete, served, store
@@ -8,7 +9,7 @@ from indexes import BLOCKS, complete, served, store
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
 from kvpact.store.index import Index
-from kvpact.timing import STILL_S
+from kvpact.timing import PEER_TIMEOUT_S, QUIET_S, STILL_S
 from kvpact.wire.store_messages import Offload, first_stamp
 
 
@@ -37,17 +38,47 @@ def test_if_absent_never_replaces_a_write_that_may_have_been_reported_stored():
     assert served(index, blocks)[blocks[0]][0] == first_stamp(tag)
 
 
-def test_of_two_offloads_that_wait_for_each_others_verdict_one_gives_up():
+def asking(index, number, blocks):
+    """The result claims the blocks, and gives a code for each, or None while it must wait."""
+    offload, positions = Offload(bytes([number]) * 16, b"g" * 16, len(blocks), 1, 1), [0, 1, 2]
+
+    def claim(now, patient_until_s=inf):
+        staging = index.begin(offload, now)
+        staging.patient_until_s = patient_until_s
+        index.claim(staging, positions[: len(blocks)], blocks, now)
+        return [staging.answers.get(at) for at in range(len(blocks))]
+
+    return claim
+
+
+@pytest.mark.parametrize("numbers", [(2, 3), (3, 2)])
+def test_the_blocks_of_a_failed_rival_go_to_the_next_in_line_so_no_two_wait_for_each_other(numbers):
     index = Index(16 * GRAIN_BYTES)
-    low, high = (index.begin(Offload(bytes([n]) * 16, b"g" * 16, 2, 1, 1), 0) for n in (1, 2))
-    for at, staging in enumerate([low, high]):
-        index.claim(staging, [at], [BLOCKS[at]], 0)
-        index.staged(index.stage(staging, [at], [BLOCKS[at]], 0, 0), array("Q", [0]))
-    for at, staging in enumerate([high, low]):
-        index.claim(staging, [at], [BLOCKS[at]], 0.7 * STILL_S)
-    assert high.answers[0] == codes.RIVAL_WRITE and 1 not in low.answers
-    index.settle(high.offload.tag, bytes([codes.RIVAL_WRITE, codes.STORED]))
-    assert index.claim(low, [1], [BLOCKS[1]], 0.8 * STILL_S)[0][0] == codes.HIT
+    asking(index, 1, BLOCKS[:1])(0)
+    second, third = (asking(index, number, BLOCKS[:2]) for number in numbers)
+    assert (second(0), third(0)) == ([None, codes.STAGED], [None, None])
+    index.settle(bytes([1]) * 16, codes.whole(codes.CANCELLED))
+    assert (third(0.1), second(0.1)) == ([None, None], [codes.STAGED] * 2)
+
+
+@pytest.mark.parametrize(
+    ("held", "now", "patient_until_s", "overtakes"),
+    [
+        (True, PEER_TIMEOUT_S, inf, False),  # it may only have a late rank
+        (True, STILL_S, inf, True),
+        (True, 0.1, 0.1, True),
+        (False, QUIET_S / 2, inf, False),
+        (False, QUIET_S, inf, True),
+    ],
+)
+def test_a_rival_is_overtaken_only_once_it_has_stopped(held, now, patient_until_s, overtakes):
+    index = Index(16 * GRAIN_BYTES)
+    asking(index, 1, BLOCKS[:1])(0)
+    if held:
+        index.hold(bytes([1]) * 16, now)
+    assert asking(index, 2, BLOCKS[:1])(now, patient_until_s) == [
+        codes.STAGED if overtakes else None
+    ]
 
 
 def test_nobody_waits_for_a_rival_whose_write_found_no_room():

@@ -21,6 +21,7 @@ from kvpact.backends._blocks import mix_salts
 from kvpact.chains import Groups
 from kvpact.identity import ID_BYTES, split_ids
 from kvpact.memory import Region
+from kvpact.timing import QUIET_S, STILL_S
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import Identify, Offload, Part, Reach
 from kvpact.wire.transfer import Payload, pack_spans
@@ -80,12 +81,16 @@ class Task(Struct, eq=False, gc=False):
     job: bytes = b""  # names the operation to the nodes, alike on all ranks
     moved_bytes: int = 0  # for one block, by all ranks together
     deadline_s: float = inf  # the caller's, on the loop's clock
+    taken_s: float = 0.0  # when the executor took the call
     successors: bytes = b""  # for a walk
 
     # The rest belongs to `executor.transfers`.
     identity: Identify | None = None  # for the node's report of what it holds
     map_version: int = 0
     moved_s: float = 0.0  # when it, or a rival that it waits for, last got any further
+    answered_s: float = 0.0  # when a node last answered, if only to say that it must wait
+    told_s: float = 0.0  # `moved_s`, as last passed on out of turn
+    stalled: bool = False  # it has stood still for QUIET_S, now or before
     if_absent: bool = False  # its slices follow a claim
     patient: bool = True  # still willing to wait for rivals' verdicts
     stopped: int = 0  # why it was stopped early, as a code
@@ -96,6 +101,12 @@ class Task(Struct, eq=False, gc=False):
     held_s: dict[str, float] = field(default_factory=dict)  # see `executor.holds`
 
     _blocks: list[bytes] | None = None
+
+    @property
+    def patient_until_s(self) -> float:
+        """Until when it waits for rivals. Those that move may take as long as they like. But waits
+        in series add up, so once it has met a fault, no progress gives it more time."""
+        return max(self.taken_s + STILL_S, 0.0 if self.stalled else self.moved_s + QUIET_S)
 
     @property
     def blocks(self) -> list[bytes]:
@@ -133,7 +144,7 @@ class Batch(Struct, eq=False, gc=False):
     answered: int = 0  # blocks; a node that grants turns answers a few at a time
     # A backend sets these when a claim meets a rival.
     final: bool = False  # asking again is useless
-    rival_still_s: float = inf  # since the rival last got any further
+    rival_still_s: float = 0.0  # since the rival last got any further, where the node can say
 
 
 def pick(values: Sequence[T], positions: Sequence[int]) -> Sequence[T]:

@@ -174,7 +174,9 @@ class NodeLink:
         elif task.offload is None:
             self._tell(Lookup(request_id, version, blocks, task.patient))
         else:
-            self._tell(Claim(request_id, version, task.offload, _packed(positions), blocks))
+            patience_s = max(task.patient_until_s - self._network.loop.now, 0.0)
+            where = task.offload, _packed(positions), blocks
+            self._tell(Claim(request_id, version, *where, patience_s))
 
     def abandon(self, batch: Batch) -> None:
         """The kernel may still read slices that it was lent. That is harmless: this rank will not

@@ -217,6 +217,7 @@ class Operations:
             return
         if operation.stage is WAITING and not self._order.holds_up(operation.handle):
             operation.stage = WORKING
+            task.moved_s = max(operation.moved_s, self._order.moved_s(operation.handle))
             if operation.step:
                 return self._transfers.start(task, operation.step)
             task.codes[:], task.stamps = codes.whole(codes.STAGED) * len(task.codes), array("Q")
@@ -224,9 +225,10 @@ class Operations:
 
     def _build(self, operation: _Operation, shared_id: object) -> tuple[Task, Step]:
         name = _encode((operation.epoch, shared_id, operation.digest))
-        operation.task, step = self._tasks.build(operation.handle, operation.call, name)
-        operation.task.deadline_s, operation.task.moved_s = operation.deadline_s, operation.moved_s
-        return operation.task, step
+        task, step = self._tasks.build(operation.handle, operation.call, name)
+        task.deadline_s, task.moved_s = operation.deadline_s, operation.moved_s
+        task.taken_s, operation.task = operation.taken_s, task
+        return task, step
 
     # From the I/O to the vote.
 
@@ -306,8 +308,9 @@ class Operations:
     def _moved_s(self, handle: int) -> float:
         if (operation := self.open.get(handle)) is None:
             return -inf
-        task = operation.task
-        return max(operation.moved_s, self._transfers.moved_s(task) if task else -inf)
+        if (task := operation.task) is None:
+            return operation.moved_s
+        return max(operation.moved_s, self._transfers.moved_s(task), task.answered_s)
 
     def _give_up(self, operation: _Operation, code: int) -> None:
         """Vote now, for what the rank has."""

@@ -36,7 +36,7 @@ from kvpact.health.tracker import Healed, Trouble, admits
 from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEYS
 from kvpact.store_option.opener import open_backend
-from kvpact.timing import NODE_SILENCE_S, TICK_S
+from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S, QUIET_S, TICK_S
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import (
     MAX_BATCH_BLOCKS,
@@ -75,8 +75,6 @@ class Transfers:
             partial(open_backend, store), rank, network, slots, notes, self, on_health
         )
         self.backend = self.nodes.backend
-        half_window = min(self.nodes.window_blocks // 2, MAX_BATCH_BLOCKS)
-        self._batch_slices = MAX_KEYS if self.backend.grants_turns else half_window
 
     @property
     def idle(self) -> bool:
@@ -89,9 +87,12 @@ class Transfers:
         self.nodes.tick()
         if verdicts_can_come:
             for node, tasks in self._holds.due(now).items():
-                for task in tasks:
-                    self.moved_s(task)
-                self.nodes.hold(node, tasks, partial(self._holds.answered, node, tasks, now))
+                self._hold(node, tasks)
+
+    def _hold(self, node: str, tasks: list[Task]) -> None:
+        for task in tasks:
+            self.moved_s(task)
+        self.nodes.hold(node, tasks, partial(self._holds.answered, node, tasks, self._loop.now))
 
     def identify(self, identity: bytes, generation: bytes, description: str) -> None:
         """What the nodes are told of the tasks and walks that start from now on."""
@@ -201,8 +202,11 @@ class Transfers:
         if (step is PUT or step is OFFER) and min(block_codes) <= codes.STORED:
             self._holds.staged(task, batch.node, now)
         contested = codes.RIVAL_WRITE in block_codes
+        task.stalled |= batch.final or now - task.moved_s > QUIET_S
         task.moved_s = max(task.moved_s, now - batch.rival_still_s if contested else now)
-        claims = step is CLAIM or step is OFFER
+        task.answered_s, claims = now, step is CLAIM or step is OFFER
+        if claims and contested:
+            self._pass_on_progress(task)
         if contested and not claims:
             task.patient = False  # one wait for each operation, not one for each batch
         if batch.answered == len(batch.positions):
@@ -278,7 +282,11 @@ class Transfers:
         return groups
 
     def _batches(self, task: Task, node: str, step: Step, positions: Sequence[int]) -> list[Batch]:
-        size = self._batch_slices if step is GET or step is PUT else MAX_BATCH_BLOCKS
+        size = MAX_BATCH_BLOCKS
+        if self.backend.grants_turns and step is not LOOKUP:
+            size = MAX_KEYS
+        elif step is GET or step is PUT:
+            size = min(self.nodes.window_blocks // 2, size)
         starts = range(0, len(positions), size)
         return [Batch(task, node, step, positions[start : start + size]) for start in starts]
 
@@ -320,9 +328,16 @@ class Transfers:
         if task.placed:
             won = not contested and codes.HIT not in block_codes
             self._claims_won = self._claims_won + 1 if won else 0
-        if contested and not (batch.final or task.stopped):
+        if contested and not (batch.final or task.stopped or batch.queued_s > task.patient_until_s):
             again = _with_code(positions, block_codes, codes.RIVAL_WRITE)
             task.unclaimed.appendleft(Batch(task, node, CLAIM, again))
+
+    def _pass_on_progress(self, task: Task) -> None:
+        """To those that wait for this offload while it waits for another."""
+        if task.moved_s > task.told_s + HEARTBEAT_S / 2:
+            task.told_s = task.moved_s
+            for node in task.held_s:
+                self._hold(node, [task])
 
     def _claim_next(self, task: Task) -> None:
         """Those of nodes that have gone fail at once."""

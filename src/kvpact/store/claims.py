@@ -1,10 +1,15 @@
 """Who writes a block that several `if_absent` offloads want to. Pure: no I/O and no clock.
 
-Each position of an offload is decided once, so that all its ranks hear the same. The first to ask
-writes the block, and the others wait for its verdict. A rival that goes quiet may be overtaken
-until its write is complete. From then on it may have been reported `stored`, so those who cannot
-wait any longer fail. An overtaken writer goes on sending, so a write is judged again when all its
-slices have come, and the first to get that far wins.
+Each position of an offload is decided once, so that all its ranks hear the same. Offloads line up
+for a block in the order in which they ask. The first writes it. The others await its verdict.
+
+No two wait for each other: an offload joins all its lines on a node in one step, and goes to the
+next node, in the order of their addresses, only once it waits for nobody here.
+
+So a wait runs out only after a fault. A rival whose write is not complete is then overtaken.
+A complete write may have been reported `stored`, so those behind it fail. An overtaken writer may
+go on sending, so a write is judged again when all its slices have come, and the first to get that
+far wins.
 """
 
 from collections.abc import Mapping
@@ -13,7 +18,7 @@ from itertools import repeat
 from kvpact import codes
 from kvpact.store.published import Published
 from kvpact.store.staging import NOT_SERVED, Staging, Writes
-from kvpact.timing import ORPHANED_S, OVERTAKE_S, STILL_S
+from kvpact.timing import ORPHANED_S, QUIET_S, STILL_S
 
 _WAIT = 0  # no answer yet
 
@@ -28,7 +33,7 @@ class Claims:
         self._published = published
         self._in_doubt = in_doubt
         self._stagings = stagings
-        self._owners: dict[bytes, Staging] = {}  # by block
+        self._lines: dict[bytes, tuple[Staging, ...]] = {}  # by block; the first may write it
 
     def decide(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
@@ -40,20 +45,28 @@ class Claims:
             if 0 not in outcome:
                 return outcome, []
             if outcome.count(0) == len(outcome) and self._all_unknown(blocks):
-                self._grant(staging, positions, blocks, now)
+                self._lines.update(dict.fromkeys(blocks, (staging,)))
+                staging.claimed += blocks
+                _grant(staging, positions, now)
                 return bytes([codes.STAGED]) * len(blocks), []
         return self._decide_each(staging, positions, blocks, now)
 
     def release(self, staging: Staging, blocks: list[bytes]) -> None:
         """The offload will not write these, so nobody need wait for it."""
-        owners = self._owners
+        lines, alone = self._lines, (staging,)
         for block in blocks:
-            if owners.get(block) is staging:
-                del owners[block]
+            if (line := lines.get(block, ())) == alone:
+                del lines[block]
+            elif staging in line:
+                lines[block] = _without(line, staging)
+
+    def must_wait(self, staging: Staging, block: bytes, now: float) -> bool:
+        return self._judge(staging, block, self._stamps([block])[0] > 0, now) == _WAIT
 
     def writers(self, blocks: list[bytes]) -> set[Staging]:
         """The offloads that have won any of these blocks, or have a complete write of one."""
-        in_doubt, writers = self._in_doubt, set(filter(None, map(self._owners.get, blocks)))
+        in_doubt, lines = self._in_doubt, set(map(self._lines.get, blocks))
+        writers = {line[0] for line in lines if line}
         tags = {writes.tag for block in in_doubt.keys() & blocks for writes in in_doubt[block]}
         return writers | {self._stagings[tag] for tag in tags}
 
@@ -70,7 +83,7 @@ class Claims:
         )
 
     def _all_unknown(self, blocks: list[bytes]) -> bool:
-        return self._owners.keys().isdisjoint(blocks) and self.none_written(blocks)
+        return self._lines.keys().isdisjoint(blocks) and self.none_written(blocks)
 
     def _stamps(self, blocks: list[bytes]) -> list[int]:
         stamps = [0] * len(blocks)  # no write has stamp 0
@@ -86,8 +99,9 @@ class Claims:
             code = staging.answers.get(position) if block else codes.NODE_UNHEALTHY
             if code is None:
                 code = self._judge(staging, block, stamp > 0, now)
+                self._line_up(staging, block, code)
                 if code == codes.STAGED:
-                    self._grant(staging, [position], [block], now)
+                    _grant(staging, [position], now)
                 elif code != _WAIT:
                     staging.answer([position], code)
                 if code == codes.HIT:
@@ -102,33 +116,42 @@ class Claims:
             return codes.HIT if present else codes.STAGED
         # A rival that is rewriting the block leaves it here whether it is stored or fails.
         # But if the rival has gone quiet its verdict may never come, and then the block goes.
-        if present and now - self._stagings[in_doubt[0].tag].progress_s < OVERTAKE_S:
+        if present and now - self._stagings[in_doubt[0].tag].progress_s < QUIET_S:
             return codes.HIT
         for writes in in_doubt:
             rival = self._stagings[writes.tag]
             if rival is not staging and now - rival.heard_s < ORPHANED_S:
-                patience_s = STILL_S * (1 if _goes_first(staging, rival) else 2 / 3)
-                return _WAIT if now - rival.progress_s < patience_s else codes.RIVAL_WRITE
+                return _WAIT if _is_worth_waiting_for(rival, staging, now) else codes.RIVAL_WRITE
         return codes.STAGED
 
     def _judge(self, staging: Staging, block: bytes, present: bool, now: float) -> int:
-        if present or block in self._in_doubt:
-            return self._objection(staging, block, present, now)
-        if (rival := self._owners.get(block, staging)) is staging:
-            return codes.STAGED
-        patience_s = OVERTAKE_S * (2 / 3 if _goes_first(staging, rival) else 1)
-        return _WAIT if now - rival.progress_s < patience_s else codes.STAGED
+        if (code := self._objection(staging, block, present, now)) != codes.STAGED:
+            return code
+        for rival in self._lines.get(block, ()):
+            if rival is staging:
+                break
+            if now - rival.heard_s < QUIET_S and _is_worth_waiting_for(rival, staging, now):
+                return _WAIT
+        return codes.STAGED
 
-    def _grant(
-        self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
-    ) -> None:
-        self._owners.update(dict.fromkeys(blocks, staging))
-        staging.claimed += blocks
-        staging.progress_s = now
-        staging.answer(positions, codes.STAGED)
+    def _line_up(self, staging: Staging, block: bytes, code: int) -> None:
+        if code not in (_WAIT, codes.STAGED):
+            return self.release(staging, [block])
+        if staging not in (line := self._lines.get(block, ())):
+            self._lines[block] = (*line, staging)
+            staging.claimed.append(block)
+        if code == codes.STAGED:
+            self._lines[block] = (staging, *_without(line, staging))
 
 
-def _goes_first(staging: Staging, rival: Staging) -> bool:
-    """Two offloads that each won a block of the other's would wait for ever. So the wait for a
-    rival that gets no further is bounded, and the tags decide which wait runs out first."""
-    return staging.offload.tag < rival.offload.tag
+def _without(line: tuple[Staging, ...], staging: Staging) -> tuple[Staging, ...]:
+    return tuple(other for other in line if other is not staging)
+
+
+def _grant(staging: Staging, positions: list[int], now: float) -> None:
+    staging.progress_s = now
+    staging.answer(positions, codes.STAGED)
+
+
+def _is_worth_waiting_for(rival: Staging, staging: Staging, now: float) -> bool:
+    return now < staging.patient_until_s and now - rival.progress_s < STILL_S

@@ -146,6 +146,10 @@ class Index:
             staging.progress_s = max(staging.progress_s, now - still_s)
         return code
 
+    def must_wait(self, staging: Staging, block: bytes, now: float) -> bool:
+        """Whether a claim of the block would get no answer yet."""
+        return self._claims.must_wait(staging, block, now)
+
     def rival_progress_s(self, staging: Staging, blocks: list[bytes]) -> float:
         """When another offload that is writing any of these blocks last got further."""
         rivals = self._claims.writers(blocks) - {staging}

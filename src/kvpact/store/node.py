@@ -5,7 +5,6 @@ It takes its links, time and randomness from what it is given, so the simulation
 
 import logging
 from collections.abc import Callable, Sequence
-from operator import attrgetter
 from typing import Protocol
 
 from msgspec import msgpack
@@ -181,7 +180,7 @@ class Node:
         )
 
     def _wake_waiters(self) -> None:
-        waiters, self.waiters = sorted(self.waiters, key=attrgetter("precedence")), []
+        waiters, self.waiters = self.waiters, []
         self.index.clock_s = self.clock()
         for waiter in waiters:
             session = waiter.session

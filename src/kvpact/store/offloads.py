@@ -11,6 +11,7 @@ from kvpact.store.index import Arrival
 from kvpact.store.segment import NO_IDENTITY, RECENT_BATCHES
 from kvpact.store.staging import NOT_SERVED, Staging
 from kvpact.store.turns import Transfer, Turn
+from kvpact.timing import HEARTBEAT_S
 from kvpact.wire.links import ProtocolError
 from kvpact.wire.store_messages import (
     MAX_OPEN_REQUESTS,
@@ -50,8 +51,8 @@ class Offloads:
         return any(transfer.turns for transfer in self._transfers.values())
 
     def claim(self, claim: Claim) -> None:
-        # Claims go in the order of their tags, so that every node lets the same rival through.
-        self._session.attempt(partial(self._claim, claim), precedence=claim.offload.tag)
+        patient_until_s = self._node.loop.now + claim.patience_s
+        self._session.attempt(partial(self._claim, claim, patient_until_s, []))
 
     def ask(self, ask: Ask) -> None:
         if len(self._transfers) >= MAX_OPEN_REQUESTS or ask.id in self._transfers:
@@ -128,22 +129,42 @@ class Offloads:
     def _names(self, blocks: list[bytes]) -> list[bytes]:
         return [NOT_SERVED] * len(blocks) if self._node.stopping else self._node.names(blocks)
 
-    def _claim(self, claim: Claim, may_wait: bool) -> bool:
+    def _claim(
+        self, claim: Claim, patient_until_s: float, awaited: list[bytes], may_wait: bool
+    ) -> bool:
+        """`awaited` has a block that the last attempt waited for, which is quick to look at."""
+        staging, now = self._begin(claim), self._node.loop.now
+        if may_wait and awaited and self._waits_in_silence(staging, awaited[0]):
+            return False
         positions, blocks = self._batch(claim)
-        staging, answer, now = self._begin(claim), Answer(claim.id), self._node.loop.now
+        answer = Answer(claim.id)
         if isinstance(staging, int):
             answer.codes, answer.stamps = bytes([staging]) * len(blocks), bytes(8 * len(blocks))
         else:
-            names = self._names(blocks)
+            names, staging.patient_until_s = self._names(blocks), patient_until_s
             answer.codes, answer.stamps = self._index.claim(staging, positions, names, now)
             if codes.RIVAL_WRITE in answer.codes:
-                answer.final = staging.answers.keys() >= {*positions}
-                if may_wait and codes.STAGED not in answer.codes and not answer.final:
+                pairs = zip(positions, names, strict=True)
+                awaited[:] = [name for at, name in pairs if name and at not in staging.answers]
+                answer.final = not awaited
+                idle = may_wait and awaited and codes.STAGED not in answer.codes
+                if idle and self._waits_in_silence(staging, awaited[0]):
                     return False
-                still_s = now - self._index.rival_progress_s(staging, names)
-                answer.rival_still_s = min(still_s, answer.rival_still_s)
+                rivals_s = self._index.rival_progress_s(staging, awaited)
+                staging.progress_s = max(staging.progress_s, rivals_s)
+                answer.rival_still_s = min(now - rivals_s, answer.rival_still_s)
         self._session.answer(answer)
         return True
+
+    def _waits_in_silence(self, staging: Staging | int, block: bytes) -> bool:
+        """News that the rival has got further is passed on at once. Others may wait for this
+        offload on other nodes, and the news must not grow old on its way to the last of them."""
+        index, now = self._index, self._node.loop.now
+        return (
+            not isinstance(staging, int)
+            and index.must_wait(staging, block, now)
+            and index.rival_progress_s(staging, [block]) < staging.progress_s + HEARTBEAT_S
+        )
 
     def _targets(self, arrival: Arrival, part: Part) -> Extents:
         arena, size = self._index.arena, part.slice_bytes

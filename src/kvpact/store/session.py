@@ -67,7 +67,6 @@ class Waiter:
     session: "Session"
     attempt: Attempt
     deadline_s: float
-    precedence: bytes  # the lowest is tried first
 
 
 class Session:
@@ -146,12 +145,12 @@ class Session:
             raise ProtocolError("a block's id is cut short")
         return shared_ids(packed)
 
-    def attempt(self, attempt: Attempt, patient: bool = True, precedence: bytes = b"") -> None:
+    def attempt(self, attempt: Attempt, patient: bool = True) -> None:
         """Now, and if need be again after each verdict, for a short while."""
         if not attempt(patient and self.waiting < MAX_OPEN_REQUESTS):
             self.waiting += 1
             deadline_s = self.node.loop.now + VERDICT_WAIT_S
-            self.node.waiters.append(Waiter(self, attempt, deadline_s, precedence))
+            self.node.waiters.append(Waiter(self, attempt, deadline_s))
             self.node.clients.charge(self)
 
     def line_up(self, turns: Turns, request_id: int, transfer: Transfer, job: Job) -> bool:

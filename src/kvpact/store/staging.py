@@ -2,6 +2,7 @@
 
 from array import array
 from itertools import compress
+from math import inf
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -43,13 +44,14 @@ class Staging(Struct, eq=False, gc=False):
     origin: Origin
     stamp: int  # of the write at position 0
     heard_s: float  # when a rank last sent, or held, anything of it
-    progress_s: float  # when a rank last claimed or sent a block
+    progress_s: float  # when it, or a rival that it waits for, last got further on any node
+    patient_until_s: float = inf  # it waits for no rival after this
     writes: dict[int, Writes] = field(default_factory=dict)  # by each of their positions
     # What every rank is told about a position, once one has been: STAGED, HIT, or why it failed.
     answers: dict[int, int] = field(default_factory=dict)
     stamps: dict[int, int] = field(default_factory=dict)  # of the blocks that were a HIT
     declines: bool = False  # some answer is not STAGED
-    claimed: list[bytes] = field(default_factory=list)
+    claimed: list[bytes] = field(default_factory=list)  # the blocks that it has lined up for
     any_complete: bool = False  # so the verdict may be `stored`
     any_evicted: bool = False
     closed: bool = False

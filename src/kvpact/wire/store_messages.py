@@ -138,8 +138,9 @@ class Claim(Tagged, tag=1):
     id: int
     map_version: int
     offload: Offload
-    positions: Positions
-    blocks: Blocks
+    positions: Annotated[bytes, Meta(max_length=MAX_KEYS * 2)]  # all that it has on this node
+    blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
+    patience_s: Age  # it waits for no rival for longer than this
 
 
 class Lookup(Tagged, tag=26):
