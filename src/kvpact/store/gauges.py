@@ -48,7 +48,7 @@ class Path:
         self._empty_s = self._timed_s = -inf  # when the link last was, and was last timed
         self._turn_s = LINK_QUEUE_S  # of any turn
         self._busy_from_s: float | None = None  # up to when `busy_s` is counted, while it grows
-        self._slack = 1.0
+        self._slack, self._queue_is_long = 1.0, False
         # While jobs have had to wait: what has moved since the last look, and the best rate.
         self._full_bytes, self._full_s, self._full_best = 0, 0.0, 0.0
         self._full_from_s: float | None = None  # up to when `_full_s` is counted, while it grows
@@ -110,10 +110,11 @@ class Path:
         if self._full_from_s is not None:
             self._full_s += now - self._full_from_s
         self._full_from_s = now if full else None
+        self._queue_is_long = wait_s > LONG_QUEUE * SHORT_WAIT_S
         if self._full_s < max(LINK_MEMORY_S / 8, 4 * self._turn_s):
             return
         rate, self._full_bytes, self._full_s = self._full_bytes / self._full_s, 0, 0.0
-        short = rate < SHORT_OF_BEST * self._full_best and wait_s > LONG_QUEUE * SHORT_WAIT_S
+        short = rate < SHORT_OF_BEST * self._full_best and self._queue_is_long
         change = MORE_SLACK if short else LESS_SLACK
         self._slack = min(max(self._slack * change, 1.0), MOST_SLACK)
         # One lucky look must not set a mark that the link cannot keep up.
@@ -126,7 +127,12 @@ class Path:
             self._busy_from_s = now
 
     def _resize(self) -> None:
-        flight_s = ROUND_TRIP_MARGIN * median_low(self._round_trips_s) + LINK_QUEUE_S
+        trip_s = median_low(self._round_trips_s)
+        if self._queue_is_long:
+            # Where round trips vary, turns in order wait for the slow ones. A window that fitted
+            # only the usual trip would make the link look slower with every sample.
+            trip_s = min(max(self._round_trips_s), OUTLIER * trip_s)
+        flight_s = ROUND_TRIP_MARGIN * trip_s + LINK_QUEUE_S
         tight_bytes = self.rate * flight_s
         self.window_bytes = int(tight_bytes + self.rate * (self._slack - 1) * LINK_QUEUE_S)
         self.job_bytes = tight_bytes * JOB_SHARE
