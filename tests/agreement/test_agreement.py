@@ -162,6 +162,18 @@ def test_a_skipped_id_fails_as_soon_as_the_next_is_seen():
     assert replica.wait(0.05) == ["0: peer_skipped"]
 
 
+def test_an_operation_that_a_rank_delays_fails_without_a_vote_if_a_peer_skips_it_or_is_late():
+    replica = Replica(2)
+    for op_id in (1, 2, 3):
+        replica.open([0, 1] if op_id == 2 else [1], op_id)
+        replica.members[1].delay(op_id)
+    assert replica.wait(0.1) == ["1: peer_skipped"]
+    assert replica.wait(1) == ["1: peer_late"]
+    replica.vote([0, 1], 2)
+    assert replica.wait() == STORED
+    assert replica.members[0].idle
+
+
 def test_a_late_rank_has_voted_no_and_hears_so_at_once():
     replica = Replica(2)
     replica.open([0], 1)

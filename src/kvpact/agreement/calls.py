@@ -44,7 +44,8 @@ class Calls:
         # What the leader has yet to be told.
         self._votes: list[Vote] = []
         self._offers: list[Offer] = []
-        self.unreported = False  # `_seen` has changed
+        self._delayed: list[Operation] = []
+        self.unreported = False  # `_seen` or `_delayed` has changed
 
     @property
     def urgent(self) -> bool:
@@ -110,6 +111,11 @@ class Calls:
             if operation[1] in self._unvoted[operation[0]]:
                 self._finish(operation, codes.whole(code))
 
+    def delay(self, handle: int) -> None:
+        if operation := self._operations.get(handle):
+            self._delayed.append(operation)
+            self.unreported = True
+
     def voted_yes(self, operation: Operation) -> bool:
         """Whether this rank has, and still awaits the verdict."""
         return operation in self._handles and operation[1] not in self._unvoted[operation[0]]
@@ -131,6 +137,9 @@ class Calls:
             for unvoted, seen in zip(self._unvoted, self._seen, strict=True)
         ]
         report = Report(epoch, self._votes, self._offers, self._seen[:], floors, accepted, applied)
+        if self._delayed:
+            report.delayed = tuple(op for op in self._delayed if op[1] in self._unvoted[op[0]])
+            self._delayed = []
         self._votes, self._offers, self.unreported = [], [], False
         return report
 
@@ -138,7 +147,7 @@ class Calls:
         verdict = codes.whole(codes.REPLICA_INCOMPLETE)
         for handle in sorted(self._unpaired):
             self._fail_unpaired(handle, codes.REPLICA_INCOMPLETE)
-        self._votes, self._offers = [], []
+        self._votes, self._offers, self._delayed = [], [], []
         for series, unvoted in enumerate(self._unvoted):
             for op_id in list(unvoted):
                 self._finish((series, op_id), verdict)

@@ -71,6 +71,9 @@ class Leader:
         self._tally.note_progress(rank, report, called_s, now)
         for offer in report.offers:
             self._pairer.take(rank, offer, called_s, now)
+        for operation in report.delayed:
+            if operation not in self._failed:
+                self._tally.open.setdefault(operation, {})
         for vote in report.votes:
             if failure := self._failed.get(vote.operation):
                 # A late voter that has applied the entry, and forgotten it, is answered again.

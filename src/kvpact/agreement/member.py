@@ -137,6 +137,11 @@ class Member:
         if self.phase is Phase.RUNNING:
             self._calls.cancel(handle, code)
 
+    def delay(self, handle: int) -> None:
+        """This rank's vote will be a while, so the leader must not wait for it to find out whether
+        another has skipped the call or is late."""
+        self._calls.delay(handle)
+
     def link_up(self, peer: int, incarnation: int, now: float) -> None:
         self.link_down(peer, now)
         self._incarnations[peer] = incarnation

@@ -102,6 +102,7 @@ class Report(Tagged, tag=1):
     echo_s: float = inf  # see `Contact.echo`
     held_s: float = 0.0  # since it took the first call that it has not reported before
     starved: bool = False  # it has to wait for a core
+    delayed: tuple[Operation, ...] = ()  # its vote on these waits for other operations or ranks
 
 
 class Append(Tagged, tag=2):

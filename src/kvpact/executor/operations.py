@@ -86,6 +86,7 @@ class _Operation(Struct, gc=False):
     step: Step | None = None  # with which its task begins, if this rank is to move anything
     walk: Walk | None = None
     sums: "array[int] | None" = None  # of its slices, where other ranks hold the same ones
+    delayed: bool = False  # the leader has been told that the vote waits for others
     vote: Vote | None = None  # that waits for the id
     verdict: Decided | None = None
 
@@ -293,6 +294,8 @@ class Operations:
         self._order.pass_on_progress(self._moved_s)
         for operation in [op for op in self.open.values() if op.stage is not VOTED]:
             moved_s = max(self._moved_s(operation.handle), self._order.moved_s(operation.handle))
+            if operation.stage is WAITING or (operation.task and operation.task.claim):
+                self._announce_delay(operation)
             if operation.handle not in self.open or now - moved_s <= STILL_S:
                 continue
             if operation.stage is WORKING:
@@ -304,6 +307,11 @@ class Operations:
                     self._give_up(operation, codes.RIVAL_WRITE)
             elif now - moved_s > self._peer_timeout_s:
                 self._give_up(operation, codes.PEER_LATE)
+
+    def _announce_delay(self, operation: _Operation) -> None:
+        if operation.id != _NO_ID and not operation.delayed:
+            operation.delayed = True
+            self._member.delay(operation.handle)
 
     def _moved_s(self, handle: int) -> float:
         if (operation := self.open.get(handle)) is None:

@@ -31,6 +31,7 @@ def is_valid(message: object, size: int) -> bool:
             return (
                 len(message.seen) == len(message.floors) == SERIES
                 and (not message.offers or all(0 <= o.kind < KINDS for o in message.offers))
+                and (not message.delayed or all(0 <= op[0] < SERIES for op in message.delayed))
                 and _coded(message.votes, _VOTES)
             )
         case Append():
