@@ -1,0 +1,1 @@
+"""An outside check of the promises, through the public API and the command line alone."""

@@ -1,0 +1,89 @@
+"""Run one set-up and check its record. See audit/README.md."""
+
+import argparse
+import asyncio
+import gc
+import os
+import random
+import sys
+from collections import Counter
+from dataclasses import replace
+from pathlib import Path
+
+from msgspec import json
+
+from audit.check import check
+from audit.faults import Faults
+from audit.rig import Rig, Setup
+from audit.traffic import Traffic
+
+SETUPS = {
+    "list": Setup(),
+    "etcd": Setup(store="etcd", nodes=5),
+    "valkey": Setup(store="valkey", nodes=3),
+    "full": Setup(nodes=4, capacity=32 << 20, evicts=True),
+    "large": Setup(nodes=4, slice_bytes=70_001, slots=3000, requests_per_s=6),
+    "capped": Setup(slice_bytes=8192, node_mbit=100, requests_per_s=16),
+    "overload": Setup(nodes=4, slice_bytes=8192, node_mbit=80, requests_per_s=8, surge=10),
+}
+SHOWN_FLAGS = 5  # for each rule
+
+# New network, mount and process namespaces: the run touches nothing else, and leaves nothing.
+ISOLATED = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-ec"]
+MOUNTS = 'mount -t tmpfs none /run; mount -t tmpfs none /dev/shm; "$@"; exit'
+
+
+async def run(setup, seed, seconds, folder):
+    rig = Rig(setup, folder)
+    traffic = Traffic(rig, random.Random(f"traffic {seed}"))
+    faults = Faults(rig, traffic, random.Random(f"faults {seed}"))
+    await rig.start()
+    # The last faults end in time for the traffic to show the recovery.
+    await asyncio.gather(traffic.run(seconds), faults.run(seconds - 12))
+    await asyncio.sleep(5)
+    await rig.close()
+    return rig.events
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
+    parser.add_argument("setup", choices=SETUPS)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=90)
+    parser.add_argument("--no-faults", action="store_true", help="only switches and overloads")
+    parser.add_argument("--out", type=Path, default=Path("build/audit"))
+    parser.add_argument("--recheck", action="store_true", help="only check the earlier record")
+    options = parser.parse_args()
+    folder = options.out / f"{options.setup}-{options.seed}"
+    path = folder / "record.jsonl"
+    gc.disable()  # a collection would be a stall of the audit's own making
+    if options.recheck:
+        events = json.Decoder().decode_lines(path.read_bytes())
+    elif os.getppid() != 1 or "AUDIT_ISOLATED" not in os.environ:
+        environment = os.environ | {"AUDIT_ISOLATED": "", "KVPACT_SECRET": os.urandom(16).hex()}
+        command = [*ISOLATED, MOUNTS, "sh", sys.executable, "-m", "audit", *sys.argv[1:]]
+        os.execvpe(command[0], command, environment)
+    else:
+        folder.mkdir(parents=True, exist_ok=True)
+        shape = random.Random(options.seed)
+        setup = replace(
+            SETUPS[options.setup],
+            ranks=shape.choice([3, 4, 4, 5]),
+            shared_shards=shape.random() < 0.3,
+            faults=not options.no_faults,
+        )
+        events = asyncio.run(run(setup, options.seed, options.seconds, folder))
+        path.write_bytes(json.Encoder().encode_lines(events))
+    totals, flags = check(events)
+    (folder / "flags.jsonl").write_bytes(json.Encoder().encode_lines(flags))
+    shown = Counter()
+    for flag in flags:
+        shown[flag["rule"]] += not flag["stalled"]
+        if not flag["stalled"] and shown[flag["rule"]] <= SHOWN_FLAGS:
+            print("{promise} {rule}, operation {op}: {problem}".format(**flag))
+    print(json.encode(totals).decode())
+    return bool(totals["flags"])
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,191 @@
+"""Faults, overloads and generation switches, drawn from a seed."""
+
+import asyncio
+import contextlib
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+
+from audit.rig import ETCD, cap, node_ip, rank_ip, send_signal, shell
+
+MEAN_GAP_S = 7
+LONG_S = 13  # longer than the 10 s for which a broken link loses nothing
+
+
+class Faults:
+    def __init__(self, rig, traffic, rng):
+        self.rig, self.traffic, self.rng, self.setup = rig, traffic, rng, rig.setup
+        self.busy = set()  # one fault at a time has each node, replica or etcd
+        self.visited = [{"g0"} for _ in range(self.setup.replicas)]
+
+    async def run(self, seconds):
+        rng, setup, end = self.rng, self.setup, time.monotonic() + seconds
+        of_nodes = [self.kill_node, self.stop_node, self.pause_node, self.cut_node, self.slow_node]
+        of_replicas = [self.kill_ranks, self.kill_executors, self.pause_ranks, self.cut_ranks]
+        deck = []
+        async with asyncio.TaskGroup() as group:
+            if setup.surge:
+                group.create_task(self.surges(end))
+            group.create_task(self.switches(end))
+            while setup.faults and end - time.monotonic() > MEAN_GAP_S:
+                await asyncio.sleep(rng.uniform(0.05, 1.3) * MEAN_GAP_S)
+                if not deck:
+                    deck = [*of_nodes, *of_replicas, self.cut_link, self.pause_executors]
+                    deck += [self.kill_etcd, self.pause_etcd] * (setup.store == "etcd")
+                    rng.shuffle(deck)
+                fault = deck.pop()
+                target = ("node", rng.randrange(setup.nodes))
+                if fault in (*of_replicas, self.cut_link, self.pause_executors):
+                    target = ("replica", rng.randrange(setup.replicas))
+                elif fault not in of_nodes:
+                    target = ("etcd", 0)
+                length = rng.choice([0.2, 0.7, 1.5, 3, 3, 6, LONG_S])
+                if target not in self.busy:
+                    group.create_task(self.hold(fault, target, length))
+
+    async def hold(self, fault, target, length):
+        self.busy.add(target)
+        await fault(target[1], length)
+        self.busy.remove(target)
+
+    @contextlib.contextmanager
+    def recorded(self, what, *, replica=None, ranks=(), node=None, loses=None):
+        """`loses` says which of the node's blocks may be gone: all, or the recent ones."""
+        event = self.rig.record("fault", what=what, replica=replica, ranks=ranks, node=node)
+        print(
+            f"{event['t']:.1f}: {what}, replica {replica}, ranks {ranks}, node {node}", flush=True
+        )
+        yield
+        event["end"] = time.monotonic()
+        length = event["end"] - event["t"]
+        if node is not None and length > 9:
+            loses = loses or "recent"
+        evicted = length > (5 if what == "kill node" else 9) and what != "stop node"
+        if self.setup.store == "etcd" and node is not None and replica is None and evicted:
+            loses = "all"
+        event["loses"] = loses
+
+    def some_ranks(self):
+        ranks = range(self.setup.ranks)
+        return self.rng.sample(ranks, self.rng.choice([1, 1, 1, 2, len(ranks)]))
+
+    async def kill_node(self, node, length, what="kill node", number=SIGKILL):
+        with self.recorded(what, node=node, loses="recent" if self.rig.keeps_data(node) else "all"):
+            self.rig.nodes[node].send_signal(number)
+            await self.rig.nodes[node].wait()
+            await asyncio.sleep(length)
+            await self.rig.start_node(node)
+
+    async def stop_node(self, node, length):
+        what = "stop node" if self.rig.keeps_data(node) else "kill node"
+        await self.kill_node(node, length, what, SIGTERM)
+
+    async def pause_node(self, node, length):
+        with self.recorded("pause node", node=node):
+            await pause([self.rig.nodes[node].pid], length)
+
+    async def cut_node(self, node, length):
+        with self.recorded("cut node", node=node):
+            await cut([f"from {node_ip(node)}", f"to {node_ip(node)}"], length)
+
+    async def slow_node(self, node, length):
+        with self.recorded("slow node", node=node):
+            await cap(node_ip(node), self.rng.choice([1, 5]))
+            await asyncio.sleep(length)
+            await cap(node_ip(node), self.setup.node_mbit)
+
+    async def cut_link(self, replica, length):
+        node = self.rng.randrange(self.setup.nodes)
+        ends = [(rank_ip(replica, rank), node_ip(node)) for rank in self.some_ranks()]
+        with self.recorded("cut link", replica=replica, node=node):
+            await cut(self.between(ends), length)
+
+    async def cut_ranks(self, replica, length):
+        ranks = self.some_ranks()[: self.setup.ranks - 1]
+        others = sorted(set(range(self.setup.ranks)) - set(ranks))
+        others = others[: self.rng.choice([1, len(others)])]
+        ends = [(rank_ip(replica, a), rank_ip(replica, b)) for a in ranks for b in others]
+        # Where only some links are cut, either end may be left out of the majority.
+        partial = len(ranks + others) < self.setup.ranks
+        with self.recorded("cut ranks", replica=replica, ranks=ranks + others * partial):
+            await cut(self.between(ends), length)
+
+    def between(self, ends):
+        ways = self.rng.choice([[1], [-1], [1, -1], [1, -1]])
+        return ["from {} to {}".format(*pair[::way]) for pair in ends for way in ways]
+
+    async def kill_ranks(self, replica, length):
+        ranks = self.some_ranks()
+        with self.recorded("kill ranks", replica=replica, ranks=ranks):
+            for rank in ranks:
+                self.rig.ranks.pop((replica, rank)).kill()
+            await asyncio.sleep(length)
+            await asyncio.gather(*(self.rig.start_rank(replica, rank) for rank in ranks))
+
+    def executors(self, replica, ranks):
+        return list(filter(None, (self.rig.stats[replica, rank]["pid"] for rank in ranks)))
+
+    async def kill_executors(self, replica, _):
+        ranks = self.some_ranks()
+        with self.recorded("kill executors", replica=replica, ranks=ranks):
+            for pid in self.executors(replica, ranks):
+                send_signal(pid, SIGKILL)
+            await asyncio.sleep(1)  # kvpact starts them again by itself
+
+    async def pause_executors(self, replica, length):
+        ranks = self.some_ranks()
+        with self.recorded("pause executors", replica=replica, ranks=ranks):
+            await pause(self.executors(replica, ranks), length)
+
+    async def pause_ranks(self, replica, length):
+        ranks = self.some_ranks()
+        pids = [self.rig.ranks[replica, rank].pid for rank in ranks]
+        with self.recorded("pause ranks", replica=replica, ranks=ranks):
+            await pause(pids + self.executors(replica, ranks) * self.rng.randrange(2), length)
+
+    async def kill_etcd(self, _, length):
+        with self.recorded("kill etcd"):
+            self.rig.etcd.kill()
+            await asyncio.sleep(2 * length)
+            await self.rig.start_etcd()
+
+    async def pause_etcd(self, _, length):
+        with self.recorded("cut etcd"):
+            await cut([f"from {ETCD}", f"to {ETCD}"], 2 * length)
+
+    async def surges(self, end):
+        while end - time.monotonic() > 20:
+            await asyncio.sleep(self.rng.uniform(8, 14))
+            with self.recorded("overload"):
+                self.traffic.surge = self.setup.surge
+                await asyncio.sleep(self.rng.uniform(3, 8))
+                self.traffic.surge = 1
+
+    async def switches(self, end):
+        """Replicas roll between two generations and back. Their ranks switch at different times."""
+        rig, rng = self.rig, self.rng
+        while end - time.monotonic() > 12:
+            await asyncio.sleep(rng.uniform(2, 12))
+            replica = rng.randrange(self.setup.replicas)
+            name = "g1" if rig.generations[replica] == "g0" else "g0"
+            order = {"e": "switch", "name": name, "same_weights": name in self.visited[replica]}
+            self.visited[replica].add(name)
+            rig.generations[replica] = name
+            for rank, process in [(w[1], p) for w, p in rig.ranks.items() if w[0] == replica]:
+                if rig.ranks.get((replica, rank)) is process:
+                    rig.tell((replica, rank), order)
+                await asyncio.sleep(rng.choice([0, 0, 0.1]))
+
+
+async def pause(pids, length):
+    for pid in pids:
+        send_signal(pid, SIGSTOP)
+    await asyncio.sleep(length)
+    for pid in pids:
+        send_signal(pid, SIGCONT)
+
+
+async def cut(routes, length):
+    """Packets vanish on the way, so neither end is told."""
+    await shell(";".join(f"ip rule add {route} blackhole" for route in routes))
+    await asyncio.sleep(length)
+    await shell(";".join(f"ip rule del {route} blackhole" for route in routes))

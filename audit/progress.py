@@ -1,0 +1,196 @@
+"""Rules that a fault can excuse, if it touched the operation's own ranks, links or nodes.
+
+Each yields an operation or an event, and what is wrong with it: None if it was judged and is right.
+"""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+
+from audit.record import RECOVERY_S, VERDICT_S
+
+DEADLINE_SLACK_S = 0.25  # "about one agreement round", on a busy machine
+MEMORY_SLACK = 64 << 20
+SHED = {"overloaded", "refused", "peer_refused"}
+
+
+class Losses:
+    """Says whether the store was allowed to lose a block."""
+
+    def __init__(self, record):
+        self.record, setup = record, record.setup
+        offloads = record.of_kind("offload")
+        size = setup["slice_bytes"] * setup["ranks"]
+        self.begun = sorted((op.began, len(op["blocks"]) * size) for op in offloads)
+        self.totals = [0, *itertools.accumulate(size for _, size in self.begun)]
+
+    def allowed(self, nodes, writing, stored, read):
+        """For blocks on these nodes that were written from `writing` on and then `stored`."""
+        setup = self.record.setup
+        for fault in self.record.faults_between(writing, read):
+            recent = stored > fault["t"] - VERDICT_S
+            here = nodes is None or fault["node"] in nodes
+            if here and (fault["loses"] == "all" or (fault["loses"] and recent)):
+                return True
+            # Without a majority of the writers, nobody may be left to tell the node the verdict.
+            gone = fault["what"].startswith("kill") or fault["end"] - fault["t"] > RECOVERY_S
+            if recent and gone and len(fault["ranks"]) * 2 >= setup["ranks"]:
+                return True
+        first, last = (bisect.bisect(self.begun, (t,)) for t in (writing - VERDICT_S, read))
+        return setup["evicts"] and self.totals[last] - self.totals[first] > setup["capacity"] / 10
+
+
+def rivals(record, op, block):
+    """Other offloads of the block that a node may have held unfinished during this operation."""
+    for rival in record.offloads[op.generation, block]:
+        if rival is not op and rival.began < op.ended:
+            stuck = record.touched(rival, record.nodes_at(rival.places))
+            if op.began < (rival.ended + RECOVERY_S if stuck else rival.ended):
+                yield rival
+
+
+def judged(record, op, nodes):
+    calm = not record.overloaded(op.began, op.ended) or not op.reasons & SHED
+    return op.verdicts and calm and record.made_in_time(op) and not record.touched(op, nodes)
+
+
+def lost_block(record):
+    losses = Losses(record)
+    for op in record.of_kind("reload", "lookup"):
+        if not judged(record, op, record.nodes_at(op.places)):
+            continue
+        yield op, None
+        at = op.verdicts.find("m")  # what follows a reload's first miss is of no use to anybody
+        if at < 0 or any(rivals(record, op, block := op["blocks"][at])):
+            continue
+        nodes = record.nodes_at(op.places and [op.places[at]])
+        for write in record.offloads[op.generation, block]:
+            if (
+                write.first_done < op.began
+                and write.verdict(block) == "s"
+                and write.keys[write.positions[block]] == op.keys[at]
+                and not losses.allowed(nodes, write.began, write.first_done, op.ended)
+            ):
+                yield op, f"block {at} missed, though write {write['op']} stored it"
+
+
+def lost_prefix(record):
+    losses, chains = Losses(record), defaultdict(list)
+    for saved in record.events["saved"]:
+        extension = record.ops.get(saved.get("extension"))
+        places = saved["places"] + (extension.places if extension else [])
+        for at, block in enumerate(saved["blocks"]):
+            chains[record.ops[saved["op"]].generation, block].append((saved, places, at))
+    for op in record.of_kind("match"):
+        if not judged(record, op, nodes=()):
+            continue
+        yield op, None
+        if (hits := op.verdicts.find("m")) < 0:
+            continue
+        for saved, places, at in chains[op.generation, op["blocks"][hits]]:
+            nodes = record.nodes_at(places[: at + 1])
+            # Blocks that the saving request found were written at some unknown, earlier time.
+            writing = -math.inf if record.setup["evicts"] else saved["began"]
+            if (
+                saved["t"] < op.began
+                and not record.node_faults(op["replica"], nodes, op.began, op.ended)
+                and not losses.allowed(nodes, writing, saved["t"], op.ended)
+            ):
+                yield op, f"only {hits} hits, though the request of match {saved['op']} saved more"
+
+
+def no_completion(record):
+    for op in record.ops.values():
+        for rank, sent in op.sent.items():
+            ended = op.done[rank]["t"] if rank in op.done else record.closing
+            faults = record.rank_faults(op["replica"], sent["t"], ended, VERDICT_S)
+            if any(f["what"] == "kill ranks" and rank in f["ranks"] for f in faults):
+                continue
+            away = {rank for fault in faults for rank in fault["ranks"]}
+            waits = rank in away or 2 * len(away) >= record.setup["ranks"]
+            starts = [sent["t"], *(fault["end" if waits else "t"] for fault in faults)]
+            for fault in record.faults_between(sent["t"], ended, 0):
+                # An operation whose bytes keep moving may take longer.
+                moving = fault["what"] in ("overload", "slow node")
+                starts.append(fault["end"] + RECOVERY_S / 2 if moving else fault["t"])
+            size = len(op["blocks"]) * record.setup["slice_bytes"] * record.setup["ranks"]
+            moving_s = size * 8e-6 / (record.setup["node_mbit"] or math.inf)
+            late = ended - max(starts) > VERDICT_S + moving_s or rank not in op.done
+            yield op, f"rank {rank} waited {ended - sent['t']:.2f} s" if late else None
+
+
+def missed_deadline(record):
+    for op in record.ops.values():
+        if not op["deadline_s"]:
+            if "deadline" in op.reasons:
+                yield op, "it had no deadline, but ended for one"
+        elif (
+            len(op.sent) == record.setup["ranks"]
+            and op["twist"] != "other keys"
+            and not record.spans_switch(op)
+            and not record.rank_faults(op["replica"], op.began, op.ended, VERDICT_S)
+        ):
+            late = op.ended - op.last_sent - op["deadline_s"]
+            yield op, f"{late:.2f} s after its deadline" if late > DEADLINE_SLACK_S else None
+
+
+def slow_call(record):
+    for event in record.events["slow"]:
+        faults = record.rank_faults(event["replica"], event["t"], event["t"], 0.1)
+        paused = any(f["what"] == "pause ranks" and event["rank"] in f["ranks"] for f in faults)
+        if event["call"] != "control" and not paused:
+            yield event, str(event)
+
+
+def memory_grew(record):
+    first = {}
+    for event in record.events["memory"]:
+        if event["bytes"] > first.setdefault(event["pid"], event["bytes"]) + MEMORY_SLACK:
+            yield None, f"an executor grew from {first[event['pid']]} bytes: {event}"
+
+
+def not_recovered(record):
+    """Promise 7 holds every later operation to account. This rule needs no such operation."""
+    for event in record.events["stats"]:
+        if record.events["call"][0]["t"] < event["t"] < record.closing and not event["ready"]:
+            t, replica = event["t"], event["replica"]
+            if not (
+                record.rank_faults(replica, t, t)
+                or record.node_faults(replica, None, t, t)
+                or record.switched(replica, t - VERDICT_S, t + VERDICT_S)
+            ):
+                yield event, f"a rank is not ready: {event}"
+
+
+def taken_for_sick(record):
+    addresses = record.setup["addresses"]
+    for event in record.events["stats"]:
+        t, replica = event["t"], event["replica"]
+        if record.events["call"][0]["t"] < t and not record.rank_faults(replica, t, t):
+            for address in event["sick"]:
+                if not record.node_faults(replica, {addresses.index(address)}, t, t):
+                    yield event, f"{address} is taken for sick: {event}"
+
+
+def work_failed(record):
+    for op in record.ops.values():
+        if judged(record, op, record.nodes_at(op.places)):
+            causes = op.reasons - {"absent"}
+            if "rival_write" in causes and any(any(rivals(record, op, b)) for b in op["blocks"]):
+                causes.remove("rival_write")
+            yield op, f"it failed for {sorted(causes)}" if causes else None
+
+
+def blamed_two_nodes(record):
+    """Which node holds a plain key is not public, but it is only one."""
+    homes = {}
+    for op in record.ops.values():
+        if len(op["blocks"]) > 1 or op["source"] or op["kind"] == "match":
+            continue
+        span = op.began, op.ended
+        if "node_unhealthy" in op.reasons and not record.rank_faults(op["replica"], *span):
+            blamed = {fault["node"] for fault in record.node_faults(op["replica"], None, *span)}
+            if blamed and record.setup["store"] != "etcd":  # where ranges change owner
+                home = homes[op.keys[0]] = homes.get(op.keys[0], blamed) & blamed
+                yield op, None if home else "faults of different nodes failed this one key"

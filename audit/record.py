@@ -1,0 +1,174 @@
+"""A run's events, gathered by operation, and the faults that can excuse one."""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from functools import cached_property
+
+RECOVERY_S = 10  # promise 6
+VERDICT_S = 2  # promise 3
+LONG_STALL_S = 0.3
+STALL_WAKE_S = 1  # operations still feel a stall for this long
+
+
+@dataclass(eq=False)
+class Operation:
+    call: dict
+    sent: dict = field(default_factory=dict)  # by rank
+    done: dict = field(default_factory=dict)
+
+    def __getitem__(self, name):
+        return self.call[name]
+
+    @cached_property
+    def began(self):
+        return min(event["t"] for event in self.sent.values())
+
+    @cached_property
+    def last_sent(self):
+        return max(event["t"] for event in self.sent.values())
+
+    @cached_property
+    def first_done(self):
+        return min((event["t"] for event in self.done.values()), default=math.inf)
+
+    @cached_property
+    def ended(self):
+        return max([self.last_sent, *(event["t"] for event in self.done.values())])
+
+    @cached_property
+    def reports(self):
+        """Those that are a verdict, by rank."""
+        return {rank: done for rank, done in self.done.items() if "u" not in done["verdicts"]}
+
+    @cached_property
+    def verdicts(self):
+        """A letter a block: stored, failed, hit or miss. Empty if no rank learned them."""
+        return next((done["verdicts"] for done in self.reports.values()), "")
+
+    @cached_property
+    def reasons(self):
+        return {reason for done in self.done.values() for reason in done["reasons"]}
+
+    @cached_property
+    def generation(self):
+        return next(iter(self.sent.values()))["generation"]
+
+    @cached_property
+    def places(self):
+        return next(iter(self.sent.values()))["places"]
+
+    @cached_property
+    def keys(self):
+        """What names each block in the store."""
+        places = self.places or [None] * len(self["blocks"])
+        return [(self.generation, *key) for key in zip(self["blocks"], places, strict=True)]
+
+    @cached_property
+    def positions(self):
+        return {block: at for at, block in enumerate(self["blocks"])}
+
+    def verdict(self, block):
+        return self.verdicts and self.verdicts[self.positions[block]]
+
+
+class Record:
+    def __init__(self, events):
+        self.events = defaultdict(list)
+        for event in sorted(events, key=lambda event: event["t"]):
+            self.events[event["e"]].append(event)
+        (self.setup,), self.faults = self.events["setup"], self.events["fault"]
+        self.closing = self.events["closing"][0]["t"]
+        ops = {call["op"]: Operation(call) for call in self.events["call"]}
+        for name in "sent", "done":
+            for event in self.events[name]:
+                getattr(ops[event["op"]], name)[event["rank"]] = event
+        self.ops = {number: op for number, op in ops.items() if op.sent}
+        self.offloads = defaultdict(list)  # by generation and block
+        for op in self.of_kind("offload"):
+            for generation in {sent["generation"] for sent in op.sent.values()}:
+                for block in op["blocks"]:
+                    self.offloads[generation, block].append(op)
+
+    def of_kind(self, *kinds):
+        return [op for op in self.ops.values() if op["kind"] in kinds]
+
+    def nodes_at(self, places):
+        """None means any node: only in a fixed list does a placed key name its node to a user."""
+        if places and self.setup["store"] == "list":
+            return {place % self.setup["nodes"] for place in places}
+        return None
+
+    def faults_between(self, start, end, wake=RECOVERY_S):
+        return [
+            fault for fault in self.faults if fault["t"] <= end and start <= fault["end"] + wake
+        ]
+
+    def rank_faults(self, replica, start, end, wake=RECOVERY_S):
+        faults = self.faults_between(start, end, wake)
+        return [fault for fault in faults if fault["ranks"] and fault["replica"] == replica]
+
+    def node_faults(self, replica, nodes, start, end):
+        """Those of these nodes, or of this replica's links to them."""
+        return [
+            fault
+            for fault in self.faults_between(start, end)
+            if fault["node"] is not None
+            and fault["replica"] in (None, replica)
+            and (nodes is None or fault["node"] in nodes)
+        ]
+
+    def overloaded(self, start, end):
+        return any(fault["what"] == "overload" for fault in self.faults_between(start, end))
+
+    def switched(self, replica, start, end):
+        return any(
+            switch["replica"] == replica and switch["began"] <= end and start <= switch["t"]
+            for switch in self.events["switched"]
+        )
+
+    def spans_switch(self, op):
+        """Whether a rank switched since the call, or since the first match that it builds on."""
+        first = op
+        while first["source"] in self.ops:
+            first = self.ops[first["source"]]
+        generations = {sent["generation"] for sent in op.sent.values()}
+        return len(generations) > 1 or self.switched(op["replica"], first.began, op.ended)
+
+    def made_in_time(self, op):
+        """All ranks made the same call, with usable keys and no deadline or cancel."""
+        source = self.ops.get(op["source"])
+        return (
+            len(op.sent) == self.setup["ranks"]
+            and op.last_sent - op.began < 0.9
+            and op["twist"] in (None, "lag")
+            and not op["deadline_s"]
+            and not self.spans_switch(op)
+            and (source is None or all(done["places"] for done in source.done.values()))
+        )
+
+    def touched(self, op, nodes):
+        """Whether a fault touched the operation's ranks, or its links to these nodes, or them."""
+        span = op.began, op.ended
+        return (
+            self.rank_faults(op["replica"], *span)
+            or self.node_faults(op["replica"], nodes, *span)
+            # Only placed keys are promised to work without etcd.
+            or (not op["source"] and op["kind"] != "match" and self.etcd_away(*span))
+        )
+
+    def etcd_away(self, start, end):
+        return any("etcd" in fault["what"] for fault in self.faults_between(start, end))
+
+    def stalled(self, replica, start, end):
+        """Whether the machine, or the audit itself, held up this replica or one node for long."""
+        lost = Counter()
+        for stall in self.events["stall"]:
+            if (
+                stall["start"] <= end
+                and start <= stall["t"] + STALL_WAKE_S
+                and stall.get("replica", replica) == replica
+                and not self.rank_faults(stall.get("replica"), stall["start"], stall["t"], 0)
+            ):
+                lost[stall["of"], stall.get("node")] += stall["t"] - stall["start"]
+        return any(seconds >= LONG_STALL_S for seconds in lost.values())

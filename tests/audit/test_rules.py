@@ -1,0 +1,165 @@
+"""Each rule of the audit fires on a doctored record, and a fault excuses only what it touches."""
+
+import pytest
+
+from audit.check import RULES, check
+from audit.rank import DAMAGED, slice_of, write_in
+
+RANKS = 3
+BLOCK, CHAIN, NODE = 7, [300, 301], 1
+WRITE, REWRITE, READ, MISS, OFFLOAD, MATCH, RELOAD = range(1, 8)
+
+
+class Story:
+    """A right record: a plain key is written twice and read, and a chain is stored and found."""
+
+    def __init__(self):
+        self.events = []
+        sizes = {"ranks": RANKS, "slice_bytes": 100, "capacity": 100_000, "node_mbit": 0}
+        self.add("setup", 0, store="list", nodes=2, addresses=["a", "b"], evicts=False, **sizes)
+        self.call(WRITE, "offload", [BLOCK], "s")
+        self.call(REWRITE, "offload", [BLOCK], "s")
+        self.call(READ, "reload", [BLOCK], "h", writes=[REWRITE])
+        self.call(MISS, "match", CHAIN, "mm")
+        self.call(OFFLOAD, "offload", CHAIN, "ss", source=MISS)
+        self.add("saved", 101, began=80, op=MISS, blocks=CHAIN, places=[NODE] * 2)
+        self.call(MATCH, "match", CHAIN, "hh")
+        self.call(RELOAD, "reload", CHAIN, "hh", source=MATCH, writes=[OFFLOAD] * 2)
+        self.add("closing", 1000)
+
+    def add(self, event, t, **fields):
+        self.events.append({"e": event, "t": t, **fields})
+
+    def call(self, op, kind, blocks, verdicts, source=None, **got):
+        """Operation n takes place at 20 n seconds."""
+        t, places = 20 * op, [NODE] * len(blocks)
+        plain = {"replica": 0, "deadline_s": None, "twist": None}
+        self.add("call", t, op=op, kind=kind, blocks=blocks, source=source, **plain)
+        got |= {"verdicts": verdicts, "reasons": [], "keys": "k", "places": places}
+        for rank in range(RANKS):
+            self.add("sent", t, op=op, rank=rank, generation="g0", places=source and places)
+            self.add("done", t + 0.01, op=op, rank=rank, **got)
+
+    def change(self, event, op=None, rank=None, **fields):
+        for each in self.events:
+            if (each["e"], each.get("op")) == (event, op) and rank in (None, each.get("rank")):
+                each.update(fields)
+
+    def drop(self, op, rank, *names):
+        gone = [(name, op, rank) for name in names]
+        self.events = [e for e in self.events if (e["e"], e.get("op"), e.get("rank")) not in gone]
+
+    def fail(self, op, reason):
+        blocks = 1 if op <= READ else 2
+        verdicts = ("f" if op in (WRITE, REWRITE, OFFLOAD) else "m") * blocks
+        self.change("done", op, verdicts=verdicts, reasons=[reason], writes=[None] * blocks)
+
+    def fault(self, t, what="pause node", replica=None, ranks=(), node=None, loses=None):
+        self.add("fault", t, end=t + 1, what=what, replica=replica, ranks=ranks, node=node)
+        self.events[-1]["loses"] = loses
+
+    def flagged(self):
+        return {flag["rule"] for flag in check(self.events)[1] if not flag["stalled"]}
+
+
+WHO = {"replica": 0, "rank": 0}
+DOCTORED = {
+    "damaged": lambda s: s.change("done", READ, 1, writes=[DAMAGED]),
+    "mixed": lambda s: s.change("done", READ, 1, writes=[WRITE]),
+    "not_stored": lambda s: s.fail(REWRITE, "cancelled"),
+    "replaced": lambda s: s.change("done", READ, writes=[WRITE]),
+    "invented": lambda s: s.change("done", MISS, verdicts="hm"),
+    "lost_block": lambda s: s.fail(RELOAD, "absent"),
+    "lost_prefix": lambda s: s.change("done", MATCH, verdicts="hm"),
+    "disagreed": lambda s: s.change("done", WRITE, 2, verdicts="f"),
+    "outvoted": lambda s: s.drop(WRITE, 1, "sent", "done"),
+    "guessed": lambda s: s.change("done", WRITE, 2, verdicts="u"),
+    "no_completion": lambda s: s.drop(WRITE, 1, "done"),
+    "slow_call": lambda s: s.add("slow", 30, call="poll", wall=0.002, slept=True, **WHO),
+    "memory_grew": lambda s: [s.add("memory", t, pid=9, bytes=t << 27) for t in (1, 2)],
+    "old_weights": lambda s: s.change("sent", READ, generation="g1"),
+    "across_switch": lambda s: s.add("switched", 130, began=129, left_open=0, **WHO),
+    "not_recovered": lambda s: s.add("stats", 30, ready=False, sick=[], **WHO),
+    "work_failed": lambda s: s.fail(WRITE, "overloaded"),
+    "taken_for_sick": lambda s: s.add("stats", 30, ready=True, sick=["a"], **WHO),
+    "blamed_two_nodes": lambda s: [
+        (s.fail(op, "node_unhealthy"), s.fault(20 * op, node=node))
+        for op, node in [(WRITE, 0), (READ, 1)]
+    ],
+    "other_keys": lambda s: s.change("done", MATCH, 1, keys="other"),
+    "hit_after_miss": lambda s: s.change("done", MATCH, verdicts="mh"),
+    "missed_deadline": lambda s: (
+        s.change("call", WRITE, deadline_s=0.01),
+        s.change("done", WRITE, t=21),
+    ),
+    "slot_touched": lambda s: s.add("touched", 30, slot=3),
+    "raised": lambda s: s.add("raised", 30, error="ValueError"),
+}
+
+
+def test_a_right_record_has_no_flag():
+    assert Story().flagged() == set()
+
+
+@pytest.mark.parametrize("rule", [rule.__name__ for rules in RULES.values() for rule in rules])
+def test_each_rule_fires(rule):
+    story = Story()
+    DOCTORED[rule](story)
+    assert rule in story.flagged()
+
+
+@pytest.mark.parametrize(
+    ("fault", "excused"),
+    [
+        ({"t": 139, "node": NODE}, True),
+        ({"t": 139, "node": NODE, "replica": 0}, True),
+        ({"t": 139, "replica": 0, "ranks": [2]}, True),
+        ({"t": 128, "node": NODE}, False),
+        ({"t": 141, "node": NODE}, False),
+        ({"t": 139, "node": 0}, False),
+        ({"t": 139, "node": NODE, "replica": 1}, False),
+        ({"t": 139, "replica": 1, "ranks": [2]}, False),
+        ({"t": 139, "what": "kill etcd"}, False),
+        ({"t": 139, "what": "overload"}, False),
+    ],
+)
+def test_only_a_recent_fault_of_its_own_excuses_an_operation(fault, excused):
+    story = Story()
+    story.fail(RELOAD, "node_unhealthy")
+    story.fault(**fault)
+    assert ("work_failed" not in story.flagged()) == excused
+
+
+@pytest.mark.parametrize(
+    ("node", "loses", "excused"), [(NODE, "all", True), (NODE, "recent", False), (0, "all", False)]
+)
+def test_only_the_loss_of_its_own_node_excuses_a_miss(node, loses, excused):
+    story = Story()
+    story.fail(MATCH, "absent")
+    story.fail(RELOAD, "absent")
+    story.fault(105, "kill node", node=node, loses=loses)
+    assert story.flagged() == (set() if excused else {"lost_block", "lost_prefix"})
+
+
+@pytest.mark.parametrize(("ranks", "excused"), [([1], False), ([1, 2], True)])
+def test_only_a_rank_without_a_majority_may_wait(ranks, excused):
+    story = Story()
+    story.change("done", WRITE, 0, t=22.5)
+    story.fault(20, "pause ranks", replica=0, ranks=ranks)
+    assert ("no_completion" not in story.flagged()) == excused
+
+
+@pytest.mark.parametrize(("replica", "excused"), [(0, True), (1, False)])
+def test_a_stall_sets_aside_only_its_own_replicas_failures(replica, excused):
+    story = Story()
+    story.fail(WRITE, "peer_late")
+    story.change("done", READ, writes=[DAMAGED])
+    story.add("stall", 20.5, start=19.9, of="rank", replica=replica)
+    assert story.flagged() == ({"damaged"} if excused else {"damaged", "work_failed"})
+
+
+def test_a_slice_names_its_write_only_if_it_is_whole_and_in_its_place():
+    first, second = slice_of(1, BLOCK, 0, 100), slice_of(2, BLOCK, 0, 100)
+    assert write_in(first, BLOCK, 0) == 1
+    assert write_in(first[:90] + second[90:], BLOCK, 0) == DAMAGED
+    assert write_in(first, BLOCK, 1) == write_in(first, BLOCK + 1, 0) == DAMAGED
