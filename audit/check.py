@@ -14,7 +14,7 @@ RULES = {
     "6": [progress.not_recovered],
     "7": [progress.work_failed, progress.taken_for_sick, progress.blamed_two_nodes],
     "chains": [safety.other_keys, safety.hit_after_miss],
-    "deadlines": [progress.missed_deadline],
+    "deadlines": [progress.missed_deadline, progress.spoiled_by_deadline],
     "slots": [safety.slot_touched],
     "errors": [safety.raised],
 }

@@ -50,9 +50,13 @@ def rivals(record, op, block):
                 yield rival
 
 
-def judged(record, op, nodes):
+def untroubled(record, op, nodes):
     calm = not record.overloaded(op.began, op.ended) or not op.reasons & SHED
     return op.verdicts and calm and record.made_in_time(op) and not record.touched(op, nodes)
+
+
+def judged(record, op, nodes):
+    return not op["deadline_s"] and untroubled(record, op, nodes)
 
 
 def lost_block(record):
@@ -133,6 +137,14 @@ def missed_deadline(record):
         ):
             late = op.ended - op.last_sent - op["deadline_s"]
             yield op, f"{late:.2f} s after its deadline" if late > DEADLINE_SLACK_S else None
+
+
+def spoiled_by_deadline(record):
+    for op in record.ops.values():
+        if op["deadline_s"] and untroubled(record, op, record.nodes_at(op.places)):
+            if op["kind"] == "match" and not all(done["places"] for done in op.done.values()):
+                yield op, "the match gave no keys that can be used"
+            yield op, "it blamed a node" if "node_unhealthy" in op.reasons else None
 
 
 def slow_call(record):

@@ -136,13 +136,12 @@ class Record:
         return len(generations) > 1 or self.switched(op["replica"], first.began, op.ended)
 
     def made_in_time(self, op):
-        """All ranks made the same call, with usable keys and no deadline or cancel."""
+        """All ranks made the same call, with usable keys and no cancel."""
         source = self.ops.get(op["source"])
         return (
             len(op.sent) == self.setup["ranks"]
             and op.last_sent - op.began < 0.9
             and op["twist"] in (None, "lag")
-            and not op["deadline_s"]
             and not self.spans_switch(op)
             and (source is None or all(done["places"] for done in source.done.values()))
         )

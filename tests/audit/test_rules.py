@@ -92,6 +92,10 @@ DOCTORED = {
         s.change("call", WRITE, deadline_s=0.01),
         s.change("done", WRITE, t=21),
     ),
+    "spoiled_by_deadline": lambda s: (
+        s.change("call", MISS, deadline_s=0.01),
+        s.change("done", MISS, places=None),
+    ),
     "slot_touched": lambda s: s.add("touched", 30, slot=3),
     "raised": lambda s: s.add("raised", 30, error="ValueError"),
 }
