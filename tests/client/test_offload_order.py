@@ -13,9 +13,9 @@ def enter(order, handle, keys):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_an_offload_starts_only_when_all_earlier_ones_of_its_keys_are_decided(seed):
-    rng, started, undecided = Random(seed), [], {}
-    order = OffloadOrder(started.append)
+def test_an_offload_starts_only_when_all_earlier_ones_of_its_keys_have_ended(seed):
+    rng, order, undecided = Random(seed), OffloadOrder(), {}
+    started = order.freed
     for turn in range(150):
         if turn < 40:
             undecided[turn] = [bytes([rng.randrange(12)]) for _ in range(rng.randint(1, 3))]
@@ -36,7 +36,7 @@ def test_an_offload_starts_only_when_all_earlier_ones_of_its_keys_are_decided(se
 
 
 def test_a_line_gets_further_only_while_its_first_offload_does():
-    order = OffloadOrder(lambda handle: None)
+    order = OffloadOrder()
     for handle, keys in enumerate([[b"a"], [b"a", b"b"], [b"b"], [b"c"]]):
         enter(order, handle, keys)
     order.pass_on_progress({0: 5.0, 1: 9.0, 2: 9.0, 3: 9.0}.get)

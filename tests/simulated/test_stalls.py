@@ -18,8 +18,7 @@ def test_ranks_that_offload_one_key_in_opposite_orders_do_not_wait_for_each_othe
         for rank, order in zip(replica.ranks, (1, -1), strict=True):
             for operation in (with_id, without)[::order]:
                 rank.submit(operation)
-        world.finish(with_id), world.finish(without)
-        assert world.run(replica, Kind.OFFLOAD, (b"key",)).ok
+        assert world.finish(with_id).ok and world.finish(without).ok
 
 
 @pytest.mark.parametrize("late_s", [0.5, 0.85, 1.001, 1.01, 1.02, 1.04])
@@ -91,12 +90,12 @@ def test_a_late_call_without_an_id_that_then_waits_itself_ends_within_2_s(late_s
 
 
 def line_of_offloads(world):
-    """Each waits for the verdict on the one before, which takes a fifth of a second."""
+    """Each waits for the one before, which takes a tenth of a second."""
     world.wait_healthy()
     [replica] = world.replicas
     world.network.slow(replica.ranks[0].name, 10, 0.05)
     world.checks.throttled_until_s = 10  # the tests time them
-    return [world.start(replica, Kind.OFFLOAD, (b"key",)) for _ in range(20)]
+    return [world.start(replica, Kind.OFFLOAD, (b"key",)) for _ in range(40)]
 
 
 def test_a_line_of_offloads_of_one_key_is_stored_however_long_it_is():

@@ -1,9 +1,11 @@
 """Makes a replica's offloads of one plain key take effect in the order of their submits.
 
-A node orders the writes of a block by when they become complete, and decides a claim when its
-first rank asks. Neither follows the order of submission, since ranks and links run at their own
-pace. So an offload that shares a key with an earlier one starts only once that one has its
-verdict. By then the earlier write is complete or can never be published.
+A node orders the writes of a block by when they become complete. That does not follow the order of
+submission, since it serves short offloads first. So on each rank, an offload that shares a key with
+an earlier one starts only once the rank's I/O for that one has ended. A write is complete with its
+last rank's slice, so the earlier write is then complete first, or can never be published.
+
+No rank waits here for another, so ranks that submit two offloads in opposite orders both go on.
 """
 
 from collections import deque
@@ -20,13 +22,12 @@ class _Offload(Struct, eq=False):
     earlier: int = 0  # offloads that share a key with it and are still here
     later: "list[_Offload]" = field(default_factory=list)  # those that count it in their `earlier`
     moved_s: float = -inf  # when one that it waits for last got further
-    decided: bool = False  # it goes once it is decided and nothing is earlier
+    ended: bool = False  # it goes once it has ended and nothing is earlier
 
 
 class OffloadOrder:
-    def __init__(self, on_free: Callable[[int], None]) -> None:
-        """`on_free` is given the handle of an offload that no longer has to wait."""
-        self._on_free = on_free
+    def __init__(self) -> None:
+        self.freed: list[int] = []  # the handles of those that need wait no more, for the owner
         self._offloads: dict[int, _Offload] = {}  # by handle, the oldest first
         self._latest: dict[bytes, _Offload] = {}  # for each key
 
@@ -46,8 +47,7 @@ class OffloadOrder:
         return self._offloads[handle].moved_s if handle in self._offloads else -inf
 
     def pass_on_progress(self, moved_s: Callable[[int], float]) -> None:
-        """A line that moves may be as long as it likes. One that does not ends at its deadline, as
-        it must if ranks have submitted two offloads in opposite orders."""
+        """A line that moves may be as long as it likes. One that does not ends at its deadline."""
         for offload in self._offloads.values():
             if offload.later and not offload.earlier:
                 offload.moved_s = max(offload.moved_s, moved_s(offload.handle))
@@ -55,11 +55,11 @@ class OffloadOrder:
                 later.moved_s = max(later.moved_s, offload.moved_s)
 
     def leave(self, handle: int, moved_s: float) -> None:
-        """The offload has its verdict. `moved_s` is the time if that was progress."""
+        """The offload will send no more. `moved_s` is the time if that was progress."""
         if (offload := self._offloads.get(handle)) is None:
             return
-        offload.decided, offload.moved_s = True, max(offload.moved_s, moved_s)
-        going, freed = deque([] if offload.earlier else [offload]), list[_Offload]()
+        offload.ended, offload.moved_s = True, max(offload.moved_s, moved_s)
+        going = deque([] if offload.earlier else [offload])
         while going:
             del self._offloads[(offload := going.popleft()).handle]
             own = [k for k in offload.keys if self._latest[k] is offload] if offload.later else None
@@ -67,7 +67,7 @@ class OffloadOrder:
             for later in offload.later:
                 later.earlier -= 1
                 later.moved_s = max(later.moved_s, offload.moved_s)
-                if not later.earlier:
-                    (going if later.decided else freed).append(later)
-        for offload in freed:
-            self._on_free(offload.handle)
+                if not later.earlier and later.ended:
+                    going.append(later)
+                elif not later.earlier:
+                    self.freed.append(later.handle)

@@ -30,7 +30,6 @@ from xxhash import xxh3_128_digest
 
 from kvpact import codes, crashpoints
 from kvpact.agreement import messages
-from kvpact.agreement.log import LEADER
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, Decided, Offer, Operation, Phase, Started, Vote
 from kvpact.backends.base import Slots, Step, Task
@@ -115,7 +114,7 @@ class Operations:
         self._deliver = deliver
         self._peer_timeout_s = config.peer_timeout_s
         self._tasks = Tasks(config, transfers, generation_name)
-        self._order = OffloadOrder(lambda handle: self._offload_if_ready(self.open[handle]))
+        self._order = OffloadOrder()
         self._copier = Copier(new_buffer, self._take_copy)
         self._copy_handles = itertools.count(-1, -1)
         self._deadlines: list[tuple[float, int]] = []  # a heap of the callers', with handles
@@ -216,7 +215,8 @@ class Operations:
         task = operation.task
         if not task or (operation.step and self._roll_call.awaits(operation.id)):
             return
-        if operation.stage is WAITING and not self._order.holds_up(operation.handle):
+        held_up = operation.step and self._order.holds_up(operation.handle)
+        if operation.stage is WAITING and not held_up:
             operation.stage = WORKING
             task.moved_s = max(operation.moved_s, self._order.moved_s(operation.handle))
             if operation.step:
@@ -233,8 +233,15 @@ class Operations:
 
     # From the I/O to the vote.
 
-    def work(self) -> bool:
-        """Take a few more checksums. True if others are still to be taken."""
+    @property
+    def has_work(self) -> bool:
+        return bool(self._summing or self._order.freed)
+
+    def work(self) -> None:
+        """Begin the offloads whose turn has come, and take a few more checksums."""
+        while self._order.freed:
+            if operation := self.open.get(self._order.freed.pop()):
+                self._offload_if_ready(operation)
         if self._summing:
             handle, steps = next(iter(self._summing.items()))
             operation = self.open[handle]
@@ -243,12 +250,13 @@ class Operations:
                 del self._summing[handle]
                 if operation.stage is WORKING and operation.task and not operation.task.batches:
                     self.transferred(operation.task)
-        return bool(self._summing)
 
     def transferred(self, task: Task) -> None:
         operation = self.open[task.handle]
         if operation.verdict:
             return self._finish(operation, operation.verdict)
+        if task.offload:
+            self._order.leave(task.handle, task.moved_s if min(task.codes) <= codes.HIT else -inf)
         if task.stopped == codes.OVERLOADED or (task.offload and task.stopped == codes.DEADLINE):
             return self._cast(operation, Vote(_NO_ID, b"", codes.whole(task.stopped)))
         if task.handle in self._summing:
@@ -301,12 +309,9 @@ class Operations:
             if operation.stage is WORKING:
                 rival = operation.task is not None and codes.RIVAL_WRITE in operation.task.codes
                 self._give_up(operation, codes.RIVAL_WRITE if rival else codes.NODE_UNHEALTHY)
-            elif self._order.holds_up(operation.handle):
-                # If ranks have opposite orders, the leader's stands, and only one offload fails.
-                if self._member.rank == LEADER or now - moved_s > STILL_S + OVERDUE_S:
-                    self._give_up(operation, codes.RIVAL_WRITE)
-            elif now - moved_s > self._peer_timeout_s:
-                self._give_up(operation, codes.PEER_LATE)
+            elif now - moved_s > self._peer_timeout_s + OVERDUE_S:  # the leader tells of late ranks
+                held_up = self._order.holds_up(operation.handle)
+                self._give_up(operation, codes.RIVAL_WRITE if held_up else codes.PEER_LATE)
 
     def _announce_delay(self, operation: _Operation) -> None:
         if operation.id != _NO_ID and not operation.delayed:
@@ -370,8 +375,7 @@ class Operations:
                 crashpoints.reach("reported")
         if task and task.offload:
             self._tell_store(task, verdict)
-        if call.kind == OFFLOAD:
-            self._order.leave(verdict.handle, self._loop.now if positive else -inf)
+        self._order.leave(verdict.handle, -inf)
         same_epoch = operation.epoch == self._member.epoch
         if isinstance(call, CopyStep):
             self._copier.ended(verdict.codes if same_epoch else codes.whole(codes.CANCELLED))

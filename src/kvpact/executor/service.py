@@ -154,12 +154,12 @@ class Service:
             self._tick_s = now + TICK_S
             self._tick()
         deadline_s = self.operations.meet_deadlines()
-        busy = self.operations.work()
+        self.operations.work()
         self._advance()
         # The store must have this rank's verdicts before the links go.
         if self._stop_by_s is not None and (now >= self._stop_by_s or not self._nodes.owes):
             return None
-        if busy:
+        if self.operations.has_work:
             return 0
         return (self.member.heartbeat_s if self._idle() else min(self._tick_s, deadline_s)) - now
 
