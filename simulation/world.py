@@ -181,6 +181,8 @@ class World:
             if not offload.ok or self.clock.now > until_s:
                 return False
             waiting -= self.history.deliveries.hosts_of(offload)
+            # Until its verdict arrives, this probe may fill a tiny node for the next.
+            self.clock.run(self.clock.now + self.setup.delay_s)
             # New chains may all go past the busiest node, but never past the idlest.
             if len(waiting) == 1 and probes > PROBES_A_NODE * len(self.nodes):
                 waiting &= waiting if store == self.store_plain else {self._idlest().name}
