@@ -50,7 +50,7 @@ def main():
     parser.add_argument("setup", choices=SETUPS)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=90)
-    parser.add_argument("--no-faults", action="store_true", help="only switches and overloads")
+    parser.add_argument("--fault-gap", type=float, default=5, help="mean seconds; 0: no faults")
     parser.add_argument("--out", type=Path, default=Path("build/audit"))
     parser.add_argument("--recheck", action="store_true", help="only check the earlier record")
     options = parser.parse_args()
@@ -70,7 +70,7 @@ def main():
             SETUPS[options.setup],
             ranks=shape.choice([3, 4, 4, 5]),
             shared_shards=shape.random() < 0.3,
-            faults=not options.no_faults,
+            fault_gap_s=options.fault_gap,
         )
         events = asyncio.run(run(setup, options.seed, options.seconds, folder))
         path.write_bytes(json.Encoder().encode_lines(events))

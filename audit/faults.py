@@ -7,7 +7,6 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from audit.rig import ETCD, cap, node_ip, rank_ip, send_signal, shell
 
-MEAN_GAP_S = 7
 LONG_S = 13  # longer than the 10 s for which a broken link loses nothing
 
 
@@ -26,8 +25,8 @@ class Faults:
             if setup.surge:
                 group.create_task(self.surges(end))
             group.create_task(self.switches(end))
-            while setup.faults and end - time.monotonic() > MEAN_GAP_S:
-                await asyncio.sleep(rng.uniform(0.05, 1.3) * MEAN_GAP_S)
+            while setup.fault_gap_s and end - time.monotonic() > setup.fault_gap_s:
+                await asyncio.sleep(rng.uniform(0.1, 1.9) * setup.fault_gap_s)
                 if not deck:
                     deck = [*of_nodes, *of_replicas, self.cut_link, self.pause_executors]
                     deck += [self.kill_etcd, self.pause_etcd] * (setup.store == "etcd")
@@ -38,7 +37,7 @@ class Faults:
                     target = ("replica", rng.randrange(setup.replicas))
                 elif fault not in of_nodes:
                     target = ("etcd", 0)
-                length = rng.choice([0.2, 0.7, 1.5, 3, 3, 6, LONG_S])
+                length = rng.choice([0.2, 0.7, 1.5, 3, 3, 6, LONG_S]) * setup.fault_gap_s / 5
                 if target not in self.busy:
                     group.create_task(self.hold(fault, target, length))
 

@@ -33,7 +33,7 @@ class Setup:
     requests_per_s: float = 25
     node_mbit: int = 0
     surge: float = 0  # an overload multiplies the requests by this
-    faults: bool = True
+    fault_gap_s: float = 5  # on average; 0 means no faults
 
 
 def node_ip(node):
