@@ -26,8 +26,9 @@ def in_stall(record, subject):
     if subject is None:
         return False
     if subject["e"] == "slow":
-        noisy = any(event["call"] == "control" for event in record.events["slow"])
-        return noisy and not subject["slept"]
+        # Interrupts and a hypervisor are charged to the thread. They make a plain loop slow too.
+        rare = len(record.events["slow"]) < len(record.events["sent"]) / 1000
+        return rare and not subject["slept"]
     # A node that a stall made silent gets its share back slowly.
     return record.stalled(subject["replica"], subject["t"] - RECOVERY_S / 2, subject["t"])
 
@@ -60,7 +61,6 @@ def check(events):
         "faults": Counter(fault["what"] for fault in record.faults),
         "switches": len(record.events["switched"]),
         "stalls": Counter(stall["of"] for stall in record.events["stall"]),
-        "slow_controls": sum(event["call"] == "control" for event in record.events["slow"]),
         "judged": judged,
         "flags": Counter(f"{f['promise']} {f['rule']}" for f in flags.values() if not f["stalled"]),
         "in_stalls": Counter(f"{f['promise']} {f['rule']}" for f in flags.values() if f["stalled"]),

@@ -151,7 +151,7 @@ def slow_call(record):
     for event in record.events["slow"]:
         faults = record.rank_faults(event["replica"], event["t"], event["t"], 0.1)
         paused = any(f["what"] == "pause ranks" and event["rank"] in f["ranks"] for f in faults)
-        if event["call"] != "control" and not paused:
+        if not paused:
             yield event, str(event)
 
 
