@@ -58,7 +58,10 @@ class Faults:
         length = event["end"] - event["t"]
         if node is not None and length > 9:
             loses = loses or "recent"
-        evicted = length > (5 if what == "kill node" else 9) and what != "stop node"
+        evicted = length > (5 if what == "kill node" else 9) and what not in (
+            "stop node",
+            "slow node",
+        )
         if self.setup.store == "etcd" and node is not None and replica is None and evicted:
             loses = "all"
         event["loses"] = loses
