@@ -5,6 +5,7 @@ import contextlib
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
+from audit.record import SLOWEST_MBIT
 from audit.rig import ETCD, cap, node_ip, rank_ip, send_signal, shell
 
 LONG_S = 13  # longer than the 10 s for which a broken link loses nothing
@@ -91,7 +92,7 @@ class Faults:
 
     async def slow_node(self, node, length):
         with self.recorded("slow node", node=node):
-            await cap(node_ip(node), self.rng.choice([1, 5]))
+            await cap(node_ip(node), self.rng.choice([1, 5]) * SLOWEST_MBIT)
             await asyncio.sleep(length)
             await cap(node_ip(node), self.setup.node_mbit)
 

@@ -8,9 +8,10 @@ import itertools
 import math
 from collections import defaultdict
 
-from audit.record import RECOVERY_S, VERDICT_S
+from audit.record import RECOVERY_S, SLOWEST_MBIT, VERDICT_S
 
 DEADLINE_SLACK_S = 0.25  # "about one agreement round", on a busy machine
+QUEUE_S = 4  # a node sheds what would wait longer
 MEMORY_SLACK = 64 << 20
 SHED = {"overloaded", "refused", "peer_refused"}
 
@@ -104,6 +105,16 @@ def lost_prefix(record):
                 yield op, f"only {hits} hits, though the request of match {saved['op']} saved more"
 
 
+def moving_s(record, op):
+    """On a slow link an operation may take the time that its own bytes need, after a queue."""
+    setup, span = record.setup, (op.began, op.ended)
+    faults = record.node_faults(op["replica"], record.nodes_at(op.places), *span)
+    slowed = any(f["what"] == "slow node" and op.began < f["end"] for f in faults)
+    mbit = SLOWEST_MBIT if slowed else setup["node_mbit"] or math.inf
+    size = len(op["blocks"]) * setup["slice_bytes"] * setup["ranks"]
+    return size * 8e-6 / mbit + QUEUE_S * (slowed or record.overloaded(*span))
+
+
 def no_completion(record):
     for op in record.ops.values():
         for rank, sent in op.sent.items():
@@ -114,13 +125,9 @@ def no_completion(record):
             away = {rank for fault in faults for rank in fault["ranks"]}
             waits = rank in away or 2 * len(away) >= record.setup["ranks"]
             starts = [sent["t"], *(fault["end" if waits else "t"] for fault in faults)]
-            for fault in record.faults_between(sent["t"], ended, 0):
-                # An operation whose bytes keep moving may take longer.
-                moving = fault["what"] in ("overload", "slow node")
-                starts.append(fault["end"] + RECOVERY_S / 2 if moving else fault["t"])
-            size = len(op["blocks"]) * record.setup["slice_bytes"] * record.setup["ranks"]
-            moving_s = size * 8e-6 / (record.setup["node_mbit"] or math.inf)
-            late = ended - max(starts) > VERDICT_S + moving_s or rank not in op.done
+            others = record.faults_between(sent["t"], ended, VERDICT_S)
+            limit_s = max(starts + [f["t"] for f in others]) + VERDICT_S + moving_s(record, op)
+            late = ended > limit_s or rank not in op.done
             yield op, f"rank {rank} waited {ended - sent['t']:.2f} s" if late else None
 
 

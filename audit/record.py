@@ -7,6 +7,7 @@ from functools import cached_property
 
 RECOVERY_S = 10  # promise 6
 VERDICT_S = 2  # promise 3
+SLOWEST_MBIT = 1  # of a link that a fault slows
 LONG_STALL_S = 0.3
 STALL_WAKE_S = 1  # operations still feel a stall for this long
 
