@@ -124,10 +124,14 @@ def no_completion(record):
                 continue
             away = {rank for fault in faults for rank in fault["ranks"]}
             waits = rank in away or 2 * len(away) >= record.setup["ranks"]
-            starts = [sent["t"], *(fault["end" if waits else "t"] for fault in faults)]
-            others = record.faults_between(sent["t"], ended, VERDICT_S)
-            limit_s = max(starts + [f["t"] for f in others]) + VERDICT_S + moving_s(record, op)
-            late = ended > limit_s or rank not in op.done
+            faults += record.node_faults(
+                op["replica"], record.nodes_at(op.places), sent["t"], ended
+            )
+            allowed_s, since = VERDICT_S + moving_s(record, op), sent["t"]
+            for fault in sorted(faults, key=lambda fault: fault["t"]):
+                if fault["t"] < since + allowed_s:  # one that comes later is no excuse
+                    since = max(since, fault["end" if waits and fault["ranks"] else "t"])
+            late = ended > since + allowed_s or rank not in op.done
             yield op, f"rank {rank} waited {ended - sent['t']:.2f} s" if late else None
 
 

@@ -153,6 +153,14 @@ def test_only_a_rank_without_a_majority_may_wait(ranks, excused):
     assert ("no_completion" not in story.flagged()) == excused
 
 
+@pytest.mark.parametrize(("fault_s", "excused"), [(21.5, True), (22.5, False)])
+def test_a_fault_excuses_no_wait_that_was_too_long_already(fault_s, excused):
+    story = Story()
+    story.change("done", WRITE, t=23)
+    story.fault(fault_s, node=NODE)
+    assert ("no_completion" not in story.flagged()) == excused
+
+
 @pytest.mark.parametrize(("replica", "excused"), [(0, True), (1, False)])
 def test_a_stall_sets_aside_only_its_own_replicas_failures(replica, excused):
     story = Story()
