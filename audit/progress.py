@@ -60,24 +60,30 @@ def judged(record, op, nodes):
     return not op["deadline_s"] and untroubled(record, op, nodes)
 
 
+def kept_write(record, losses, op, at):
+    """An earlier write of this block of the operation, which the store must still have."""
+    block, nodes = op["blocks"][at], record.nodes_at(op.places and [op.places[at]])
+    for write in record.offloads[op.generation, block]:
+        if (
+            write.first_done < op.began
+            and write.verdict(block) == "s"
+            and write.keys[write.positions[block]] == op.keys[at]
+            and not losses.allowed(nodes, write.began, write.first_done, op.ended)
+        ):
+            return None if any(rivals(record, op, block)) else write
+    return None
+
+
 def lost_block(record):
+    """It shows as a miss, or as an `if_absent` offload that stores the block again."""
     losses = Losses(record)
-    for op in record.of_kind("reload", "lookup"):
-        if not judged(record, op, record.nodes_at(op.places)):
-            continue
-        yield op, None
-        at = op.verdicts.find("m")  # what follows a reload's first miss is of no use to anybody
-        if at < 0 or any(rivals(record, op, block := op["blocks"][at])):
-            continue
-        nodes = record.nodes_at(op.places and [op.places[at]])
-        for write in record.offloads[op.generation, block]:
-            if (
-                write.first_done < op.began
-                and write.verdict(block) == "s"
-                and write.keys[write.positions[block]] == op.keys[at]
-                and not losses.allowed(nodes, write.began, write.first_done, op.ended)
-            ):
-                yield op, f"block {at} missed, though write {write['op']} stored it"
+    for op in record.of_kind("reload", "lookup", "offload"):
+        rewrites = op["kind"] == "offload" and not (op["source"] or op["if_absent"])
+        if not rewrites and judged(record, op, record.nodes_at(op.places)):
+            yield op, None
+            for at, verdict in enumerate(op.verdicts):
+                if verdict in "ms" and (write := kept_write(record, losses, op, at)):
+                    yield op, f"block {at} was not there, though write {write['op']} stored it"
 
 
 def lost_prefix(record):
@@ -200,9 +206,22 @@ def work_failed(record):
     for op in record.ops.values():
         if judged(record, op, record.nodes_at(op.places)):
             causes = op.reasons - {"absent"}
-            if "rival_write" in causes and any(any(rivals(record, op, b)) for b in op["blocks"]):
+            if "rival_write" in causes and excused_by_rival(record, op):
                 causes.remove("rival_write")
             yield op, f"it failed for {sorted(causes)}" if causes else None
+
+
+def excused_by_rival(record, op):
+    """Any may hide a block from a reader. A writer fails only behind a troubled one, for 10 s."""
+    return any(
+        op["kind"] != "offload"
+        or (
+            not judged(record, rival, record.nodes_at(rival.places))
+            and op.began < rival.began + VERDICT_S + RECOVERY_S
+        )
+        for block in op["blocks"]
+        for rival in rivals(record, op, block)
+    )
 
 
 def blamed_two_nodes(record):

@@ -33,7 +33,7 @@ class Story:
     def call(self, op, kind, blocks, verdicts, source=None, **got):
         """Operation n takes place at 20 n seconds."""
         t, places = 20 * op, [NODE] * len(blocks)
-        plain = {"replica": 0, "deadline_s": None, "twist": None}
+        plain = {"replica": 0, "deadline_s": None, "twist": None, "if_absent": False}
         self.add("call", t, op=op, kind=kind, blocks=blocks, source=source, **plain)
         got |= {"verdicts": verdicts, "reasons": [], "keys": "k", "places": places}
         for rank in range(RANKS):
@@ -168,6 +168,24 @@ def test_a_stall_sets_aside_only_its_own_replicas_failures(replica, excused):
     story.change("done", READ, writes=[DAMAGED])
     story.add("stall", 20.5, start=19.9, of="rank", replica=replica)
     assert story.flagged() == ({"damaged"} if excused else {"damaged", "work_failed"})
+
+
+def test_a_block_that_is_there_is_not_stored_again_if_absent():
+    story = Story()
+    story.change("call", REWRITE, if_absent=True)
+    assert story.flagged() == {"lost_block"}
+
+
+@pytest.mark.parametrize(
+    ("twist", "began", "excused"), [("skip", 39, True), (None, 39, False), ("skip", 20, False)]
+)
+def test_only_a_recent_troubled_rival_excuses_a_failure(twist, began, excused):
+    story = Story()
+    story.fail(REWRITE, "rival_write")
+    story.change("call", WRITE, twist=twist)
+    story.change("sent", WRITE, t=began)
+    story.change("done", WRITE, t=41)
+    assert ("work_failed" not in story.flagged()) == excused
 
 
 def test_a_slice_names_its_write_only_if_it_is_whole_and_in_its_place():
