@@ -1,9 +1,9 @@
 """What a fleet costs etcd, and how soon it follows a change.
 
-The nodes' rounds and the executors' followers are the shipped ones, on many threads of a few
-processes. The nodes hold no blocks.
+The nodes' rounds are the shipped ones, on many threads of a few processes. The nodes hold no
+blocks. Executors ask etcd only as they start, so there are none.
 
-python -m benchmarks.etcd_load [--nodes 48] [--executors 1920]
+python -m benchmarks.etcd_load [--nodes 48]
 """
 
 import argparse
@@ -21,15 +21,13 @@ from kvpact.harness.cluster import LocalStore
 from kvpact.lifetime import exit_with_parent
 from kvpact.membership.client import Client
 from kvpact.membership.etcd import Etcd
-from kvpact.membership.follower import Follower
 from kvpact.membership.history import Memory
 from kvpact.membership.lease import Applicant, LeaseKeeper
 from kvpact.membership.location import parse_location
 from kvpact.membership.rounds import Rounds
 from kvpact.membership.storemap import encode_map
-from kvpact.wire.loop import Loop
 
-PROCESSES = 16  # of each kind
+PROCESSES = 16
 SAMPLE_S = 15
 PATIENCE_S = 120
 _spawn = multiprocessing.get_context("spawn")
@@ -60,28 +58,18 @@ def be_nodes(url, numbers, running, lapses):
         threading.Thread(target=be_node, args=(number,)).start()
 
 
-def be_executors(url, count, versions, index):
-    exit_with_parent()
-    loop = Loop()
-    followers = [Follower(parse_location(url), loop, lambda: None) for _ in range(count)]
-    while True:
-        loop.run_once(0.1)
-        versions[index] = min(follower.version for follower in followers)
-
-
 def start(target, *arguments):
     process = _spawn.Process(target=target, args=arguments, daemon=True)
     process.start()
     return psutil.Process(process.pid)
 
 
-def measure(store, nodes, executors):
+def measure(store, nodes):
     etcd = store.add_etcd([store.address() for _ in range(3)])
     for member in etcd.members.values():
         member.start()
     admin = etcd.admin()
     running, lapses = (_spawn.Array("q", nodes + 1, lock=False) for _ in range(2))
-    versions = _spawn.Array("q", PROCESSES, lock=False)
     groups = {"etcd": [p for member in etcd.members.values() for p in member.itself()]}
     groups["nodes"] = [
         start(be_nodes, etcd.url, range(index, nodes + 1, PROCESSES), running, lapses)
@@ -113,21 +101,10 @@ def measure(store, nodes, executors):
         while len(admin.snapshot().map.nodes) != members:
             time.sleep(0.1)
         admin.wait_even(members, PATIENCE_S)
-        version = admin.snapshot().map.version
-        while min(versions) < version:
-            time.sleep(0.02)
 
     with sample("all nodes start"):
         running[:nodes] = [1] * nodes
         admin.wait_even(nodes, PATIENCE_S)
-    with sample("nodes alone"):
-        time.sleep(SAMPLE_S)
-    with sample("all executors start"):
-        count = executors // PROCESSES
-        groups["executors"] = [
-            start(be_executors, etcd.url, count, versions, index) for index in range(PROCESSES)
-        ]
-        until_all_follow(nodes)
     with sample("at rest"):
         time.sleep(SAMPLE_S)
     with sample("an editor dies, until all know"):
@@ -154,9 +131,8 @@ def measure(store, nodes, executors):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=48)
-    parser.add_argument("--executors", type=int, default=1920)
     args = parser.parse_args()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with LocalStore() as local:
-        measure(local, args.nodes, args.executors)
+        measure(local, args.nodes)

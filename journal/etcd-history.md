@@ -52,7 +52,7 @@ Neither source had 3.5 or 3.6, so those are untested, and CI has no stage for th
 |---|---|
 | A node's lease, map, retired generations and restore detection | They are one snapshot, which fails unless its revision agrees with the log |
 | An operator's command | The same snapshot |
-| An executor's map and watch | It asks the wrong node, which checks each block against its own lease: a miss or a failed offload |
+| An executor's map | It asks the wrong node, which checks each block against its own lease: a miss or a failed offload |
 | A keepalive, which etcd answers outside the log | The node's key expires, which only starts the count to its eviction |
 
 `tests/membership/test_stale_reads.py` puts real nodes and executors behind a proxy that answers all of
@@ -102,8 +102,8 @@ without its memory.
 | The same Raft term proves that etcd was only paused | A restored snapshot starts counting terms again, and a lost quorum changes the term anyway |
 | **Start empty** | Chosen |
 
-The cost: if etcd is away for over 5 s, and a member dies or forgets in that time, the store starts empty
-although nothing was restored.
+The cost: if etcd is away for over 5 s, and a member dies or forgets in that time, plain keys start empty
+although nothing was restored. Placed keys [stay](tenures.md).
 
 A member that had stopped for a planned restart used to be awaited for its whole 60 s. That is right when
 the whole store restarts, since nobody is being served. It is wrong when a pause of etcd has interrupted
@@ -133,7 +133,7 @@ What no design here closes:
 
 ## Another store
 
-The caller's greeting is a digest of the store's name and era. The name alone would not tell `prod` in
+The caller's greeting is a digest of the store's name and of the era in which its placed keys began. The name alone would not tell `prod` in
 one etcd from `prod` in another. The operator's commands greet the same way, so `retire` cannot reach
 a stranger's node. Blocks of the first release have no era in their names; its map gains one with a
 flag that leaves them as they are. 200 blocks stored by that release on three nodes all hit afterwards.

@@ -30,7 +30,7 @@ it changed, and one small key that says when a handover is complete. Only the no
 acknowledge. A silent member is left out of a step, where it used to stop all joins and drains. Rounds
 slow from 0.4 s to 0.8 s as the store grows, but not for a node whose lease is at risk.
 
-`python -m benchmarks.etcd_load --nodes 1000` ran the shipped rounds and 1,920 followers on threads, with
+`python -m benchmarks.etcd_load --nodes 1000` ran the shipped rounds and 1,920 followers on threads (these then watched etcd), with
 three etcd 3.4.23 members, on a shared 32-core machine at a load average of 27 to 74. Two runs:
 
 | | First | Second |

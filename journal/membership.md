@@ -25,8 +25,8 @@ There is no controller to elect or deploy. The first three living nodes run the 
 `MapEditor`, and a compare-and-swap on the map picks one proposal. An observer starts its count again after any gap in
 its own contact with etcd, which is what keeps the map still through an outage.
 
-Serving through an outage was not built. Nodes would have to lease from each other, which is a
-second consensus protocol.
+Plain keys are not served through an outage. Nodes would have to lease from each other, which is a
+second consensus protocol. Placed keys are: see [tenures.md](tenures.md).
 
 ## A broken link, or a dead node
 
@@ -109,9 +109,8 @@ the others' shares too, so the shares of nodes on probation are now kept for the
 
 ## Executors
 
-Polling would cost 1,920 requests each second and still leave ranks of one replica a second apart,
-during which moved blocks fail. Executors watch the map's key instead. A watch on a paused member
-is as silent as a healthy one, so each moves to another member after 4 to 8 quiet seconds.
+Executors first watched the map's key in etcd. They now ask the nodes, for the reasons in
+[tenures.md](tenures.md#ranks-learn-the-map-from-the-nodes).
 
 The client speaks to etcd's JSON gateway, which needs no gRPC runtime in a process that is forked.
 It was first etcd3gw over requests, at 15 MB a process. We used only its `post`, read the watch from

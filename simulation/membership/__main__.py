@@ -12,9 +12,7 @@ from functools import partial
 
 from simulation.checks import Violation
 from simulation.membership import simulate
-from simulation.membership.stories import breaks, comeback, nuisance, restore, storm, straggler
-
-STORIES = {s.__name__: s for s in (storm, restore, nuisance, breaks, comeback, straggler)}
+from simulation.membership.stories import STORIES
 
 
 def _outcome(story, seed):

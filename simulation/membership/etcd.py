@@ -7,11 +7,10 @@ it can be put back to a backup.
 from kvpact.membership.client import (
     Granted,
     Header,
-    Notice,
+    KeptAlive,
     Pair,
     Range,
     Result,
-    Streamed,
     Transacted,
 )
 from kvpact.membership.etcd import ALIVE_TTL_S
@@ -32,7 +31,7 @@ class Server:
         if path == "lease/keepalive":
             if int(request["ID"]) in self._expiries and not stale:
                 self._renew(int(request["ID"]))
-            return Streamed(Notice())
+            return KeptAlive({})
         steps = [*request.get("success", ()), *request.get("failure", ())]
         reads_only = all("request_range" in step for step in steps)
         return (stale if stale and reads_only else self)._transact(request)

@@ -87,7 +87,7 @@ class Node:
         self.directory.memory = self.keeper.memory
         self._sleep(0.001)
         store_id = snapshot.map.store_id(NAME) if snapshot.map else b""
-        self.fence.apply(self.keeper.lease, snapshot.retired, store_id)
+        self.fence.apply(self.keeper.lease, self.keeper.holding, snapshot.retired, store_id)
 
     def _connect(self, address, done):
         refused = self.world.refuses(address)

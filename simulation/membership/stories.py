@@ -143,6 +143,34 @@ def restore(world):
     _require_service(world, "the store did not come back after a restore")
 
 
+def undone(world):
+    """One node lends ranges out and regains them while the others sleep. A restore undoes that,
+    and the node returns only after the others have begun a new era."""
+    clock = world.clock
+    clock.run(FORMED_S)
+    world.traffic(STORM_S + CALM_S, writes=True)
+    clock.run(FORMED_S + 3)
+    knower, *sleepers = world.living()
+    knower.stop_for_restart()
+    backup = world.etcd.backup()
+    world.start(knower, with_blocks=True)
+    knower = world.nodes[-1]
+    clock.run(clock.now + 1)
+    for node in sleepers:
+        node.pause(STORM_S - clock.now)
+    clock.run(clock.now + SILENT_FAILOVER_S)
+    for _ in range(2 * len(sleepers) + 3):
+        world.join()
+    clock.run(clock.now + 5)
+    for guest in world.nodes[world.nodes.index(knower) + 1 :]:
+        world.drain(guest)
+    clock.run(STORM_S)
+    world.restart(knower, RECOVERY_S, with_blocks=True)
+    world.restore(backup, 0)
+    clock.run(STORM_S + CALM_S)
+    _require_service(world, "the store did not come back after a restore")
+
+
 def nuisance(world):
     """Faults that must neither change the map nor lose a block, even if every probe is refused."""
     clock, rng = world.clock, world.rng
@@ -196,6 +224,26 @@ def straggler(world):
     clock.run(clock.now + down_s + RECOVERY_S)
     if world.snapshot().map != before or not world.everywhere(world.read, 0):
         raise Violation("steady map", "a restart during an outage changed the map or lost a block")
+
+
+def blackout(world):
+    """etcd is away for long. Placed keys notice nothing, and outlive a node that dies meanwhile."""
+    clock, rng, placed = world.clock, world.rng, world.placed
+    clock.run(FORMED_S)
+    before, down_s = world.snapshot().map, rng.uniform(6, 120)
+    world.restore(world.etcd.backup(), down_s)
+    while clock.now < world.etcd.down_until_s:
+        if not placed.everywhere(before, before, write=True):
+            raise Violation("no etcd", "a placed key was not served")
+        clock.run(min(clock.now + 1, world.etcd.down_until_s))
+    dead = rng.choice(world.living())
+    dead.alive = False
+    placed.blocks = [b for b in placed.blocks if world.address_of(before, b) != dead.address]
+    while clock.now < world.etcd.down_until_s + 2 * FAILOVER_S:
+        if not placed.everywhere(before, world.snapshot().map, write=False):
+            raise Violation("no etcd", "a living node lost a placed key")
+        clock.run(clock.now + 0.1)
+    _require_service(world, "plain keys did not come back after an outage")
 
 
 def breaks(world):
@@ -297,3 +345,9 @@ def _require_fair_shares(world):
 def _require_service(world, failure):
     if not (world.everywhere(world.write) and world.everywhere(world.read, world.generation)):
         raise Violation("recovery", failure)
+
+
+STORIES = {
+    story.__name__: story
+    for story in (storm, restore, undone, nuisance, breaks, comeback, straggler, blackout)
+}

@@ -14,6 +14,7 @@ from simulation.checks import Violation
 from simulation.clock import Clock
 from simulation.membership.etcd import Server
 from simulation.membership.node import NAME, Node
+from simulation.membership.placed import PlacedKeys
 
 BLOCKS = 24
 TRAFFIC_GAP_S = 0.04
@@ -36,6 +37,7 @@ class World:
         self.rejects_until_s = 0.0  # a firewall refuses connections to living nodes too
         self.generation, self.retired_s = 0, {}
         self._history = defaultdict(list)
+        self.placed = PlacedKeys(self, seed)
         for _ in range(self.rng.randint(2, 5)):
             self.join()
 
@@ -108,6 +110,7 @@ class World:
             self.counts["maps"] += 1
             self.clock.note("map", current.version, current.era[:4], current.shares())
         self._check_one_owner()
+        self.placed.traffic(writes)
         for block in rng.sample(self.blocks, 4) if self.maps else ():
             if node := self._owner(rng.choice([self.maps[-1], rng.choice(self.maps)]), block):
                 action = self.write if writes and self.clock.chance(0.4) else self.read
@@ -146,10 +149,13 @@ class World:
             return b""
         return node.fence.names([block[:-1] + bytes([generation])])[0]
 
+    def address_of(self, store_map, block):
+        index = int.from_bytes(block, "little") % len(store_map.owners)
+        return store_map.nodes[store_map.owners[index]]
+
     def _owner(self, store_map, block):
         """Any process that has the address, as a client's link may be an old one."""
-        index = int.from_bytes(block, "little") % len(store_map.owners)
-        address = store_map.nodes[store_map.owners[index]]
+        address = self.address_of(store_map, block)
         return self.rng.choice([n for n in self.living() if n.address == address] or [None])
 
     def _check_one_owner(self):

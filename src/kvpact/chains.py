@@ -28,12 +28,14 @@ PIECE_BLOCKS = 16
 LANE_BLOCKS = 256  # of a whole run
 PLACES = 1 << 32
 
-# A placed key is this mark, an origin, the place and the hash. The first three fill as many bytes
-# as the longest plain key has, so no plain key can equal it. The origin is the number of the visit
-# in which it was matched (see `client/generations.py`), and the generation's id.
+# A placed key is this mark, a map's id, an origin, the place and the hash. All but the hash fill as
+# many bytes as the longest plain key has, so no plain key can equal it. The map is that of its
+# match (see `membership/storemap.py`). The origin is the number of the visit in which it was
+# matched (see `client/generations.py`), and the generation's id.
+NO_MAP = bytes(8)  # for a store that is not in etcd
 VISIT_BYTES = 4
 ORIGIN_BYTES = VISIT_BYTES + ID_BYTES
-MARK = b"kvpact placed key 1".ljust(MAX_KEY_BYTES - ORIGIN_BYTES - 4, b"\0")
+MARK = b"kvpact placed key 1".ljust(MAX_KEY_BYTES - len(NO_MAP) - ORIGIN_BYTES - 4, b"\0")
 NO_ORIGIN = bytes(ORIGIN_BYTES)
 """Stands in the keys of a match that placed nothing."""
 
@@ -78,6 +80,7 @@ class Tail(Struct, array_like=True, gc=False):
     # Blocks from the head of a narrow run to that boundary, if the run may reach across it.
     overhang: int = 0
     away: tuple[int, ...] = ()  # entries of the table whose nodes take no offloads
+    map_id: bytes = NO_MAP  # that the chain's keys name
 
     def grow(self, hashes: Sequence[bytes]) -> "tuple[list[Piece], Tail]":
         """The pieces of the blocks that follow, and the tail after those."""
@@ -96,7 +99,7 @@ class Tail(Struct, array_like=True, gc=False):
             at, in_run, offset = at + count, in_run + count, offset + count
             if offset == groups.run_blocks:
                 lanes, in_run, offset, overhang = (), 0, 0, 0
-        return pieces, Tail(groups, lanes, in_run, offset, overhang, self.away)
+        return pieces, Tail(groups, lanes, in_run, offset, overhang, self.away, self.map_id)
 
     def _new_lanes(self, head: bytes) -> tuple[int, ...]:
         """At the run's first home, but for a lane whose node is away."""

@@ -47,6 +47,8 @@ PROBE_GAP_S: Final = 0.6
 """The longest gap between attempts to reach a node that is away. It never grows."""
 RAMP_S: Final = 3.0
 """A node that is back gets its whole share again over this time."""
+FORMING_S: Final = 3.0
+"""`wait_ready` waits this long for a node that says it is starting."""
 IDLE_LINK_S: Final = 120.0
 """An unused link in a large store is then closed. At the peak a rank uses each within 20 s."""
 FRESH_GREETING_S: Final = 0.05

@@ -109,11 +109,11 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
     slots = [rng.randrange(70_000) for _ in keys]
     kind, numbers = rng.choice((bytes, bytearray, memoryview)), rng.choice((int, numpy.int64))
     lengths, joined = bytes(map(len, keys)), b"".join(keys)
-    assert checked_keys(map(kind, keys)) == (tuple(keys), lengths, joined, b"", None)
+    assert checked_keys(map(kind, keys)) == (tuple(keys), lengths, joined, b"", None, b"")
     cuts = sorted({0, len(keys), *rng.choices(range(len(keys)), k=3)})
     runs = [(rng.getrandbits(32), end - start) for start, end in pairwise(cuts)]
     generation = rng.randbytes(ORIGIN_BYTES)
-    placed = placed_keys(generation, runs, tuple(keys))
+    placed = placed_keys(map_id := rng.randbytes(8), generation, runs, tuple(keys))
     packed_runs = b"".join(PIECE.pack(*run) for run in runs)
     assert checked_keys(map(kind, placed)) == (
         tuple(placed),
@@ -121,7 +121,14 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
         joined,
         packed_runs,
         generation,
+        map_id,
     )
+    later, cut = placed_keys(b"\xff" * 8, generation, runs, tuple(keys)), rng.randrange(len(keys))
+    mixed = checked_keys([*placed[:cut], *later[cut:]])
+    assert (mixed.lengths, mixed.joined, mixed.origin) == (lengths, joined, generation)
+    assert mixed.map_ids == map_id * bool(cut) + b"\xff" * 8
+    places = [place for place, count in PIECE.iter_unpack(mixed.runs) for _ in range(count)]
+    assert places == [place for place, count in runs for _ in range(count)]
     assert list(map(hash_of, placed)) == keys
     with pytest.raises(ValueError, match="not both"):
         checked_keys([*placed[:5], b"plain"])

@@ -267,14 +267,11 @@ def test_a_real_failure_is_excused_only_by_a_fault_on_its_own_node(tmp_path):
 
 @pytest.mark.slow
 @pytest.mark.etcd
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nodes stop when their leases end")
 def test_placed_keys_do_not_depend_on_etcd():
     words = f"bench --json {SMALL} --etcd --seconds 10 --rate 100 --faults".split()
     run = subprocess.run([*KVPACT, *words, "1 pause etcd:0-2 for=8"], capture_output=True)
     checks = json.loads(run.stdout)["checks"].values()
     broken = {tally["promise"] for tally in checks if tally["violations"]}
-    if broken == {7}:
-        raise TimeoutError
     assert not broken
 
 

@@ -38,7 +38,7 @@ class Node:
 class Backend:
     """With `grants_turns` it is like kvpact's own nodes, and otherwise like Valkey."""
 
-    obstacle, scope, version = "", "", 0
+    obstacle, scope, maps = "", "", None
 
     def __init__(self, nodes, grants_turns, context):
         self.grants_turns = grants_turns

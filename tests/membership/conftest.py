@@ -44,6 +44,16 @@ class Store:
     def node(self, *flags, url=None):
         return self.cluster.node("64MiB", "--join", url or self.url, *flags)
 
+    def split(self, url):
+        """Two nodes, and a replica that can reach only the first. Those two reach etcd by `url`."""
+        secrets = {"KVPACT_SECRET": "common" * 4, "KVPACT_OLD_SECRET": "private" * 4}
+        near = self.cluster.node("64MiB", "--join", url, env=secrets)
+        self.cluster.node("64MiB", "--join", self.url, env={"KVPACT_SECRET": "common" * 4})
+        self.admin.wait_even(2, 30)
+        stale = self.replica(store=url, secret="private" * 4, ready=False)
+        eventually(lambda: all(rank.stats().ready for rank in stale.ranks))
+        return near, stale, self.replica(secret="common" * 4)
+
     def nodes(self, count):
         nodes = [self.node() for _ in range(count)]
         self.admin.wait_even(count, 30)
@@ -52,6 +62,13 @@ class Store:
     def replica(self, **options):
         options = {"ranks": 2, "slots": 256, "slice_bytes": 64, "store": self.url} | options
         return self.cluster.replica(**options)
+
+
+@pytest.fixture(autouse=True)
+def cache_home(tmp_path, monkeypatch):
+    """Where ranks note a store's nodes."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    return tmp_path / "cache"
 
 
 @pytest.fixture(scope="module")

@@ -10,7 +10,7 @@ from cluster import StoreNode, eventually
 from membership.blocks import KEYS, hits, offload, settled_hits, store_all
 from proxy import DOWN, UP, Proxy
 
-from kvpact import Pressure, Reason
+from kvpact import Reason
 from kvpact.cli import main
 from kvpact.membership.client import Client
 from kvpact.membership.location import parse_location
@@ -47,7 +47,7 @@ class Wire:
             sink.shutdown(socket.SHUT_RDWR)
 
 
-def test_replicas_share_blocks_and_retire_reaches_a_node_that_was_away(store, tmp_path, capsys):
+def test_replicas_share_blocks_and_retire_reaches_a_node_that_was_away(store, tmp_path):
     away, _ = store.node("--data-dir", tmp_path), store.node()
     store.admin.wait_even(2, 30)
     writer, reader = store.replica(), store.replica()
@@ -58,7 +58,6 @@ def test_replicas_share_blocks_and_retire_reaches_a_node_that_was_away(store, tm
     away.pause()
     threading.Timer(3, away.resume).start()
     assert main(["retire", "g1", "--force", "--store", store.url]) == 0
-    assert away.address in capsys.readouterr().out
     assert settled_hits(reader, "a") == 0
     assert eventually(lambda: set(offload(writer, "b").reasons) == {Reason.RETIRED})
 
@@ -71,7 +70,7 @@ def test_a_node_that_was_down_during_a_retire_never_serves_it_from_its_disk(stor
     store_all(new, "new")
     assert hits(new, "new") == len(KEYS)
     node.kill()
-    assert main(["retire", "g1", "--force", "--store", store.url]) == 0
+    assert main(["retire", "g1", "--force", "--store", store.url]) == 1
     node.start()
     eventually(lambda: hits(old, "never") or hits(new, "new") == len(KEYS))
     assert hits(old, "never") == 0
@@ -206,20 +205,20 @@ def test_a_link_broken_for_under_ten_seconds_loses_no_block(store, cluster, how,
 def test_an_old_owner_and_a_client_cut_off_together_see_no_replaced_write(store, cluster):
     wire = Wire(cluster, store.members[0].address)
     far = f"etcd://{wire.address}/{store.name}"
-    old_owner, _ = store.node(url=far), store.node()
-    store.admin.wait_even(2, 30)
-    stale, current = store.replica(store=far), store.replica()
+    old_owner, stale, current = store.split(far)
     store_all(current, "old")
-    assert hits(stale, "old") == len(KEYS)
+    assert 64 < hits(stale, "old") < 192
 
     wire.open.clear()
     eventually(lambda: old_owner.address not in store.map.nodes)
     store_all(current, "new")
     assert old_owner.address in stale.ranks[0].stats().nodes
-    assert 64 < hits(stale, "new") < 192
-    assert not all(offload(stale, "new").ok)
+    assert hits(stale, "new") == 0
+    assert not any(offload(stale, "newer").ok)
     wire.open.set()
-    eventually(lambda: hits(stale, "new") > 192)
+    store.admin.wait_even(2, 30)
+    store_all(current, "newest")
+    eventually(lambda: hits(stale, "newest") > 64)
 
 
 @pytest.mark.slow
@@ -275,9 +274,7 @@ def test_losing_all_of_etcd_for_a_minute_loses_no_block(store_on_three, fault, h
         getattr(member, fault)()
     back_s = time.monotonic() + 60
     eventually(lambda: hits(replica, "a") == 0, LEASE_S + 1)
-    eventually(lambda: replica.submit("lookup", KEYS)[0].pressure is Pressure.STORE_UNHEALTHY)
-    with pytest.raises(TimeoutError, match="holds no lease: etcd at"):
-        replica.ranks[0].wait_ready(3)
+    assert not any(offload(replica, "b").ok)
     time.sleep(back_s - time.monotonic())
     for member in store.members:
         getattr(member, heal)()

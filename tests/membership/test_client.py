@@ -16,7 +16,6 @@ from kvpact.membership.client import Client, EtcdError, Transacted
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import parse_location
 
-HEADER = b'{"header":{"revision":"1"},"succeeded":true}'
 NONSENSE = [
     (502, b"<html>502 Bad Gateway</html>\n"),
     (200, b"<html>Please log in</html>\n"),
@@ -42,12 +41,12 @@ def open_etcd(url):
 
 @pytest.fixture(scope="module")
 def impostor():
-    """Answers the paths in `spoiled` with `reply`, and any other as an empty etcd would."""
+    """Answers every call with `reply`."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             self.rfile.read(int(self.headers["Content-Length"]))
-            status, body = server.reply if server.spoiled in self.path else (200, HEADER)
+            status, body = server.reply
             if status:
                 self.send_response(status)
                 self.end_headers()
@@ -67,18 +66,14 @@ def impostor():
 @pytest.mark.parametrize("reply", NONSENSE, ids=range(len(NONSENSE)))
 def test_whatever_answers_in_etcds_place_is_an_etcd_error(impostor, reply):
     etcd, impostor.reply = open_etcd(impostor.url), reply
-    for impostor.spoiled, call in [
-        ("txn", etcd.snapshot),
-        ("txn", lambda: list(etcd.follow_map(0, 5))),
-        ("watch", lambda: list(etcd.follow_map(0, 5))),
-    ]:
+    for call in (etcd.snapshot, etcd.recent_map):
         with pytest.raises(EtcdError) as raised:
             call()
         assert str(raised.value).isprintable()
 
 
 def test_executors_and_nodes_outlive_a_proxys_error_page(impostor, cluster):
-    impostor.spoiled, impostor.reply = "watch", NONSENSE[0]
+    impostor.reply = NONSENSE[0]
     (executor,) = cluster.replica(ranks=1, ready=False, store=impostor.url).ranks
     node, before = cluster.node("1MiB", "--join", impostor.url), impostor.answered
     eventually(lambda: impostor.answered > before + 12)

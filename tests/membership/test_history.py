@@ -11,24 +11,35 @@ from kvpact.cli import main
 pytestmark = [pytest.mark.etcd, pytest.mark.slow]
 
 
+def back_up(member, folder):
+    """Returns what restores it. A copy of the files leaves no sign, as `etcdutl` might."""
+    live, backup = folder / "etcd-0", folder / "backup"
+    member.pause()
+    shutil.copytree(live, backup)
+    member.resume()
+
+    def restore():
+        member.kill()
+        shutil.rmtree(live)
+        backup.rename(live)
+        member.start()
+
+    return restore
+
+
 def test_a_restored_etcd_brings_back_no_replaced_write(store_alone, tmp_path):
     """The node that returns missed everything, and the only one that knows has been restarted."""
     store, (member,) = store_alone, store_alone.members
     leaver, stayer = (store.node("--data-dir", tmp_path / name) for name in "ab")
     store.admin.wait_even(2, 30)
-    replica, backup = store.replica(), tmp_path / "backup"
+    replica = store.replica()
     store_all(replica, "old")
-    member.pause()  # a copy of its files leaves no sign, as `etcdutl snapshot restore` might
-    shutil.copytree(tmp_path / "etcd-0", backup)
-    member.resume()
+    restore = back_up(member, tmp_path)
     leaver.kill()
     store_all(replica, "new", 30)
 
     stayer.kill()
-    member.kill()
-    shutil.rmtree(tmp_path / "etcd-0")
-    backup.rename(tmp_path / "etcd-0")
-    member.start()
+    restore()
     leaver.start()
     late_s = time.monotonic() + 3
     while time.monotonic() < late_s:
@@ -43,20 +54,15 @@ def test_a_majority_that_slept_through_the_lost_changes_starts_empty(store_alone
     """The only node that saw them is dead, so the others cannot tell the restore from an outage."""
     store, (member,) = store_alone, store_alone.members
     *sleepers, witness = store.nodes(3)
-    replica, backup = store.replica(), tmp_path / "backup"
+    replica = store.replica()
     store_all(replica, "old")
-    member.pause()
-    shutil.copytree(tmp_path / "etcd-0", backup)
-    member.resume()
+    restore = back_up(member, tmp_path)
     for node in sleepers:
         node.pause()
     store_all(replica, "new", 30)
 
     witness.kill()
-    member.kill()
-    shutil.rmtree(tmp_path / "etcd-0")
-    backup.rename(tmp_path / "etcd-0")
-    member.start()
+    restore()
     for node in sleepers:
         node.resume()
     assert settled_hits(replica, "new", 30) == 0

@@ -17,12 +17,14 @@ from kvpact.membership.registry import MAP, NODES, WAITING, Change, Snapshot
 from simulation.membership import World, simulate
 from simulation.membership.stories import (
     RECOVERY_S,
+    blackout,
     breaks,
     comeback,
     nuisance,
     restore,
     storm,
     straggler,
+    undone,
 )
 
 SEEDS_TO_CATCH_A_BUG = 400
@@ -46,6 +48,14 @@ def test_evicted_nodes_stay_out_while_they_flap_and_then_serve_their_shares_in_t
 
 def test_a_node_that_restarts_during_an_outage_costs_no_block():
     assert all(simulate(seed, story=straggler)["hit"] for seed in range(10))
+
+
+def test_placed_keys_are_served_and_stored_through_an_outage():
+    assert all(simulate(seed, story=blackout)["placed hit with no lease"] for seed in range(10))
+
+
+def test_a_node_whose_last_map_was_undone_brings_back_no_replaced_write():
+    assert all(simulate(seed, story=undone)["placed hit"] for seed in range(4))
 
 
 def test_a_drain_does_not_wait_for_a_node_whose_probation_never_ends():
@@ -219,7 +229,9 @@ def second_machine_does_not_wait():
 
 def retire_is_not_learned():
     return around(
-        fence.Fence, "apply", lambda real, me, new, _, id_: real(me, new, frozenset(), id_)
+        fence.Fence,
+        "apply",
+        lambda real, me, new, held, _, id_: real(me, new, held, frozenset(), id_),
     )
 
 
@@ -313,6 +325,37 @@ def a_refusal_is_taken_as_proof():
     return around(silences.Silences, "stopped", at_once)
 
 
+def placed_key_follows_its_range():
+    return patch.object(storemap.StoreMap, "unmoved", lambda *_: [True])
+
+
+def tenure_is_not_checked():
+    def any_will_do(real, me, blocks, tenure=0):
+        return real(me, blocks, tenure and (me.holding.tenure or tenure))
+
+    return around(fence.Fence, "names", any_will_do)
+
+
+def new_machine_takes_old_keys():
+    return around(
+        storemap,
+        "begin_tenure",
+        lambda real, old, *rest: structs.replace(real(old, *rest), since=old.since),
+    )
+
+
+def map_is_known_by_its_version():
+    return patch.object(storemap.StoreMap, "descends_from", lambda me, seen, _: seen <= me.version)
+
+
+def undone_map_keeps_its_blocks():
+    return patch.object(history.Memory, "was_undone", lambda *_: False)
+
+
+def placed_keys_end_with_the_era():
+    return patch.object(storemap, "forget_plain_keys", storemap.begin_era)
+
+
 def slow(*case):
     return pytest.param(*case, marks=pytest.mark.slow)
 
@@ -346,6 +389,12 @@ def slow(*case):
         slow(roll_call_empties_the_store_during_a_break, breaks, "steady map"),
         slow(refusals_are_ignored, breaks, "recovery"),
         slow(a_refusal_is_taken_as_proof, storm, "one owner"),
+        (placed_key_follows_its_range, storm, "one placed write"),
+        slow(tenure_is_not_checked, storm, "one placed write"),
+        slow(new_machine_takes_old_keys, storm, "one placed write"),
+        slow(map_is_known_by_its_version, restore, "one placed write"),
+        slow(undone_map_keeps_its_blocks, undone, "one placed write"),
+        (placed_keys_end_with_the_era, blackout, "no etcd"),
     ],
 )
 def test_a_planted_bug_is_caught(bug, story, promise):

@@ -9,21 +9,24 @@ import urllib.request
 
 import pytest
 from cluster import eventually
-from membership.blocks import KEYS, hits, offload, settled_hits, store_all
+from membership.blocks import KEYS, hits, settled_hits, store_all
 
+from kvpact import codes
 from kvpact.identity import generation_id
 from kvpact.membership.client import Client
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import parse_location
 from kvpact.membership.registry import LAST_RETIRED, RETIRED, Change
 from kvpact.membership.silences import LEASE_OVER_S
+from kvpact.wire.query import ask_nodes
+from kvpact.wire.store_messages import NEEDS_LEASE, Lookup
 
 pytestmark = [pytest.mark.etcd, pytest.mark.slow]
 
 
 class StaleProxy(http.server.ThreadingHTTPServer):
     """Once frozen, it answers all that etcd does not put through its log as of that moment: reads,
-    transactions that only read, watches and keepalives. Writes still take effect."""
+    transactions that only read, and keepalives. Writes still take effect."""
 
     def __init__(self, store):
         super().__init__(("127.0.0.1", 0), Handler)
@@ -48,7 +51,7 @@ class StaleProxy(http.server.ThreadingHTTPServer):
             yield json.dumps(self._transact(request, revision)).encode()
         else:
             with self._post(path, request) as reply:
-                yield from (line for line in reply if not (path == "watch" and self.revision))
+                yield from reply
 
     def _transact(self, request, revision):
         def holds(test):
@@ -97,39 +100,37 @@ def proxy(store):
 
 
 def test_an_evicted_node_that_still_reads_the_old_map_serves_no_replaced_write(store, proxy):
-    old_owner, _ = store.node(url=proxy.url), store.node()
-    store.admin.wait_even(2, 30)
-    stale, current = store.replica(store=proxy.url), store.replica()
+    old_owner, stale, current = store.split(proxy.url)
     store_all(current, "old")
-    assert hits(stale, "old") == len(KEYS)
+    assert 64 < hits(stale, "old") < 192
 
     proxy.freeze()
     eventually(lambda: old_owner.address not in store.map.nodes, 30)
     store_all(current, "new")
     assert old_owner.address in stale.ranks[0].stats().nodes and proxy.stale_reads
-    assert 64 < hits(stale, "new") < 192
+    assert hits(stale, "new") == 0
     proxy.thaw()
     store.admin.wait_even(2, 60)
-    assert 64 < settled_hits(stale, "new") < 192
+    assert 64 < settled_hits(current, "new") < 192
 
 
-def test_an_executor_with_an_old_map_neither_reads_nor_leaves_a_replaced_write(store, proxy):
-    store.nodes(1)
+def test_an_old_map_from_etcd_gets_nothing_of_a_moved_range_and_is_put_right(store, proxy):
+    (giver,) = store.nodes(1)
     current = store.replica()
     store_all(current, "old")
     proxy.freeze()
-    newcomer = store.node()
+    store.node()
     store.admin.wait_even(2, 30)
     store_all(current, "new")
-    stale = store.replica(store=proxy.url)
-    assert newcomer.address not in stale.ranks[0].stats().nodes and proxy.stale_reads
-    assert 64 < hits(stale, "new") < 192
+    places, now = range(0, len(store.map.owners), 16), store.map
+    ids = b"".join(place.to_bytes(16, "little") for place in places)
+    (answer,) = ask_nodes([giver.address], Lookup(1, NEEDS_LEASE, ids, False))
+    kept = [now.nodes[now.owners[place]] == giver.address for place in places]
+    assert [code == codes.ABSENT for code in answer.codes] == kept and not all(kept)
 
-    replaced = offload(stale, "newer").ok
-    assert 64 < sum(replaced) < 192
-    assert all(current.run("reload", KEYS, range(len(KEYS))).ok)
-    for slot, newer in enumerate(replaced):
-        assert current.holds(slot, ("newer" if newer else "new", slot))
+    stale = store.replica(store=proxy.url)
+    eventually(lambda: hits(stale, "new") == len(KEYS))
+    assert proxy.stale_reads
 
 
 def test_a_node_that_reads_the_past_misses_no_retirement_and_suspects_no_restore(store, proxy):

@@ -18,6 +18,7 @@ from msgspec import Struct, field
 
 from kvpact import codes
 from kvpact.backends._blocks import mix_salts
+from kvpact.backends.placement import Maps
 from kvpact.chains import Groups
 from kvpact.identity import ID_BYTES, split_ids
 from kvpact.memory import Region
@@ -82,11 +83,12 @@ class Task(Struct, eq=False, gc=False):
     moved_bytes: int = 0  # for one block, by all ranks together
     deadline_s: float = inf  # the caller's, on the loop's clock
     taken_s: float = 0.0  # when the executor took the call
+    map_ids: bytes = b""  # that its keys name, end to end; empty for the executor's own
     successors: bytes = b""  # for a walk
 
     # The rest belongs to `executor.transfers`.
     identity: Identify | None = None  # for the node's report of what it holds
-    map_version: int = 0
+    tenures: dict[str, int] = field(default_factory=dict)  # of its nodes, when it was routed
     moved_s: float = 0.0  # when it, or a rival that it waits for, last got any further
     answered_s: float = 0.0  # when a node last answered, if only to say that it must wait
     told_s: float = 0.0  # `moved_s`, as last passed on out of turn
@@ -220,8 +222,8 @@ class Backend(Protocol):
         """A place belongs to `owners[place % len(owners)]`. Empty while `nodes` is."""
 
     @property
-    def version(self) -> int:
-        """Of `owners`, where nodes check it."""
+    def maps(self) -> Maps | None:
+        """None if `owners` never changes, or the servers refuse what is not their own."""
 
     @property
     def obstacle(self) -> str:

@@ -6,7 +6,7 @@ from functools import partial
 from kvpact.backends.address_moves import Notes
 from kvpact.backends.base import Batch, Context, Task
 from kvpact.backends.native_link import NodeLink
-from kvpact.backends.placement import FixedList, Placement
+from kvpact.backends.placement import FixedList, Maps, Placement
 from kvpact.chains import WIDTH, Groups
 from kvpact.sizes import MIN_RANGES
 from kvpact.timing import FRESH_GREETING_S, NODE_SILENCE_S, OVERDUE_S
@@ -40,8 +40,8 @@ class NativeBackend:
         return self._placement.owners
 
     @property
-    def version(self) -> int:
-        return self._placement.version
+    def maps(self) -> Maps | None:
+        return self._placement.maps
 
     @property
     def obstacle(self) -> str:
@@ -99,6 +99,8 @@ class NativeBackend:
             link.close()
 
     def tick(self) -> None:
+        if self.maps:
+            self.maps.tick()
         now = self._context.network.loop.now
         for node in [node for node, (until_s, _) in self._asking.items() if now > until_s]:
             self._stop_asking(node)

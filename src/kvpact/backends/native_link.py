@@ -28,6 +28,7 @@ from kvpact.sizes import MAX_KEYS
 from kvpact.timing import HEARTBEAT_S
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
+    FIXED_LIST,
     MAX_BATCH_BLOCKS,
     MAX_HOLD_TAGS,
     MAX_MESSAGE_BYTES,
@@ -163,20 +164,20 @@ class NodeLink:
             self._tell(task.identity)
         if step is PUT or step is OFFER:
             return self._send_slices(request_id, batch)
-        blocks, version = task.ids_at(positions), task.map_version
+        blocks, tenure = task.ids_at(positions), self._tenure(task)
         if step is GET:
             awaited_bytes = self._get_slices * self._pool.slice_bytes
             self._get_slices += len(positions)
             what = self._job(batch), task.part, blocks, self._most_slices
-            self._tell(Get(request_id, version, *what, task.patient, task.counts, awaited_bytes))
+            self._tell(Get(request_id, tenure, *what, task.patient, task.counts, awaited_bytes))
         elif step is WALK:
-            self._tell(Walk(request_id, version, blocks, task.successors))
+            self._tell(Walk(request_id, tenure, blocks, task.successors))
         elif task.offload is None:
-            self._tell(Lookup(request_id, version, blocks, task.patient))
+            self._tell(Lookup(request_id, tenure, blocks, task.patient))
         else:
             patience_s = max(task.patient_until_s - self._network.loop.now, 0.0)
             where = task.offload, _packed(positions), blocks
-            self._tell(Claim(request_id, version, *where, patience_s))
+            self._tell(Claim(request_id, tenure, *where, patience_s))
 
     def abandon(self, batch: Batch) -> None:
         """The kernel may still read slices that it was lent. That is harmless: this rank will not
@@ -236,6 +237,9 @@ class NodeLink:
         assert self._link
         self._link.send(_encode(request))
 
+    def _tenure(self, task: Task) -> int:
+        return task.tenures.get(self.node, FIXED_LIST)
+
     def _job(self, batch: Batch) -> Job:
         task = batch.task
         patience_s = min(max(task.deadline_s - self._network.loop.now, 0.0), 1e12)
@@ -259,7 +263,7 @@ class NodeLink:
         sums = salts(task, positions, pick(_NUMBERS, positions), first_stamp(task.offload.tag))
         payload = task.pool.payload(pick(task.slots, positions), sums)
         where = task.offload, task.part, _packed(positions), task.ids_at(positions)
-        put = Put(request_id, task.map_version, *where, batch.step is OFFER, start)
+        put = Put(request_id, self._tenure(task), *where, batch.step is OFFER, start)
         self._link.send(_encode(put), payload)
 
     def _forget(self, batch: Batch) -> None:
@@ -402,7 +406,7 @@ class NodeLink:
             for n, index in enumerate(hits):
                 if sums[n] != expected[n]:
                     marked[index] = codes.CHECKSUM
-                    self._tell(Drop(task.blocks[positions[n]], stamps[n]))
+                    self._tell(Drop(task.blocks[positions[n]], stamps[n], self._tenure(task)))
             answer.codes = bytes(marked)
         self._finish(batch, answer)
 

@@ -1,7 +1,25 @@
 """Which node holds a block. All of a block's slices live on one node."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Protocol
+
+
+class Maps(Protocol):
+    """Keeps a placed key to the node that owned its place in the map that the key names."""
+
+    @property
+    def id(self) -> bytes:
+        """Of the map that `owners` comes from."""
+
+    def awaits(self, map_ids: bytes) -> bool:
+        """Whether one of them is later than that, and may be learned in a moment."""
+
+    def unmoved(self, map_ids: bytes, places: Iterable[int]) -> list[bool]:
+        """For each place, whether its owner is the one that it had in all those maps."""
+
+    def tenure(self, node: str) -> int: ...
+
+    def tick(self) -> None: ...
 
 
 class Placement(Protocol):
@@ -14,7 +32,7 @@ class Placement(Protocol):
     def owners(self) -> Sequence[str]: ...
 
     @property
-    def version(self) -> int: ...
+    def maps(self) -> Maps | None: ...
 
     @property
     def obstacle(self) -> str: ...
@@ -31,7 +49,7 @@ class FixedList:
     """The list is part of every block's identity, so no block ever changes owner."""
 
     obstacle = ""
-    version = 0
+    maps = None
     store_id = b""
 
     def __init__(self, nodes: Sequence[str]) -> None:

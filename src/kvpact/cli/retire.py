@@ -97,10 +97,17 @@ def _confirm(generation: str, use: Use) -> None:
 def _retire_in_etcd(store: "EtcdStore", generation: str) -> int:
     from kvpact.membership.admin import Admin
 
-    for error in Admin(store).retire(generation):
-        print(f"{error}; it learns this from etcd before it answers again")
-    print(f"retired {generation!r} in {store}")
-    return 0
+    if not (unconfirmed := Admin(store).retire(generation)):
+        print(f"retired {generation!r} in {store}")
+        return 0
+    for error in unconfirmed:
+        print(f"kvpact retire: not confirmed by {error}", file=sys.stderr)
+    print(
+        "kvpact retire: they may serve it until they reach etcd; run this again with --force. "
+        "Drain a node that is gone for good",
+        file=sys.stderr,
+    )
+    return 1
 
 
 def _report(outcomes: Sequence[object], generation: str) -> int:

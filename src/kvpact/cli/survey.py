@@ -21,7 +21,7 @@ RATED = (
 
 class NodeStatus(Struct):
     address: str
-    health: str = "ok"  # or down; with etcd also joining, draining, restarting and evicted
+    health: str = "ok"  # or down; with etcd also joining, draining, restarting, unleased, evicted
     cause: str | None = None
     share: float | None = None  # of the blocks, by the map in etcd
     fill: float | None = None
@@ -130,4 +130,7 @@ def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> 
         gap_s = stats.uptime_s - earlier.uptime_s
         rates = {name: (getattr(stats, name) - getattr(earlier, name)) / gap_s for name in RATED}
     fill = stats.used_bytes / stats.capacity_bytes
-    return structs.replace(node, fill=fill, rates=rates, stats=structs.asdict(stats))
+    counters = structs.asdict(stats)
+    if obstacle := counters.pop("obstacle"):
+        node = structs.replace(node, health="unleased", cause=f"{obstacle}; it serves placed keys")
+    return structs.replace(node, fill=fill, rates=rates, stats=counters)

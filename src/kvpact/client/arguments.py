@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from numbers import Real
 from typing import NamedTuple
 
-from kvpact.chains import MARK, ORIGIN_BYTES, VISIT_BYTES, Piece, hash_of, is_placed
+from kvpact.chains import MARK, NO_MAP, ORIGIN_BYTES, VISIT_BYTES, Piece, hash_of, is_placed
 from kvpact.client._pack import pack_keys, pack_slots, prefix_keys
 from kvpact.identity import digest
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
@@ -17,6 +17,8 @@ PLACED_HASH = "a chain is block hashes, not the placed keys that a match gave"
 
 
 Label = bytes | str | int | None
+MAX_MAPS = 256
+_ORIGIN_AT = len(MARK) + len(NO_MAP)
 
 
 class SlotRangeError(IndexError, ValueError):
@@ -31,6 +33,7 @@ class Keys(NamedTuple):
     joined: bytes
     runs: bytes
     origin: bytes | None  # of placed keys; empty if their generations differ
+    map_ids: bytes = b""  # that placed keys name, each once
 
 
 def checked_keys(keys: Iterable[bytes]) -> Keys:
@@ -47,7 +50,7 @@ def checked_keys(keys: Iterable[bytes]) -> Keys:
     if not all(map(is_placed, keys)):
         raise ValueError("an operation takes placed keys or plain ones, not both")
     # Replicas number their visits apart, so their keys may differ in that alone. The oldest counts.
-    at, end = len(MARK), len(MARK) + VISIT_BYTES
+    at, end = _ORIGIN_AT, _ORIGIN_AT + VISIT_BYTES
     oldest = min(key[at:end] for key in keys)
     if packed := _pack(tuple(key[:at] + oldest + key[end:] for key in keys)):
         return packed._replace(keys=keys)
@@ -68,12 +71,12 @@ def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
 
 
 def placed_keys(
-    origin: bytes, runs: Sequence[Piece], hashes: tuple[bytes, ...]
+    map_id: bytes, origin: bytes, runs: Sequence[Piece], hashes: tuple[bytes, ...]
 ) -> tuple[bytes, ...]:
     """The reverse of what `checked_keys` does to them."""
     keys: list[bytes] = []
     for place, count in runs:
-        prefix = MARK + origin + place.to_bytes(4, "little")
+        prefix = MARK + map_id + origin + place.to_bytes(4, "little")
         if count == len(hashes):
             return prefix_keys(prefix, hashes)
         keys += prefix_keys(prefix, hashes[len(keys) : len(keys) + count])
@@ -82,9 +85,26 @@ def placed_keys(
 
 def _pack(keys: tuple[bytes, ...]) -> Keys | None:
     first = keys[0]
-    prefix = first[: len(MARK) + ORIGIN_BYTES] if type(first) is bytes and is_placed(first) else b""
-    packed = pack_keys(keys, MAX_KEY_BYTES, prefix)
-    return packed and Keys(keys, *packed, prefix[len(MARK) :] or None)
+    prefix = (
+        first[: _ORIGIN_AT + ORIGIN_BYTES] if type(first) is bytes and is_placed(first) else b""
+    )
+    if packed := pack_keys(keys, MAX_KEY_BYTES, prefix):
+        return Keys(keys, *packed, prefix[_ORIGIN_AT:] or None, prefix[len(MARK) : _ORIGIN_AT])
+    return _pack_halves(keys) if prefix and len(keys) > 1 else None
+
+
+def _pack_halves(keys: tuple[bytes, ...]) -> Keys | None:
+    """For placed keys of matches between which the store's map has changed."""
+    one = _pack(keys[: len(keys) // 2])
+    two = one and _pack(keys[len(keys) // 2 :])
+    if not (one and two and one.origin == two.origin):
+        return None
+    ids, size = one.map_ids + two.map_ids, len(NO_MAP)
+    distinct = sorted({ids[at : at + size] for at in range(0, len(ids), size)})
+    if len(distinct) > MAX_MAPS:
+        raise ValueError(f"an operation takes keys from up to {MAX_MAPS} maps of the store")
+    packed = one.lengths + two.lengths, one.joined + two.joined, one.runs + two.runs
+    return Keys(keys, *packed, one.origin, b"".join(distinct))
 
 
 def _checked_key(key: object) -> bytes:

@@ -332,7 +332,7 @@ class Executor:
         computed_under: str | None = None,
         after: Cursor | None = None,
     ) -> Submission:
-        keys, lengths, joined, runs, placed_under = checked
+        keys, lengths, joined, runs, placed_under, map_ids = checked
         slots, packed = checked_slots(slots, len(keys) if kind <= RELOAD else 0, self.pool.slots)
         deadline_ns = (
             0 if deadline_s is None else checked_deadline(deadline_s, self._system.now_ns())
@@ -365,7 +365,7 @@ class Executor:
             if pressure is None and self._has_room(kind, len(keys)):
                 call = (generations.id, lengths, joined, runs, packed, if_absent, after)
                 submit = Submit(
-                    kind, op_id, name, *call, visit if kind == MATCH else 0, deadline_ns
+                    kind, op_id, name, *call, visit if kind == MATCH else 0, deadline_ns, map_ids
                 )
                 if calls.accept(submission, submit):
                     return submission
@@ -386,7 +386,7 @@ class Executor:
                 "request's name, that is the same on every rank"
             )
         origin = (keys.origin or b"") if keys.runs else b""  # is part of a placed key
-        rest = kind.to_bytes() + checked_label(label) + origin
+        rest = kind.to_bytes() + checked_label(label) + keys.map_ids + origin
         return keys_digest(keys.lengths, keys.joined, keys.runs, rest)
 
     def _objection(self, placed_under: bytes | None, computed_under: str | None) -> Pressure | None:

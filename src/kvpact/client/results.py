@@ -7,7 +7,7 @@ from functools import lru_cache
 from typing import TYPE_CHECKING, NoReturn
 
 from kvpact import codes
-from kvpact.chains import NO_ORIGIN, Cursor, Piece, Plan
+from kvpact.chains import NO_MAP, NO_ORIGIN, Cursor, Piece, Plan
 from kvpact.client.arguments import checked_hashes, placed_keys
 from kvpact.client.generations import origin_of
 
@@ -134,7 +134,8 @@ class ChainEnd:
         return origin_of(self.generation, self._visit) if self.placed else NO_ORIGIN
 
     def _keys(self, hashes: tuple[bytes, ...], runs: list[Piece]) -> tuple[bytes, ...]:
-        return placed_keys(self._origin, runs or [(0, len(hashes))], hashes)
+        map_id = self._cursor.tail.map_id if self._cursor else NO_MAP
+        return placed_keys(map_id, self._origin, runs or [(0, len(hashes))], hashes)
 
 
 class Completion:
@@ -157,7 +158,12 @@ class Completion:
         if self._keys is None:
             hashes, plan = self.submission.keys, self.submission._plan
             self._keys = (
-                placed_keys(origin_of(self.generation, self.submission._visit), plan.pieces, hashes)
+                placed_keys(
+                    plan.tail.map_id,
+                    origin_of(self.generation, self.submission._visit),
+                    plan.pieces,
+                    hashes,
+                )
                 if plan
                 else self.end.extend(hashes)
             )

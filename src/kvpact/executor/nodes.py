@@ -2,7 +2,7 @@
 
 A node says itself when it is busy, so the only sickness is silence: it owes an answer, and nothing
 at all has come from it for NODE_SILENCE_S, not even for a ping. Its batches then fail at once.
-Nothing is retried but verdicts.
+Nothing is retried but verdicts, and what was sent on a link that had died while idle.
 
 A node that is not in use has no record, no link and no timer here, and is taken to be well.
 """
@@ -19,9 +19,17 @@ from kvpact import codes
 from kvpact.backends.base import GET, OFFER, PUT, Backend, Batch, Context, Slots, Task
 from kvpact.health.contact import Contact
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
-from kvpact.timing import EXPIRY_S, HEARTBEAT_S, IDLE_LINK_S, NODE_SILENCE_S, SWEEP_S, TICK_S
+from kvpact.timing import (
+    EXPIRY_S,
+    FORMING_S,
+    HEARTBEAT_S,
+    IDLE_LINK_S,
+    NODE_SILENCE_S,
+    SWEEP_S,
+    TICK_S,
+)
 from kvpact.wire.links import Network
-from kvpact.wire.store_messages import MAX_OPEN_REQUESTS, Reach
+from kvpact.wire.store_messages import MAX_OPEN_REQUESTS, STARTING, Reach
 
 MAX_FLYING = MAX_OPEN_REQUESTS // 4  # batches of one kind
 WINDOW_BYTES = 8 << 20  # each way, to a node that grants no turns
@@ -99,6 +107,7 @@ class _Node:
     linked: bool = False  # a probe has succeeded since a link last closed, so batches may go
     probing: bool = False
     greeting: bool = False  # its first probe has not ended
+    greeted_s: float = 0.0
     cause: str = ""  # of the last failure, while it lasts
     turned_away: bool = False  # that failure was final
     shown: tuple[bool, str] = (False, "")  # `greeting` and `cause`, as last announced
@@ -300,17 +309,37 @@ class Nodes:
         self._feed(node)
 
     def failed(self, address: str, cause: str, final: bool) -> None:
-        node = self.in_use[address]
+        node, now, starting = self.in_use[address], self._loop.now, cause.startswith(STARTING)
         if node.linked:
             log.info("the link to store node %s is closed: %s", address, cause)
-        if node.greeting:
-            self._greet_sample(2)
-        node.cause, node.turned_away, node.greeting = cause, final, False
-        node.contact.failed(self._loop.now)
+            was_silent = node.waiting and now - node.awaited_s > NODE_SILENCE_S
+            if now - node.heard_s > NODE_SILENCE_S and not (was_silent or final):
+                return self._dial_again(node)
+        if not (starting and node.greeting and now - node.greeted_s < FORMING_S):
+            if node.greeting:
+                self._greet_sample(2)
+            node.cause, node.turned_away, node.greeting = cause, final, False
+        node.contact.failed(now)
         self._watched[address] = node
         self._note_standing(node)
         self._lose(self._unqueue(node) + self._close(node))
-        self._report(Trouble(address, cause))
+        if not starting or address in self._view.nodes:
+            self._report(Trouble(address, cause))
+
+    def _dial_again(self, node: _Node) -> None:
+        """A machine that loses power closes no link, so an idle one may be found dead long after
+        the node is back. Only a new link can tell. kvpact's nodes refuse slices that come twice."""
+        self._watched[node.address], unwanted, lost = node, set(node.unwanted), []
+        for batch in reversed(self._close(node)):
+            line = node.line_of(batch)
+            repeatable = self.backend.grants_turns or line is not node.offloads
+            if batch.answered or batch in unwanted or not repeatable:
+                lost.append(batch)
+            else:
+                line.queued.setdefault(batch.task, deque()).appendleft(batch)
+                line.queued.move_to_end(batch.task, last=False)
+        self._probe(node)
+        self._lose(lost)
 
     def finished(
         self, batch: Batch, block_codes: bytes, stamps: Sequence[int], start: int = 0
@@ -360,7 +389,7 @@ class Nodes:
         for address in addresses:
             if address in self.members and address not in self.in_use:
                 node = self._use(address)
-                node.greeting = True
+                node.greeting, node.greeted_s = True, self._loop.now
                 node.keep_until_s = self._loop.now + GREETED_LINK_SHARE * IDLE_LINK_S
                 node.contact.greet()
                 self._note_standing(node)

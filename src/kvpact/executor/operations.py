@@ -33,6 +33,7 @@ from kvpact.agreement import messages
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, Decided, Offer, Operation, Phase, Started, Vote
 from kvpact.backends.base import Slots, Step, Task
+from kvpact.chains import NO_MAP
 from kvpact.executor.copier import Copier, CopyStep
 from kvpact.executor.layout import Layout
 from kvpact.executor.offload_order import OffloadOrder
@@ -129,7 +130,7 @@ class Operations:
     # From the call to the I/O.
 
     def take(self, handle: int, submit: Submit, deadline_s: float) -> None:
-        keys = submit.name or keys_digest(submit.lengths, submit.keys, submit.runs)
+        keys = submit.name or keys_digest(submit.lengths, submit.keys, submit.runs, submit.map_ids)
         call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after, submit.visit)
         operation = self._add(handle, submit, xxh3_128_digest(_encode(call)))
         if deadline_s < inf:
@@ -271,6 +272,8 @@ class Operations:
 
     def _walked(self, operation: _Operation, result: MatchResult) -> None:
         del self._walks[operation.handle]
+        maps = self._transfers.backend.maps
+        result.plan.tail.map_id = maps.id if maps else NO_MAP
         crashpoints.reach("transferred")
         self._cast(operation, Vote(operation.id, operation.digest, _YES, plan=_encode(result)))
 

@@ -80,6 +80,7 @@ class Tasks:
             stamps=array("Q", bytes(8 * count) if step is GET or step is CLAIM else b""),
             stretches=stretches,
             placed=bool(stretches),
+            map_ids=b"" if isinstance(call, CopyStep) else call.map_ids,
             job=tag,
             moved_bytes=moved_bytes,
             pool=pool,

@@ -9,7 +9,7 @@ all claim one node after another, in the order of the nodes' addresses.
 
 from array import array
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from itertools import compress
 
@@ -25,11 +25,12 @@ from kvpact.backends.base import (
     Batch,
     Slots,
     Step,
+    Stretch,
     Task,
     pick,
     put_at,
 )
-from kvpact.chains import Groups, owner
+from kvpact.chains import NO_MAP, Groups, owner
 from kvpact.executor.holds import Holds
 from kvpact.executor.nodes import Nodes
 from kvpact.health.tracker import Healed, Trouble, admits
@@ -41,6 +42,7 @@ from kvpact.wire.links import Network
 from kvpact.wire.store_messages import (
     MAX_BATCH_BLOCKS,
     MAX_DESCRIPTION_CHARACTERS,
+    NEEDS_LEASE,
     Identify,
     Part,
     Reach,
@@ -68,6 +70,7 @@ class Transfers:
         self._on_done = on_done
         self._holds = Holds()
         self._walks: dict[Batch, Callable[[Reach | None], None]] = {}
+        self._awaiting_map: list[Batch] = []
         self._identity: Identify | None = None
         self._claims_won = 0  # in a row, for placed blocks
         notes = memoryview(bytearray(NOTES_BYTES)) if notes is None else notes
@@ -79,12 +82,16 @@ class Transfers:
     @property
     def idle(self) -> bool:
         """Whether `tick` can wait."""
-        return self.nodes.idle and not self._holds.tasks
+        return self.nodes.idle and not (self._holds.tasks or self._awaiting_map)
 
     def tick(self, verdicts_can_come: bool) -> None:
         """A replica that cannot reach verdicts holds no writes, so that others may write them."""
         now = self._loop.now
         self.nodes.tick()
+        waiting, self._awaiting_map = self._awaiting_map, []
+        for unrouted in waiting:
+            if unrouted in unrouted.task.batches:
+                self._start_batches(unrouted)
         if verdicts_can_come:
             for node, tasks in self._holds.due(now).items():
                 self._hold(node, tasks)
@@ -134,7 +141,7 @@ class Transfers:
             return answered(None)
         task = Task(0, _NO_PART, ids, array("Q"), (), None, bytearray(), array("Q"), placed=True)
         task.successors, task.identity = successors, self._identity
-        task.map_version = self.backend.version
+        self._note_tenures(task, [node])
         batch = Batch(task, node, WALK, range(len(ids) // ID_BYTES))
         self._walks[batch] = answered
         self.nodes.submit(batch)
@@ -150,12 +157,18 @@ class Transfers:
         """Ends in `on_done`, with a code for each block, once nothing writes to its slots."""
         task.pool, task.identity = task.pool or self._pool, self._identity
         task.if_absent = step is CLAIM
-        task.map_version = self.backend.version
+        unrouted = Batch(task, "", step, range(len(task.codes)))  # until it has all its batches
+        task.batches[unrouted] = None
+        self._start_batches(unrouted)
+
+    def _start_batches(self, unrouted: Batch) -> None:
+        task, step, maps = unrouted.task, unrouted.step, self.backend.maps
+        if maps and task.map_ids and maps.awaits(task.map_ids):  # the match's rank was ahead
+            return self._awaiting_map.append(unrouted)
         groups = self._group(task, self.nodes.shares) if self.backend.owners else {}
+        self._note_tenures(task, groups)
         if task.offload:
             task.nodes = task.nodes | groups
-        unrouted = Batch(task, "", step, ())  # keeps the task from ending before it has them all
-        task.batches[unrouted] = None
         if step is CLAIM:
             for node in sorted(groups):
                 task.unclaimed += self._batches(task, node, step, groups[node])
@@ -268,7 +281,7 @@ class Transfers:
                     positions = [p for p in positions if admits(share[offload], task.hashes[p])]
                 if positions:
                     groups[node] = positions
-        for place, start, stop in task.stretches:
+        for place, start, stop in self._reachable(task):
             node = owner(owners, place)
             if (share := shares.get(node)) and not admits(share[offload], place):
                 continue
@@ -289,6 +302,23 @@ class Transfers:
             size = min(self.nodes.window_blocks // 2, size)
         starts = range(0, len(positions), size)
         return [Batch(task, node, step, positions[start : start + size]) for start in starts]
+
+    def _reachable(self, task: Task) -> Sequence[Stretch]:
+        """A placed key never follows its range to another node, which would give it two homes."""
+        maps = self.backend.maps
+        if not maps or task.map_ids in (b"", NO_MAP, maps.id):
+            return task.stretches
+        unmoved = maps.unmoved(task.map_ids, (place for place, _, _ in task.stretches))
+        for (_, start, stop), kept in zip(task.stretches, unmoved, strict=True):
+            if not (kept or task.offload):
+                task.fail(range(start, stop), codes.ABSENT)
+        return list(compress(task.stretches, unmoved))
+
+    def _note_tenures(self, task: Task, nodes: Iterable[str]) -> None:
+        """A placed key that names no map needs the node's lease, as a plain key does."""
+        if maps := self.backend.maps:
+            needs_lease = not task.placed or task.map_ids == NO_MAP
+            task.tenures = {n: NEEDS_LEASE if needs_lease else maps.tenure(n) for n in nodes}
 
     def _add(self, task: Task, node: str, step: Step, positions: Sequence[int]) -> None:
         for batch in self._batches(task, node, step, positions):

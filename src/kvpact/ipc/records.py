@@ -36,6 +36,7 @@ class Submit(Record, tag=0):
     after: Cursor | None = None
     visit: int = 0  # that a match's keys will carry, so it must be the same on all ranks
     deadline_ns: int = 0  # on the scheduler's clock; 0 for none
+    map_ids: bytes = b""  # that placed keys name
 
 
 class Refused(Record, tag=1):

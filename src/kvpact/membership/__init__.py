@@ -7,11 +7,12 @@
     silences   when a silent node has certainly stopped serving, and how long it is awaited
     probes     whether a silent node's process is gone
     editor     when the map changes
-    fence      checks each block against the lease
+    fence      checks each block against the lease or the tenure
     etcd       snapshots and transactions, over the calls of `client`
     rounds     a node's loop over all of these; `agent` runs it on a thread
-    follower   an executor's copy of the map
+    follower   an executor's copy of the map, which it has from the nodes
+    finder     how an executor finds those
     admin      what operators do
 
-Only `client`, `agent`, `probes`, `follower` and `admin` use a socket, a file or a clock.
+Only `client`, `agent`, `probes`, `finder` and `admin` use a socket, a file or a clock.
 """

@@ -10,14 +10,14 @@ from kvpact.membership import storemap
 from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import Location
+from kvpact.membership.probes import REFUSED
 from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, RETIRED, Change, Snapshot
-from kvpact.membership.silences import LEASE_OVER_S
 from kvpact.store.index import MAX_RETIRED
 from kvpact.wire.query import ask_nodes
 from kvpact.wire.store_messages import Retire
 
 POLL_GAP_S = 0.1
-PATIENCE_S = 5.0  # for etcd, which may be electing a leader
+PATIENCE_S = 5.0  # for etcd, which may be electing a leader, and for a node
 
 T = TypeVar("T")
 
@@ -56,18 +56,17 @@ class Admin:
         time.sleep(2 * POLL_GAP_S)  # for the nodes to read what this process has
 
     def retire(self, generation: str) -> list[ConnectionError]:
-        """Once this returns, no node serves the generation. Returns why some could not be told
-        at once; those learn it with the snapshot that renews their lease."""
+        """Returns why some nodes have not confirmed. They may go on serving its placed keys until
+        they reach etcd. So may an evicted node, unless its process is gone."""
         retired, name = generation_id(generation), generation.encode(errors="replace")
         if len(self.existing().retired | {retired}) > MAX_RETIRED:
             raise ValueError(f"a store remembers up to {MAX_RETIRED} retired generations")
         self._commit(Change(put={RETIRED + retired.hex(): name, LAST_RETIRED: b""}))
-        leases_over_s, snapshot = time.monotonic() + LEASE_OVER_S, self.existing()
-        outcomes = ask_nodes(snapshot.nodes, Retire(1, retired), greeting=self.store_id(snapshot))
-        away = [outcome for outcome in outcomes if isinstance(outcome, ConnectionError)]
-        if away:
-            time.sleep(max(0, leases_over_s - time.monotonic()))
-        return away
+        snapshot = self.existing()
+        nodes, greeting = [*snapshot.nodes, *snapshot.missing], self.store_id(snapshot)
+        outcomes = ask_nodes(nodes, Retire(1, retired), None, PATIENCE_S, greeting)
+        gone = {f"{node}: {REFUSED.reason}" for node in snapshot.missing}
+        return [o for o in outcomes if isinstance(o, ConnectionError) and str(o) not in gone]
 
     def start_drain(self, address: str) -> None:
         """The node stays out until `end_drain`. One that was evicted is no longer missed."""

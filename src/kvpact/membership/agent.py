@@ -16,7 +16,7 @@ from msgspec import DecodeError, json
 from kvpact.identity import digest
 from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
-from kvpact.membership.fence import Fence, Lease
+from kvpact.membership.fence import Fence, Holding, Lease
 from kvpact.membership.history import Memory
 from kvpact.membership.lease import RESTART_S, Applicant, LeaseKeeper, keep_ranges
 from kvpact.membership.location import Location
@@ -91,7 +91,7 @@ class Agent:
         self._left = True
         self._loaded.set()
         if self._fence:
-            self._fence.lease = Lease()
+            self._fence.lease, self._fence.holding = Lease(), Holding()
         if self._memory_path and self._fence and not self._keeper.drained:
             etcd, deadline_s = self._open_etcd(), lease_clock() + LEAVE_PATIENCE_S
             while not self._keep_ranges(etcd, RESTART_S):
@@ -130,7 +130,8 @@ class Agent:
                 serving, warn_s = True, 0
             elif obstacle and serving is not False and lease_clock() > warn_s:
                 if not self._keeper.leaving:
-                    log.warning("not serving, and keeping its blocks: %s", obstacle)
+                    what = "only placed keys" if self._keeper.holding.tenure else "nothing"
+                    log.warning("serving %s, and keeping its blocks: %s", what, obstacle)
                 serving = False
             time.sleep(gap_s)
         if not self._left:
@@ -147,7 +148,7 @@ class Agent:
     def _apply(self, snapshot: Snapshot, applied: threading.Event) -> None:
         if self._fence and not self._left:
             store_id = snapshot.map.store_id(self._location.name) if snapshot.map else b""
-            self._fence.apply(self._keeper.lease, snapshot.retired, store_id)
+            self._fence.apply(self._keeper.lease, self._keeper.holding, snapshot.retired, store_id)
             applied.set()
 
     def _load_memory(self) -> Memory | None:

@@ -64,19 +64,8 @@ class Granted(Struct):
     ID: int
 
 
-class Event(Struct):
-    kv: Pair
-    type: str = "PUT"
-
-
-class Notice(Struct):
-    events: list[Event] = []
-    canceled: bool = False
-    cancel_reason: str = ""
-
-
-class Streamed(Struct):
-    result: Notice
+class KeptAlive(Struct):
+    result: dict[str, Any]
 
 
 class _LoggedIn(Struct):
@@ -89,8 +78,6 @@ class _Failure(Struct):
 
 class Gateway(Protocol):
     def call(self, path: str, request: Request, reply: type[R]) -> R: ...
-
-    def watch(self, request: Request, quiet_s: float) -> Iterator[Event]: ...
 
 
 class _TokenError(http.client.HTTPException):
@@ -169,33 +156,23 @@ class Client:
     def call(self, path: str, request: Request, reply: type[R]) -> R:
         with self._member():
             try:
-                response = self._post_as_user(path, request, TIMEOUT_S)
+                response = self._post_as_user(path, request)
             except _TokenError:
-                response = self._post_as_user(path, request, TIMEOUT_S)
+                response = self._post_as_user(path, request)
             return json.decode(response.read(MAX_REPLY_BYTES), type=reply, strict=False)
 
-    def watch(self, request: Request, quiet_s: float) -> Iterator[Event]:
-        """The latest event of each notice, until `quiet_s` pass with none. A member that is cut
-        off looks just as quiet, so the next call goes to another."""
-        with self._member(), suppress(TimeoutError):
-            response = self._post_as_user("watch", {"create_request": request}, quiet_s)
-            while True:
-                if not (line := response.readline(MAX_REPLY_BYTES)):
-                    raise http.client.HTTPException("it closed the watch")
-                notice = json.decode(line, type=Streamed, strict=False).result
-                if notice.canceled:
-                    raise http.client.HTTPException(notice.cancel_reason or "it ended the watch")
-                yield from notice.events[-1:]
-        self._next_member()
+    def close(self) -> None:
+        """The next call connects again."""
+        if self._connection:
+            self._connection.close()
+        self._connection = None
 
-    def _post_as_user(
-        self, path: str, request: Request, timeout_s: float
-    ) -> http.client.HTTPResponse:
+    def _post_as_user(self, path: str, request: Request) -> http.client.HTTPResponse:
         if self._login and not self._token:
             user = {"name": self._login[0], "password": self._login[1]}
             reply = self._post("auth/authenticate", user, LOGIN_TIMEOUT_S).read(MAX_REPLY_BYTES)
             self._token = json.decode(reply, type=_LoggedIn).token
-        return self._post(path, request, timeout_s)
+        return self._post(path, request, TIMEOUT_S)
 
     def _post(self, path: str, request: Request, timeout_s: float) -> http.client.HTTPResponse:
         if not (self._connection and self._connection.sock):
@@ -233,9 +210,7 @@ class Client:
             raise EtcdError(f"etcd at {endpoint}: {cause}") from None
 
     def _next_member(self) -> None:
-        if self._connection:
-            self._connection.close()
-        self._connection = None
+        self.close()
         self._endpoints[0].move_on()
         self._endpoints.append(self._endpoints.pop(0))
 

@@ -6,7 +6,7 @@ and is right on every version. So a snapshot starts with one that deletes a key 
 That changes nothing and tells the true revision, and a read is believed only if it agrees.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from math import inf
 from typing import Any
 
@@ -16,10 +16,9 @@ from kvpact.membership.client import (
     Gateway,
     Granted,
     Header,
-    Pair,
+    KeptAlive,
     Range,
     Request,
-    Streamed,
     Transacted,
 )
 from kvpact.membership.registry import ALIVE, MAP, RETIRED, WAITING, Change, Entries, Snapshot
@@ -71,18 +70,14 @@ class Etcd:
 
     def keep_alive(self) -> None:
         if self._lease:
-            self._gateway.call("lease/keepalive", {"ID": str(self._lease)}, Streamed)
+            self._gateway.call("lease/keepalive", {"ID": str(self._lease)}, KeptAlive)
 
-    def follow_map(self, known_revision: int, quiet_s: float) -> Iterator[Pair | None]:
-        """The map if it is not the known one, and then each change, until `quiet_s` pass with
-        none. None says that there is no map."""
-        unchanged = [self._is_at(MAP, known_revision)]
-        reply = self._transact({"compare": unchanged, "failure": [self._get(MAP)]})
-        if not (reply.succeeded and known_revision):
-            yield next((pair for found in _ranges(reply) for pair in found.kvs), None)
-        watch = {"key": self._key(MAP), "start_revision": reply.header.revision + 1}
-        for event in self._gateway.watch(watch, quiet_s):
-            yield event.kv if event.type == "PUT" else None
+    def recent_map(self) -> bytes:
+        """From one member's own copy, so it may be old, but needs no quorum. Empty if none."""
+        read = {"request_range": {"key": self._key(MAP), "serializable": True}}
+        if not (ranges := _ranges(self._transact({"success": [read]}))):
+            raise EtcdError("etcd's reply is not whole")
+        return b"".join(pair.value for pair in ranges[0].kvs)
 
     def _current_revision(self) -> Header:
         nothing = {"request_delete_range": {"key": self._key(NEVER)}}

@@ -1,10 +1,12 @@
 """What stands between requests and the index of a node in a map. Pure: the clock is given.
 
-A block is served only while the node's lease lasts and its range is open, which is checked for
-each block as it is answered. The index knows the block by a name that depends on the era and on
-the map version that assigned the range. So a range that is lost and regained starts empty, even on
-a node that slept through both or kept its blocks on disk: the old blocks have no name left, and
-are evicted.
+A plain key is served only while the node's lease lasts and its range is open, which is checked for
+each block as it is answered. A placed key needs no lease, but its request must name the node's
+tenure (see `storemap`).
+
+The index knows a block by a name that depends on the era and on the map version that assigned the
+range. So a range that is lost and regained starts empty, even on a node that slept through both or
+kept its blocks on disk: the old blocks have no name left, and are evicted.
 """
 
 import struct
@@ -14,32 +16,62 @@ from math import inf
 from typing import NamedTuple
 
 from kvpact.identity import ID_BYTES, digest
-from kvpact.membership.storemap import StoreMap
+from kvpact.membership.registry import Snapshot
+from kvpact.membership.storemap import Era, StoreMap
 from kvpact.store.index import Index
+from kvpact.wire.store_messages import NEEDS_LEASE, MapNews
 
 CLOSED = bytes(ID_BYTES)  # the salt of a range that the node may not serve
 
 
 class Lease(NamedTuple):
+    """What the node may serve of plain keys."""
+
     until_s: float = -inf
     salts: Sequence[bytes] = (CLOSED,)  # one a range, to be mixed into its blocks' ids
+
+
+class Holding(NamedTuple):
+    """What the node may serve of placed keys, by the last map that it had a lease for."""
+
+    tenure: int = 0
+    salts: Sequence[bytes] = (CLOSED,)
+    map_id: bytes = b""
+    packed_map: bytes = b""  # for executors, which learn the map from the nodes
+
+
+def holding_of(snapshot: Snapshot, address: str, contents_id: str) -> Holding:
+    """It need not wait for a handover, since a range's old owner is sent other keys."""
+    if (current := snapshot.map) is None:
+        return Holding()
+    salts = _salts(current, current.placed_era, address, contents_id, inf)
+    return Holding(current.tenure_of.get(address, 0), salts, current.id, snapshot.packed_map)
 
 
 def salts_of(
     store_map: StoreMap | None, address: str, contents_id: str, handed_over: bool
 ) -> Sequence[bytes]:
-    if store_map is None or address not in store_map.nodes:
+    """For a lease."""
+    if store_map is None:
         return Lease().salts
-    era = () if store_map.named_before_eras else (store_map.era,)
+    open_before = inf if handed_over else store_map.handover
+    return _salts(store_map, store_map.plain_era, address, contents_id, open_before)
+
+
+def _salts(
+    store_map: StoreMap, era: Era, address: str, contents_id: str, open_before: float
+) -> Sequence[bytes]:
+    if address not in store_map.nodes:
+        return Lease().salts
+    era_name = () if era.named_before_eras else (era.name,)
 
     @cache
     def salt(since: int) -> bytes:
         """Data directories hold blocks under these, so the recipe must not change."""
-        number = int.from_bytes(digest("tenure", contents_id, since, *era)) | 1
+        number = int.from_bytes(digest("tenure", contents_id, since, *era_name)) | 1
         return number.to_bytes(ID_BYTES, "little")
 
     own = store_map.nodes.index(address)
-    open_before = inf if handed_over else store_map.handover
     return [
         salt(since) if owner == own and since < open_before else CLOSED
         for owner, since in zip(store_map.owners, store_map.since, strict=True)
@@ -49,7 +81,7 @@ def salts_of(
 class Fence:
     def __init__(self, index: Index, clock: Callable[[], float]) -> None:
         """`clock` must go on while the process or its machine is paused."""
-        self.lease = Lease()
+        self.lease, self.holding = Lease(), Holding()
         self.store_id = b""  # executors that follow another store's maps are turned away
         self._index = index
         self._clock = clock
@@ -59,16 +91,30 @@ class Fence:
     def leased(self) -> bool:
         return self._clock() < self.lease.until_s
 
-    def apply(self, lease: Lease, retired: frozenset[bytes], store_id: bytes) -> None:
+    @property
+    def has_tenure(self) -> bool:
+        return bool(self.holding.tenure)
+
+    def news(self, known_map_id: bytes) -> MapNews:
+        _, _, map_id, packed_map = self.holding
+        return MapNews(self.leased, map_id, b"" if map_id == known_map_id else packed_map)
+
+    def apply(
+        self, lease: Lease, holding: Holding, retired: frozenset[bytes], store_id: bytes
+    ) -> None:
         if retired is not self._retired:
             for generation in sorted(retired - self._retired):
                 self._index.retire(generation)
-        self.lease, self._retired, self.store_id = lease, retired, store_id
+        self.lease, self.holding, self._retired, self.store_id = lease, holding, retired, store_id
 
-    def names(self, blocks: Sequence[bytes]) -> list[bytes]:
-        """What the index calls each block; empty for those that this node may not serve now."""
-        until_s, salts = self.lease
-        if self._clock() >= until_s:
+    def names(self, blocks: Sequence[bytes], tenure: int = NEEDS_LEASE) -> list[bytes]:
+        """What the index calls each block; empty for those that this node may not serve now.
+        A request for placed keys names a `tenure`."""
+        if tenure > 0:
+            allowed, salts = tenure == self.holding.tenure, self.holding.salts
+        else:
+            allowed, salts = self.leased, self.lease.salts
+        if not allowed:
             return [b""] * len(blocks)
         ids, mask = b"".join(blocks), len(salts) - 1
         chosen = [salts[place & mask] for place in struct.unpack("<" + "I12x" * len(blocks), ids)]

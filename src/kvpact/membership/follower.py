@@ -1,76 +1,204 @@
 """An executor's placement: the latest map that it has heard of.
 
-Nodes check every block against their own lease and map, and turn away executors of another store.
-So a stale map here costs misses, and never a wrong answer. Without etcd the last map stays in use.
+It asks one node for the map a few times a second, and moves on to another if that one is silent or
+has lost etcd. It asks etcd only at its start, and when no node has confirmed a map. So etcd's load
+does not grow with the ranks.
+
+A stale map here costs misses, and never a wrong answer: see `fence` and `storemap`.
 """
 
 import logging
-import random
-import time
-from collections.abc import Callable, Sequence
-from functools import partial
+from array import array
+from collections.abc import Callable, Iterable, Sequence
+from math import inf
 
-from kvpact.membership.client import Client, EtcdError
-from kvpact.membership.etcd import CACHE_S, Etcd
+from msgspec import msgpack
+
+from kvpact.membership.finder import Finder, Seeds
 from kvpact.membership.location import Location
-from kvpact.membership.storemap import StoreMap, unpack_map
-from kvpact.membership.threads import start_beside
-from kvpact.wire.links import EventLoop
+from kvpact.membership.silences import LEASE_OVER_S
+from kvpact.membership.storemap import MAP_ID, StoreMap, unpack_map
+from kvpact.timing import NODE_SILENCE_S
+from kvpact.wire.links import Link, Network, ProtocolError, Refusal
+from kvpact.wire.store_messages import OF_ANOTHER_STORE, PURPOSE, AskMap, MapNews
 
-QUIET_S = (4.0, 8.0)  # until a watch moves to another member
-RETRY_S = (0.1, 1.0)
+POLL_GAP_S = 0.2
+GAP_AFTER_FAILURE_S = (0.1, 0.4)
+GAP_WITHOUT_LEASE_S = (1.0, 2.0)
+HURRY_S = 1.0  # in search of a map that a key names; every node reads etcd within this time
+MAX_FAILURES = 20  # nodes in a row that do not answer, before etcd is asked
+MAX_WANTED = 64
+MAX_NEWS_BYTES = 2 << 20  # more than etcd lets a map have
+
+_decode = msgpack.Decoder(MapNews).decode
 
 log = logging.getLogger(__name__)
 
 
 class Follower:
-    def __init__(self, location: Location, loop: EventLoop, changed: Callable[[], None]) -> None:
+    def __init__(self, location: Location, network: Network, changed: Callable[[], None]) -> None:
         self.nodes: Sequence[str] = ()
         self.owners: Sequence[str] = ()  # one node a range; replaced, never changed in place
         self.obstacle = f"{location} has not answered yet"
         self.scope = f"etcd/{location.name}"
-        self.version = 0
         self.store_id = b""
-        self._location, self._loop, self._changed = location, loop, changed
-        self._revision = 0  # of the map in etcd, while that need not be read again
-        self._packed_hash = 0
-        start_beside(loop, self._follow)
+        self.id = b""  # of the map
+        self.maps = self
+        self._name, self._network, self._changed = location.name, network, changed
+        self._map: StoreMap | None = None
+        self._tenures: dict[str, int] = {}
+        self._adopted_s = -inf
+        self._wanted: dict[int, float] = {}  # later versions that keys have named, and until when
+        self._sources: list[str] = []  # the nodes, in the order in which they are asked
+        self._source: _Source | None = None
+        self._ask_s = 0.0
+        self._failures = self._unconfirmed = 0  # nodes in a row with no answer, and with no lease
+        self._finder = Finder(location, network.loop, self._found, self._not_found)
 
-    def _follow(self) -> None:
-        etcd = Etcd(Client(self._location), self._location.name, time.monotonic)
-        while True:
+    def tenure(self, node: str) -> int:
+        return self._tenures[node]
+
+    def unmoved(self, map_ids: bytes, places: Iterable[int]) -> list[bool]:
+        assert self._map
+        return self._map.unmoved(map_ids, places)
+
+    def awaits(self, map_ids: bytes) -> bool:
+        version, now = max(MAP_ID.iter_unpack(map_ids))[0], self._network.loop.now
+        if self._map is None or version <= self._map.version:
+            return False
+        if version not in self._wanted and len(self._wanted) < MAX_WANTED:
+            self._wanted[version], self._ask_s = now + HURRY_S, now
+            self.tick()
+        return now < self._wanted.get(version, -inf)
+
+    def tick(self) -> None:
+        now, source = self._network.loop.now, self._source
+        if source and source.asked_s is not None:
+            if now - max(source.asked_s, source.attempt.started_s) > NODE_SILENCE_S:
+                self._lost_source()
+        elif not self._sources:
+            self._finder.look()
+        elif now >= self._ask_s:
+            if source is None:
+                self._sources.append(address := self._sources.pop(0))
+                self._source = source = _Source(
+                    address, self._network, self.store_id, self._heard, self._lost_source
+                )
+            source.ask(self.id)
+
+    # What nodes say.
+
+    def _heard(self, news: MapNews) -> None:
+        now, self._failures = self._network.loop.now, 0
+        if news.packed_map and news.map_id != self.id:
             try:
-                self._watch(etcd, random.uniform(*QUIET_S))
-            except EtcdError as error:
-                self._revision = 0  # a failure may hide a new etcd
-                self._loop.call_from_thread(partial(self._explain, str(error)))
-                time.sleep(random.uniform(*RETRY_S))
+                self._consider(unpack_map(news.packed_map), news.leased)
+            except ValueError as error:
+                raise ProtocolError(f"a map that cannot be read: {error}") from None
+        if news.leased:
+            self._unconfirmed = 0
+        if now < max(self._wanted.values(), default=-inf):
+            self._move_on(0)
+        elif news.leased:
+            self._ask_s = now + POLL_GAP_S
+        else:
+            self._unconfirmed += 1
+            self._move_on(self._network.rng.uniform(*GAP_WITHOUT_LEASE_S))
 
-    def _watch(self, etcd: Etcd, quiet_s: float) -> None:
-        heard_s = time.monotonic()
-        for pair in etcd.follow_map(self._revision, quiet_s):
-            heard_s, self._revision = time.monotonic(), pair.mod_revision if pair else 0
-            if pair is None:
-                empty = f"no node has joined {self._location}"
-                self._loop.call_from_thread(partial(self._explain, empty))
-            elif hash(pair.value) != self._packed_hash:
-                try:
-                    store_map = unpack_map(pair.value)
-                except ValueError as error:
-                    raise EtcdError(f"the map in etcd is not a kvpact store's: {error}") from None
-                self._packed_hash = hash(pair.value)
-                owners = [store_map.nodes[index] for index in store_map.owners]
-                self._loop.call_from_thread(partial(self._adopt, store_map, owners))
-        if time.monotonic() - heard_s > quiet_s + CACHE_S:  # and so may a pause of this process
-            self._revision = 0
+    def _consider(self, offered: StoreMap, confirmed: bool) -> None:
+        """A node with a lease may be a moment behind. If it stays behind, etcd was restored."""
+        own = self._map
+        if own is None or offered.descends_from(*MAP_ID.unpack(own.id)):
+            return self._adopt(offered)
+        is_recent = self._network.loop.now - self._adopted_s < LEASE_OVER_S
+        if confirmed and not (is_recent and self._is_past(offered)):
+            self._adopt(offered)
 
-    def _explain(self, obstacle: str) -> None:
-        if not self.nodes:
+    def _is_past(self, offered: StoreMap) -> bool:
+        return self._map is not None and self._map.descends_from(*MAP_ID.unpack(offered.id))
+
+    def _lost_source(self, cause: str = "") -> None:
+        if cause == OF_ANOTHER_STORE:  # as all are after a restore of etcd
+            self._finder.look()
+        self._failures, self._unconfirmed = self._failures + 1, self._unconfirmed + 1
+        self._move_on(self._network.rng.uniform(*GAP_AFTER_FAILURE_S))
+
+    def _move_on(self, gap_s: float) -> None:
+        if self._source:
+            self._source.close()
+        self._source, self._ask_s = None, self._network.loop.now + gap_s
+        if self._failures >= MAX_FAILURES or self._unconfirmed >= len(self._sources):
+            self._failures = self._unconfirmed = 0
+            self._finder.look()
+
+    # What etcd says.
+
+    def _found(self, offered: StoreMap) -> None:
+        if offered.id != self.id and not self._is_past(offered):
+            self._adopt(offered)
+
+    def _not_found(self, obstacle: str, seeds: Seeds | None) -> None:
+        if self._map is None:
             self.obstacle = obstacle
             self._changed()
+            if seeds and not self._sources:
+                self._use_sources(seeds)
 
-    def _adopt(self, store_map: StoreMap, owners: Sequence[str]) -> None:
-        self.nodes, self.owners, self.version = store_map.nodes, owners, store_map.version
-        self.store_id, self.obstacle = store_map.store_id(self._location.name), ""
-        log.info("map %d has %d store nodes", self.version, len(self.nodes))
+    def _adopt(self, store_map: StoreMap) -> None:
+        self._map, self._adopted_s, nodes = store_map, self._network.loop.now, store_map.nodes
+        self._wanted.clear()  # tasks that still wait will ask again
+        seeds = Seeds(store_map.store_id(self._name), nodes)
+        if seeds != Seeds(self.store_id, tuple(self.nodes)):
+            self._use_sources(seeds)
+            self._finder.remember(seeds)
+        self.nodes, self.owners = nodes, [nodes[index] for index in store_map.owners]
+        self.id, self._tenures, self.obstacle = store_map.id, store_map.tenure_of, ""
+        log.info("map %d has %d store nodes", store_map.version, len(nodes))
         self._changed()
+
+    def _use_sources(self, seeds: Seeds) -> None:
+        self.store_id = seeds.store_id
+        self._sources = self._network.rng.sample(seeds.nodes, len(seeds.nodes))
+
+
+class _Source:
+    """The link to the node that is being asked."""
+
+    def __init__(
+        self,
+        address: str,
+        network: Network,
+        store_id: bytes,
+        heard: Callable[[MapNews], None],
+        lost: Callable[[str], None],
+    ) -> None:
+        self.asked_s: float | None = None  # while it owes an answer
+        self._loop, self._heard, self._lost = network.loop, heard, lost
+        self._link: Link | None = None
+        self._question = b""
+        self._closed = False
+        self.attempt = network.dial(address, PURPOSE, store_id, self._opened, self._failed)
+
+    def ask(self, known_map_id: bytes) -> None:
+        self.asked_s, self._question = self._loop.now, msgpack.encode(AskMap(known_map_id))
+        if self._link:
+            self._link.send(self._question)
+
+    def close(self) -> None:
+        self._closed = True
+        self.attempt.abandon()
+
+    def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> None:
+        self.asked_s = None
+        self._heard(_decode(message))
+
+    def on_close(self, cause: str) -> None:
+        if not self._closed:
+            self._lost(cause)
+
+    def _opened(self, link: Link, _: bytes) -> None:
+        self._link, link.handler, link.max_message = link, self, MAX_NEWS_BYTES
+        link.send(self._question)
+
+    def _failed(self, refusal: Refusal) -> None:
+        self.on_close(refusal.reason)

@@ -9,7 +9,7 @@ that was away all along it looks like an etcd that was merely down, so only othe
   a lease has vouched for this etcd.
 - If none holds a lease, the first waiting node calls the roll. The era goes on only if every member
   remembers it and misses nothing. Any one of them may have evicted the others and taken their
-  writes, so no majority is enough.
+  writes, so no majority is enough. Otherwise a new era begins, in which only placed keys are kept.
 """
 
 from collections.abc import Collection
@@ -20,6 +20,7 @@ from msgspec import Struct
 from kvpact.membership import storemap
 from kvpact.membership.registry import MAP, NODES, OPENED, RESTORED, WAITING, Change, Snapshot
 from kvpact.membership.silences import LEASE_OVER_S, Silences
+from kvpact.membership.storemap import StoreMap
 
 MAX_ERAS = 16
 UPGRADE_S = 60.0  # for the members of a map with no era, which could not announce their restart
@@ -40,7 +41,7 @@ class Memory(Struct, frozen=True):
 
     def contradicts(self, snapshot: Snapshot) -> bool:
         """Whether etcd lacks something that the node has seen in it. An era that is new to the
-        node began empty, so nothing from before it matters."""
+        node began with no plain keys, so nothing from before it matters to them."""
         current = snapshot.map
         if current is None or not current.era:
             return bool(self.eras)
@@ -49,6 +50,11 @@ class Memory(Struct, frozen=True):
         age = current.version - self.version
         forked = 0 <= age < len(current.stamps) and current.stamps[-1 - age] != self.stamp
         return age < 0 or forked or len(snapshot.retired) < self.retired
+
+    def was_undone(self, current: StoreMap) -> bool:
+        """Whether an era that kept its placed keys may have begun from before the node's last map.
+        Blocks that the node has since replaced could then get their names back."""
+        return bool(current.kept_era) and not current.descends_from(self.version, self.stamp)
 
 
 def close_roll_call(
@@ -86,8 +92,8 @@ def close_roll_call(
     elif silences.awaited().intersection(absent) or waited_s <= _restart_s(snapshot, absent):
         return None
     else:
-        new = storemap.begin_era(current, rng)
-        cause = "not every member can show that etcd is current, so every range starts empty"
+        new = storemap.forget_plain_keys(current, rng)
+        cause = "not every member can show that etcd is current, so plain keys start empty"
     return Change(expect, {MAP: storemap.encode_map(new)}, delete, f"map {new.version}: {cause}")
 
 

@@ -3,7 +3,8 @@ no clock.
 
 A node serves by the last snapshot that showed it alive and not waiting, for LEASE_S from when it
 asked for that snapshot. `editor` says why no other node serves its ranges meanwhile, and `history`
-why the snapshot can be believed.
+why the snapshot can be believed. That is for plain keys. For placed keys it goes on by that
+snapshot until it has a lease by another.
 
     unregistered --registers--> waiting --is vouched for--> serving --is drained--> ended
          ^------- a lease's time without a snapshot, an eviction, or a restored etcd
@@ -18,7 +19,7 @@ from msgspec import json, structs
 
 from kvpact.membership import storemap
 from kvpact.membership.editor import STEP_GAP_S, MapEditor
-from kvpact.membership.fence import Lease, salts_of
+from kvpact.membership.fence import Holding, Lease, holding_of, salts_of
 from kvpact.membership.history import Memory, close_roll_call
 from kvpact.membership.registry import (
     ALIVE,
@@ -51,8 +52,8 @@ class LeaseKeeper:
     def __init__(self, node: Applicant, memory: Memory, resumed: bool, rng: Random) -> None:
         """`resumed` says that the node has its predecessor's blocks, and `memory` is then that
         process's last."""
-        self.lease = Lease()
-        self.memory = memory  # must be saved before `lease` is put into force
+        self.lease, self.holding = Lease(), Holding()
+        self.memory = memory  # must be saved before those are put into force
         self.obstacle = "it has not reached etcd"  # why the last snapshot gave no lease
         self.registered = False  # its key under ALIVE should be kept alive
         self.busy = False  # the next snapshot is wanted soon
@@ -109,7 +110,7 @@ class LeaseKeeper:
 
     def _stay_out(self, snapshot: Snapshot, record: Record | None) -> Change | None:
         """Only the process that was drained ends, so that a supervisor's next one stays up."""
-        address, self.lease = self._node.address, Lease()
+        address, self.lease, self.holding = self._node.address, Lease(), Holding()
         self.obstacle = f"it was drained; `kvpact drain --undo {address}` lets it join again"
         self.leaving = self._has_served
         self.drained = self.leaving and not (record and record.socket_id == self._node.socket_id)
@@ -123,7 +124,9 @@ class LeaseKeeper:
         takes_over = old is not None and old.socket_id != socket_id
         if takes_over and address not in self._silences.stopped():
             self.obstacle = f"a node on another machine or socket is registered as {address}"
+            self.holding = Holding()
             return None
+        starts_anew = takes_over or (old is not None and self._has_undone_blocks(snapshot))
         self.obstacle = "it is registering in etcd"
         self._silences.forget()
         put = {ALIVE + address: b""}
@@ -132,7 +135,7 @@ class LeaseKeeper:
         else:
             self._incarnation, self.lease = self._rng.randbytes(12).hex(), Lease()
             # A data directory resumes only if it was the last to serve this socket.
-            contents_id = old.contents_id if old and not takes_over else self._incarnation
+            contents_id = old.contents_id if old and not starts_anew else self._incarnation
             version = snapshot.map.version if snapshot.map else 0
             record = Record(self._incarnation, socket_id, contents_id, version, capacity_bytes)
             if snapshot.map and address in snapshot.map.lost:
@@ -140,12 +143,17 @@ class LeaseKeeper:
             put[WAITING + address] = json.encode(self._answer("", snapshot))
         put[NODES + address] = json.encode(record)
         self.probation_ends_s = now + PROBATION_S if record.on_probation else -inf
-        if takes_over and snapshot.map:  # so that a backup from before it is noticed
-            new = storemap.next_version(snapshot.map, self._rng)
+        if starts_anew and snapshot.map:  # which also lets a backup from before it be noticed
+            new = storemap.begin_tenure(snapshot.map, address, self._rng)
             put[MAP] = storemap.encode_map(new)
-            cause = f"map {new.version}: another machine has become {address}"
+            why = "is another machine" if takes_over else "served by a map that etcd has lost"
+            cause = f"map {new.version}: {address} {why}, so it starts empty"
             return Change(snapshot.unchanged(MAP, NODES + address), put, cause=cause)
         return Change(snapshot.unchanged(MAP, NODES + address), put)
+
+    def _has_undone_blocks(self, snapshot: Snapshot) -> bool:
+        has_blocks = self._resumed or self._has_served
+        return has_blocks and snapshot.map is not None and self.memory.was_undone(snapshot.map)
 
     def _wait(self, snapshot: Snapshot) -> Change | None:
         """The first waiting node calls the roll once nobody is left to vouch; the others answer."""
@@ -174,6 +182,8 @@ class LeaseKeeper:
     ) -> Change | None:
         address, current = self._node.address, snapshot.map
         salted = (current, address, record.contents_id, snapshot.handed_over)
+        if salted != self._salted or not self.holding.map_id:
+            self.holding = holding_of(snapshot, address, record.contents_id)
         if salted != self._salted:
             self._salted, self._salts = salted, salts_of(*salted)
             self._alert_until_s = now + 2 * STEP_GAP_S

@@ -49,6 +49,7 @@ class Snapshot:
     whole: bool
     revisions: Mapping[str, int]  # of each key's last change
     map: StoreMap | None
+    packed_map: bytes
     opened: int
     records: Mapping[str, Record]
     alive: frozenset[str]
@@ -126,6 +127,7 @@ def read_snapshot(entries: Entries, whole: bool, alive_count: int) -> Snapshot:
             whole,
             {key: revision for key, (_, revision) in entries.items()},
             decode_map(entries[MAP][0]) if MAP in entries else None,
+            entries[MAP][0] if MAP in entries else b"",
             int(entries[OPENED][0]) if OPENED in entries else 0,
             {node: _record(value) for node, value in sorted(under[NODES].items())},
             frozenset(under[ALIVE]),

@@ -2,9 +2,15 @@
 
 A block's range is the low bits of its id, read little-endian. The table doubles as the store grows.
 Doubling moves nothing, since both halves of a range keep its owner and its version.
+
+A placed key names the map under which it was matched, and is only ever sent to the node that owned
+its range in that map. That node is known by its *tenure*, a random number that changes when another
+machine takes its address. So all who use a key meet in one index, however old their maps are, and
+no lease is needed. models/tenure.pml checks this.
 """
 
 import heapq
+import struct
 import zlib
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
@@ -22,8 +28,15 @@ RANGES_A_NODE = 24  # at least; so one range more or less changes a share by und
 RAMP_STEPS = 3  # a node takes or gives up its share in up to this many maps
 SMALL_STEP = 1 / 256  # of all ranges: so much may always move at once
 MAX_REMEMBERED = 256
+FIRST_TENURE = 1  # of each member of a map that lists none
+MAP_ID = struct.Struct("<II")  # a version and its stamp
 
 Capacities = Mapping[str, int]  # of the nodes that should own ranges
+
+
+class Era(Struct, frozen=True):
+    name: str
+    named_before_eras: bool
 
 
 class StoreMap(Struct, frozen=True):
@@ -35,8 +48,10 @@ class StoreMap(Struct, frozen=True):
     lost: tuple[str, ...]  # nodes that were evicted and have not been let back in
     givers: tuple[str, ...] = ()  # those nodes of the last handover
     stamps: tuple[int, ...] = ()  # a random number for each recent version; this one's is last
-    era: str = ""  # random. No block outlives its era. Empty in a map of release 0.1
+    era: str = ""  # random. No plain key outlives its era. Empty in a map of release 0.1
     named_before_eras: bool = True  # the era began with the blocks of such a map, and kept them
+    kept_era: Era | None = None  # an earlier one, whose placed keys live on
+    tenures: tuple[int, ...] = ()  # one for each of `nodes`
 
     def __post_init__(self) -> None:
         count = len(self.owners)
@@ -46,6 +61,37 @@ class StoreMap(Struct, frozen=True):
             raise ValueError("a range has no owner")
         if self.era and not self.stamps:
             raise ValueError("the map has no stamp")
+        if len(self.tenures) not in (0, len(self.nodes)):
+            raise ValueError("a node has no tenure")
+
+    @property
+    def id(self) -> bytes:
+        """The stamp tells it from a map of the same version that a restore of etcd has undone."""
+        return MAP_ID.pack(self.version, self.stamps[-1] if self.stamps else 0)
+
+    @property
+    def plain_era(self) -> Era:
+        return Era(self.era, self.named_before_eras)
+
+    @property
+    def placed_era(self) -> Era:
+        return self.kept_era or self.plain_era
+
+    def descends_from(self, version: int, stamp: int) -> bool:
+        """Whether that map is this one, or one of the recent ones that led to it."""
+        age = self.version - version
+        return 0 <= age < len(self.stamps) and self.stamps[-1 - age] == stamp
+
+    @property
+    def tenure_of(self) -> dict[str, int]:
+        """By member."""
+        return dict(zip(self.nodes, self.tenures or [FIRST_TENURE] * len(self.nodes), strict=True))
+
+    def unmoved(self, map_ids: bytes, places: Iterable[int]) -> list[bool]:
+        """For each place, whether it has the same owner and tenure here as in all those maps."""
+        maps = list(MAP_ID.iter_unpack(map_ids))
+        oldest = min(maps)[0] if all(self.descends_from(*each) for each in maps) else 0
+        return [self.since[place % len(self.since)] <= oldest for place in places]
 
     def shares(self) -> dict[str, int]:
         """How many ranges each member owns."""
@@ -54,7 +100,7 @@ class StoreMap(Struct, frozen=True):
 
     def store_id(self, name: str) -> bytes:
         """What an executor and a node compare, to be sure that they follow the same maps."""
-        return digest("store", name, self.era)
+        return digest("store", name, self.placed_era.name)
 
 
 def encode_map(store_map: StoreMap) -> bytes:
@@ -79,7 +125,8 @@ def first_map(capacities: Capacities, rng: Random) -> StoreMap:
     for index, node in enumerate(nodes):
         running += capacities[node]
         owners += [index] * (ranges * running // total - len(owners))
-    return begin_era(StoreMap(0, nodes, tuple(owners), (1,) * ranges, 0, ()), rng)
+    tenures = tuple(_new_tenure(rng) for _ in nodes)
+    return begin_era(StoreMap(0, nodes, tuple(owners), (1,) * ranges, 0, (), tenures=tenures), rng)
 
 
 def next_version(old: StoreMap, rng: Random) -> StoreMap:
@@ -91,7 +138,28 @@ def begin_era(old: StoreMap, rng: Random, keep_blocks: bool = False) -> StoreMap
     """The same owners, with every range empty. Only a map that has no era can `keep_blocks`."""
     assert not (keep_blocks and old.era)
     era = rng.randbytes(12).hex()
-    return structs.replace(next_version(old, rng), era=era, named_before_eras=keep_blocks)
+    new = next_version(old, rng)
+    return structs.replace(new, era=era, named_before_eras=keep_blocks, kept_era=None)
+
+
+def forget_plain_keys(old: StoreMap, rng: Random) -> StoreMap:
+    """A new era that keeps the placed keys, which are right whatever has happened to etcd."""
+    return structs.replace(begin_era(old, rng), kept_era=old.placed_era if old.era else None)
+
+
+def begin_tenure(old: StoreMap, address: str, rng: Random) -> StoreMap:
+    """The node's ranges count as newly assigned, so no earlier placed key is sent to it."""
+    new = next_version(old, rng)
+    tenures = [_new_tenure(rng) if n == address else kept for n, kept in old.tenure_of.items()]
+    since = [
+        new.version if old.nodes[owner] == address else version
+        for owner, version in zip(old.owners, old.since, strict=True)
+    ]
+    return structs.replace(new, tenures=tuple(tenures), since=tuple(since))
+
+
+def _new_tenure(rng: Random) -> int:
+    return rng.randrange(FIRST_TENURE + 1, 1 << 32)
 
 
 def evict(old: StoreMap, victims: Collection[str], heirs: Capacities, rng: Random) -> StoreMap:
@@ -216,10 +284,12 @@ class _Draft:
             for index in self.held[node]:
                 owners[index] = place
         lost = [n for n in dict.fromkeys((*self._old.lost, *victims)) if n not in self.held]
+        tenures = self._old.tenure_of
         return structs.replace(
             next_version(self._old, rng),
             nodes=nodes,
             owners=tuple(owners),
             since=tuple(self._since),
             lost=tuple(lost[-MAX_REMEMBERED:]),
+            tenures=tuple(tenures.get(node) or _new_tenure(rng) for node in nodes),
         )

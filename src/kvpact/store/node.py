@@ -22,11 +22,15 @@ from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
 from kvpact.wire.links import Link, Network, Refusal
 from kvpact.wire.store_messages import (
     MAX_MESSAGE_BYTES,
+    OF_ANOTHER_STORE,
     PURPOSE,
+    STARTING,
+    MapNews,
     NodeGreeting,
     NodeStats,
     Seen,
     Sightings,
+    Tenure,
 )
 
 # A job is due so many times its own time on the link after it came. Somebody waits for a reload,
@@ -45,7 +49,13 @@ class Fence(Protocol):
     @property
     def store_id(self) -> bytes: ...
 
-    def names(self, blocks: list[bytes]) -> list[bytes]:
+    @property
+    def has_tenure(self) -> bool:
+        """Whether it serves placed keys, with a lease or without."""
+
+    def news(self, known_map_id: bytes) -> MapNews: ...
+
+    def names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes]:
         """What the index calls each block, or NOT_SERVED."""
 
 
@@ -66,8 +76,8 @@ class Node:
         self.clock = clock
         self.region = region
         self.index = index
-        self.names: Callable[[list[bytes]], list[bytes]] = lambda blocks: blocks
-        self.in_map = False
+        self.names: Callable[[list[bytes], Tenure], list[bytes]] = lambda blocks, _: blocks
+        self.fence: Fence | None = None  # in a store in etcd
         self.clients = Clients()
         self.uses = Uses()
         self.waiters: list[Waiter] = []
@@ -76,7 +86,6 @@ class Node:
         self.stopping = False  # so it takes no more writes
         self.inbound, self.outbound = Turns(OFFLOAD_STRETCH), Turns(RELOAD_STRETCH)
         self._sightings = SightingLog()
-        self._fence: Fence | None = None
         self._obstacle: Callable[[], str] = lambda: ""
         self._closing = False
         self._stop_by_s = self._tick_s = 0.0
@@ -97,8 +106,8 @@ class Node:
         return self.stopping and settled
 
     def fence_with(self, fence: Fence, obstacle: Callable[[], str]) -> None:
-        """Serve only what `fence` lets through, and no client while there is an `obstacle`."""
-        self._fence, self.names, self._obstacle, self.in_map = fence, fence.names, obstacle, True
+        """Serve only what `fence` lets through. `obstacle` says why the node has no lease."""
+        self.fence, self.names, self._obstacle = fence, fence.names, obstacle
 
     def stop(self) -> None:
         """Take no more writes, and go on serving until `stopped`."""
@@ -127,7 +136,7 @@ class Node:
 
     def stats(self) -> NodeStats:
         stats = self.index.snapshot()
-        stats.connections = len(self.clients)
+        stats.connections, stats.obstacle = len(self.clients), self._obstacle()
         stats.uptime_s = self.clock() - self._started_s
         return stats
 
@@ -153,14 +162,17 @@ class Node:
                 age_s,
             )
 
+    def _why_closed(self) -> str:
+        return "" if self.fence and self.fence.has_tenure else self._obstacle()
+
     def _admit(self, store_id: bytes) -> bytes | Refusal:
         """Callers with a fixed list, and tools, name no store."""
-        if obstacle := self._obstacle():
-            return Refusal(obstacle, final=False)
-        if store_id and self._fence and not self._fence.store_id:
-            return Refusal("it has not read the first map yet", final=False)
-        if store_id and not (self._fence and store_id == self._fence.store_id):
-            return Refusal("it belongs to another store", final=False)
+        if obstacle := self._why_closed():
+            return Refusal(STARTING + obstacle, final=False)
+        if store_id and self.fence and not self.fence.store_id:
+            return Refusal(STARTING + "it has not read the first map", final=False)
+        if store_id and not (self.fence and store_id == self.fence.store_id):
+            return Refusal(OF_ANOTHER_STORE, final=False)
         if not self.clients.make_room(self.loop.now):
             return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
         return self._greeting
@@ -203,7 +215,7 @@ class Node:
         self._swept_s = now
         self.index.expire(now)
         # Links close a sweep late, so that the verdicts on the last writes can still arrive.
-        obstacle = self._obstacle()
+        obstacle = self._why_closed()
         for session in list(self.clients):
             if obstacle and self._closing:
                 session.link.close(obstacle)

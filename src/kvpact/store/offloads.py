@@ -22,6 +22,7 @@ from kvpact.wire.store_messages import (
     Hold,
     Part,
     Put,
+    Tenure,
     Working,
 )
 from kvpact.wire.transfer import DISCARD, Extents, Payload
@@ -104,7 +105,7 @@ class Offloads:
             answer.codes, answer.stamps = bytes([staging]) * count, bytes(8 * count * put.if_absent)
             extents: Extents = [(DISCARD, slice_bytes)] * count
         else:
-            names, now = self._names(blocks), node.loop.now
+            names, now = self._names(blocks, put.tenure), node.loop.now
             arrival = index.stage(staging, positions, names, part.rank, now, put.if_absent)
             answer.stamps = arrival.stamps
             extents = self._targets(arrival, part)
@@ -126,8 +127,9 @@ class Offloads:
             identity = use.key[1]
         return self._index.begin(offload, self._node.loop.now, identity)
 
-    def _names(self, blocks: list[bytes]) -> list[bytes]:
-        return [NOT_SERVED] * len(blocks) if self._node.stopping else self._node.names(blocks)
+    def _names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes]:
+        node = self._node
+        return [NOT_SERVED] * len(blocks) if node.stopping else node.names(blocks, tenure)
 
     def _claim(
         self, claim: Claim, patient_until_s: float, awaited: list[bytes], may_wait: bool
@@ -141,7 +143,7 @@ class Offloads:
         if isinstance(staging, int):
             answer.codes, answer.stamps = bytes([staging]) * len(blocks), bytes(8 * len(blocks))
         else:
-            names, staging.patient_until_s = self._names(blocks), patient_until_s
+            names, staging.patient_until_s = self._names(blocks, claim.tenure), patient_until_s
             answer.codes, answer.stamps = self._index.claim(staging, positions, names, now)
             if codes.RIVAL_WRITE in answer.codes:
                 pairs = zip(positions, names, strict=True)

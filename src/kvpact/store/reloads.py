@@ -23,6 +23,7 @@ from kvpact.wire.store_messages import (
     Lookup,
     Part,
     Reach,
+    Tenure,
     Walk,
 )
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload
@@ -63,7 +64,7 @@ class Reloads:
         """It is answered at once. Only the walker can tell whether a PENDING block is worth waiting
         for, since another node may know that its offload is far from its verdict."""
         node, index = self._node, self._index
-        names, order = self._names(walk.blocks), index.order
+        names, order = self._names(walk.blocks, walk.tenure), index.order
         if len(walk.successors) != SUCCESSOR_BYTES * len(names):
             raise ProtocolError("a walk that does not add up")
         if NOT_SERVED in names:
@@ -114,11 +115,11 @@ class Reloads:
             oldest.progress, oldest.checked_s = progress, now
         return now - oldest.checked_s > RECOVERY_S
 
-    def _names(self, blocks: bytes) -> list[bytes]:
-        return self._node.names(self._session.ids(blocks))
+    def _names(self, blocks: bytes, tenure: Tenure) -> list[bytes]:
+        return self._node.names(self._session.ids(blocks), tenure)
 
     def _walk_again(self, walk: Walk, reach: Reach, order: int, may_wait: bool) -> bool:
-        names = self._names(walk.blocks)
+        names = self._names(walk.blocks, walk.tenure)
         if may_wait and self._index.awaited(names, order):
             return False
         reach.held, reach.pending = self._index.holdings(names, order, ())[0], []
@@ -126,14 +127,18 @@ class Reloads:
         return True
 
     def _look_up(self, lookup: Lookup, order: int, may_wait: bool) -> bool:
-        outcome, _ = self._index.find(self._names(lookup.blocks), order)
+        outcome, _ = self._index.find(self._names(lookup.blocks, lookup.tenure), order)
         if may_wait and codes.RIVAL_WRITE in outcome:
             return False
         self._session.answer(Answer(lookup.id, outcome))
         return True
 
     def _begin(self, get: Get, order: int, may_wait: bool) -> bool:
-        index, outbound, names = self._index, self._node.outbound, self._names(get.blocks)
+        index, outbound, names = (
+            self._index,
+            self._node.outbound,
+            self._names(get.blocks, get.tenure),
+        )
         if may_wait and index.awaited(names, order):
             return False
         size_bytes = get.awaited_bytes + len(names) * get.part.slice_bytes
@@ -152,7 +157,7 @@ class Reloads:
     def _take_turn(self, get: Get, order: int, turn: Turn) -> None:
         self._session.begin_turn(turn, inbound=False)
         blocks = get.blocks[turn.start * ID_BYTES : (turn.start + turn.slices) * ID_BYTES]
-        if not self._answer(get, order, self._names(blocks), turn):
+        if not self._answer(get, order, self._names(blocks, get.tenure), turn):
             self._end_turn(get, turn, moved=False)
 
     def _end_turn(self, get: Get, turn: Turn, moved: bool) -> None:

@@ -17,10 +17,12 @@ from kvpact.store.turns import Transfer, Turn, Turns
 from kvpact.timing import LONGEST_WAIT_S, RECOVERY_S, VERDICT_WAIT_S
 from kvpact.wire.links import Link, ProtocolError
 from kvpact.wire.store_messages import (
+    FIXED_LIST,
     MAX_OPEN_REQUESTS,
     Answer,
     Ask,
     AskIdentities,
+    AskMap,
     AskStats,
     Claim,
     Displaced,
@@ -118,6 +120,10 @@ class Session:
                 self.reloads.lookup(request)
             case Hold():
                 self.offloads.hold(request)
+            case AskMap():
+                if node.fence is None:
+                    raise ProtocolError("a node of a fixed list has no map")
+                self.send(node.fence.news(request.known_map_id))
             case Ping():
                 self.answer(Answer(request.id))
             case Echo():
@@ -128,7 +134,7 @@ class Session:
                 self.offloads.withdraw(request.id)
                 self.reloads.withdraw(request.id)
             case Drop():
-                index.drop(node.names([request.block])[0], request.stamp)
+                index.drop(node.names([request.block], request.tenure)[0], request.stamp)
             case _:
                 self._about_the_node(request)
         return None
@@ -204,7 +210,7 @@ class Session:
 
     def _check_map(self, request: Put | Claim | Get | Lookup | Walk) -> None:
         # A node restarted without its `--join` holds no lease, so it must not serve that store.
-        if (request.map_version > 0) != self.node.in_map:
+        if (request.tenure == FIXED_LIST) != (self.node.fence is None):
             raise ProtocolError("one side uses a map in etcd, and the other a fixed list")
         if self.use:
             self.use.used_s = self._index.clock_s

@@ -11,8 +11,8 @@ def open_backend(store: str, context: Context) -> Backend:
     if isinstance(parsed, EtcdStore):
         from kvpact.membership.follower import Follower
 
-        loop, changed = context.network.loop, context.listener.nodes_changed
-        return NativeBackend(Follower(parsed, loop, changed), context)
+        follower = Follower(parsed, context.network, context.listener.nodes_changed)
+        return NativeBackend(follower, context)
     if isinstance(parsed, ValkeyStore):
         from kvpact.backends.valkey.backend import ValkeyBackend
 

@@ -8,6 +8,8 @@ from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
 
 PURPOSE = "store node"
+OF_ANOTHER_STORE = "it belongs to another store"
+STARTING = "it is starting: "  # opens the refusal of a node that is alive, but cannot serve yet
 MAX_MESSAGE_BYTES = 80 << 10
 MAX_BATCH_BLOCKS = 256
 MAX_WALK_BLOCKS = 2 * MAX_BATCH_BLOCKS  # a lane, and the blocks of a narrow run
@@ -24,6 +26,9 @@ Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
 Blocks = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_BATCH_BLOCKS * ID_BYTES)]
 Positions = Annotated[bytes, Meta(max_length=MAX_BATCH_BLOCKS * 2)]  # array("H")
 Stamps = bytes  # array("Q")
+# For placed keys in a store in etcd, that of the node which is meant. Otherwise one of these two.
+Tenure = int
+FIXED_LIST, NEEDS_LEASE = 0, -1
 Address = Annotated[str, Meta(max_length=300)]
 Age = Annotated[float, Meta(ge=0, le=1e12)]  # seconds; no two machines' clocks are compared
 
@@ -87,7 +92,7 @@ class Put(Tagged, tag=0):
     """
 
     id: int
-    map_version: int
+    tenure: Tenure
     offload: Offload
     part: Part
     positions: Positions
@@ -136,7 +141,7 @@ class Claim(Tagged, tag=1):
     """Before an `if_absent` offload: HIT, STAGED (send it) or RIVAL_WRITE (ask again)."""
 
     id: int
-    map_version: int
+    tenure: Tenure
     offload: Offload
     positions: Annotated[bytes, Meta(max_length=MAX_KEYS * 2)]  # all that it has on this node
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
@@ -145,7 +150,7 @@ class Claim(Tagged, tag=1):
 
 class Lookup(Tagged, tag=26):
     id: int
-    map_version: int
+    tenure: Tenure
     blocks: Blocks
     patient: bool  # wait a little for the verdict on a write that hides a block
 
@@ -154,7 +159,7 @@ class Get(Tagged, tag=2):
     """Leads to an `Answer` with slices for each turn, from the first block on, or to `Shed`."""
 
     id: int
-    map_version: int
+    tenure: Tenure
     job: Job
     part: Part
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
@@ -183,6 +188,7 @@ class Drop(Tagged, tag=5):
 
     block: Id
     stamp: int
+    tenure: Tenure = FIXED_LIST
 
 
 class Ping(Tagged, tag=6):
@@ -212,7 +218,7 @@ class Walk(Tagged, tag=12):
     node may not serve them now."""
 
     id: int
-    map_version: int
+    tenure: Tenure
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_WALK_BLOCKS * ID_BYTES)]
     # For each, a few bytes that stand for the chain's next block, wherever it is. Zeros if none.
     successors: Annotated[bytes, Meta(max_length=MAX_WALK_BLOCKS * SUCCESSOR_BYTES)]
@@ -309,6 +315,16 @@ class Identities(Tagged, tag=20):
     total: int
 
 
+class AskMap(Tagged, tag=40):
+    known_map_id: bytes
+
+
+class MapNews(Tagged, tag=41):
+    leased: bool  # so etcd had this map a moment ago
+    map_id: bytes
+    packed_map: bytes  # empty if it is the known one
+
+
 class Answer(Tagged, tag=10):
     id: int
     codes: bytes = b""
@@ -349,6 +365,7 @@ class NodeStats(Struct, tag=11, array_like=True):
     hit_ratio_at_half: float | None = None
     hit_ratio_at_twice: float | None = None
     hit_ratio_at_four_times: float | None = None
+    obstacle: str = ""  # why it serves only placed keys
 
 
 HIT_RATIOS = {
@@ -361,5 +378,5 @@ HIT_RATIOS = {
 
 
 BlockRequest = Put | Ask | Claim | Get | Lookup | Walk | Settle | Hold | Release | Withdraw | Drop
-NodeRequest = Ping | Echo | Identify | Seen | Displaced | Retire | AskStats | AskIdentities
+NodeRequest = Ping | Echo | Identify | Seen | Displaced | Retire | AskStats | AskIdentities | AskMap
 Request = BlockRequest | NodeRequest

@@ -37,7 +37,7 @@ log = logging.getLogger(__name__)
 class ValkeyBackend:
     scope = "valkey"
     obstacle = ""
-    version = 0  # a server refuses by itself what is not its own
+    maps = None  # a server refuses by itself what is not its own
     grants_turns = False
     groups = Groups(HASH_SLOTS, 1)  # a server tells a fork point by the next block, so has it
     settles_by_id = True

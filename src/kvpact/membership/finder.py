@@ -1,0 +1,114 @@
+"""How an executor finds a store's nodes: in etcd, or else in a file that an earlier one has left.
+
+Both can block, so a thread does the work. The file lies in the user's cache directory, and only
+says whom to ask for the map.
+"""
+
+import logging
+import os
+import random
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from math import inf
+from pathlib import Path
+from queue import SimpleQueue
+from tempfile import NamedTemporaryFile
+
+from msgspec import DecodeError, Struct, json
+
+from kvpact.identity import digest
+from kvpact.membership.client import Client, EtcdError
+from kvpact.membership.etcd import Etcd
+from kvpact.membership.location import Location
+from kvpact.membership.storemap import StoreMap, unpack_map
+from kvpact.membership.threads import start_beside
+from kvpact.wire.address import parse_addresses
+from kvpact.wire.links import EventLoop
+
+# Between two looks. Only the first gaps are short, since every rank of a fleet may be looking.
+FIRST_GAP_S, GAP_GROWTH, MAX_GAP_S = 0.1, 1.3, 2.5
+
+log = logging.getLogger(__name__)
+
+
+class Seeds(Struct, frozen=True):
+    store_id: bytes
+    nodes: tuple[str, ...]
+
+
+class Finder:
+    def __init__(
+        self,
+        location: Location,
+        loop: EventLoop,
+        found: Callable[[StoreMap], None],
+        not_found: Callable[[str, Seeds | None], None],
+    ) -> None:
+        """The two are called on the loop's thread. The second is given the cause."""
+        self._location, self._loop = location, loop
+        self._found, self._not_found = found, not_found
+        self._jobs = SimpleQueue[Callable[[], None]]()
+        self._client = Client(location)
+        self._look_s = inf  # when etcd may be asked again
+        self._gap_s = FIRST_GAP_S
+        self._jobs.put(self._look)
+        start_beside(loop, self._work)
+
+    def look(self) -> None:
+        """Asks etcd, unless that has just been done."""
+        if time.monotonic() >= self._look_s:
+            self._look_s = inf
+            self._jobs.put(self._look)
+
+    def remember(self, seeds: Seeds) -> None:
+        self._jobs.put(partial(self._write_seeds, seeds))
+
+    def _work(self) -> None:
+        while True:
+            self._jobs.get()()
+
+    def _look(self) -> None:
+        report: Callable[[], None]
+        self._gap_s = min(GAP_GROWTH * self._gap_s, MAX_GAP_S)
+        try:
+            if packed := Etcd(self._client, self._location.name, time.monotonic).recent_map():
+                report = partial(self._found, unpack_map(packed))
+                self._gap_s = MAX_GAP_S
+            else:
+                report = partial(self._not_found, f"no node has joined {self._location}", None)
+        except EtcdError as error:
+            report = partial(self._not_found, str(error), self._read_seeds())
+        except ValueError as error:
+            cause = f"the map in etcd is not a kvpact store's: {error}"
+            report = partial(self._not_found, cause, None)
+        self._client.close()
+        self._look_s = time.monotonic() + self._gap_s * random.uniform(0.5, 1.5)
+        self._loop.call_from_thread(report)
+
+    def _path(self) -> Path:
+        cache = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+        return Path(cache, "kvpact", f"nodes-{digest(str(self._location)).hex()}.json")
+
+    def _read_seeds(self) -> Seeds | None:
+        with suppress(OSError, DecodeError, ValueError):
+            seeds = json.decode(self._path().read_bytes(), type=Seeds)
+            return Seeds(seeds.store_id, tuple(parse_addresses(seeds.nodes)))
+        return None
+
+    def _write_seeds(self, seeds: Seeds) -> None:
+        path = self._path()
+        try:
+            if seeds != self._read_seeds():
+                path.parent.mkdir(0o700, parents=True, exist_ok=True)
+                with NamedTemporaryFile(dir=path.parent, delete=False) as draft:
+                    draft.write(json.encode(seeds))
+                os.replace(draft.name, path)
+        except OSError as error:
+            log.warning(
+                "cannot write %s (%s), so this rank could not restart while etcd is away; "
+                "set XDG_CACHE_HOME to a directory that it may write",
+                path,
+                error.strerror,
+            )
