@@ -170,6 +170,8 @@ class Rig:
         self.spawn(self.mourn(process, f"rank {who}"))
         async with asyncio.timeout(60):
             while who not in self.stats:
+                if process.returncode is not None:  # `mourn` has flagged it
+                    return await self.start_rank(replica, rank)
                 await asyncio.sleep(0.05)
         self.ranks[who] = process
         if options["generation"] != self.generations[replica]:
