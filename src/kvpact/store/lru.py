@@ -11,7 +11,10 @@ from collections import OrderedDict
 from msgspec import Struct
 
 PERIODS_A_CAPACITY = 64
-OWED_SHARE = 0.95  # of an LRU's hits. Below 1, so that doing as well as an LRU pays off a debt
+# Of an LRU's hits. An identity may lose a little now for more later, as when eviction first learns.
+OWED_SHARE = 0.9
+# Doing as well as an LRU pays a debt off, but slowly: the shelter then ends, which may cost hits.
+OWED_SHARE_IN_DEBT = 0.99
 # Good times are soon forgotten, or they would excuse a long bad time after them.
 CREDIT_HALF_LIFE_TURNOVERS, DEBT_HALF_LIFE_TURNOVERS = 4, 32
 MAX_ACCOUNTS = 1 << 14
@@ -70,7 +73,8 @@ class Lru:
         in_debt = account.balance_bytes < 0
         half_life = DEBT_HALF_LIFE_TURNOVERS if in_debt else CREDIT_HALF_LIFE_TURNOVERS
         account.balance_bytes *= 0.5 ** ((clock - account.clock) / self._capacity_bytes / half_life)
-        account.balance_bytes += size * (hit - OWED_SHARE * would_hold(last))
+        owed_share = OWED_SHARE_IN_DEBT if in_debt else OWED_SHARE
+        account.balance_bytes += size * (hit - owed_share * would_hold(last))
         account.clock = clock
 
     def is_owed(self, identity: bytes) -> bool:
