@@ -177,6 +177,16 @@ def test_a_walk_and_the_reload_after_it_are_one_sighting():
     assert min(tiers(index, chain)) > max(walked)
 
 
+def test_requests_that_overlap_count_once_each():
+    index = Index(100 * SIZE)
+    store(index, prompt := run_of(random.Random(0), 10), SIZE)
+    for _ in range(3):
+        walk(index, prompt)
+    for _ in range(3):
+        index.published.touch(prompt, 0)
+    assert index.snapshot().hit_ratio == 3 / 4
+
+
 def test_a_block_that_returns_promptly_rises_above_one_that_returns_late():
     rng, index = random.Random(0), Index(100 * SIZE)
     store(index, late := run_of(rng, 10), SIZE)

@@ -30,7 +30,7 @@ MAX_UNSHELTERED_AT_ONCE = 16  # for each victim, so that no one eviction pays fo
 
 def _unused(segment: Segment) -> bool:
     """Since it was published, as far as the clock can tell."""
-    return not segment.tier or (segment.used_at == segment.published_at and not segment.walked)
+    return not segment.tier or (segment.used_at == segment.published_at and not segment.walks)
 
 
 class Policy:

@@ -23,6 +23,7 @@ from kvpact.store.segment import Origin, Persistence, Saved, Segment
 from kvpact.wire.store_messages import HELD, NodeStats, Reach
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
+MAX_OPEN_WALKS = 256  # many are never followed by a reload, so the count must not grow for ever
 AGE_SMOOTHING = 0.02
 LEAST_EVICTION_SHARE = 1 / 1024  # of the capacity; a block at a time would cost a split each
 MOST_AHEAD_SHARE = 1 / 16  # of the capacity is freed before the writes that need it have begun
@@ -143,8 +144,8 @@ class Published:
         """The blocks were reloaded or offered again. Right after a walk, that is no further use."""
         used = []
         for _, segment, start, stop in self.stretches(blocks):
-            if segment.walked:
-                segment.walked = stop < segment.count
+            if segment.walks:
+                segment.walks -= stop == segment.count
             else:
                 used.append(self._narrow(segment, start, stop))
         if used:
@@ -164,7 +165,7 @@ class Published:
             found = blocks[:last]
         for at, whole, start, stop in self.stretches(found):
             segment, number = self._narrow(whole, start, stop), at + stop - start
-            segment.walked = True
+            segment.walks = min(segment.walks + 1, MAX_OPEN_WALKS)
             used.append(segment)
             if number == last:
                 branches = segment.branches = segment.branches or Branches()

@@ -64,7 +64,7 @@ class Segment(Struct, eq=False, gc=False):
     used_at: int = 0
     published_at: int = 0
     taken_at: int = 0
-    walked: bool = False  # a walk has counted as a use, so the reload that follows must not
+    walks: int = 0  # that have counted as a use, so the reloads that follow them must not
     period: Period | None = None
     sheltered: bool = False
     ahead: "Segment | None" = None  # its neighbours in its queue
