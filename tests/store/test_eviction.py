@@ -177,10 +177,10 @@ def test_a_walk_and_the_reload_after_it_are_one_sighting():
     assert min(tiers(index, chain)) > max(walked)
 
 
-def test_requests_that_overlap_count_once_each():
+def test_requests_that_overlap_count_once_each_and_only_if_they_reload():
     index = Index(100 * SIZE)
     store(index, prompt := run_of(random.Random(0), 10), SIZE)
-    for _ in range(3):
+    for _ in range(5):
         walk(index, prompt)
     for _ in range(3):
         index.published.touch(prompt, 0)

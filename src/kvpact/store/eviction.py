@@ -49,7 +49,7 @@ class Policy:
         self._worths = Worths(capacity_bytes)
         self._ranking = Ranking(self._worths, self._step_bytes)
         self._lru = Lru(capacity_bytes)
-        self._sizing = Sizing(capacity_bytes)
+        self.sizing = Sizing(capacity_bytes)
         self._stats = stats
 
     def remembers(self, block: bytes) -> bool:
@@ -57,7 +57,7 @@ class Policy:
 
     def hit_ratios(self, scales: Iterable[float]) -> dict[float, float]:
         """As `Sizing.hit_ratios`."""
-        return self._sizing.hit_ratios(scales, max(self._clock, 1) / self._capacity_bytes)
+        return self.sizing.hit_ratios(scales, max(self._clock, 1) / self._capacity_bytes)
 
     def resume(self, held_bytes: int) -> None:
         """The node has held so much since before a restart. `restore` will be given it all."""
@@ -101,7 +101,7 @@ class Policy:
         if self._clock - self._learned_at >= LESSON_STEPS * self._step_bytes:
             self._learned_at = self._clock
             self._worths.learn(LESSON_STEPS, self.held_segments)
-            self._sizing.decay(LESSON_STEPS / STEPS_PER_TURNOVER)
+            self.sizing.decay(LESSON_STEPS / STEPS_PER_TURNOVER)
             self._ranking.rank_again()
 
     def touch(self, segments: list[Segment]) -> None:
@@ -184,7 +184,7 @@ class Policy:
     def _count_use(self, segment: Segment) -> None:
         size = segment.total_bytes
         self._worths.count_entry(segment.tier, size)
-        self._sizing.count_entry(segment.tier, size)
+        self.sizing.count_entry(segment.tier, size)
         segment.period = self._lru.use(size, segment.period)
 
     def _count_return(self, segment: Segment, hit: bool) -> None:
@@ -192,6 +192,6 @@ class Policy:
         size, clock = segment.total_bytes, self._clock
         age = clock // self._step_bytes - segment.used_at // self._step_bytes
         self._lru.compare(segment.origin.identity, size, segment.period, hit, clock)
-        self._sizing.count_return(segment.tier, clock - segment.used_at, size, hit)
+        self.sizing.count_return(segment.tier, clock - segment.used_at, size, hit)
         self._worths.count_return(segment.tier, age, size)
         segment.tier = tier_after(segment.tier, age)

@@ -146,6 +146,7 @@ class Published:
         for _, segment, start, stop in self.stretches(blocks):
             if segment.walks:
                 segment.walks -= stop == segment.count
+                self.policy.sizing.count_matched((start - stop) * footprint(segment.origin.size))
             else:
                 used.append(self._narrow(segment, start, stop))
         if used:
@@ -166,6 +167,7 @@ class Published:
         for at, whole, start, stop in self.stretches(found):
             segment, number = self._narrow(whole, start, stop), at + stop - start
             segment.walks = min(segment.walks + 1, MAX_OPEN_WALKS)
+            self.policy.sizing.count_matched(segment.total_bytes)
             used.append(segment)
             if number == last:
                 branches = segment.branches = segment.branches or Branches()

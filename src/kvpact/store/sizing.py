@@ -24,6 +24,7 @@ class Sizing:
         self._starts = [0.0, *AGE_LIMITS]
         # Decaying sums of bytes. Each use of a block is a hit or a write, and enters a tier.
         self._hit = 0.0
+        self._only_matched = 0.0  # of those hits
         self._entered = [0.0] * TIERS
         self._returned = [[0.0] * len(AGE_LIMITS) for _ in range(TIERS)]
         # Of those, the bytes times the turnovers for which they had waited since that age began.
@@ -39,9 +40,15 @@ class Sizing:
             self._returned[tier][age] += size
             self._waited[tier][age] += size * (turnovers - self._starts[age])
 
+    def count_matched(self, size: int) -> None:
+        """Negative once they are reloaded. A hit that is never reloaded saves nothing: the engine
+        has the block itself, or takes another node's copy. So it is left out of the ratios."""
+        self._only_matched += size
+
     def decay(self, turnovers: float) -> None:
         kept = 0.5 ** (turnovers / HALF_LIFE_TURNOVERS)
         self._hit *= kept
+        self._only_matched *= kept
         for sums in (self._entered, *self._returned, *self._waited):
             sums[:] = [size * kept for size in sums]
 
@@ -64,7 +71,9 @@ class Sizing:
                 hits = self._hit + max(most - self._hit, 0) * (hits - own) / (most - own)
             else:
                 hits = self._hit
-            ratios[scale] = min(hits / wanted, 1.0)
+            # Such hits come soon after the last use, so a node of any size would have them.
+            saved = max(hits - self._only_matched, 0)
+            ratios[scale] = saved / max(wanted - self._only_matched, saved, 1)
         return ratios
 
     def _best_stays_first(self, age_turnovers: float) -> list[Stay]:
