@@ -60,6 +60,9 @@ class Success:
             if late_s > round_s:
                 self.miss_deadline(operation, f"{call.rank.name} reports {late_s:.3f} s after it")
             reasons = call.completion.reasons
+            cut_match = operation.kind is Kind.MATCH and Reason.DEADLINE in reasons
+            if cut_match and not call.completion.end.placed:
+                self.miss_deadline(operation, "its keys cannot be used")
             cut = reasons.index(Reason.DEADLINE) if Reason.DEADLINE in reasons else len(reasons)
             if operation.kind is Kind.RELOAD and any(call.ok[cut:]):
                 self.miss_deadline(operation, "the hits are not the leading blocks")

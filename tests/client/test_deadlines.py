@@ -7,7 +7,7 @@ from cluster import agreed
 
 from kvpact import Reason
 
-CALLS = {"offload": [[0]], "reload": [[0]], "lookup": [], "match": []}
+CALLS = {"offload": [[0]], "reload": [[0]], "lookup": []}
 
 
 @pytest.mark.parametrize("kind", CALLS)
@@ -16,6 +16,16 @@ def test_a_call_that_cannot_be_voted_on_ends_at_its_deadline(cluster, kind):
     submission = getattr(executor, kind)(None, [b"key"], *CALLS[kind], label=1, deadline_s=0.05)
     assert submission.result(20).reasons == (Reason.DEADLINE,)
     assert executor.stats().reasons["deadline"] == 1
+
+
+@pytest.mark.parametrize("label", [None, "request"])
+def test_a_match_with_no_time_at_all_gives_keys_that_can_be_used(cluster, label):
+    ranks = cluster.replica(2, peer_timeout_s=60).ranks
+    op_id = None if label else 1
+    matches = [rank.match(op_id, [b"hash"], label=label, deadline_s=0) for rank in ranks]
+    keys = matches[0].result(20).keys
+    offloads = [rank.offload(1, keys, [0]) for rank in ranks]
+    assert all(all(offload.result(20).ok) for offload in offloads)
 
 
 @pytest.mark.parametrize("deadline_s", [30, math.inf])

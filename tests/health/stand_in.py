@@ -52,6 +52,9 @@ class Backend:
     def looking_up(self, node):
         return False
 
+    def answer_is_due(self, node):
+        return False
+
     def takes_offer(self, node, slices):
         return self.grants_turns and slices * self._context.slots.slice_bytes <= 1 << 20
 

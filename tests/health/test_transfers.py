@@ -3,13 +3,14 @@
 import gc
 import sys
 from random import Random
+from unittest import mock
 
 import pytest
 from health.stand_in import Rank
 
 from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, OFFER, PUT
-from kvpact.timing import IDLE_LINK_S, NODE_SILENCE_S
+from kvpact.timing import IDLE_LINK_S, LONGEST_WAIT_S, NODE_SILENCE_S, STILL_S
 
 MB = 1 << 20
 both_kinds = pytest.mark.parametrize("grants_turns", [True, False])
@@ -74,6 +75,36 @@ def test_a_transfer_that_cannot_be_abandoned_loses_its_link_if_nothing_else_is_o
         rank.run(1)
         assert offload in rank.done_s and not rank.succeeded(offload)
     assert not rank.reports
+
+
+def test_work_on_a_link_that_is_closed_for_a_deadline_goes_again():
+    rank = Rank(1, grants_turns=False)
+    rank.nodes["n0"].paused = True
+    innocent, late = rank.start(PUT, (0, 1)), rank.start(PUT, (0, 1))
+    rank.transfers.stop(late, codes.DEADLINE)
+    rank.run(0.1)
+    assert list(rank.done_s) == [late]
+    rank.nodes["n0"].paused = False
+    rank.run(0.1)
+    assert rank.succeeded(innocent) and not rank.reports
+
+
+def test_a_link_that_stands_still_while_the_other_talks_is_replaced():
+    rank = Rank(1, grants_turns=False)
+    rank.nodes["n0"].links[1].jobs = mock.MagicMock()  # takes requests, and never serves them
+    offload = rank.start(PUT, (0, 1))
+    rank.run(STILL_S)
+    assert rank.succeeded(offload) and not rank.reports
+
+
+def test_slices_ahead_on_a_slowed_link_keep_a_transfer_waiting_no_longer_than_a_node_would():
+    rank = Rank(1, slice_bytes=MB)
+    rank.nodes["n0"].bytes_per_s = MB
+    first, second = rank.start(PUT, (0, 20)), rank.start(PUT, (0, 1))
+    rank.run(LONGEST_WAIT_S + STILL_S)
+    still_s = [rank.loop.now - rank.transfers.moved_s(task) for task in (first, second)]
+    assert still_s == pytest.approx([0, STILL_S], abs=0.1)
+    assert rank.transfers.why_still(second) == codes.OVERLOADED
 
 
 def test_cancelling_costs_the_same_however_much_is_queued():

@@ -143,6 +143,8 @@ class Batch(Struct, eq=False, gc=False):
     step: Step
     positions: Sequence[int]  # rising, and a range where they have no gap
     queued_s: float = 0.0
+    moved_s: float = 0.0  # when it was queued, or last had an answer
+    repeated: bool = False  # it was on a link that the executor closed, and went again
     answered: int = 0  # blocks; a node that grants turns answers a few at a time
     # A backend sets these when a claim meets a rival.
     final: bool = False  # asking again is useless
@@ -257,6 +259,9 @@ class Backend(Protocol):
 
     def tick(self) -> None:
         """Called every few tens of milliseconds while a probe or a batch is under way."""
+
+    def answer_is_due(self, node: str) -> bool:
+        """Whether a request is open that waits for no turn, so that it serves as a probe."""
 
     def takes_offer(self, node: str, slices: int) -> bool:
         """Whether an OFFER of so many slices could go now, in one frame and without a turn."""

@@ -63,6 +63,9 @@ class NativeBackend:
     def looking_up(self, node: str) -> bool:
         return node in self._asking or self._links[node].looking_up
 
+    def answer_is_due(self, node: str) -> bool:
+        return self._links[node].answer_is_due
+
     def takes_offer(self, node: str, slices: int) -> bool:
         return node in self._links and self._links[node].takes_unasked(slices)
 

@@ -69,6 +69,7 @@ SEEN_ID = 1  # the answer names the address, and one that comes unasked has the 
 FRAME_BYTES = 64 << 20
 COPIED_FRAME_BYTES = 1 << 20  # a node's loop copies small slices, while its other clients wait
 MAX_FRAME_EXTENTS = 1 << 16
+MAX_IGNORED = 64  # they count towards the node's limit on open requests
 
 # A stretch of these is copied in one step, where a range would make an object for each number.
 _NUMBERS, _SHORT_NUMBERS = array("Q", range(MAX_KEYS)), array("H", range(MAX_KEYS))
@@ -112,6 +113,7 @@ class NodeLink:
         self._requests: dict[Batch, int] = {}  # the reverse
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
         self._sent_slices: dict[int, int] = {}  # by the request that asked for turns
+        self._ignored: set[int] = set()  # abandoned gets that the node has yet to answer
         self._receiving: Batch | None = None  # its slices are on their way into its slots
         self._unasked_bytes = 0  # that the node lets this link have in flight without a turn
         self._put_slices = self._get_slices = 0  # of all open batches
@@ -131,6 +133,13 @@ class NodeLink:
     def received(self) -> int:
         """Only the node's own word counts, since a paused node's kernel goes on taking bytes."""
         return self._link.received if self._link else 0
+
+    @property
+    def answer_is_due(self) -> bool:
+        return bool(self._callbacks) or any(
+            batch.step is not GET and request_id not in self._sent_slices
+            for request_id, batch in self._batches.items()
+        )
 
     def probe(self, greeting: bytes) -> None:
         attempts, network = self._attempts, self._network
@@ -184,7 +193,12 @@ class NodeLink:
         vote for their write, so the node never serves it."""
         assert self._link
         request_id = self._requests[batch]
-        if batch.step is GET or request_id in self._sent_slices:
+        # A node sends a few small slices more cheaply than it is told not to.
+        small = len(batch.positions) * self._pool.slice_bytes < ZERO_COPY_BYTES
+        unanswered = not batch.answered and batch is not self._receiving
+        if batch.step is GET and small and unanswered and len(self._ignored) < MAX_IGNORED:
+            self._ignored.add(request_id)
+        elif batch.step is GET or request_id in self._sent_slices:
             self._tell(Withdraw(request_id))
         if batch is self._receiving:
             self._link.discard_slices()
@@ -279,6 +293,8 @@ class NodeLink:
 
     def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> Payload | None:
         answer = _decode(message)
+        if self._ignored and isinstance(answer, Answer | Shed):
+            self._ignored.discard(answer.id)
         if isinstance(answer, Answer):
             self._unasked_bytes = answer.unasked_bytes
             return self._on_answer(answer, sums, slice_bytes)

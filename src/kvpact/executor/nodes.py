@@ -2,21 +2,21 @@
 
 A node says itself when it is busy, so the only sickness is silence: it owes an answer, and nothing
 at all has come from it for NODE_SILENCE_S, not even for a ping. Its batches then fail at once.
-Nothing is retried but verdicts, and what was sent on a link that had died while idle.
+Nothing is retried but verdicts, and what was sent on a link that is replaced with no blame.
 
 A node that is not in use has no record, no link and no timer here, and is taken to be well.
 """
 
 import logging
-from collections import OrderedDict, deque
+from collections import deque
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
 from functools import partial
 from math import inf
 from typing import NamedTuple, Protocol
 
 from kvpact import codes
-from kvpact.backends.base import GET, OFFER, PUT, Backend, Batch, Context, Slots, Task
+from kvpact.backends.base import Backend, Batch, Context, Slots, Task
+from kvpact.executor.node_state import Line, NodeState
 from kvpact.health.contact import Contact
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.timing import (
@@ -24,7 +24,9 @@ from kvpact.timing import (
     FORMING_S,
     HEARTBEAT_S,
     IDLE_LINK_S,
+    LONGEST_WAIT_S,
     NODE_SILENCE_S,
+    QUIET_S,
     SWEEP_S,
     TICK_S,
 )
@@ -59,87 +61,6 @@ class Owner(Protocol):
         """It will get no more answers, and touches no slot any more."""
 
 
-@dataclass(slots=True, eq=False)
-class _Line:
-    """A node's batches of one kind: questions, reloads or offloads."""
-
-    queued: OrderedDict[Task, deque[Batch]] = field(default_factory=OrderedDict)
-    flying: dict[Batch, None] = field(default_factory=dict)
-    flying_blocks: int = 0
-    moved_s: float = 0.0  # when one of them last got further
-    progress: int | None = None  # the backend's count, once they have been quiet for a tick
-
-    @property
-    def waiting(self) -> list[Batch]:
-        return [batch for batches in self.queued.values() for batch in batches]
-
-    def take(self) -> Batch:
-        """Reloads take turns, so that a short one does not wait for all of a long one."""
-        task, batches = next(iter(self.queued.items()))
-        batch = batches.popleft()
-        if not batches:
-            del self.queued[task]
-        elif batch.step is GET:
-            self.queued.move_to_end(task)
-        return batch
-
-    def unqueue(self, batch: Batch) -> None:
-        if batch in (batches := self.queued.get(batch.task, deque())):
-            batches.remove(batch)
-            if not batches:
-                del self.queued[batch.task]
-
-    def land(self, batch: Batch) -> None:
-        del self.flying[batch]
-        self.flying_blocks -= len(batch.positions)
-
-
-@dataclass(slots=True, eq=False)
-class _Node:
-    address: str
-    contact: Contact
-    questions: _Line = field(default_factory=_Line)
-    reloads: _Line = field(default_factory=_Line)
-    offloads: _Line = field(default_factory=_Line)
-    owed: OrderedDict[Task, tuple[bytes, float]] = field(default_factory=OrderedDict)  # until when
-    # Batches that should have left their slots: since when, and the grace that each has.
-    unwanted: dict[Batch, tuple[float, float]] = field(default_factory=dict)
-    linked: bool = False  # a probe has succeeded since a link last closed, so batches may go
-    probing: bool = False
-    greeting: bool = False  # its first probe has not ended
-    greeted_s: float = 0.0
-    cause: str = ""  # of the last failure, while it lasts
-    turned_away: bool = False  # that failure was final
-    shown: tuple[bool, str] = (False, "")  # `greeting` and `cause`, as last announced
-    keep_until_s: float = 0.0  # its link may be closed after this
-    heard_s: float = -inf  # the last sign of life
-    awaited_s: float = 0.0  # since when it has owed an answer
-    pinged_s: float = -inf
-
-    @property
-    def lines(self) -> tuple[_Line, _Line, _Line]:
-        return self.questions, self.reloads, self.offloads
-
-    @property
-    def waiting(self) -> bool:
-        """Whether the node owes an answer."""
-        flying = self.questions.flying or self.reloads.flying or self.offloads.flying
-        return bool(flying or self.probing or (self.linked and self.owed))
-
-    def keeps_slots_too_long(self, now: float) -> bool:
-        harmless = len(self.unwanted) == sum(len(line.flying) for line in self.lines)
-        return any(
-            now - (since_s if harmless else self.line_of(batch).moved_s) > grace_s
-            for batch, (since_s, grace_s) in self.unwanted.items()
-        )
-
-    def line_of(self, batch: Batch) -> _Line:
-        step = batch.step
-        if step is PUT or step is OFFER:
-            return self.offloads
-        return self.reloads if step is GET else self.questions
-
-
 class Nodes:
     def __init__(
         self,
@@ -152,10 +73,10 @@ class Nodes:
         report: Callable[[Trouble | Healed], None],
     ) -> None:
         self.members: frozenset[str] = frozenset()
-        self.in_use: dict[str, _Node] = {}
+        self.in_use: dict[str, NodeState] = {}
         self.shares: dict[str, tuple[int, int]] = {}  # of reads and of offloads, where not full
         self.changed = True  # `troubles` or `members` has, since somebody last cleared this
-        self._watched: dict[str, _Node] = {}  # all in use but the idle and well
+        self._watched: dict[str, NodeState] = {}  # all in use but the idle and well
         self._rank = rank
         self._loop, self._rng = network.loop, network.rng
         self._owner = owner
@@ -192,7 +113,7 @@ class Nodes:
 
     def submit(self, batch: Batch) -> None:
         node = self._use(batch.node)
-        batch.queued_s = self._loop.now
+        batch.queued_s = batch.moved_s = self._loop.now
         node.line_of(batch).queued.setdefault(batch.task, deque()).append(batch)
         self._feed(node)
 
@@ -208,18 +129,31 @@ class Nodes:
         if not self.backend.abandon(batch):
             node.unwanted.setdefault(batch, (self._loop.now, grace_s))
             return False
-        if not node.probing:  # or short deadlines would keep a silent node from being noticed
-            self._probe(node)
         line.land(batch)
+        line.withdrawn_s = self._loop.now
+        if line.progress is None:
+            line.progress = self.backend.progress(batch.node, line is node.offloads)
         return True
 
     def moved_s(self, batch: Batch) -> float:
         """When a batch of slices, or those ahead of it, last got further. A node that grants turns
-        answers in order, so any word from it says that the batch is in its queue."""
+        answers in order, so any word from it says that the batch is in its queue. It admits no
+        wait over LONGEST_WAIT_S, but its link may have slowed since."""
         node = self.in_use.get(batch.node)
         if node is None or not node.linked or (line := node.line_of(batch)) is node.questions:
             return -inf
-        return node.heard_s if self.backend.grants_turns else line.moved_s
+        if not self.backend.grants_turns:
+            return line.moved_s
+        is_first = batch is next(iter(line.flying), None)
+        return min(node.heard_s, inf if is_first else batch.moved_s + LONGEST_WAIT_S)
+
+    def is_crowded_out(self, batch: Batch) -> bool:
+        """Whether it has long had no answer because other slices fill its link."""
+        node, lately_s = self.in_use.get(batch.node), self._loop.now - QUIET_S
+        if node is None or not self.backend.grants_turns:
+            return False
+        lines = (node.reloads, node.offloads)
+        return batch.moved_s < lately_s and any(x.flying and x.moved_s > lately_s for x in lines)
 
     def settle(self, address: str, task: Task, verdict: bytes) -> None:
         """The verdict is sent again on each new link, until the node acknowledges it.
@@ -314,6 +248,8 @@ class Nodes:
             log.info("the link to store node %s is closed: %s", address, cause)
             was_silent = node.waiting and now - node.awaited_s > NODE_SILENCE_S
             if now - node.heard_s > NODE_SILENCE_S and not (was_silent or final):
+                # A machine that loses power closes no link, so an idle one may be found dead long
+                # after the node is back. Only a new link can tell.
                 return self._dial_again(node)
         if not (starting and node.greeting and now - node.greeted_s < FORMING_S):
             if node.greeting:
@@ -325,21 +261,6 @@ class Nodes:
         self._lose(self._unqueue(node) + self._close(node))
         if not starting or address in self._view.nodes:
             self._report(Trouble(address, cause))
-
-    def _dial_again(self, node: _Node) -> None:
-        """A machine that loses power closes no link, so an idle one may be found dead long after
-        the node is back. Only a new link can tell. kvpact's nodes refuse slices that come twice."""
-        self._watched[node.address], unwanted, lost = node, set(node.unwanted), []
-        for batch in reversed(self._close(node)):
-            line = node.line_of(batch)
-            repeatable = self.backend.grants_turns or line is not node.offloads
-            if batch.answered or batch in unwanted or not repeatable:
-                lost.append(batch)
-            else:
-                line.queued.setdefault(batch.task, deque()).appendleft(batch)
-                line.queued.move_to_end(batch.task, last=False)
-        self._probe(node)
-        self._lose(lost)
 
     def finished(
         self, batch: Batch, block_codes: bytes, stamps: Sequence[int], start: int = 0
@@ -359,11 +280,11 @@ class Nodes:
             self._owner.reached(batch, reach)
             self._feed(node)
 
-    def _heard(self, batch: Batch, ended: bool) -> _Node | None:
+    def _heard(self, batch: Batch, ended: bool) -> NodeState | None:
         """None if the batch has been withdrawn."""
         node = self.in_use[batch.node]
         line = node.line_of(batch)
-        node.heard_s = line.moved_s = self._loop.now
+        node.heard_s = line.moved_s = batch.moved_s = self._loop.now
         line.progress = None
         if batch not in line.flying:
             return None
@@ -374,11 +295,11 @@ class Nodes:
 
     # Sending.
 
-    def _use(self, address: str) -> _Node:
+    def _use(self, address: str) -> NodeState:
         if (node := self.in_use.get(address)) is None:
             contact = Contact(self._rank, self._rng)
             contact.see(self._view.nodes.get(address), self._loop.now)
-            node = self.in_use[address] = _Node(address, contact)
+            node = self.in_use[address] = NodeState(address, contact)
             self._note_standing(node)
         node.keep_until_s = self._loop.now + IDLE_LINK_S
         self._watched[address] = node
@@ -399,7 +320,7 @@ class Nodes:
         sample, self._ungreeted[-count:] = self._ungreeted[-count:], []
         self._greet(sample)
 
-    def _feed(self, node: _Node) -> None:
+    def _feed(self, node: NodeState) -> None:
         if not node.linked:
             wanted = node.owed or any(line.queued for line in node.lines)
             if wanted and node.contact.connected and not node.probing:
@@ -415,34 +336,34 @@ class Nodes:
                 line.flying_blocks += len(batch.positions)
                 self.backend.send(batch)
 
-    def _has_room(self, node: _Node, line: _Line) -> bool:
+    def _has_room(self, node: NodeState, line: Line) -> bool:
         unbounded = self.backend.grants_turns or line is node.questions
         fits = unbounded or line.flying_blocks < self.window_blocks
         return fits and len(line.flying) < MAX_FLYING and not node.unwanted
 
-    def _send_verdict(self, node: _Node, task: Task, verdict: bytes) -> None:
+    def _send_verdict(self, node: NodeState, task: Task, verdict: bytes) -> None:
         self.backend.settle(node.address, task, verdict, partial(self._acknowledged, node, task))
 
-    def _acknowledged(self, node: _Node, task: Task) -> None:
+    def _acknowledged(self, node: NodeState, task: Task) -> None:
         node.heard_s = self._loop.now
         node.owed.pop(task, None)
 
-    def _probe(self, node: _Node) -> None:
+    def _probe(self, node: NodeState) -> None:
         self._expect_answer(node)
         node.probing, node.pinged_s = True, self._loop.now
         self.backend.probe(node.address)
 
-    def _expect_answer(self, node: _Node) -> None:
+    def _expect_answer(self, node: NodeState) -> None:
         if not node.waiting:
             node.awaited_s = self._loop.now
 
     # Silence.
 
-    def _check(self, node: _Node, now: float) -> None:
+    def _check(self, node: NodeState, now: float) -> None:
         if not node.linked and self.backend.looking_up(node.address):
             return self._wait_for_name(node, now)
         for line in node.lines:
-            if line.flying and now - line.moved_s > TICK_S / 2:
+            if node.owes(line) and now - line.moved_s > TICK_S / 2:
                 progress = self.backend.progress(node.address, line is node.offloads)
                 if line.progress not in (None, progress):
                     node.heard_s = line.moved_s = now
@@ -450,14 +371,32 @@ class Nodes:
         quiet_s = now - max(node.heard_s, node.awaited_s)
         if quiet_s > NODE_SILENCE_S:
             return self.failed(node.address, f"no answer for {NODE_SILENCE_S:g} s", final=False)
-        if node.keeps_slots_too_long(now):
-            self._lose(self._close(node))  # for which the node is not blamed
+        if node.keeps_slots_too_long(now) or (
+            node.has_stuck_link and not self.backend.grants_turns
+        ):
+            self._dial_again(node)
         elif min(quiet_s, now - node.pinged_s) > HEARTBEAT_S and node.contact.connected:
-            self._probe(node)
+            # A node in trouble must not be sent more than usual, and any answer will do.
+            if not (node.linked and (node.probing or self.backend.answer_is_due(node.address))):
+                self._probe(node)
             self._probe_next_claims(node)
         self._feed(node)
 
-    def _probe_next_claims(self, quiet: _Node) -> None:
+    def _dial_again(self, node: NodeState) -> None:
+        """Replace its links without blaming it. Batches that are still wanted go again, once.
+        Slices that come twice make no second write."""
+        self._watched[node.address], unwanted, lost = node, set(node.unwanted), []
+        for batch in reversed(self._close(node)):
+            if batch.answered or batch.repeated or batch in unwanted:
+                lost.append(batch)
+            else:
+                batch.repeated, queued = True, node.line_of(batch).queued
+                queued.setdefault(batch.task, deque()).appendleft(batch)
+                queued.move_to_end(batch.task, last=False)
+        self._probe(node)
+        self._lose(lost)
+
+    def _probe_next_claims(self, quiet: NodeState) -> None:
         """An offload claims one node after another. If several are silent, it must not find that
         out one silence after another, or it would end before it came to those that are well."""
         flying = (*quiet.questions.flying, *quiet.offloads.flying)
@@ -467,7 +406,7 @@ class Nodes:
                 if node.contact.connected and not node.waiting:
                     self._probe(node)
 
-    def _wait_for_name(self, node: _Node, now: float) -> None:
+    def _wait_for_name(self, node: NodeState, now: float) -> None:
         """A look-up may take as long as it does for any program, but no operation waits it out."""
         node.awaited_s = now
         if node.contact.connected and now - node.pinged_s > NODE_SILENCE_S:
@@ -475,13 +414,13 @@ class Nodes:
             self._note_standing(node)
             self._lose(self._unqueue(node))
 
-    def _forget(self, node: _Node) -> None:
+    def _forget(self, node: NodeState) -> None:
         del self.in_use[node.address]
         self._watched.pop(node.address, None)
         self.shares.pop(node.address, None)
         self._lose(self._unqueue(node) + self._close(node))
 
-    def _close(self, node: _Node) -> list[Batch]:
+    def _close(self, node: NodeState) -> list[Batch]:
         """Returns the batches that were on its links."""
         self.backend.reset(node.address)
         node.linked = node.probing = False
@@ -491,7 +430,7 @@ class Nodes:
             node.line_of(batch).land(batch)
         return batches
 
-    def _unqueue(self, node: _Node) -> list[Batch]:
+    def _unqueue(self, node: NodeState) -> list[Batch]:
         batches = [batch for line in node.lines for batch in line.waiting]
         for line in node.lines:
             line.queued.clear()
@@ -501,7 +440,7 @@ class Nodes:
         for batch in batches:
             self._owner.lost(batch, codes.NODE_UNHEALTHY)
 
-    def _note_standing(self, node: _Node) -> None:
+    def _note_standing(self, node: NodeState) -> None:
         contact, before = node.contact, (self.shares.get(node.address), node.shown)
         if contact.connected and contact.share == FULL_SHARE:
             self.shares.pop(node.address, None)

@@ -257,7 +257,7 @@ class Operations:
         if operation.verdict:
             return self._finish(operation, operation.verdict)
         if task.offload:
-            self._order.leave(task.handle, task.moved_s if min(task.codes) <= codes.HIT else -inf)
+            self._order.leave(task.handle, task.moved_s if max(task.codes) <= codes.HIT else -inf)
         if task.stopped == codes.OVERLOADED or (task.offload and task.stopped == codes.DEADLINE):
             return self._cast(operation, Vote(_NO_ID, b"", codes.whole(task.stopped)))
         if task.handle in self._summing:
@@ -310,8 +310,7 @@ class Operations:
             if operation.handle not in self.open or now - moved_s <= STILL_S:
                 continue
             if operation.stage is WORKING:
-                rival = operation.task is not None and codes.RIVAL_WRITE in operation.task.codes
-                self._give_up(operation, codes.RIVAL_WRITE if rival else codes.NODE_UNHEALTHY)
+                self._give_up(operation, self._transfers.why_still(operation.task))
             elif now - moved_s > self._peer_timeout_s + OVERDUE_S:  # the leader tells of late ranks
                 held_up = self._order.holds_up(operation.handle)
                 self._give_up(operation, codes.RIVAL_WRITE if held_up else codes.PEER_LATE)
@@ -330,16 +329,16 @@ class Operations:
 
     def _give_up(self, operation: _Operation, code: int) -> None:
         """Vote now, for what the rank has."""
-        if (
-            operation.id == _NO_ID
-            or operation.stage is WAITING
-            or operation.handle in self._summing
-        ):
+        task = operation.task
+        # A vote that is worth anything waits for its id. A match's always is, for its keys.
+        worth = operation.call.kind == MATCH or (task is not None and codes.any_yes(task.codes))
+        no_vote = operation.stage is WAITING or operation.handle in self._summing
+        if no_vote or (operation.id == _NO_ID and not worth):
             self._member.cancel(operation.handle, code)
-        elif operation.walk:
+        if operation.walk:
             operation.walk.stop(code)
-        if operation.task and operation.task.batches:
-            self._transfers.stop(operation.task, code)
+        elif task and task.batches:
+            self._transfers.stop(task, code)
 
     # From the verdict to the result.
 

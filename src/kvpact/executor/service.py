@@ -153,6 +153,7 @@ class Service:
         if now >= self._tick_s:
             self._tick_s = now + TICK_S
             self._tick()
+        self._act()  # so that a call whose deadline has passed already still gets its keys
         deadline_s = self.operations.meet_deadlines()
         self.operations.work()
         self._advance()

@@ -183,6 +183,12 @@ class Transfers:
         task.moved_s = max([task.moved_s, *map(self.nodes.moved_s, task.batches)])
         return task.moved_s
 
+    def why_still(self, task: Task | None) -> int:
+        """The code for a task that gets no further, or with None for a walk."""
+        if any(map(self.nodes.is_crowded_out, task.batches if task else self._walks)):
+            return codes.OVERLOADED
+        return codes.NODE_UNHEALTHY
+
     def stop(self, task: Task, code: int) -> None:
         """Hasten `on_done`. The blocks that have no answer yet get the code. No node is blamed."""
         task.stopped = task.stopped or code

@@ -70,6 +70,9 @@ class ValkeyBackend:
         elif self._servers[node].visit:
             self._servers[node].links[0].add(Check(), partial(self.context.listener.answered, node))
 
+    def answer_is_due(self, node: str) -> bool:
+        return False
+
     def takes_offer(self, node: str, slices: int) -> bool:
         return False
 

@@ -105,7 +105,9 @@ end
 function steps.put(block, stamp, arguments)
   local write = block .. stamp
   call('EXPIRE', write, STAGING_LIFE_S)
-  if call('HLEN', write) ~= tonumber(arguments[4]) then return STAGED end
+  local missing = tonumber(arguments[4]) - call('HLEN', write)
+  -- The rank that completed it may be asking again, having lost the answer with its link.
+  if missing ~= 0 then return missing < 0 and STORED or STAGED end
   if aborted.get(write) then
     call('DEL', write)
     return CANCELLED

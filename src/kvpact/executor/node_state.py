@@ -1,0 +1,105 @@
+"""What an executor keeps of one store node: its batches, its verdicts and its signs of life."""
+
+from collections import OrderedDict, deque
+from dataclasses import dataclass, field
+from math import inf
+
+from kvpact.backends.base import GET, OFFER, PUT, Batch, Task
+from kvpact.health.contact import Contact
+from kvpact.timing import NODE_SILENCE_S
+
+
+@dataclass(slots=True, eq=False)
+class Line:
+    """A node's batches of one kind: questions, reloads or offloads."""
+
+    queued: OrderedDict[Task, deque[Batch]] = field(default_factory=OrderedDict)
+    flying: dict[Batch, None] = field(default_factory=dict)
+    flying_blocks: int = 0
+    moved_s: float = 0.0  # when one of them last got further
+    progress: int | None = None  # the backend's count, once they have been quiet for a tick
+    withdrawn_s: float = -inf  # when a batch last was, after it had been sent
+
+    @property
+    def waiting(self) -> list[Batch]:
+        return [batch for batches in self.queued.values() for batch in batches]
+
+    def take(self) -> Batch:
+        """Reloads take turns, so that a short one does not wait for all of a long one."""
+        task, batches = next(iter(self.queued.items()))
+        batch = batches.popleft()
+        if not batches:
+            del self.queued[task]
+        elif batch.step is GET:
+            self.queued.move_to_end(task)
+        return batch
+
+    def unqueue(self, batch: Batch) -> None:
+        if batch in (batches := self.queued.get(batch.task, deque())):
+            batches.remove(batch)
+            if not batches:
+                del self.queued[batch.task]
+
+    def land(self, batch: Batch) -> None:
+        del self.flying[batch]
+        self.flying_blocks -= len(batch.positions)
+
+
+@dataclass(slots=True, eq=False)
+class NodeState:
+    address: str
+    contact: Contact
+    questions: Line = field(default_factory=Line)
+    reloads: Line = field(default_factory=Line)
+    offloads: Line = field(default_factory=Line)
+    owed: OrderedDict[Task, tuple[bytes, float]] = field(default_factory=OrderedDict)  # until when
+    # Batches that should have left their slots: since when, and the grace that each has.
+    unwanted: dict[Batch, tuple[float, float]] = field(default_factory=dict)
+    linked: bool = False  # a probe has succeeded since a link last closed, so batches may go
+    probing: bool = False
+    greeting: bool = False  # its first probe has not ended
+    greeted_s: float = 0.0
+    cause: str = ""  # of the last failure, while it lasts
+    turned_away: bool = False  # that failure was final
+    shown: tuple[bool, str] = (False, "")  # `greeting` and `cause`, as last announced
+    keep_until_s: float = 0.0  # its link may be closed after this
+    heard_s: float = -inf  # the last sign of life
+    awaited_s: float = 0.0  # since when it has owed an answer
+    pinged_s: float = -inf
+
+    @property
+    def lines(self) -> tuple[Line, Line, Line]:
+        return self.questions, self.reloads, self.offloads
+
+    @property
+    def waiting(self) -> bool:
+        """Whether the node owes an answer."""
+        if self.questions.flying or self.reloads.flying or self.offloads.flying or self.probing:
+            return True
+        withdrawn_s = max(
+            self.questions.withdrawn_s, self.reloads.withdrawn_s, self.offloads.withdrawn_s
+        )
+        return self.linked and (bool(self.owed) or withdrawn_s > self.heard_s)
+
+    def owes(self, line: Line) -> bool:
+        """A withdrawn batch counts until the node has spoken, or short deadlines would keep its
+        silence from being noticed."""
+        return bool(line.flying) or (self.linked and line.withdrawn_s > self.heard_s)
+
+    @property
+    def has_stuck_link(self) -> bool:
+        """One link stands still while another talks. TCP would retry it ever more slowly."""
+        return any(x.flying and self.heard_s - x.moved_s > NODE_SILENCE_S for x in self.lines)
+
+    def keeps_slots_too_long(self, now: float) -> bool:
+        harmless = len(self.unwanted) == sum(len(line.flying) for line in self.lines)
+        return any(
+            now - (since_s if harmless else self.line_of(batch).moved_s) > grace_s
+            for batch, (since_s, grace_s) in self.unwanted.items()
+        )
+
+    def line_of(self, batch: Batch) -> Line:
+        step = batch.step
+        if step is PUT or step is OFFER:
+            return self.offloads
+        return self.reloads if step is GET else self.questions
