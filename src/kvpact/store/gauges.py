@@ -6,7 +6,7 @@ same on 200 Gb/s as on a thousandth of that.
 
 from collections import deque
 from math import inf
-from statistics import median_low
+from statistics import fmean, median_low
 
 from kvpact.timing import LINK_MEMORY_S, LINK_QUEUE_S, SHORT_WAIT_S, TICK_S
 
@@ -23,6 +23,7 @@ MORE_SLACK, LESS_SLACK = 1.15, 0.95  # at each look; they balance when one in fo
 FADING = 0.997  # of the best, at each look
 LEAST_TURN_BYTES = 64 << 10  # a turn costs about as much CPU as copying this
 ROUND_TRIP_MARGIN = 1.25
+JITTER_MARGIN = 2.5  # the slow round trips count as up to so many times the mean
 ROUND_TRIP_SAMPLES = 16
 # A round trip shows only on an empty link. One that is never empty is let run dry after so many
 # turns' time for each sample in hand: soon at first, and later at a cost of under 1%.
@@ -131,7 +132,8 @@ class Path:
         if self._queue_is_long:
             # Where round trips vary, turns in order wait for the slow ones. A window that fitted
             # only the usual trip would make the link look slower with every sample.
-            trip_s = min(max(self._round_trips_s), OUTLIER * trip_s)
+            trips_s = [min(each_s, LAPSE * self._turn_s) for each_s in self._round_trips_s]
+            trip_s = max(trip_s, min(max(trips_s), JITTER_MARGIN * fmean(trips_s)))
         flight_s = ROUND_TRIP_MARGIN * trip_s + LINK_QUEUE_S
         tight_bytes = self.rate * flight_s
         self.window_bytes = int(tight_bytes + self.rate * (self._slack - 1) * LINK_QUEUE_S)
