@@ -107,7 +107,7 @@ function steps.put(block, stamp, arguments)
   call('EXPIRE', write, STAGING_LIFE_S)
   local missing = tonumber(arguments[4]) - call('HLEN', write)
   -- The rank that completed it may be asking again, having lost the answer with its link.
-  if missing ~= 0 then return missing < 0 and STORED or STAGED end
+  if missing ~= 0 then return missing < 0 and arguments[7] and STORED or STAGED end
   if aborted.get(write) then
     call('DEL', write)
     return CANCELLED

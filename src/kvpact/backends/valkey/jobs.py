@@ -216,7 +216,8 @@ class Put(BatchJob):
         if self._sent:
             fields = b"%d" % (FIELDS_A_SLICE * task.offload.ranks)
             manner = b"if_absent" if task.if_absent else b"replace"
-            put = _for_each_block(b"put", keys, stamps, fields, task.offload.generation, manner)
+            details = fields, task.offload.generation, manner, *[b"again"] * self.batch.repeated
+            put = _for_each_block(b"put", keys, stamps, *details)
             stream.send([put, self._ask_retirement()])
 
     def receive(self, stream: Stream) -> bool:
