@@ -142,6 +142,17 @@ def test_a_paused_store_is_given_up_at_the_deadline(start, store, paused_before)
         )
 
 
+def test_a_late_reload_keeps_its_leading_blocks(start, store):
+    start().generate(PROMPT)
+    engine = start(deadline_margin_s=0.5)
+    engine.generate([1, 2, 3])
+    engine.planner._pace.seconds_per_token = 1e-6
+    engine.before_piece(8, store.pause)
+    reused = engine.generate(PROMPT) // BLOCK
+    assert 0 < reused <= 8
+    assert engine.counts == {"reloaded": reused, "late": 32 - reused}
+
+
 def test_only_who_has_a_workers_key_can_speak_on_its_line():
     worker, scheduler, stranger = WorkerEnd("127.0.0.1"), SchedulerEnd(), SchedulerEnd()
     stranger.connect(Greeting(worker.address, zmq.curve_keypair()[0], 1, 1, 1))

@@ -9,6 +9,9 @@ Margin = Annotated[float, msgspec.Meta(gt=0, le=3600)]
 DEFAULT_MARGIN_S = 0.05  # for the round trips, which even one block needs
 MAX_RECOMPUTE_S = 10.0  # also what is assumed until the engine's speed is known
 MATCH_SHARE = 0.25  # a match moves no bytes, and its reload is still to come
+# The answer comes one agreement round after its deadline, with what the ranks had by then. Nobody
+# waits longer than this for it, since an executor may be frozen.
+ANSWER_S = 0.05
 
 
 class Deadlines:

@@ -18,7 +18,7 @@ from kvpact.identity import digest
 
 __all__ = ["fingerprint_rank", "fingerprint_replica", "keys_under", "share_nothing", "weights_of"]
 
-logger = logging.getLogger(__name__)
+_LOGGER = logging.getLogger(__name__)
 
 FINGERPRINT_BYTES = 16
 _CHUNK_BYTES = 16 << 20  # copied from a device at a time
@@ -26,7 +26,7 @@ _CHUNK_BYTES = 16 << 20  # copied from a device at a time
 NamedTensors = Iterable[tuple[str, torch.Tensor]]
 
 
-def fingerprint_rank(weights: NamedTensors) -> bytes:
+def fingerprint_rank(weights: NamedTensors, logger: logging.Logger = _LOGGER) -> bytes:
     """Hash one rank's weights. The caller sees to it that they are resident and not changing.
 
     If one of them cannot be read the result is random, so that nothing is shared.
@@ -34,7 +34,7 @@ def fingerprint_rank(weights: NamedTensors) -> bytes:
     hashes: list[bytes] = []
     for name, tensor in _unwrapped(weights):
         if not _is_readable(tensor):
-            return share_nothing(f"the weight {name}")
+            return share_nothing(f"the weight {name}", logger)
         state = xxhash.xxh3_128()
         for chunk in _chunks(tensor.detach().as_subclass(torch.Tensor)):
             state.update(chunk.cpu().view(torch.uint8).numpy())
@@ -43,7 +43,7 @@ def fingerprint_rank(weights: NamedTensors) -> bytes:
     return digest("weights", *sorted(hashes), size=FINGERPRINT_BYTES)
 
 
-def share_nothing(unreadable: str) -> bytes:
+def share_nothing(unreadable: str, logger: logging.Logger) -> bytes:
     """A fingerprint that no other weights have."""
     logger.warning("kvpact cannot read %s, so it shares no blocks", unreadable)
     return os.urandom(FINGERPRINT_BYTES)

@@ -115,7 +115,7 @@ def describe_device(pool: Any) -> str:
 def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
     """All that one rank has loaded: each model with its configuration and its LoRA adapters."""
     if argument("kt_weight_path"):
-        return share_nothing("the experts that KTransformers keeps")
+        return share_nothing("the experts that KTransformers keeps", log)
     parts: list[bytes | str] = [device]
     for role, runner in runners:
         parts += [role, fingerprint_rank(weights_of(runner.model, declared_harmless()))]

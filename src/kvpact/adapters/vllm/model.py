@@ -46,7 +46,7 @@ class LoadedModel:
             return self._read()
         if untouched and self._at_launch:
             return self._at_launch
-        return share_nothing("other engines' experts now")
+        return share_nothing("other engines' experts now", logger)
 
     def draft(self) -> torch.nn.Module | None:
         return self._vllm_worker.get_draft_model() if has_draft_model(self._config) else None
@@ -67,9 +67,9 @@ def fingerprint_model(
     config: VllmConfig, model: torch.nn.Module, harmless: Collection[str] = ()
 ) -> bytes:
     if config.offload_config.prefetch.offload_group_size:
-        return share_nothing("weights that are prefetched")
+        return share_nothing("weights that are prefetched", logger)
     started_at = time.monotonic()
-    digest = fingerprint_rank(weights_of(model, harmless, _packed_weight))
+    digest = fingerprint_rank(weights_of(model, harmless, _packed_weight), logger)
     taken_s = time.monotonic() - started_at
     logger.info("kvpact: this rank's weights have fingerprint %s (%.2f s)", digest.hex(), taken_s)
     return digest

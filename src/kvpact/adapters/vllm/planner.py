@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from vllm.config import VllmConfig
 from vllm.v1.request import Request
 
+from kvpact.adapters.deadlines import ANSWER_S
 from kvpact.adapters.vllm.chains import Chain, Chains
 from kvpact.adapters.vllm.foreign import ForeignBlocks
 from kvpact.adapters.vllm.layout import ChainLayout
@@ -186,7 +187,7 @@ class Planner:
 
         The first time, the step itself waits a little, since a match takes far less than a step.
         """
-        due_at = chain.matching_since + self._pace.for_match(tokens)
+        due_at = chain.matching_since + self._pace.for_match(tokens) + ANSWER_S
         wait_until = 0.0 if chain.asked else min(due_at, asked_at + self._pace.step_wait_s)
         chain.asked = True
         while chain.matching:

@@ -16,6 +16,7 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from kvpact import Completion, Reason, Submission
+from kvpact.adapters.deadlines import ANSWER_S
 from kvpact.adapters.vllm.hooks import UpdateFlag
 from kvpact.adapters.vllm.messages import Outcome, Reload
 from kvpact.adapters.vllm.pages import POLL_S, Event, Pages, Placement
@@ -99,17 +100,22 @@ class Reloads:
         for job in jobs:
             if in_line and not job.stopped:
                 in_line = self._submit_pieces(job)
-            if job.stopped or job.loaded == job.end or time.monotonic() >= job.due_at:
+            if job.stopped or job.loaded == job.end or time.monotonic() >= job.due_at + ANSWER_S:
                 self._finish(job)
         if self._in_pool:
             return 0.0 if self._in_pool[0].job.earlier_steps.query() else time.monotonic() + POLL_S
-        return min((0.0 if job.answered else job.due_at for job in jobs), default=math.inf)
+        return min(
+            (0.0 if job.answered else job.due_at + ANSWER_S for job in jobs), default=math.inf
+        )
 
     def _submit_pieces(self, job: _Job) -> bool:
         """False if a piece is left waiting for slots."""
         order = job.order
         job.due_at = min(job.due_at, time.monotonic() + order.deadline_s)
-        while job.submitted < job.end and (left_s := job.due_at - time.monotonic()) > 0:
+        while job.submitted < job.end:
+            if (left_s := job.due_at - time.monotonic()) <= 0:
+                job.end, job.late = job.submitted, True
+                break
             blocks = range(job.submitted, min(job.submitted + order.piece_blocks, len(order.keys)))
             first = self._taken.find(bytes(len(blocks)), self._first_slot)
             if first < 0:
