@@ -23,7 +23,24 @@ that was not measured. Weights are trusted input, so the hash need not be crypto
 an empty tensor, and Triton's MXFP4 kernels keep gpt-oss's experts in dataclasses; `vllm/model.py`
 reaches both, tested with stand-ins. Whatever cannot be read gives a random fingerprint.
 
-"Every rank of the replica" was another. Data-parallel engines divide a model's experts, so a block
+That list of places was itself the old mistake, of listing what matters. SGLang's Quark scheme moves MXFP4
+experts out of the parameters, and a server got 32 of 32 pages of other experts.
+
+| Option | Outcome |
+|---|---|
+| Add that place to the list | Not built: the next kernel has another |
+| Note each parameter as it is created, and miss those that go | Not built: both engines load the model before they import an adapter |
+| Take tensors with names like weights | Not built: a list of what matters again |
+| **Take every tensor that a layer leads to, less known scratch** | Kept, in `tensors.py` |
+
+Two checks cover what no search finds. A weight whose memory was freed shares nothing, and so does a
+layer that shows less than one bit for each weight that its shape declares.
+
+The price is that unknown scratch ends sharing. vLLM 0.36's layers and models give over 200 names to
+empty or zeroed tensors, such as `out` and `prev`, and the list has only the common ones. It was tried on
+the CPU models of the tests and on no GPU, so an operator can add to it.
+
+"Every rank of the replica" was another wrong guess. Data-parallel engines divide a model's experts, so a block
 depends on weights in other replicas. They compare fingerprints at launch, when all are in step. Later
 an exchange could deadlock, or use a peer's stale value, so the first update or reset ends sharing for
 such models. On the CPU two such engines started and agreed, but vLLM could not run their forward pass.
@@ -33,6 +50,22 @@ such models. On the CPU two such engines started and agreed, but vLLM could not 
 The first plan was a generation named after the fingerprint. But weights come back (a rollback, or a
 checker that zeroes and restores them), and a name once left is refused. With the fingerprint in each
 key nothing is switched, no private name is needed, and `kvpact retire` still takes the user's name.
+
+For the same reason both adapters return to an earlier name with `same_weights=True`, always. Comparing the
+fingerprint with the one that the name had before was considered. But a trainer may name the version before
+it loads the weights, and the new fingerprint is not known until the next step. The keys make that
+comparison by themselves: other weights under an old name find none of its blocks.
+
+## A reset of the external cache
+
+vLLM's `reset_external=true` reported success and changed nothing. Returning failure was one option, but
+trainers call it after every update, and a pause or a sleep raises if it fails. Retiring the generation would
+take the fleet's cache from one server's endpoint. So the server salts its keys until it has other weights,
+as SGLang's backend does. A pause and a sleep make the same call by default, only in case the weights change.
+They are told apart, or one pause would end sharing.
+
+The first version kept the salt if no fingerprint had been taken yet. A real server showed what that costs:
+a trainer's launch, load and reset then shared nothing.
 
 ## When to read them again
 
@@ -53,5 +86,7 @@ in its encoder cache and fed new blocks. Both are cleared together, in a step th
 Everything counts unless it is listed as harmless: 327 values in vLLM 0.36, 273 in 0.31, and its
 environment variables. The risk turns from a wrong answer to lost sharing. It showed twice while writing
 the list, as settings that vLLM derives from harmless ones (`enable_jit_warmup` from `enforce_eager`).
-Each worker therefore logs the digest. Options that only change rounding, such as compilation, are
+An image tag, a loopback address and the page count of SGLang's HND pool were three more. A digest cannot say
+which setting differs, and a node keeps only 200 characters of a layout, so each server writes its list to a
+file. It is not logged, since a variable may hold a secret. Options that only change rounding, such as compilation, are
 called harmless, because the mix of a batch changes rounding too.

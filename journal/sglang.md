@@ -43,6 +43,24 @@ SGLang asks about suffixes, and its writes follow no match. It can pass the page
 - A read uses the keys that its own request's query found. One table for all requests would let a second query change the keys on some ranks between their reads.
 - After a skipped call, calls with equal keys are in doubt and fail a few times. A cancelled prefetch is routine, and made the next requests miss their system prompt: four tests showed it. Calls are now paired by request too. Writes carry no request, and at first a skipped one failed its next repeats too. They are now labelled by the last write that succeeded, which every rank took part in. Should the ranks ever remember different ones, four failures in a row make them all forget.
 
+## Names and waits, checked again
+
+Since calls are paired by name alone, a label says which request last entered SGLang's tree. Reading the
+scheduler showed two faults in the first such labels:
+
+- SGLang retries a prefetch under the same handle. The retry had its first attempt's name, so it always
+  missed. The label now has the retry's number from SGLang's request, which the schedulers keep in lock step.
+- A write's label still named the last good write, and a count of failures on each rank made it forget that.
+  Pages are only written again after a request has computed them, so both are gone.
+
+Of vLLM's waits, SGLang has one. Its query starts when the request is queued, reads go straight into the host
+pool, and a backup holds its pages until it is done. But one thread makes all queries, so a paused node held
+every request for the executor's own timeout. Queries and reads now have deadlines. The storage threads cannot
+time the model, so a token's cost is SGLang's own `prefetch_timeout_per_ki_token`.
+
+A rank that made no call during some generations once skipped them. After two returns to a name, the ranks
+then disagreed on a match, and the next prefetch missed. Each rank now makes every switch.
+
 ## Equal slices
 
 Latent attention is one shard, and with fewer key-value heads than ranks, neighbours share one. That rule is read from SGLang's usual layers and a model may differ, but the ranks' checksums must agree at every write, so a wrong rule costs failed backups. On 4 ranks the node takes 1, 1, 2 and 4 slices a page for latent attention and for 1, 2 and 8 heads.

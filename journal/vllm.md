@@ -2,14 +2,15 @@
 
 Written from the sources of vLLM 0.31.0 and 0.36.0. Figures are from 32-core AMD EPYC VMs, idle for the
 table of ratios and loaded with other work for the rest. Sliding windows have
-[their own entry](vllm-hybrid.md).
+[their own entry](vllm-hybrid.md), and so has [the time to the first token](vllm-first-token.md), which
+moved matches and reloads out of the engine's steps.
 
 ## Who admits work
 
 Each worker could manage its own pool. But completions reach ranks at different moments, so one
 rank would drop an offload that the others accept, and they would wait out `peer_timeout_s`. The
 scheduler is the one place that all ranks obey, so it hands out ids and slots, and frees a slot when
-every rank has reported. Workers only carry out plans. The alternative was not built.
+every rank has reported. Workers only carry out plans. (Later they took over the slots of reloads.) The alternative was not built.
 
 ## Through the pool, not into the cache
 

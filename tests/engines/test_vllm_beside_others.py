@@ -1,12 +1,11 @@
 """The connector beside another connector, and beside a draft model."""
 
 import json
-from functools import partial
 from pathlib import Path
 from unittest import mock
 
 import pytest
-from engines.vllm_rig import BLOCK, MODEL, Engine, multi_config
+from engines.vllm_rig import BLOCK, MODEL, multi_config
 from huggingface_hub import hf_hub_download
 from vllm.distributed.kv_transfer.kv_connector.v1 import base
 
@@ -61,16 +60,6 @@ ORDERS = {
     "first": lambda ours: multi_config(ours, ELSEWHERE),
     "second": lambda ours: multi_config(ELSEWHERE, ours),
 }
-
-
-@pytest.fixture
-def store(cluster):
-    return cluster.node()
-
-
-@pytest.fixture
-def start(cluster, store):
-    return partial(Engine, cluster)
 
 
 @pytest.mark.parametrize("order", ORDERS)

@@ -21,11 +21,6 @@ MODELS = {
 
 
 @pytest.fixture
-def store(cluster):
-    return cluster.node()
-
-
-@pytest.fixture
 def start(cluster, store):
     return partial(Engine, cluster, cache=GEMMA, engine={"step_tokens": 64})
 

@@ -3,11 +3,10 @@
 import random
 import signal
 import time
-from functools import partial
 
 import pytest
 from cluster import StoreNode, eventually
-from engines.vllm_rig import BLOCK, SAMPLED, Engine, image
+from engines.vllm_rig import BLOCK, SAMPLED, image
 from vllm import SamplingParams
 from vllm.lora.request import LoRARequest
 from vllm.v1.kv_cache_layout import KVCacheLayout
@@ -19,16 +18,6 @@ from kvpact.adapters.vllm import operations
 PROMPT = list(range(100, 100 + 20 * BLOCK + 5))
 PREFIX = 20 * BLOCK
 SLICE_BYTES = 3072
-
-
-@pytest.fixture
-def store(cluster):
-    return cluster.node()
-
-
-@pytest.fixture
-def start(cluster, store):
-    return partial(Engine, cluster)
 
 
 def is_reloading(request):

@@ -22,11 +22,6 @@ SLICE_BYTES = 3072
 
 
 @pytest.fixture
-def store(cluster):
-    return cluster.node()
-
-
-@pytest.fixture
 def start(cluster, store):
     return partial(Engine, cluster, pool_size=8 * SLICE_BYTES)
 

@@ -1,12 +1,11 @@
 """Blocks are shared exactly where the weights are equal. The rig's model fails on a wrong block."""
 
 import threading
-from functools import partial
 from unittest import mock
 
 import pytest
 from cluster import eventually
-from engines.vllm_rig import BLOCK, SAMPLED, Engine, image
+from engines.vllm_rig import BLOCK, SAMPLED, image
 
 from kvpact import Kind
 from kvpact.adapters.vllm import model
@@ -25,12 +24,6 @@ SIGNS = {
     "call of a worker extension": lambda e: e.core().collective_rpc("sync_from_trainer"),
     "weight version": lambda e: e.name_weights("ignored"),
 }
-
-
-@pytest.fixture
-def start(cluster):
-    cluster.node()
-    return partial(Engine, cluster)
 
 
 def test_other_weights_at_the_same_path_share_nothing(start):

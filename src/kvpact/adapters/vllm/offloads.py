@@ -49,11 +49,12 @@ class Offloads:
 
     def plan_running(self, chain: Chain, computed_tokens: int) -> None:
         """`computed_tokens` includes those of the step being planned."""
-        filled = self._layout.filled_blocks(chain.request, computed_tokens)
-        if filled <= chain.offloaded and self._chains.is_current(chain):
+        nothing_new = self._layout.blocks_in(computed_tokens) <= chain.offloaded
+        if nothing_new and self._chains.is_current(chain):  # most requests, in most steps
             return
         chain = self._chains.current(chain.request)
-        chain.admitted, chain.filled = True, filled
+        chain.admitted = True
+        chain.filled = self._layout.filled_blocks(chain.request, computed_tokens)
         # For good: a store that recovers gets no backlog.
         chain.given_up |= self._operations.sheds_offloads()
         if not chain.given_up:

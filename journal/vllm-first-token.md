@@ -1,0 +1,93 @@
+# vLLM: the time to the first token
+
+Figures are from 3 cores of a 32-core VM that other work kept busy (load average 20 to 35). Counts of steps
+do not depend on that, unless a reload outlasts a step.
+
+## The problem
+
+Every order to a worker went with a step's plan, and every answer with a step's output. With asynchronous
+scheduling, one question and its answer took two or three steps. A reload took a round for each poolful, and
+at most 256 MiB reached the cache in a step. An offload that found no slot was lost when its request ended.
+
+The case: vLLM 0.36's real scheduler, 16,384 tokens in 2 MiB blocks, 8,192 tokens a step, steps of 1 s, and
+the default pool of 1 GiB. Computing alone takes 3 steps.
+
+| Version | Steps after a miss | After a hit | Prompt stored, with a one-token answer |
+|---|---|---|---|
+| d101ca9 | 6 | 14 | 47% |
+| **Now** | 3 | 3 | 100% |
+| Now, but a step never waits for a match | 4 | 5 | 100% |
+| Now, but a match starts only when vLLM asks | 3 | 3 | 100% |
+
+So on an idle engine, the short wait gains a step and starting at arrival gains nothing. Starting at arrival is
+kept because a request that queues then finds its answer ready, and no step waits for it. The 5 should be a 4;
+probably that reload of 2 GiB took longer than its step.
+
+## Getting out of the steps
+
+| Option | Outcome |
+|---|---|
+| vLLM 0.36's polling between steps | Not built. By its source, it is off with pipeline stages, missing in 0.31, and passes results on only with a step's output. It cannot start a match |
+| An executor in the scheduler, for matches | Not built: a block's identity includes every rank's slice size, so it would find nothing |
+| Compute at once, and drop the work on a hit | Not built: a hit would waste a step of the whole batch's budget |
+| Reload inside the step that computes | Not built: every running request would wait for the store |
+| **A thread in each worker, and a ZeroMQ line to the scheduler** | Kept |
+
+A reload's order still goes with the plan. That puts it after the worker's check of its weights, and after
+the steps that last used its blocks. The workers pace it themselves, in one order on every rank, so ids still
+rise and no rank waits for slots that a peer has given to something else. The price is that a short reload
+queues behind a long one of the same engine.
+
+A wrong guess: that a faster match changes nothing else. After an update that only the workers see, the next
+request used to wait for its match long enough for the scheduler to hear of the update. Now it was admitted at
+once, on vLLM's own blocks of the old weights. A worker now reports such an update before it matches.
+
+## The tail
+
+Holding a finished request's blocks, as other connectors do, lets a paused store pin the cache and makes a
+reset fail. But those blocks stay in vLLM's prefix cache, last in line for eviction. So the tail is read from
+there, while each block still has its hash. Offloads are still paced by the pool: an engine that fills more than
+three quarters of it in every step drops some, and counts them.
+
+## Deadlines
+
+A fixed 6 GB/s would be far too strict for a small model on a CPU. The connector takes the best speed that a
+step has shown, timed from plan to output, which can only be too low. The first version gave up at the deadline
+itself, and so never used the leading blocks that the executor agreed on just after it.
+
+## Draft models and MultiConnector
+
+A draft's layers are in the same blocks, so its weights and settings join the identity. EAGLE fills a position
+from the next token. vLLM 0.36 hashes that token with the block, and 0.31 does not; there a block takes the next
+block's hash, which gives the same hit as vLLM's own cache. Log-probabilities cannot show a wrong draft cache, so
+the test also makes a model its own draft and counts the accepted guesses.
+
+Under MultiConnector, the danger is storing another connector's blocks under this engine's fingerprint. Turning
+offloads off after the first such load would be safe, and useless beside a local tier. So blocks are marked
+until they are reused. MultiConnector passes on only one handshake, so the workers greet in their first report.
+
+## On real servers
+
+`benchmarks/vllm_first_token.py --rounds 5`: vLLM 0.31, SmolLM2-135M, 1,025 tokens, three servers on the three
+cores. Median and range in ms:
+
+| Case | Time to the first token |
+|---|---|
+| Without the connector | 5,078 (4,674 to 6,985) |
+| After a miss | 6,389 (5,079 to 6,843) |
+| From the store | 144 (123 to 224) |
+| From its own cache | 110 (97 to 123) |
+| From its own cache, without the connector | 96 (86 to 110) |
+
+The ranges of the first two overlap, and this machine cannot tell whether a miss costs anything.
+
+## The cost
+
+`benchmarks/vllm_adapter.py`, timed by the thread's CPU, with 256 requests decoding and a new one in each step.
+Medians of a step: the connector's part of the scheduler's 10 ms rose from 1.0 to 1.7 ms, and its part of the
+model's thread fell from 1.7 to 1.0 ms. Without asynchronous scheduling, the wait for a new request's match
+adds to its step too.
+
+Throughput against the bare API is about what [it was](vllm.md#against-the-bare-api). In one run, offload and
+reload: 0.80 and 0.84 at 2 MiB, 0.73 and 0.86 at 512 KiB, 0.65 and 0.66 at 64 KiB, and 0.81 and 0.70 for
+eight prefixes at once.
