@@ -14,7 +14,7 @@ the default pool of 1 GiB. Computing alone takes 3 steps.
 
 | Version | Steps after a miss | After a hit | Prompt stored, with a one-token answer |
 |---|---|---|---|
-| d101ca9 | 6 | 14 | 47% |
+| Before | 6 | 14 | 42% |
 | **Now** | 3 | 3 | 100% |
 | Now, but a step never waits for a match | 4 | 5 | 100% |
 | Now, but a match starts only when vLLM asks | 3 | 3 | 100% |

@@ -66,12 +66,13 @@ def test_pages_behind_a_prefix_that_the_store_has_lost_are_still_shared(a, b):
     assert b.prefetch(prompt, 9, "a") == [[]] * RANKS
 
 
-def test_a_prompt_stays_on_one_node():
+def test_stretches_are_placed_where_their_whole_prompt_would_be():
     with local_store(4, "64MiB") as store, Replica(store.url, ranks=2) as replica:
         for held in range(0, 60, 20):
             replica.backup([1], held + 20, "a", held=held)
         assert replica.prefetch(1, 60, "a") == [["a"] * 60] * 2
-        assert sorted(node.stats().blocks for node in store.nodes) == [0, 0, 0, 60]
+        assert replica.backup([1], 60, "b") == [[60]] * 2
+        assert sum(node.stats().slices_in for node in store.nodes) == 60 * 2
 
 
 @pytest.mark.parametrize(

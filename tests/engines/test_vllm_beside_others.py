@@ -19,7 +19,7 @@ class Arrivals(base.KVConnectorMetadata):
         self.requests = requests
 
 
-class Elsewhere(base.KVConnectorBase_V1, base.SupportsHMA):
+class OneGroup(base.KVConnectorBase_V1):
     """Claims the tokens that `offer` says, and leaves their blocks as they are: wrong."""
 
     offer = (0, False)
@@ -42,13 +42,15 @@ class Elsewhere(base.KVConnectorBase_V1, base.SupportsHMA):
     def get_finished(self, finished_req_ids):
         return None, self._get_connector_metadata().requests
 
-    def request_finished_all_groups(self, request, block_ids):
-        return False, None
-
     def _nothing(self, *arguments, **options):
         pass
 
     start_load_kv = wait_for_layer_load = save_kv_layer = wait_for_save = _nothing
+
+
+class Elsewhere(OneGroup, base.SupportsHMA):
+    def request_finished_all_groups(self, request, block_ids):
+        return False, None
 
 
 ELSEWHERE = {
@@ -62,9 +64,13 @@ ORDERS = {
 }
 
 
-@pytest.mark.parametrize("order", ORDERS)
-def test_it_shares_with_engines_that_have_it_alone_and_follows_the_weights(start, order):
-    inside, alone = start(wrap=ORDERS[order], overlap=True, pool_size=8 * 3072), start()
+def beside_one_group(ours):
+    return multi_config(ours, ELSEWHERE | {"kv_connector": "OneGroup"})
+
+
+@pytest.mark.parametrize("wrap", [*ORDERS.values(), beside_one_group], ids=[*ORDERS, "one group"])
+def test_it_shares_with_engines_that_have_it_alone_and_follows_the_weights(start, wrap):
+    inside, alone = start(wrap=wrap, overlap=True, pool_size=8 * 3072), start()
     inside.generate(PROMPT)
     alone.generate(OTHER)
     assert alone.generate(PROMPT) == inside.generate(OTHER) == PREFIX

@@ -115,6 +115,9 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         self._planner.finish(request.request_id)
         return False, None
 
+    # MultiConnector calls this one if another connector cannot handle groups of layers.
+    request_finished = request_finished_all_groups
+
     def has_pending_push_work(self) -> bool:
         return self._planner.has_work()
 
