@@ -160,7 +160,8 @@ class Rank:
         self.results_s = self._clock.now
         if not self._poll_due:
             self._poll_due = True
-            self._clock.after(self._clock.rng.random() * self.poll_lag_s, self._poll)
+            lag_s = self._clock.rng.random() * self.poll_lag_s
+            self._clock.after(0 if self._polling else lag_s, self._poll)
 
     def _boot(self):
         """Start with no memory, and with the latest weights."""
@@ -172,7 +173,7 @@ class Rank:
         self.slots = Slots(self._checks, setup.slots, setup.slice_sizes[self.shard], setup.split)
         self._weights = self._latest_weights
         self._names_held = {self._generation_name()}
-        self._blocked = self._poll_due = False
+        self._blocked = self._poll_due = self._polling = False
         self._calls_before_switch = 0
         self._system = System(self, self._world.network, self._checks)
         self.api = _Executor(
@@ -216,8 +217,10 @@ class Rank:
         self._poll_due = False
         if not self.up or self._blocked:
             return
+        self._polling = True  # a poll that leaves results behind rings, and is followed at once
         while completions := self._at_once("poll", self.api.poll):
             self._take(completions)
+        self._polling = False
         if not self.keeper.alive:
             self._clock.after(IDLE_POLL_S, self._poll)
 
