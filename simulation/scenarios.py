@@ -1,6 +1,9 @@
 """One run: faults under traffic, then healing, then proof that nothing is lost or left over."""
 
+from unittest.mock import patch
+
 from kvpact import Kind
+from kvpact.backends.native import NativeBackend
 from kvpact.timing import EXPIRY_S
 from simulation.busy import busy, flooded
 from simulation.chains import Chains, Conversations
@@ -97,10 +100,10 @@ def long(clock, ranks):
 
 def stragglers(clock, ranks):
     """Reloads without ids are still half-way through a slow link when their epoch has ended, and
-    executors die in the next one."""
+    executors die in the next one. As on Valkey, a transfer ends early only with its link."""
     rng = clock.rng
     setup = Setup(ranks=3, nodes=2, slice_sizes=(128 << 10,))
-    with running(clock, setup) as world:
+    with running(clock, setup) as world, patch.object(NativeBackend, "abandon", lambda *_: False):
         [replica], faults = world.replicas, Faults(world)
         world.wait_healthy()
         keys = [world.keys_on(node, 1) for node in world.nodes]
@@ -113,7 +116,7 @@ def stragglers(clock, ranks):
             world.start(replica, Kind.RELOAD, keys[0], with_id=False)
             clock.run(clock.now + rng.uniform(0.02, 0.1))
             faults.strike("reset_peer_link", replica.ranks[0], 0)
-            clock.run(clock.now + rng.uniform(0.2, 0.5))
+            clock.run(clock.now + rng.uniform(0.05, 0.5))
             faults.strike("crash_executor", rng.choice(replica.ranks), 0)
             world.start(replica, Kind.RELOAD, keys[1], with_id=False)
             clock.run(clock.now + 1)

@@ -6,7 +6,7 @@ import pytest
 from planted import assert_caught
 
 from simulation import bugs
-from simulation.rivals import stuck_replica
+from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
 from simulation.scenarios import conversations, full, long, race, simulate, stragglers
 
@@ -94,7 +94,7 @@ CASES = {
     bugs.later_doubt_hides_a_prefix: ("saved means readable", CHAINS_IN_DOUBT),
     bugs.walk_leaves_a_home_that_awaits_a_verdict: ("saved means readable", CHAINS_IN_DOUBT),
     bugs.only_the_sender_aborts: ("saved means readable", SHARED_SHARD),
-    bugs.sender_does_not_wait_for_its_twins: ("saved means readable", SHARED_SHARD),
+    bugs.sender_does_not_wait_for_its_twins: ("saved means readable", {"scenario": failed_rival}),
     bugs.stuck_replica_holds_its_writes: ("saved means readable", {"scenario": stuck_replica}),
     bugs.expiry_drops_later_writes: ("saved means readable", under("crash_at_verdict", replicas=2)),
     bugs.incomplete_write_drops_the_stored_one: (
