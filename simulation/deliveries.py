@@ -11,9 +11,10 @@ from msgspec import msgpack
 from kvpact import codes
 from kvpact.chains import hash_of
 from kvpact.identity import ID_BYTES
-from kvpact.wire.store_messages import PURPOSE, Answer, Put, Settle
+from kvpact.wire.store_messages import PURPOSE, Answer, Put, Settle, Shed
 
 PUT_TAG, SETTLE_TAG, ANSWER_TAG = (kind.__struct_config__.tag for kind in (Put, Settle, Answer))
+SHED_TAG = Shed.__struct_config__.tag
 PLACE_BYTES = 4  # the rest of a block's id is the same at every place
 
 
@@ -50,6 +51,7 @@ class Whole:
 class Deliveries:
     def __init__(self, clock):
         self.last_put_s = 0.0  # when any node last read slices
+        self.too_late_s = defaultdict(list)  # by replica: when a node said that time would not do
         self._clock = clock
         self._shipments = {}  # by tag
         self._deliveries = defaultdict(dict)  # by node's host, and then by its process and tag
@@ -67,6 +69,8 @@ class Deliveries:
             shipment = self._shipments.setdefault(tag, Shipment(sender.rank.replica, knowers))
             if call and call.operation not in shipment.operations:
                 shipment.operations.append(call.operation)
+        elif frame.tag == SHED_TAG and msgpack.decode(frame.message, type=Shed).for_deadline:
+            self.too_late_s[link.other.process.rank.replica].append(self._clock.now)
         elif frame.tag == ANSWER_TAG and self._unanswered:
             answer = msgpack.decode(frame.message, type=Answer)
             if put := self._unanswered.pop((link, answer.id, answer.start), None):

@@ -95,14 +95,20 @@ class Success:
 
     def _accounts_for(self, reason, operation, position):
         if reason is Reason.DEADLINE and operation.deadline_s is not None:
-            # Where links have a limit, a node may know beforehand that the time will not do.
             waited_s = operation.first.ended_s - operation.began_s
-            return waited_s >= operation.deadline_s - CLOCK_STEP_S or self._setup.capped
+            return waited_s >= operation.deadline_s - CLOCK_STEP_S or self._foreseen(operation)
         if reason is None or operation.kind is not Kind.OFFLOAD:
             return reason in _ANSWERS
         if reason is Reason.RIVAL_WRITE:
             return self._rival_is_stuck(Write(operation, position), operation, set())
         return reason is Reason.STORE_FULL and self._overfills(operation)
+
+    def _foreseen(self, operation):
+        """A node may know beforehand that the time will not do, but only where links have a limit.
+        A hasty run's turns of a few bytes are one."""
+        said_s = self._history.deliveries.too_late_s[operation.replica]
+        limited = self._setup.capped or self._setup.hasty
+        return limited and any(operation.began_s <= s <= operation.first.ended_s for s in said_s)
 
     def _may_refuse(self, call):
         operation, pressure = call.operation, call.completion.pressure
