@@ -9,7 +9,7 @@ from random import Random
 import pytest
 
 from kvpact.store.node import OFFLOAD_STRETCH, RELOAD_STRETCH
-from kvpact.store.turns import Transfer, Turns
+from kvpact.store.turns import Rank, Transfer, Turns
 from kvpact.timing import LONGEST_WAIT_S, TICK_S
 from kvpact.wire import store_messages
 from kvpact.wire.store_messages import TICKETS
@@ -183,6 +183,20 @@ def test_ranks_that_pause_with_a_turn_do_not_idle_the_link(paused):
     link.run(3)
     assert stuck.done_s < 3.1
     assert_empty(link.turns)
+
+
+def test_a_rank_that_has_stopped_gets_no_turns_for_its_other_jobs():
+    turns, rank, granted = Turns(RELOAD_STRETCH), Rank(), []
+    for number in range(100):
+        transfer = Transfer(100, SLICE_BYTES, 128, granted.append, rank)
+        turns.add(transfer, store_messages.Job(number.to_bytes(16), 100 * SLICE_BYTES, 60), 0)
+    for now in range(10):
+        turns.advance(now)
+    assert {turn.granted_s for turn in granted} == {0}
+    for turn in list(granted):
+        turns.ended(turn, 10)
+    turns.advance(10)
+    assert granted[-1].granted_s == 10
 
 
 def test_a_rank_that_never_asks_leaves_no_wait_behind():

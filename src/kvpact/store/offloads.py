@@ -10,7 +10,7 @@ from kvpact.store.extents import slice_extents
 from kvpact.store.index import Arrival
 from kvpact.store.segment import NO_IDENTITY, RECENT_BATCHES
 from kvpact.store.staging import NOT_SERVED, Staging
-from kvpact.store.turns import Transfer, Turn
+from kvpact.store.turns import Rank, Transfer, Turn
 from kvpact.timing import HEARTBEAT_S
 from kvpact.wire.links import ProtocolError
 from kvpact.wire.store_messages import (
@@ -44,6 +44,7 @@ class Offloads:
         self._session = session
         self._node, self._index = session.node, session.node.index
         self._transfers: dict[int, Transfer] = {}  # by the id of their `Ask`
+        self._rank = Rank()
         self._arriving_tag = b""  # of the last put's offload
         self._reported_bytes = 0  # as received, in the last `Working`
 
@@ -59,7 +60,7 @@ class Offloads:
         if len(self._transfers) >= MAX_OPEN_REQUESTS or ask.id in self._transfers:
             raise ProtocolError("too many unfinished requests")
         on_turn = partial(self._grant, ask.id)
-        transfer = Transfer(ask.slices, ask.part.slice_bytes, ask.most_slices, on_turn)
+        transfer = Transfer(ask.slices, ask.part.slice_bytes, ask.most_slices, on_turn, self._rank)
         self._transfers[ask.id] = transfer
         if not self._session.line_up(self._node.inbound, ask.id, transfer, ask.job):
             self.withdraw(ask.id)

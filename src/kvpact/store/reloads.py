@@ -11,7 +11,7 @@ from kvpact.identity import ID_BYTES
 from kvpact.store.extents import slice_extents
 from kvpact.store.published import Loan, Stretch
 from kvpact.store.staging import NOT_SERVED
-from kvpact.store.turns import Transfer, Turn
+from kvpact.store.turns import Rank, Transfer, Turn
 from kvpact.timing import RECOVERY_S
 from kvpact.wire.links import ProtocolError
 from kvpact.wire.store_messages import (
@@ -54,6 +54,7 @@ class Reloads:
         self._node, self._index = session.node, session.node.index
         self._transfers: dict[int, tuple[Transfer, Get]] = {}  # by the id of their `Get`
         self._unreleased: dict[int, _Unreleased] = {}  # by receipt
+        self._rank = Rank()
         self._receipts = count(1)
 
     @property
@@ -147,7 +148,7 @@ class Reloads:
             self._answer(get, order, names, None)
             return True
         on_turn = partial(self._take_turn, get, order)
-        transfer = Transfer(len(names), get.part.slice_bytes, get.most_slices, on_turn)
+        transfer = Transfer(len(names), get.part.slice_bytes, get.most_slices, on_turn, self._rank)
         self._transfers[get.id] = transfer, get
         self.cost_bytes += len(get.blocks)
         if not self._session.line_up(outbound, get.id, transfer, get.job):

@@ -47,6 +47,13 @@ class _Job:
 
 
 @dataclass(slots=True, eq=False)
+class Rank:
+    """One client. Its turns end in order, so while one is late, any further one would be too."""
+
+    lapsed: int = 0  # turns
+
+
+@dataclass(slots=True, eq=False)
 class Transfer:
     """One rank's slices for one operation on this node."""
 
@@ -54,6 +61,7 @@ class Transfer:
     slice_bytes: int
     most_slices: int  # in a turn
     on_turn: "Callable[[Turn], None]"
+    rank: Rank = field(default_factory=Rank)
     granted: int = 0  # slices
     rounds: int = 0  # turns so far
     turns: "deque[Turn]" = field(default_factory=deque)  # that have not ended, the oldest first
@@ -161,6 +169,7 @@ class Turns:
             self._forget(turn, turn.transfer.job, now)
             turn.lapsed = True
             turn.transfer.job.lapsed += 1
+            turn.transfer.rank.lapsed += 1
         while (chosen := self._choose()) and self._has_room(now):
             self._grant(*chosen, now)
         path.note_room(chosen is not None, self.wait_s, now)
@@ -190,9 +199,8 @@ class Turns:
         first, share_bytes = None, self.path.job_bytes
         for job in self._queue:
             transfer: Transfer | None = job.waiting[0]
-            if job.lapsed:  # a rank that has stopped gets no more turns until it goes on
-                prompt = (t for t in job.waiting if not (t.turns and t.turns[0].lapsed))
-                transfer = next(prompt, None)
+            if job.waiting[0].rank.lapsed:  # it gets no more turns until it goes on
+                transfer = next((each for each in job.waiting if not each.rank.lapsed), None)
             if transfer and job.flying_bytes < share_bytes:
                 return job, transfer
             if transfer and not first:
@@ -238,6 +246,7 @@ class Turns:
     def _forget(self, turn: Turn, job: _Job, now: float) -> None:
         if turn.lapsed:
             job.lapsed -= 1
+            turn.transfer.rank.lapsed -= 1
             return
         del self._flying[turn]
         self._flying_bytes -= turn.size_bytes
