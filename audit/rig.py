@@ -125,7 +125,7 @@ class Rig:
         async with asyncio.timeout(60):
             while not all(s["ready"] and not s["sick"] for s in self.stats.values()):
                 await asyncio.sleep(0.1)
-        await asyncio.sleep(3)  # with etcd, the last node takes its share in steps
+        await asyncio.sleep(8 if setup.store == "etcd" else 1)  # nodes take their shares in steps
         self.spawn(self.watch())
 
     async def start_etcd(self):
