@@ -145,3 +145,30 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, replica: a}
             exp_annotations: {summary: "Replica a asks for prefixes and finds none."}
+
+  - name: a node that keeps stalling until it heals, but not one that paused once
+    interval: 1m
+    input_series:
+      - {series: 'kvpact_node_stalled_seconds_total{instance="throttled"}', values: 0+50x10 500x10}
+      - {series: 'kvpact_node_stalled_seconds_total{instance="paused"}', values: 0x4 60x15}
+      - {series: 'kvpact_node_stalled_seconds_total{instance="well"}', values: 0+1x20}
+    alert_rule_test:
+      - alertname: KvpactNodeSlow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: throttled}
+            exp_annotations: {summary: "Store node throttled cannot answer for over 10% of the time."}
+      - {alertname: KvpactNodeSlow, eval_time: 13m}
+
+  - name: a link that keeps shedding until the load falls, but not one burst
+    interval: 1m
+    input_series:
+      - {series: 'kvpact_node_shed_jobs_total{instance="a", direction="in"}', values: 0+9x10 90x10}
+      - {series: 'kvpact_node_shed_jobs_total{instance="a", direction="out"}', values: 0x4 900x15}
+    alert_rule_test:
+      - alertname: KvpactNodeOverloaded
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, direction: in}
+            exp_annotations: {summary: "Store node a sheds work: its inbound link is full."}
+      - {alertname: KvpactNodeOverloaded, eval_time: 13m}

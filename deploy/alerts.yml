@@ -8,6 +8,21 @@ groups:
         annotations:
           summary: "Store node {{ $labels.instance }} does not answer, or has no lease from etcd."
 
+      # One long pause leaves the window before the alert fires.
+      - alert: KvpactNodeSlow
+        expr: rate(kvpact_node_stalled_seconds_total[2m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store node {{ $labels.instance }} cannot answer for over 10% of the time."
+
+      - alert: KvpactNodeOverloaded
+        expr: rate(kvpact_node_shed_jobs_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store node {{ $labels.instance }} sheds work: its {{ $labels.direction }}bound link is full."
+
       # Also fires for a node that Prometheus reaches and executors do not. It asks for the present
       # and for each of three earlier minutes, so a node that flaps counts and a healed one does not.
       - alert: KvpactNodeAvoided

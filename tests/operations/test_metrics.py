@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlencode
@@ -63,6 +64,16 @@ def test_the_counts_are_what_happened_and_name_nothing_private(watched):
     for address in (node, rank):
         assert address.startswith("127.0.0.1:")
         assert not re.search(f"prompt|{KEYS[0].hex()}|g1|test-model", get(address))
+
+
+def test_a_pause_shows_as_stalled_time(watched):
+    node, address, _, _ = watched
+    before_s = value(address, "kvpact_node_stalled_seconds_total")
+    node.pause()
+    time.sleep(0.3)
+    node.resume()
+    eventually(lambda: value(address, "kvpact_node_stalled_seconds_total") > before_s + 0.25)
+    assert value(address, "kvpact_node_shed_jobs_total", direction="in") == 0
 
 
 def store_a_chain(replica):

@@ -4,11 +4,18 @@ import io
 import json
 
 import pytest
+from raw import RawClient
 
 from kvpact import Namespace
 from kvpact.cli import main, retire
 from kvpact.identity import digest
-from kvpact.wire.store_messages import MAX_LISTED_IDENTITIES
+from kvpact.wire.store_messages import (
+    MAX_DESCRIPTION_CHARACTERS,
+    MAX_LISTED_IDENTITIES,
+    AskStats,
+    Identify,
+    NodeStats,
+)
 
 KEYS = [b"%d" % number for number in range(16)]
 
@@ -39,11 +46,31 @@ def test_status_shows_why_two_replicas_share_no_blocks(cluster, replica, capsys)
     assert cluster.nodes[1].address in errors
 
 
+def test_status_names_what_differs_from_the_most_similar_identity(cluster, replica, capsys):
+    for blocks, options in [
+        (7, {"generation": "g2", "slice_bytes": 8192}),
+        (3, {"generation": "g3", "slice_bytes": 8192}),
+    ]:
+        assert all(cluster.replica(1, **options).run("offload", KEYS[:blocks], range(blocks)).ok)
+    assert main(["status", "--identities", "--json", "--store", cluster.store]) == 0
+    listing = json.loads(capsys.readouterr().out)
+    first, second, third = (identity["id"] for identity in listing["identities"])
+    assert [(d["id"], d["other_id"], list(d["parts"])) for d in listing["differences"]] == [
+        (second, first, ["generation", "slices"]),
+        (third, second, ["generation"]),
+    ]
+    assert main(["status", "--identities", "--store", cluster.store]) == 0
+    assert f"with {second}:\n  generation: 'g3', against 'g2'" in capsys.readouterr().out
+
+
 def test_status_lists_more_identities_than_one_answer_holds(cluster, capsys):
-    replica, count = cluster.replica(ranks=1), MAX_LISTED_IDENTITIES + 3
-    for number in range(count):
-        replica.ranks[0].switch_generation(digest(number).hex())
-        assert all(replica.run("offload", KEYS[:1], [0]).ok)
+    count = MAX_LISTED_IDENTITIES + 3
+    with RawClient(cluster.node().address) as client:
+        for name in map(digest, range(count)):
+            client.send(Identify(name, name, "\U0001f999" * MAX_DESCRIPTION_CHARACTERS))
+            client.store(name, bytes(5), generation=name)
+        client.send(AskStats(1))
+        client.receive(NodeStats)  # so it has the last verdict
     assert sum(found["blocks"] for found in identities(cluster.store, capsys)) == count
 
 

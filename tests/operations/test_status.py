@@ -2,13 +2,15 @@ import json
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from cluster import eventually
 
 from kvpact.cli import main
 from kvpact.cli.status import _table
-from kvpact.cli.survey import Survey
+from kvpact.cli.survey import NodeStatus, StoreStatus, Survey, _measured
+from kvpact.wire.store_messages import NodeStats
 
 KEYS = [b"%d" % number for number in range(16)]
 
@@ -66,6 +68,41 @@ def test_a_node_that_is_down_is_named_with_the_cause(cluster, capsys):
     nodes = {node["address"]: node for node in json.loads(capsys.readouterr().out)["nodes"]}
     assert nodes[well.address]["health"] == "ok"
     assert "wrong secret" in nodes[locked.address]["cause"]
+
+
+@pytest.mark.slow
+def test_a_node_that_seldom_runs_is_slow_until_it_has_run_for_a_while(cluster, capsys):
+    _, throttled = cluster.node(), cluster.node()
+    for _ in range(12):
+        throttled.pause()
+        time.sleep(0.3)
+        throttled.resume()
+        time.sleep(0.05)
+    assert status(cluster.store) == 1
+    output = capsys.readouterr().out
+    assert f"{throttled.address} is slow: " in output and output.count(" is slow") == 1
+    assert throttled.stats().stalled_s > 12 * 0.25
+    eventually(lambda: status(cluster.store) == 0, 30)
+
+
+def test_each_direction_of_a_link_is_busy_only_with_its_own_work(cluster):
+    node = cluster.node()
+    replica = cluster.replica(ranks=1, slice_bytes=2 << 20)
+    assert all(replica.run("offload", KEYS, range(16)).ok)
+    offloaded = node.stats()
+    assert 0 == offloaded.busy_out_s < offloaded.busy_in_s < offloaded.uptime_s
+    assert all(replica.run("reload", KEYS, range(16)).ok)
+    reloaded = node.stats()
+    assert reloaded.busy_out_s > 0 and reloaded.busy_in_s == offloaded.busy_in_s
+
+
+def test_a_node_that_sheds_is_overloaded_and_its_load_is_shown():
+    earlier = NodeStats(capacity_bytes=1, uptime_s=1, shed_in=5, shed_out=5)
+    later = NodeStats(1, uptime_s=3, shed_in=12, shed_out=5, busy_in_s=2, busy_out_s=0.5)
+    later.wait_in_s = 0.4
+    table = _table(StoreStatus([_measured(NodeStatus("a:1"), later, earlier)]))
+    assert "a:1 100% 25% 400 ms 0 ms 3.5 0%" in " ".join(table.split())
+    assert "a:1 is overloaded: its link is full, so it sheds offloads\n" in table
 
 
 def test_watching_follows_a_pause_until_interrupted(cluster):

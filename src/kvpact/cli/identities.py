@@ -1,5 +1,6 @@
 """Which identities a store holds blocks for, and which of them are in use."""
 
+import re
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -8,6 +9,13 @@ from msgspec import Struct
 from kvpact.store_option.locator import EtcdStore, FixedStore
 from kvpact.wire.query import ask_nodes
 from kvpact.wire.store_messages import AskIdentities, HeldIdentity, Identities
+
+MAX_COMPARED = 16  # the most recently used identities; a store may hold thousands of old ones
+# As `executor/tasks.py` describes an identity.
+_PARTS = re.compile(
+    r"model (?P<model>.*?), dtype (?P<dtype>.*?), revision (?P<revision>.*?), "
+    r"layout (?P<layout>.*?), generation (?P<generation>.*), (?P<slices>\d+ ranks.*)"
+)
 
 
 class Identity(Struct):
@@ -32,6 +40,34 @@ class Identity(Struct):
 class Listing(NamedTuple):
     identities: list[Identity]  # the largest first
     unreached: list[ConnectionError]
+
+
+class Difference(Struct):
+    id: str
+    other_id: str  # of the larger identities, the one that is most like it
+    parts: dict[str, tuple[str, str]]  # by name: its own value, and the other's
+
+
+def compare(identities: Sequence[Identity]) -> list[Difference]:
+    """What keeps the identities that are in use apart. Give them largest first."""
+    used = sorted((i.idle_s, i.id) for i in identities if i.idle_s is not None)
+    recent = {identity_id for _, identity_id in used[:MAX_COMPARED]}
+    larger: dict[str, dict[str, str]] = {}
+    differences = []
+    for identity in identities:
+        if identity.id not in recent or not (described := _PARTS.fullmatch(identity.description)):
+            continue
+        own = described.groupdict()
+        candidates = [
+            Difference(
+                identity.id, other_id, {n: (own[n], v) for n, v in other.items() if v != own[n]}
+            )
+            for other_id, other in larger.items()
+        ]
+        if candidates:
+            differences.append(min(candidates, key=lambda candidate: len(candidate.parts)))
+        larger[identity.id] = own
+    return differences
 
 
 def list_identities(

@@ -1,4 +1,4 @@
-"""`kvpact status`: each node's health, fill, rates and eviction age."""
+"""`kvpact status`: each node's health, fill and rates, and the load on its link."""
 
 import argparse
 import sys
@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 from kvpact.sizes import format_size
 
 if TYPE_CHECKING:
-    from kvpact.cli.identities import Identity
+    from kvpact.cli.identities import Difference, Identity
     from kvpact.cli.survey import NodeStatus, StoreStatus
 
 SECONDS = (0.05, 3600.0)
@@ -18,10 +18,11 @@ HEADINGS = (
     *("NODE", "HEALTH", "SHARE", "FILL", "CAPACITY", "BLOCKS", "IN/S", "OUT/S"),
     *("STORED/S", "HITS/S", "MISSES/S", "ONCE HELD", "EVICTED/S", "EVICTION AGE", "UP"),
 )
+LOAD_HEADINGS = ("NODE", "BUSY IN", "BUSY OUT", "WAIT IN", "WAIT OUT", "SHED/S", "STALLED")
 
 
 def add_parser(subparsers: Any) -> None:
-    about = "show each store node's health, fill, rates and the age of the blocks it evicts"
+    about = "show each store node's health, fill and rates, and the load on its link"
     parser = subparsers.add_parser(
         "status", help=about, description=about, epilog="Exits with 1 unless every node is ok."
     )
@@ -72,7 +73,7 @@ def run(arguments: argparse.Namespace) -> int:
 def _show_identities(arguments: argparse.Namespace) -> int:
     from msgspec import json
 
-    from kvpact.cli.identities import list_identities
+    from kvpact.cli.identities import compare, list_identities
     from kvpact.cli.survey import parse_own_store
 
     identities, unreached = list_identities(parse_own_store(arguments.store), arguments.timeout)
@@ -82,10 +83,12 @@ def _show_identities(arguments: argparse.Namespace) -> int:
     ]
     lines = _aligned([("IDENTITY", "BLOCKS", "SIZE", "LINKS", "IDLE"), *rows], left=1)
     parts = ["PARTS", *map(_parts, identities)]
+    differences = compare(identities)
     if arguments.json:
-        print(json.encode({"identities": identities}).decode())
+        print(json.encode({"identities": identities, "differences": differences}).decode())
     elif identities:
-        print(_text([f"{line}  {text}" for line, text in zip(lines, parts, strict=True)]))
+        lines = [f"{line}  {text}" for line, text in zip(lines, parts, strict=True)]
+        print(_text([*lines, *(line for found in differences for line in _explained(found))]))
     else:
         print("no node that answered holds any")
     for error in unreached:
@@ -99,13 +102,28 @@ def _parts(identity: "Identity") -> str:
     return identity.description or "(not used since the nodes started)"
 
 
+def _explained(difference: "Difference") -> list[str]:
+    lines = ["", f"{difference.id} shares nothing with {difference.other_id}:"]
+    for name, (own, other) in difference.parts.items():
+        lines.append(f"  {name}: {own}, against {other}")
+        if name == "layout" and own.startswith(("'vllm-", "'sglang-")):
+            lines.append(
+                "    Each server logs a file that lists its settings. Run diff on the two."
+            )
+    if not difference.parts:
+        lines.append(
+            "  the store is spelled differently, or the shards or a long name's end differ"
+        )
+    return lines
+
+
 def _aligned(rows: Sequence[Sequence[str]], left: int) -> list[str]:
     """Columns with nothing under their heading are left out. The first `left` are text."""
     columns = [column for column in zip(*rows, strict=True) if any(column[1:])]
-    padded = [
-        [(cell.ljust if index < left else cell.rjust)(max(map(len, column))) for cell in column]
-        for index, column in enumerate(columns)
-    ]
+    padded = []
+    for index, column in enumerate(columns):
+        pad, width = str.ljust if index < left else str.rjust, max(map(len, column))
+        padded.append([pad(cell, width) for cell in column])
     return ["  ".join(row).rstrip() for row in zip(*padded, strict=True)]
 
 
@@ -116,6 +134,8 @@ def _text(lines: Sequence[str]) -> str:
 
 def _table(status: "StoreStatus") -> str:
     lines = _aligned([HEADINGS, *map(_row, status.nodes)], left=2)
+    if loads := [_load_row(node) for node in status.nodes if node.stats]:
+        lines += ["", *_aligned([LOAD_HEADINGS, *loads], left=1)]
     down = [f"{node.address} is {node.health}: {node.cause}" for node in status.nodes if node.cause]
     drained = [f"drained and kept out: {', '.join(status.drained)}"] * bool(status.drained)
     lines += ["", *down, *drained, _summary(status)]
@@ -148,6 +168,16 @@ def _row(node: "NodeStatus") -> Sequence[str]:
             cells += ["-"] * 7
         cells += [_duration(stats["eviction_age_s"]), _duration(stats["uptime_s"])]
     return cells + [""] * (len(HEADINGS) - len(cells))
+
+
+def _load_row(node: "NodeStatus") -> Sequence[str]:
+    assert node.stats
+    stats, rates = node.stats, node.rates
+    # Busy time is counted in steps, so a short interval can show a little more than all of it.
+    busy = [f"{min(rates[f'busy_{way}_s'], 1):.0%}" if rates else "-" for way in ("in", "out")]
+    waits = [f"{1000 * (stats[f'wait_{way}_s'] or 0):,.0f} ms" for way in ("in", "out")]
+    shed = f"{rates['shed_in'] + rates['shed_out']:,.1f}" if rates else "-"
+    return [node.address, *busy, *waits, shed, f"{stats['stalled_share']:.0%}"]
 
 
 def _summary(status: "StoreStatus") -> str:

@@ -56,6 +56,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.store.index import Index
     from kvpact.store.node import Node
     from kvpact.store.witness import revoke_witnesses
+    from kvpact.timing import TICK_S
     from kvpact.wire import address
     from kvpact.wire.loop import Loop, spare_the_collector
     from kvpact.wire.pump import Pump
@@ -123,7 +124,8 @@ def run(arguments: argparse.Namespace) -> None:
         # Only blocks in a directory outlive the process, so only they are worth waiting for.
         if node.stopped if data_dir else node.stopping:
             break
-        loop.run_once(sleep_s)
+        loop.run_once(min(sleep_s, TICK_S))
+        node.stalls.look(network.clock())
     if agent:
         agent.leave()
     os._exit(0)  # workers may be in mid-copy

@@ -15,13 +15,15 @@ if TYPE_CHECKING:
 
 RATED = (
     *("requests", "bytes_in", "bytes_out", "hits", "misses", "published", "evicted"),
-    *("missed_new", "missed_evicted"),
+    *("missed_new", "missed_evicted", "busy_in_s", "busy_out_s", "shed_in", "shed_out"),
 )
+SLOW_SHARE = 0.2  # a node that has lately been stalled for this share of the time is slow
 
 
 class NodeStatus(Struct):
     address: str
-    health: str = "ok"  # or down; with etcd also joining, draining, restarting, unleased, evicted
+    # Or slow, overloaded or down. With etcd also joining, draining, restarting, unleased, evicted.
+    health: str = "ok"
     cause: str | None = None
     share: float | None = None  # of the blocks, by the map in etcd
     fill: float | None = None
@@ -133,4 +135,13 @@ def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> 
     counters = structs.asdict(stats)
     if obstacle := counters.pop("obstacle"):
         node = structs.replace(node, health="unleased", cause=f"{obstacle}; it serves placed keys")
+    elif node.health == "ok" and stats.stalled_share >= SLOW_SHARE:
+        cause = f"it has lately been unable to answer for {stats.stalled_share:.0%} of the time"
+        node = structs.replace(node, health="slow", cause=cause)
+    elif node.health == "ok" and rates and (rates["shed_in"] or rates["shed_out"]):
+        shed = [
+            work for work, way in (("offloads", "in"), ("reloads", "out")) if rates[f"shed_{way}"]
+        ]
+        cause = f"its link is full, so it sheds {' and '.join(shed)}"
+        node = structs.replace(node, health="overloaded", cause=cause)
     return structs.replace(node, fill=fill, rates=rates, stats=counters)

@@ -30,6 +30,13 @@ _COUNTERS = {
     "aborted": ("aborted_writes", "Writes whose verdict was failed."),
     "expired": ("expired_writes", "Writes that were dropped without a verdict."),
     "evicted": ("evicted_blocks", "Blocks dropped to make room."),
+    "stalled_s": ("stalled_seconds", "Time in which the node could not have answered."),
+}
+# Each has a field of `NodeStats` for either direction of the link.
+_LINK: dict[str, tuple[type[CounterMetricFamily | GaugeMetricFamily], str, str]] = {
+    "busy_{}_s": (CounterMetricFamily, "link_busy_seconds", "Time with a turn in flight."),
+    "wait_{}_s": (GaugeMetricFamily, "link_wait_seconds", "Time needed for all that is queued."),
+    "shed_{}": (CounterMetricFamily, "shed_jobs", "Transfers turned away by a full link."),
 }
 
 
@@ -39,12 +46,17 @@ class NodeMetrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         stats = self._node.stats()
-        about = "0 while the node holds no lease from etcd, and so serves nothing."
+        about = "0 while the node holds no lease from etcd, and so serves only placed keys."
         yield GaugeMetricFamily("kvpact_node_serving", about, self._node.serving)
         for field, about in _GAUGES.items():
             yield GaugeMetricFamily(f"kvpact_node_{field}", about, getattr(stats, field))
         for field, (name, about) in _COUNTERS.items():
             yield CounterMetricFamily(f"kvpact_node_{name}", about, getattr(stats, field))
+        for field, (kind, name, about) in _LINK.items():
+            family = kind(f"kvpact_node_{name}", about, labels=["direction"])
+            for direction in ("in", "out"):
+                family.add_metric([direction], getattr(stats, field.format(direction)))
+            yield family
         if stats.eviction_age_s is not None:
             about = "How long the last evicted blocks had been stored."
             yield GaugeMetricFamily("kvpact_node_eviction_age_seconds", about, stats.eviction_age_s)

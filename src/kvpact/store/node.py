@@ -17,6 +17,7 @@ from kvpact.store.index import Index
 from kvpact.store.offloads import Offloads
 from kvpact.store.session import Session, Waiter
 from kvpact.store.sightings import SightingLog
+from kvpact.store.stalls import Stalls
 from kvpact.store.turns import Turns
 from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
 from kvpact.wire.links import Link, Network, Refusal
@@ -85,6 +86,7 @@ class Node:
         self.settled = False  # a verdict came, so a waiter may be free to go
         self.stopping = False  # so it takes no more writes
         self.inbound, self.outbound = Turns(OFFLOAD_STRETCH), Turns(RELOAD_STRETCH)
+        self.stalls = Stalls(clock())  # kept up by whoever runs the loop
         self._sightings = SightingLog()
         self._obstacle: Callable[[], str] = lambda: ""
         self._closing = False
@@ -138,6 +140,11 @@ class Node:
         stats = self.index.snapshot()
         stats.connections, stats.obstacle = len(self.clients), self._obstacle()
         stats.uptime_s = self.clock() - self._started_s
+        inbound, outbound = self.inbound, self.outbound
+        stats.busy_in_s, stats.busy_out_s = inbound.path.busy_s, outbound.path.busy_s
+        stats.wait_in_s, stats.wait_out_s = inbound.wait_s, outbound.wait_s
+        stats.shed_in, stats.shed_out = inbound.shed_jobs, outbound.shed_jobs
+        stats.stalled_s, stats.stalled_share = self.stalls.total_s, self.stalls.share
         return stats
 
     def seen(self, request: Seen) -> Sightings:

@@ -12,6 +12,8 @@ from kvpact.wire.pump import Pump
 from kvpact.wire.store_messages import PURPOSE, Answer, AskStats, Identities, NodeStats, Request
 from kvpact.wire.tcp import TcpNetwork
 
+MAX_REPLY_BYTES = 8 << 20  # twice a page of identities with the longest descriptions
+
 Outcome = Answer | Identities | NodeStats | ConnectionError
 _decode = msgpack.Decoder(Answer | Identities | NodeStats).decode
 
@@ -24,7 +26,7 @@ class _Question:
         self.dial = network.dial(address, PURPOSE, greeting, self._opened, self._failed)
 
     def _opened(self, link: Link, _: bytes) -> None:
-        link.handler = self
+        link.handler, link.max_message = self, MAX_REPLY_BYTES
         link.send(msgpack.encode(self._request))
 
     def _failed(self, refusal: Refusal) -> None:

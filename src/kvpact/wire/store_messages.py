@@ -19,7 +19,7 @@ TICKETS = 1 << 12
 CLOCK_TOLERANCE = 1.05  # for the rates of two machines' clocks
 MAX_HOLD_TAGS = 1024
 MAX_DESCRIPTION_CHARACTERS = 1024
-MAX_LISTED_IDENTITIES = 32
+MAX_LISTED_IDENTITIES = 1024  # in one answer; each answer costs the node a pass over them all
 
 Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
 # What a message has for each block is packed end to end, so that no side makes an object for each.
@@ -366,6 +366,15 @@ class NodeStats(Struct, tag=11, array_like=True):
     hit_ratio_at_twice: float | None = None
     hit_ratio_at_four_times: float | None = None
     obstacle: str = ""  # why it serves only placed keys
+    # The link: "in" carries offloads, and "out" reloads.
+    busy_in_s: float = 0.0  # in all: the time with a turn in flight
+    busy_out_s: float = 0.0
+    wait_in_s: float = 0.0  # how long the link needs for all that is queued now
+    wait_out_s: float = 0.0
+    shed_in: int = 0  # jobs
+    shed_out: int = 0
+    stalled_s: float = 0.0  # in all: the time in which the node could not have answered
+    stalled_share: float = 0.0  # the same, as a share of the last ten seconds or so
 
 
 HIT_RATIOS = {
