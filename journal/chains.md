@@ -1,5 +1,7 @@
 # Keeping a conversation on few nodes
 
+**Partly replaced.** Fork points, boundaries and two homes stand. A run now lies on a group of four nodes (`width.md`), which replaced runs on one node, their lengths, stripes, cuts and bushy runs. A home is chosen by its queue (`links.md`).
+
 **Chosen:** runs that start at fork points, with two homes, and copies made by executors.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Health: one view a replica, one prober, and a ramp
 
+**Partly replaced.** The view, the prober and the ramp stand. All of "Busy is not dead" and "Bringing a slow node back" gave way to turns that nodes grant (`links.md`) and to one deadline (`deadline.md`).
+
 ## The problem
 
 A block needs all of its ranks. Eight ranks that each shed 10% on their own complete 43% of blocks.

@@ -1,5 +1,7 @@
 # Where a match's time goes
 
+**Partly replaced.** Stripes are gone, and a walk now asks the nodes of two groups (`width.md`). The figures are from before that.
+
 **Chosen:** fewer questions. The 3 ms target is missed, and executors still sleep between hops.
 
 ## The problem

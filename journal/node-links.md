@@ -1,5 +1,7 @@
 # Links to nodes: when to open them, and what to send first
 
+**Partly replaced.** Nodes now grant turns (`links.md`), which replaced "Which reload goes first" and ended the wait in "Questions behind slices".
+
 ## Nodes that are not in use
 
 **The problem.** Each rank kept two links to every node, and looked at every node 40 times a second.

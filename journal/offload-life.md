@@ -1,5 +1,7 @@
 # An offload's life on its nodes: order, holds and acknowledged verdicts
 
+**Partly replaced.** An offload now follows an earlier one of its key as soon as the rank has sent that, and one deadline (`deadline.md`) replaced the 5 s limit under "Order".
+
 Three faults had one cause. The executor treated an offload as a set of messages that it had sent,
 and not as something that is open on several nodes until each has taken its verdict.
 
