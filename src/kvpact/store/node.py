@@ -83,6 +83,7 @@ class Node:
         self.uses = Uses()
         self.waiters: list[Waiter] = []
         self.receiving: dict[Offloads, float] = {}  # since when, or when it was last told so
+        self.slow_puts: dict[Offloads, float] = {}  # those of them that move, and since when
         self.settled = False  # a verdict came, so a waiter may be free to go
         self.stopping = False  # so it takes no more writes
         self.inbound, self.outbound = Turns(OFFLOAD_STRETCH), Turns(RELOAD_STRETCH)
@@ -100,6 +101,12 @@ class Node:
     @property
     def serving(self) -> bool:
         return not self._obstacle()
+
+    @property
+    def offload_wait_s(self) -> float:
+        """Small puts need no turn, so on a link that has slowed down they may be the only queue."""
+        now = self.loop.now
+        return max(self.inbound.wait_s, now - min(self.slow_puts.values(), default=now))
 
     @property
     def stopped(self) -> bool:

@@ -46,6 +46,7 @@ class Offloads:
         self._transfers: dict[int, Transfer] = {}  # by the id of their `Ask`
         self._rank = Rank()
         self._arriving_tag = b""  # of the last put's offload
+        self._arriving_s = 0.0  # since when
         self._reported_bytes = 0  # as received, in the last `Working`
 
     @property
@@ -86,8 +87,11 @@ class Offloads:
         if (received := self._session.link.received) != self._reported_bytes:
             self._reported_bytes = received
             self._index.progressed(self._arriving_tag, self._node.loop.now)
+            self._node.slow_puts[self] = self._arriving_s
             if self._session.use:
                 self._session.send(Working(received))
+        else:
+            self._node.slow_puts.pop(self, None)
 
     def put(self, put: Put, sums: Numbers, slice_bytes: int) -> Payload:
         positions, blocks = self._batch(put)
@@ -110,7 +114,8 @@ class Offloads:
             arrival = index.stage(staging, positions, names, part.rank, now, put.if_absent)
             answer.stamps = arrival.stamps
             extents = self._targets(arrival, part)
-        node.receiving[self], self._arriving_tag = node.loop.now, put.offload.tag
+        node.receiving[self] = self._arriving_s = node.loop.now
+        self._arriving_tag = put.offload.tag
         arrived = partial(self._arrived, answer, arrival, sums, slice_bytes)
         return Payload(node.region, extents, slice_bytes, sums, False, arrived)
 
@@ -186,6 +191,7 @@ class Offloads:
     ) -> None:
         node, index = self._node, self._index
         node.receiving.pop(self, None)
+        node.slow_puts.pop(self, None)
         if not whole:
             if arrival:
                 index.broken_off(arrival)

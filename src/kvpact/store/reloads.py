@@ -73,7 +73,7 @@ class Reloads:
         held, tags = index.holdings(names, order, node.inbound.jobs)
         reach = index.published.walk(names, held, walk.successors, node.loop.now, index.clock_s)
         reach.id = walk.id
-        reach.offload_wait_s, reach.reload_wait_s = node.inbound.wait_s, node.outbound.wait_s
+        reach.offload_wait_s, reach.reload_wait_s = node.offload_wait_s, node.outbound.wait_s
         reach.arriving = sorted(tags & node.inbound.jobs.keys())
         reach.pending = sorted(tags - node.inbound.jobs.keys()) if PENDING in held else []
         self._session.send(reach)
