@@ -72,8 +72,8 @@ def test_a_slow_node_is_waited_for_and_stays_well(cluster, proxies):
 @pytest.mark.parametrize("kind", ["offload", "reload"])
 def test_cancelling_a_slow_transfer_frees_its_slots_and_costs_no_other(cluster, proxies, kind):
     replica, keys = open_replica(cluster, proxies[:1], 64 << 10)
+    proxies[0].bytes_per_s = 700_000  # from the start: a link that slows down may cost any call
     assert all(replica.run("offload", keys, SLOTS).ok)
-    proxies[0].bytes_per_s = 700_000
     kept = replica.submit("reload", keys[:16], OTHER_SLOTS[:16])
     unwanted = replica.submit(kind, keys if kind == "reload" else HASHES, SLOTS)
     time.sleep(0.3)

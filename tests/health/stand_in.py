@@ -55,6 +55,9 @@ class Backend:
     def answer_is_due(self, node):
         return False
 
+    def oldest_turn_s(self, node):
+        return inf
+
     def takes_offer(self, node, slices):
         return self.grants_turns and slices * self._context.slots.slice_bytes <= 1 << 20
 

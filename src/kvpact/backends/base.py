@@ -263,6 +263,10 @@ class Backend(Protocol):
     def answer_is_due(self, node: str) -> bool:
         """Whether a request is open that waits for no turn, so that it serves as a probe."""
 
+    def oldest_turn_s(self, node: str) -> float:
+        """When the oldest turn that is under way began, among those that the node meant to take a
+        moment. One of a single slice may need longer. `inf` if there is none."""
+
     def takes_offer(self, node: str, slices: int) -> bool:
         """Whether an OFFER of so many slices could go now, in one frame and without a turn."""
 

@@ -66,6 +66,9 @@ class NativeBackend:
     def answer_is_due(self, node: str) -> bool:
         return self._links[node].answer_is_due
 
+    def oldest_turn_s(self, node: str) -> float:
+        return self._links[node].oldest_turn_s
+
     def takes_offer(self, node: str, slices: int) -> bool:
         return node in self._links and self._links[node].takes_unasked(slices)
 

@@ -4,6 +4,7 @@ from array import array
 from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import compress, count
+from math import inf
 from typing import Protocol
 
 from msgspec import DecodeError, msgpack
@@ -114,6 +115,8 @@ class NodeLink:
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
         self._sent_slices: dict[int, int] = {}  # by the request that asked for turns
         self._ignored: set[int] = set()  # abandoned gets that the node has yet to answer
+        # When each frame of several slices began: puts by request and start, and answers by None.
+        self._frames_s: dict[tuple[int, int] | None, float] = {}
         self._receiving: Batch | None = None  # its slices are on their way into its slots
         self._unasked_bytes = 0  # that the node lets this link have in flight without a turn
         self._put_slices = self._get_slices = 0  # of all open batches
@@ -140,6 +143,10 @@ class NodeLink:
             batch.step is not GET and request_id not in self._sent_slices
             for request_id, batch in self._batches.items()
         )
+
+    @property
+    def oldest_turn_s(self) -> float:
+        return next(iter(self._frames_s.values()), inf)
 
     def probe(self, greeting: bytes) -> None:
         attempts, network = self._attempts, self._network
@@ -279,6 +286,8 @@ class NodeLink:
         where = task.offload, task.part, _packed(positions), task.ids_at(positions)
         put = Put(request_id, self._tenure(task), *where, batch.step is OFFER, start)
         self._link.send(_encode(put), payload)
+        if slices > 1:
+            self._frames_s[request_id, start] = self._network.loop.now
 
     def _forget(self, batch: Batch) -> None:
         request_id = self._requests.pop(batch)
@@ -297,6 +306,9 @@ class NodeLink:
             self._ignored.discard(answer.id)
         if isinstance(answer, Answer):
             self._unasked_bytes = answer.unasked_bytes
+            self._frames_s.pop((answer.id, answer.start), None)
+            if len(sums) > 1:
+                self._frames_s[None] = self._network.loop.now
             return self._on_answer(answer, sums, slice_bytes)
         if isinstance(answer, Echo):
             assert self._link
@@ -379,6 +391,7 @@ class NodeLink:
         self._listener.finished(batch, answer.codes, array("Q", answer.stamps), answer.start)
 
     def _release(self, answer: Answer) -> None:
+        self._frames_s.pop(None, None)
         if answer.receipt:
             self._tell(Release(answer.receipt))
 

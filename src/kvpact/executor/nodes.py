@@ -137,15 +137,17 @@ class Nodes:
 
     def moved_s(self, batch: Batch) -> float:
         """When a batch of slices, or those ahead of it, last got further. A node that grants turns
-        answers in order, so any word from it says that the batch is in its queue. It admits no
-        wait over LONGEST_WAIT_S, but its link may have slowed since."""
+        answers in order, so any word from it says that the batch is in its queue. But its link may
+        have slowed down since it admitted the wait, so the word counts only for LONGEST_WAIT_S, and
+        not while a turn drags on."""
         node = self.in_use.get(batch.node)
         if node is None or not node.linked or (line := node.line_of(batch)) is node.questions:
             return -inf
         if not self.backend.grants_turns:
             return line.moved_s
         is_first = batch is next(iter(line.flying), None)
-        return min(node.heard_s, inf if is_first else batch.moved_s + LONGEST_WAIT_S)
+        until_s = inf if is_first else batch.moved_s + LONGEST_WAIT_S
+        return min(node.heard_s, until_s, self.backend.oldest_turn_s(batch.node))
 
     def is_crowded_out(self, batch: Batch) -> bool:
         """Whether it has long had no answer because other slices fill its link."""

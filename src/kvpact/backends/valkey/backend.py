@@ -4,6 +4,7 @@ import logging
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import cache, partial
+from math import inf
 
 from kvpact import codes
 from kvpact.backends.base import Batch, Context, Step, Task
@@ -72,6 +73,9 @@ class ValkeyBackend:
 
     def answer_is_due(self, node: str) -> bool:
         return False
+
+    def oldest_turn_s(self, node: str) -> float:
+        return inf
 
     def takes_offer(self, node: str, slices: int) -> bool:
         return False
