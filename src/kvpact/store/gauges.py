@@ -48,6 +48,7 @@ class Path:
         self._round_trips_s = deque([0.0], maxlen=ROUND_TRIP_SAMPLES)
         self._empty_s = self._timed_s = -inf  # when the link last was, and was last timed
         self._turn_s = LINK_QUEUE_S  # of any turn
+        self._last_turn_s = 0.0
         self._busy_from_s: float | None = None  # up to when `busy_s` is counted, while it grows
         self._slack, self._queue_is_long = 1.0, False
         # While jobs have had to wait: what has moved since the last look, and the best rate.
@@ -71,7 +72,7 @@ class Path:
         self._busy_from_s = None
 
     def arrived(self, size_bytes: int, took_s: float, lapsed: bool) -> None:
-        usual_s = self._turn_s
+        usual_s, self._last_turn_s = self._turn_s, took_s
         self._turn_s += (min(took_s, OUTLIER * (usual_s + LINK_QUEUE_S)) - usual_s) * SMOOTHING
         if self._full_from_s is not None:
             self._full_bytes += size_bytes
@@ -138,7 +139,9 @@ class Path:
         tight_bytes = self.rate * flight_s
         self.window_bytes = int(tight_bytes + self.rate * (self._slack - 1) * LINK_QUEUE_S)
         self.job_bytes = tight_bytes * JOB_SHARE
-        self.turn_bytes = max(int(tight_bytes / TURNS_A_WINDOW), LEAST_TURN_BYTES)
+        # Turns that lapse say nothing of the rate, so on a slow link it may be far too high.
+        most_bytes = self.turn_bytes if self._last_turn_s > LINK_MEMORY_S / 8 else inf
+        self.turn_bytes = max(int(min(tight_bytes / TURNS_A_WINDOW, most_bytes)), LEAST_TURN_BYTES)
         self.lapse_s = LAPSE * self._turn_s + LINK_QUEUE_S
 
 
