@@ -252,3 +252,15 @@ def test_nothing_is_left_however_ranks_lag_pause_and_withdraw(seed):
     link.run(5)
     assert all(job.done_s < inf for job in kept)
     assert_empty(link.turns)
+
+
+def test_a_node_that_is_short_of_cores_moves_as_much_in_far_fewer_turns():
+    def turns_and_time(short_of_cores):
+        link = Link()
+        link.turns.path.short_of_cores = short_of_cores
+        job = link.offer(4000)
+        link.run(3)
+        return sum(transfer.rounds for transfer in job.transfers), job.took_s
+
+    (turns, took_s), (fewer, no_longer_s) = turns_and_time(False), turns_and_time(True)
+    assert fewer < turns / 4 and no_longer_s < 1.05 * took_s

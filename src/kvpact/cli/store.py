@@ -57,7 +57,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.store.node import Node
     from kvpact.store.witness import revoke_witnesses
     from kvpact.timing import TICK_S
-    from kvpact.wire import address
+    from kvpact.wire import address, cores
     from kvpact.wire.loop import Loop, spare_the_collector
     from kvpact.wire.pump import Pump
     from kvpact.wire.tcp import TcpNetwork
@@ -117,6 +117,7 @@ def run(arguments: argparse.Namespace) -> None:
 
         serve_scrapes(scrapes[0], NodeMetrics(node))
         print(f"metrics on http://{scrapes[1]}/metrics", flush=True)
+    cores.watch(loop, cores.process_use, lambda use: node.waited_for_cores(use.waited))
     spare_the_collector()
     signal.signal(signal.SIGTERM, lambda *_: loop.call_from_thread(node.stop))
     while True:

@@ -4,7 +4,6 @@ import os
 import socket
 import time
 from functools import partial
-from pathlib import Path
 from select import EPOLLIN
 from typing import NamedTuple
 
@@ -12,7 +11,7 @@ from kvpact.executor.service import Service
 from kvpact.ipc.channel import EXECUTOR_PID, WATCHING_NS, Channel
 from kvpact.ipc.records import Config
 from kvpact.memory import Region
-from kvpact.timing import OVERDUE_S
+from kvpact.wire import cores
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.tcp import TcpNetwork
@@ -57,32 +56,16 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
     loop.watch(channel.request_bell.fileno(), EPOLLIN, lambda _: channel.request_bell.clear())
     words[EXECUTOR_PID] = os.getpid()
 
-    _watch_for_starvation(loop, service, *_core_times())
+    def note(use: cores.CoreUse) -> None:
+        service.starved = use.wanted > STARVED_SHARE
+
+    cores.watch(loop, cores.loop_use, note)
     operations = service.operations
     while (sleep_s := service.turn()) is not None:
         if operations.longest_bytes >= WATCH_BYTES:
             words[WATCHING_NS] = time.monotonic_ns() + WATCH_NS
         operations.longest_bytes = 0
         _wait(loop, service, words, loop.now + sleep_s)
-
-
-def _core_times() -> tuple[int, int]:
-    """Nanoseconds for which this thread has run, and has waited for a core."""
-    try:
-        ran, waited, _ = map(int, Path("/proc/thread-self/schedstat").read_bytes().split())
-    except OSError:  # a sandbox's kernel may not keep count, and descriptors may be short
-        return time.thread_time_ns(), 0
-    return ran, waited
-
-
-def _watch_for_starvation(loop: Loop, service: Service, ran: int, waited: int) -> None:
-    def look() -> None:
-        now = _core_times()
-        wanted_s = (now[0] - ran + now[1] - waited) / 1e9
-        service.starved = wanted_s > STARVED_SHARE * OVERDUE_S
-        _watch_for_starvation(loop, service, *now)
-
-    loop.call_later(OVERDUE_S, look)
 
 
 def _wait(loop: Loop, service: Service, words: memoryview, until_s: float) -> None:

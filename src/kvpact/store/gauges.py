@@ -22,6 +22,9 @@ SHORT_OF_BEST = 0.92
 MORE_SLACK, LESS_SLACK = 1.15, 0.95  # at each look; they balance when one in four falls short
 FADING = 0.997  # of the best, at each look
 LEAST_TURN_BYTES = 64 << 10  # a turn costs about as much CPU as copying this
+# Where cores are the limit, slices wait in their own sockets, and not in the way of questions.
+# Short turns then gain nothing, and each costs CPU.
+TURN_STRETCH = 8  # times LINK_QUEUE_S
 ROUND_TRIP_MARGIN = 1.25
 JITTER_MARGIN = 2.5  # the slow round trips count as up to so many times the mean
 ROUND_TRIP_SAMPLES = 16
@@ -40,6 +43,7 @@ class Path:
 
     def __init__(self) -> None:
         self.rate = TURNS_A_WINDOW * LEAST_TURN_BYTES / LINK_QUEUE_S  # bytes a second, at its best
+        self.short_of_cores = False  # set by the caller
         self.window_bytes = self.turn_bytes = 0
         self.job_bytes = 0.0  # a job with this much in flight lets the next one go first
         self.lapse_s = 0.0
@@ -135,7 +139,8 @@ class Path:
             # only the usual trip would make the link look slower with every sample.
             trips_s = [min(each_s, LAPSE * self._turn_s) for each_s in self._round_trips_s]
             trip_s = max(trip_s, min(max(trips_s), JITTER_MARGIN * fmean(trips_s)))
-        flight_s = ROUND_TRIP_MARGIN * trip_s + LINK_QUEUE_S
+        queue_s = LINK_QUEUE_S * (TURN_STRETCH if self.short_of_cores else 1)
+        flight_s = ROUND_TRIP_MARGIN * trip_s + queue_s
         tight_bytes = self.rate * flight_s
         self.window_bytes = int(tight_bytes + self.rate * (self._slack - 1) * LINK_QUEUE_S)
         self.job_bytes = tight_bytes * JOB_SHARE

@@ -40,6 +40,7 @@ RELOAD_STRETCH = 8
 OFFLOAD_STRETCH = 2
 # A block's first slice takes the room of all its ranks, so room is made well ahead of the window.
 ROOM_WINDOWS, LEAST_ROOM_BYTES = 16, 64 << 20
+WAITING_THREADS = 0.5  # on average, for a core; with more the node is short of cores
 
 log = logging.getLogger(__name__)
 
@@ -142,6 +143,11 @@ class Node:
             return 0
         busy = self.waiters or self.receiving or self.inbound.jobs or self.outbound.jobs
         return min(sleep_s, TICK_S if busy else HEARTBEAT_S)
+
+    def waited_for_cores(self, threads: float) -> None:
+        """How many of this process's threads have lately been waiting for a core, on average."""
+        for turns in (self.inbound, self.outbound):
+            turns.path.short_of_cores = threads > WAITING_THREADS
 
     def stats(self) -> NodeStats:
         stats = self.index.snapshot()
