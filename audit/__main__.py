@@ -14,7 +14,7 @@ from msgspec import json
 
 from audit.check import check
 from audit.faults import Faults
-from audit.rig import Rig, Setup
+from audit.rig import SCRATCH, Rig, Setup
 from audit.traffic import Traffic
 
 SETUPS = {
@@ -61,6 +61,7 @@ def main():
         events = json.Decoder().decode_lines(path.read_bytes())
     elif os.getppid() != 1 or "AUDIT_ISOLATED" not in os.environ:
         environment = os.environ | {"AUDIT_ISOLATED": "", "KVPACT_SECRET": os.urandom(16).hex()}
+        environment["XDG_CACHE_HOME"] = str(SCRATCH / "cache")
         command = [*ISOLATED, MOUNTS, "sh", sys.executable, "-m", "audit", *sys.argv[1:]]
         os.execvpe(command[0], command, environment)
     else:

@@ -132,7 +132,7 @@ class Rig:
         url = f"http://{ETCD}:2379"
         urls = "--listen-client-urls", url, "--advertise-client-urls", url
         self.etcd = await self.launch(ETCD, "etcd", "--data-dir", SCRATCH / "etcd", *urls)
-        await listening(ETCD, 2379)
+        await self.has_logged(ETCD, "ready to serve client requests")
 
     def keeps_data(self, node):
         return self.setup.store != "valkey" and node % 2 == 0
@@ -150,7 +150,13 @@ class Rig:
             command += ["--join", self.store] * (setup.store == "etcd")
         self.nodes[node] = await self.launch(ip, *command)
         self.spawn(self.mourn(self.nodes[node], f"node {node}"))
-        await listening(ip, 7400)
+        await self.has_logged(ip, "Ready to accept" if setup.store == "valkey" else "listening on")
+
+    async def has_logged(self, ip, words):
+        """An open port is no sign: a node binds its own long before it can answer."""
+        async with asyncio.timeout(60):
+            while words not in (self.folder / f"{ip}.log").read_text().rpartition("-- started")[2]:
+                await asyncio.sleep(0.05)
 
     async def start_rank(self, replica, rank):
         setup, who = self.setup, (replica, rank)
@@ -225,11 +231,3 @@ class Rig:
             process.stdin.close()
         await asyncio.wait_for(asyncio.gather(*(p.wait() for p in self.ranks.values())), 30)
         await asyncio.sleep(0.2)
-
-
-async def listening(ip, port):
-    async with asyncio.timeout(60):
-        while True:
-            with contextlib.suppress(OSError):
-                return (await asyncio.open_connection(ip, port))[1].close()
-            await asyncio.sleep(0.05)
