@@ -143,6 +143,9 @@ class Calls:
         self._votes, self._offers, self.unreported = [], [], False
         return report
 
+    def unvoted(self) -> tuple[Operation, ...]:
+        return tuple((series, op_id) for series, ids in enumerate(self._unvoted) for op_id in ids)
+
     def fail_unvoted(self) -> None:
         verdict = codes.whole(codes.REPLICA_INCOMPLETE)
         for handle in sorted(self._unpaired):

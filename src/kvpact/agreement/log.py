@@ -81,6 +81,9 @@ class Leader:
                     self._append(Entry(vote.operation, codes.whole(failure[1])))
             elif entry := self._tally.add(rank, vote):
                 self._append(entry)
+        if report.unvoted is not None:
+            for entry in self._tally.close_skipped(rank, set(report.unvoted)):
+                self._append(entry)
 
     def tick(self, now: float) -> None:
         for entry in self._tally.close_hopeless(now):

@@ -246,6 +246,8 @@ class Member:
         if heartbeat or calls.urgent or self._report_due or end > self._acknowledged:
             self._acknowledged, self._report_due = end, False
             report = calls.report(self.epoch, end, self.applied)
+            if heartbeat and now - next(iter(calls.opened_s.values()), now) > OVERDUE_S:
+                report.unvoted = calls.unvoted()
             report.held_s, self._called_s = max(0.0, now - self._called_s), inf
             if self._leader:
                 self._leader.take(self.rank, report, now)

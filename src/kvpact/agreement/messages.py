@@ -103,6 +103,9 @@ class Report(Tagged, tag=1):
     held_s: float = 0.0  # since it took the first call that it has not reported before
     starved: bool = False  # it has to wait for a core
     delayed: tuple[Operation, ...] = ()  # its vote on these waits for other operations or ranks
+    # Now and then, every call that the rank has yet to vote on. A floor cannot show that the rank
+    # has skipped an id while an older call is still at work.
+    unvoted: tuple[Operation, ...] | None = None
 
 
 class Append(Tagged, tag=2):

@@ -5,6 +5,7 @@ entry an operation can get is its first.
 """
 
 from collections import deque
+from collections.abc import Container
 from operator import gt
 
 from kvpact import codes
@@ -114,6 +115,18 @@ class Tally:
             if all(floors[series] >= last for floors in self._floors):
                 del self._late[series, last]
         return entries
+
+    def close_skipped(self, rank: int, unvoted: Container[Operation]) -> list[Entry]:
+        """Fail what the rank has gone past, and will not vote on. Its votes so far are counted."""
+        seen = self.seen[rank]
+        skipped = [
+            operation
+            for operation, votes in self.open.items()
+            if rank not in votes and operation[1] <= seen[operation[0]] and operation not in unvoted
+        ]
+        for operation in skipped:
+            del self.open[operation]
+        return [Entry(operation, codes.whole(codes.PEER_SKIPPED)) for operation in skipped]
 
     def _age(self, now: float) -> None:
         while self._furthest and now - self._furthest[0][0] > self._peer_timeout_s:
