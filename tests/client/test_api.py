@@ -2,6 +2,7 @@
 
 import os
 import select
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -217,3 +218,13 @@ def test_wait_ready_waits_for_a_node_that_starts_a_moment_later(cluster):
     replica.wait_ready()
     starter.join()
     assert all(replica.run("offload", [b"%d" % i for i in range(64)], [0] * 64).ok)
+
+
+def test_a_rank_waits_a_moment_for_the_port_that_its_last_run_still_holds(cluster):
+    replica = cluster.replica(1)
+    replica.ranks[0].close()
+    host, port = replica.addresses[0].rsplit(":", 1)
+    holder = socket.create_server((host, int(port)))
+    threading.Timer(0.2, holder.close).start()
+    replica.ranks[0] = replica.open_rank(0)
+    replica.wait_ready()

@@ -1,10 +1,13 @@
 """Where this rank listens, and where its peers do."""
 
+import errno
 import socket
+import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 
 from kvpact.sizes import MAX_RANKS
+from kvpact.timing import SUSPECT_S, TICK_S
 from kvpact.wire import address
 
 
@@ -17,7 +20,7 @@ def find_peers(
 ) -> tuple[socket.socket, list[str]]:
     if ranks is not None and exchange is None:
         addresses = _checked(rank, ranks)
-        return address.listen(listen or addresses[rank], secret), addresses
+        return _listen(listen or addresses[rank], secret), addresses
     if ranks is not None or exchange is None:
         raise TypeError("give either ranks= or exchange=")
     listen = listen or "127.0.0.1:0"
@@ -28,6 +31,18 @@ def find_peers(
         addresses = _checked(rank, exchange(address.bound_address(listen, listener)))
         undo.pop_all()
     return listener, addresses
+
+
+def _listen(own_address: str, secret: bytes) -> socket.socket:
+    """A rank that was killed leaves its port to its executor, until that has run and noticed."""
+    until_s = time.monotonic() + SUSPECT_S
+    while True:
+        try:
+            return address.listen(own_address, secret)
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE or time.monotonic() > until_s:
+                raise
+        time.sleep(TICK_S)
 
 
 def _checked(rank: int, ranks: str | Sequence[str]) -> list[str]:
