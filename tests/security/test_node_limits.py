@@ -27,6 +27,7 @@ from kvpact.wire.store_messages import (
     Part,
     Ping,
     Put,
+    Release,
     Request,
     Retire,
 )
@@ -146,6 +147,7 @@ def test_clients_that_never_read_share_one_bound(cluster, clients, requests):
         for _ in range(clients):
             stack.enter_context(RawClient(node.address)).sock.sendall(gets)
             assert reader.get(A, 30_000)
+            reader.send(Release(reader.last.receipt))  # or it would get no further turn
         assert peak_bytes(node) - before < 1.5 * MAX_BACKLOG_BYTES
 
 
