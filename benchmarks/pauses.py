@@ -27,6 +27,8 @@ from pathlib import Path
 
 from kvpact import Executor, HostPool, Namespace
 from kvpact.cli import main as kvpact_main
+from kvpact.wire.query import ask_nodes
+from kvpact.wire.store_messages import AskStats
 
 HOST = "127.0.0.1"
 TARGET_S = 0.010
@@ -81,6 +83,9 @@ class Node:
     def kill(self):
         self.process.kill()
         self.process.communicate()
+
+    def stats(self):
+        return ask_nodes([self.address], AskStats(0))[0]
 
     def times(self):
         """Since the last call: the longest turn on the clock and in CPU time, and how many turns
@@ -178,8 +183,11 @@ def large(stack, options):
         missed += keep_asking(new, chat, 8)
         node.report(f"the 9 s after that ({missed} matches missed, {stored} of 24000 stored)")
     command = [sys.executable, "-m", "kvpact", "retire", "old", "--store", node.address, "--force"]
+    began_s, missed = time.monotonic(), 0
     with subprocess.Popen(command):
-        node.report(f"retiring ({keep_asking(new, chat, 10)} matches missed)")
+        while node.stats().blocks > 24 + 3 * 24_000:  # the new generation's
+            missed += keep_asking(new, chat, 1)
+    node.report(f"retiring (freed in {time.monotonic() - began_s:.0f} s, {missed} matches missed)")
 
 
 def churn(small, capacity_bytes, turnovers):

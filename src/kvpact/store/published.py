@@ -37,6 +37,8 @@ GHOSTS_SHARE = 1 / 6  # of that memory, for remembering evicted blocks
 
 # Work is counted in segments made or removed, of about 15 microseconds each.
 TURN_WORK = 128  # in one turn, for each job that can wait
+# A large sweep's last segments cost ten times more, since each frees a megabyte of Python's heap.
+SWEEP_WORK = 16
 BLOCKS_A_WORK = 32  # cost as much again, and so does looking at so many segments
 
 Stretch = tuple[int, Segment, int, int]
@@ -92,11 +94,12 @@ class Published:
         self._unread = saved.records[::-1]
         self._unread_bytes = self._arena.capacity_bytes - self._arena.free_bytes
         self.policy.resume(self._unread_bytes)
-        self._tidy_for_a_turn()
+        self._tidy_for(TURN_WORK)
 
     def tidy(self, clock_s: float) -> bool:
         """One turn's part of the long jobs. True if more may be left."""
-        return self._trim_listing(clock_s) | self._tidy_for_a_turn()
+        work = TURN_WORK if self._unread else SWEEP_WORK
+        return self._trim_listing(clock_s) | self._tidy_for(work)
 
     def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
         """The held ones among these blocks. The caller may split or remove each as it comes."""
@@ -202,12 +205,12 @@ class Published:
         self.retired.add(generation)
         if any(key[0] == generation for key in self.holdings):
             self._sweep_cursor = 0
-            self._tidy_for_a_turn()
+            self._tidy_for(TURN_WORK)
 
     def drop_written_before(self, clock_s: float) -> None:
         self._stale_before_s, self._sweep_cursor = max(self._stale_before_s, clock_s), 0
         # Persistence does not know the time, so a restart would bring back those that are left.
-        if self._tidy_for_a_turn() and self._persistence:
+        if self._tidy_for(TURN_WORK) and self._persistence:
             self._persistence.set_stale(True)
 
     def evict(self, incoming_bytes: int, clock_s: float) -> bool:
@@ -273,8 +276,8 @@ class Published:
     def _is_stale(self, origin: Origin) -> bool:
         return origin.generation in self.retired or origin.written_s < self._stale_before_s
 
-    def _tidy_for_a_turn(self) -> bool:
-        enough = self.work + TURN_WORK
+    def _tidy_for(self, work: int) -> bool:
+        enough = self.work + work
         while self._tidy_a_little():
             if self.work >= enough:
                 return True

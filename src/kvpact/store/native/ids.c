@@ -193,7 +193,7 @@ static PyObject *table_remove(Table *table, PyObject *packed) {
         if (!old) return PyErr_SetString(PyExc_KeyError, "an id that the table lacks"), NULL;
         close_gap(shard, (size_t)(slot - shard->slots));
         shard->used--, table->used--;
-        /* Large shards all empty at the same moment, and freeing them would take 30 ms. */
+        /* Large shards all empty at the same moment, so freeing them would stop the node. */
         if (!shard->used && shard->size <= FEW_SLOTS)
             free_slots(table, *shard), *shard = (Shard){0};
         Py_DECREF(old);
