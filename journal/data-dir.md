@@ -100,6 +100,8 @@ one made by aed237f, or a kernel before 6.1 keeps small pages and the slow exit.
 A kill still loses the writes that await a verdict. Recording them too would put ledger work before
 every `stored` answer. A planned stop instead refuses new writes and waits up to 2 s for those verdicts.
 
+With millions of blocks it was the ledger after all: see [pauses](pauses.md#resuming).
+
 ## Records of many blocks
 
 Once the node worked on segments, a record for each block was most of a directory's cost. Rewriting

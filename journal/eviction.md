@@ -1,7 +1,8 @@
 # Eviction
 
 **Chosen:** blocks in tiers by number of sightings, evicted by the worth that each node learns for a
-tier and an age (`store/eviction.py`). The first design, learned lifetimes for single blocks, comes
+tier and an age (`store/eviction.py`), with [shelter](#one-model-starving-another) for an identity that would
+do better under LRU. The first design, learned lifetimes for single blocks, comes
 first here; its figures are from the scripts at aed237f. [The second](#runs-a-floor-and-worth) follows.
 
 ## The problem
@@ -212,3 +213,50 @@ Wrong guesses:
   which `LEAST_WAITING_SHARE` won back.
 - **More features, again.** One large node with the best fixed lifetimes for each count of sightings gets
   9.8% on held-out parts of the trace. No other feature of a request raised that by over 0.01.
+
+## One model starving another
+
+Worth was learned over all identities at once, in bytes. Beside a model with large one-off blocks, a
+model whose chats needed 3% of the node fell from all of its hits to none: its new blocks looked like
+the other's. Two designs were built.
+
+- **Shares.** Each identity gets the room that an LRU would give it, and learns by itself what to keep
+  there (`experiments/eviction/lru-shares.patch`). That is fair by construction.
+- **Shelter.** One ranking, as before. The node also counts each identity's hits against those that an
+  LRU would have given it. While an identity is in debt, its blocks stay for as long as an LRU's would.
+
+`experiments/eviction/groups.py` deals the chat trace over four indexes in pieces of 16 blocks, as
+running nodes get it. With several identities, each conversation belongs to one. Prefix hits over
+LRU's at 31 s of capacity, and the same for the identity that did worst:
+
+| Identities | 1 | 4 | 32 |
+|---|---|---|---|
+| One ranking (d101ca9) | 1.86 | 1.87; 1.70 | 2.05; 1.10 |
+| Shares | 1.85 | 1.51; 1.41 | 1.06; 0.88 |
+| **Shelter** | 1.86 | 1.88; 1.67 | 2.01; 1.11 |
+
+Shares were expected to win, and lose most of the gain. A chat returns after four turnovers, and in
+that time a small identity's share has often fallen to nothing. Learning worth for each identity, under
+one ranking, was dropped on paper: it still starves whoever earns the fewest hits for its room.
+
+Shelter must end now and then, or the node could never learn that it is no longer needed. A starved
+identity then loses one round of hits before the node sees the misses. Each node of a group does that at
+its own time, and a chain needs all four. So what an identity is owed matters:
+
+| Owed, of LRU's hits | A starved identity on one node | On four | The trace at 124 s |
+|---|---|---|---|
+| Nothing | 0.06-0.85 of LRU | 0.06-0.33 | 17.8% |
+| 0.95 | 0.94-0.98 | 0.86-0.88 | 17.9% |
+| 0.98 | 0.97-0.99 | not run | 16.6% |
+| 0.9, and 0.98 while in debt | not run | 0.93 | 17.8% |
+| **0.9, and 0.99 while in debt** | 0.97-0.99 | 0.95-0.96 | 17.8% |
+
+At a flat 0.98, the few hits that a new node gives up while it learns made it an LRU for most of the
+hour. The workloads on one node are those of `tests/store/test_shelter.py`. On four, they are 300
+documents with scraps, beside chats of 60 to 100 blocks of which all or a fifth return.
+
+Dealing chains in pieces cost nothing that could be measured: 1.86 on four nodes of 4,005 blocks,
+against 1.88 for whole runs. Nothing in the policy needs a node's blocks to be consecutive. Four running
+nodes of that size hit 9.5% where LRU hits 4.93% (two runs on a busy machine; the command, and a third
+run that was overloaded, are in
+[sizing](sizing.md)).
