@@ -36,6 +36,7 @@ class Nodes:
         self.owners, self.node_count = range(count), count
         self.groups = Groups(count, min(WIDTH, count))
         self.indexes = [Index(1 << 26) for _ in self.owners]
+        self.stops_at_gaps = False  # as Valkey does
         self.away = ()  # known to be sick
         self.silent = set()  # not known to be
         self.waits_s, self.asked = Counter(), Counter()
@@ -114,6 +115,8 @@ class Nodes:
     def _answer(self, node, blocks, successors, answered):
         index = self.indexes[node]
         held, _ = index.holdings(blocks, index.order, ())
+        if self.stops_at_gaps:
+            held = held.partition(b"\0")[0].ljust(len(held), b"\0")
         reach = index.published.walk(blocks, held, successors, self.now, 0.0)
         reach.offload_wait_s = reach.reload_wait_s = self.waits_s[node]
         answered(reach)
@@ -285,3 +288,14 @@ def test_a_viral_prompt_is_read_from_all_nodes_and_survives_any_one(count):
     for node in nodes.owners:
         nodes.away = (node,)
         assert nodes.match(prompt + nodes.names(1)).hits == len(prompt)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_run_that_went_on_at_its_other_home_is_found_on_nodes_that_stop_at_gaps(seed):
+    nodes = Nodes(6, seed)
+    nodes.groups, nodes.stops_at_gaps = Groups(6, 1), True
+    chain = nodes.names(90)
+    first, second = homes(chain[0], nodes.owners)
+    nodes.save(chain[:80], [first] * 30 + [second] * 20 + [first] * 30)
+    assert nodes.serve(chain).hits == 80
+    assert nodes.hits_in_parts(chain) == 90

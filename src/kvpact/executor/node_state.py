@@ -6,7 +6,6 @@ from math import inf
 
 from kvpact.backends.base import GET, OFFER, PUT, Batch, Task
 from kvpact.health.contact import Contact
-from kvpact.timing import NODE_SILENCE_S
 
 
 @dataclass(slots=True, eq=False)
@@ -85,11 +84,6 @@ class NodeState:
         """A withdrawn batch counts until the node has spoken, or short deadlines would keep its
         silence from being noticed."""
         return bool(line.flying) or (self.linked and line.withdrawn_s > self.heard_s)
-
-    @property
-    def has_stuck_link(self) -> bool:
-        """One link stands still while another talks. TCP would retry it ever more slowly."""
-        return any(x.flying and self.heard_s - x.moved_s > NODE_SILENCE_S for x in self.lines)
 
     def keeps_slots_too_long(self, now: float) -> bool:
         harmless = len(self.unwanted) == sum(len(line.flying) for line in self.lines)

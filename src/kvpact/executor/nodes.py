@@ -29,6 +29,7 @@ from kvpact.timing import (
     QUIET_S,
     SWEEP_S,
     TICK_S,
+    VERDICT_S,
 )
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import MAX_OPEN_REQUESTS, STARTING, Reach
@@ -373,9 +374,7 @@ class Nodes:
         quiet_s = now - max(node.heard_s, node.awaited_s)
         if quiet_s > NODE_SILENCE_S:
             return self.failed(node.address, f"no answer for {NODE_SILENCE_S:g} s", final=False)
-        if node.keeps_slots_too_long(now) or (
-            node.has_stuck_link and not self.backend.grants_turns
-        ):
+        if node.keeps_slots_too_long(now) or self._is_clogged(node, now):
             self._dial_again(node)
         elif min(quiet_s, now - node.pinged_s) > HEARTBEAT_S and node.contact.connected:
             # A node in trouble must not be sent more than usual, and any answer will do.
@@ -383,6 +382,13 @@ class Nodes:
                 self._probe(node)
             self._probe_next_claims(node)
         self._feed(node)
+
+    def _is_clogged(self, node: NodeState, now: float) -> bool:
+        """Whether a new link would serve better. Either one link stands still while another talks,
+        and TCP retries it ever more slowly, or it is full of slices that nobody waits for."""
+        if not self.backend.grants_turns:
+            return any(x.flying and node.heard_s - x.moved_s > NODE_SILENCE_S for x in node.lines)
+        return node.linked and now - self.backend.oldest_turn_s(node.address) > VERDICT_S
 
     def _dial_again(self, node: NodeState) -> None:
         """Replace its links without blaming it. Batches that are still wanted go again, once.

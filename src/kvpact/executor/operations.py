@@ -289,7 +289,9 @@ class Operations:
     def meet_deadlines(self) -> float:
         """Act on the callers' deadlines that have come. Returns when the next one will."""
         deadlines = self._deadlines
-        while deadlines and (deadlines[0][0] <= self._loop.now or deadlines[0][1] not in self.open):
+        if len(deadlines) > 2 * len(self.open):  # or distant ones would pile up behind near ones
+            deadlines[:] = sorted(entry for entry in deadlines if entry[1] in self.open)
+        while deadlines and deadlines[0][0] <= self._loop.now:
             if operation := self.open.get(heappop(deadlines)[1]):
                 self._give_up(operation, codes.DEADLINE)
         return deadlines[0][0] if deadlines else inf

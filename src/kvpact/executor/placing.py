@@ -48,6 +48,10 @@ class Store(Protocol):
     @property
     def away(self) -> tuple[int, ...]: ...
 
+    @property
+    def stops_at_gaps(self) -> bool:
+        """Whether a node tells only of the blocks before the first that it lacks."""
+
     def usable(self, place: int) -> bool: ...
 
     def walk(

@@ -129,6 +129,10 @@ class Transfers:
         away = [entry for entry, node in enumerate(owners) if node in troubled]
         return tuple(away) if len(away) <= MAX_AWAY else ()
 
+    @property
+    def stops_at_gaps(self) -> bool:
+        return not self.backend.grants_turns
+
     def usable(self, place: int) -> bool:
         """Whether an offload to the place would be sent now."""
         return self._home(place, offload=True) is not None

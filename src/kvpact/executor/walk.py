@@ -107,12 +107,22 @@ class Walk:
         # of a fork point. That is rare, so one lane is asked first.
         for head in (answers.unbroken, answers.hits):
             self._ask_homes(head, 1)
+        if self._store.stops_at_gaps:
+            self._ask_past_gap(answers.hits)
         for question in [q for q in answers.questions if q.is_first_lane and q.reach]:
             self._follow_first_lane(question)
         for head in sorted(self._lanes_asked.keys() - self._spares_asked):
             if head < answers.viral and answers.holds_any(head):
                 self._ask_spare(head)
         return len(answers.questions) > asked
+
+    def _ask_past_gap(self, hits: int) -> None:
+        """A run may have gone on at its other home, which then lacks its first blocks."""
+        covering = [q for q in self._answers.questions if q.covers(hits) and not q.spare]
+        told = {q.place for q in covering if q.spans[0][0] == hits or q.says(hits - 1) == HELD}
+        for q in {q.place: q for q in covering if q.reach and q.place not in told}.values():
+            spans = [(max(start, hits), stop) for start, stop in q.spans if stop > hits]
+            self._ask(Question(q.head, q.home, q.lane, q.place, spans, spare=False))
 
     def _follow_first_lane(self, question: Question) -> None:
         assert question.reach
