@@ -29,7 +29,6 @@ from kvpact.timing import (
     QUIET_S,
     SWEEP_S,
     TICK_S,
-    VERDICT_S,
 )
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import MAX_OPEN_REQUESTS, STARTING, Reach
@@ -388,7 +387,7 @@ class Nodes:
         and TCP retries it ever more slowly, or it is full of slices that nobody waits for."""
         if not self.backend.grants_turns:
             return any(x.flying and node.heard_s - x.moved_s > NODE_SILENCE_S for x in node.lines)
-        return node.linked and now - self.backend.oldest_turn_s(node.address) > VERDICT_S
+        return node.linked and now - self.backend.oldest_turn_s(node.address) > LONGEST_WAIT_S
 
     def _dial_again(self, node: NodeState) -> None:
         """Replace its links without blaming it. Batches that are still wanted go again, once.
