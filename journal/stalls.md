@@ -1,5 +1,7 @@
 # Keeping every completion within 2 s
 
+**Replaced by [one deadline](deadline.md).** This is how release 0.2 did it.
+
 **Chosen:** add up the time for which an operation stands still, and give a walk one deadline.
 
 ## The problem

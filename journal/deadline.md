@@ -1,0 +1,79 @@
+# One deadline, and rivals in order
+
+**Chosen:** an operation is voted on 1.3 s after it last got further, and offloads that want the same block line up
+for it on each node. This replaces [stalls](stalls.md).
+
+All figures are from the simulation. A seed's number holds only at the commit that it failed on, so rates are given instead.
+
+## The problem
+
+Twelve rules ended a slow operation, and each had been added for one seed. They kept promise 3 by failing work, which
+nothing checked. Promise 7 now pulls the other way: an operation must end within 2 s of a fault, and must not fail
+without one. With one deadline and nothing else, 4 of 500 seeds failed, and 7 of 600 of `conversations`.
+
+## Rivals
+
+An `if_absent` offload that meets another's write waits for that one's verdict, while it keeps its own claims.
+
+| Step | What it mends | `conversations` |
+|---|---|---|
+| Claims go to one node after another | Cycles between nodes | 7 of 600 fail |
+| Each block has a line, in order of arrival, and one claim carries all of a node's blocks | Cycles within a node. A failed rival's blocks went to whoever asked next, and a timeout broke the tie by failing one of two healthy offloads | |
+| News that a rival got further is passed on at once | It aged by up to 0.55 s at each offload of a chain of waiters, so the third gave up | |
+| A rival that is heard from is not overtaken for a late rank | Overtaking breaks the order of the claims, and so makes cycles | 2 of 600, both just over 2 s |
+| An offload that has once stood still for 0.7 s waits for no rival beyond the age of 1.3 s | Waits in series | 0 of 600; the longest wait is 1.46 s |
+
+The middle three were measured only together.
+
+| Option that lost | Why |
+|---|---|
+| An old offload bears with a still rival for 0.7 s, not 1.3 s | Built. Three such waits still passed 2 s: the 2 of 600 above |
+| A flat limit on waiting for rivals | On a full link a healthy rival takes longer than any limit. On paper |
+| Write a second copy in place of waiting | No chains at all, but a placed key is written once, and `if_absent` must not replace a stored write. On paper |
+| A roll call before every claim, so that no late rank holds a block | Two more hops for every offload with an id. On paper |
+
+## A replica's own offloads of one key
+
+8 of 2,500 seeds of `race` failed here, and then 1 of 1,500, and then none of 700.
+
+- The leader looked for skipping and late ranks only once some rank had voted. Behind the roll call or an earlier offload
+  none had. Ranks now name the operations that they delay.
+- An offload waited for the *verdict* on the one before, and so for the slowest rank's line as well as its own. It now
+  waits only until its own rank has sent the earlier one. A write is complete with its last slice, so the order holds.
+  The rule for ranks with opposite orders went with it.
+
+## A node that trickles
+
+A node's word counted as progress, so a link that slowed to 5 Mbit/s held offloads for 6.9 s. We first guessed that the node
+admitted too much. It saw no queue at all: small transfers need no turn, and turns were sized for the old rate.
+
+| Step | Longest wait, 8 ranks, a node at a tenth of its load |
+|---|---|
+| The word counts for 4 s at most | 6.9 s |
+| The node reports a wait while puts crawl in | 8.5 s, now of reloads; offloads 3.8 s |
+| The word does not count while a turn of several slices drags on | 1.5 s |
+
+The last step failed 63 of 3,000 seeds, all on links that were slow from the start. There every turn lapsed, so the node
+never learned the rate, and one slow echo made turns of seconds. Turns no longer grow while they take long.
+
+Such a node is not called sick. Nothing tells it from one that is short of cores, and a busy node must never be.
+An operation that a node has admitted to its queue can still wait there for up to 4 s.
+
+## What else the checks found
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A flapping node got 1.7 times its load | A ping every 0.15 s of silence, and a withdrawal and a ping for each cancelled read | Any open question serves as the ping, and small reads are not withdrawn: 1.04 |
+| An idle link with varying round trips shed work | The window fitted the median trip, so each sample showed a lower rate | A long queue opens the window |
+| A link cut one way was not noticed for 2 s | The node gave the rank a turn for each of its jobs, and each was a sign of life | A rank with a late turn gets no more |
+| Matches ended `node_unhealthy` in a flood | They waited behind granted slices | The same, and the reason is now `overloaded` |
+| A match with a short deadline had no usable keys | It was cancelled if it had no id yet | Its vote waits for the id |
+| On Valkey, one call's deadline failed another | Freeing its slots closed the link | The other batches go again, once |
+| On Valkey, part of a stored prefix was not found | A run had gone on at its other home, and a server tells only of leading blocks | The walk asks again from the gap |
+
+## Left open
+
+- A reader waits only 0.25 s for a verdict. On a full link with starved cores, one reload missed right after `stored`.
+- An `if_absent` write that a plain one passes waits as briefly for that one's verdict, and then fails.
+- An offload that has waited out one stuck rival gives up on the next, even a healthy one. Promise 3 wins over promise 7.
+- On Valkey a transfer keeps its slots for as long as its bytes move, whatever its deadline.
