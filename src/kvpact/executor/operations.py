@@ -73,6 +73,8 @@ WAITING, WORKING, VOTED = Stage
 
 
 class _Operation(Struct, gc=False):
+    """The collector does not see it, so nothing that it refers to may refer back to it."""
+
     handle: int  # the copier's are negative
     call: Submit | CopyStep
     digest: bytes  # of all that the ranks' calls must have in common
@@ -84,7 +86,6 @@ class _Operation(Struct, gc=False):
     id: Operation = _NO_ID  # a call with a name gets its id from the leader
     task: Task | None = None
     step: Step | None = None  # with which its task begins, if this rank is to move anything
-    walk: Walk | None = None
     sums: "array[int] | None" = None  # of its slices, where other ranks hold the same ones
     delayed: bool = False  # the leader has been told that the vote waits for others
     vote: Vote | None = None  # that waits for the id
@@ -186,7 +187,7 @@ class Operations:
             assert isinstance(call, Submit)
             after, done = call.after.tail if call.after else None, partial(self._walked, operation)
             walk = Walk(self._transfers, *self._tasks.chain(call), after, done)
-            self._walks[operation.handle] = operation.walk = walk
+            self._walks[operation.handle] = walk
             walk.start()
         else:
             member.cancel(operation.handle, codes.NODE_UNHEALTHY)
@@ -337,8 +338,8 @@ class Operations:
         no_vote = operation.stage is WAITING or operation.handle in self._summing
         if no_vote or (operation.id == _NO_ID and not worth):
             self._member.cancel(operation.handle, code)
-        if operation.walk:
-            operation.walk.stop(code)
+        if walk := self._walks.get(operation.handle):
+            walk.stop(code)
         elif task and task.batches:
             self._transfers.stop(task, code)
 
