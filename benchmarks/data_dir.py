@@ -52,7 +52,8 @@ def session_of(index):
         accept=lambda listener, purpose, admit, opened, addresses: opened_by.append(opened),
     )
     opened_by = []
-    Node(network, None, None, index, time.monotonic)
+    node = Node(network, None, None, index, time.monotonic)
+    node.outbound.path.turn_bytes = 1 << 30  # so that no reload waits for a turn
     opened_by[0](link, b"")
     return link.handler
 
