@@ -56,8 +56,9 @@ a node joining afterwards, 99.96% of blocks were stored and no promise was broke
 
 ## Ranks learn the map from the nodes
 
-Each rank asks one node five times a second, and gets the map only if it has changed. A node that pushed
-maps would need a list of followers, and heartbeats to tell quiet from dead. The question does both jobs.
+Each rank keeps a question open at one node, which answers when the map changes, or after 0.2 s. The answer
+carries the map only if the rank lacks it. We first had ranks poll five times a second, which costs the
+same and leaves them up to 0.2 s further behind a handover.
 
 Twelve nodes, one etcd member, and 480 followers in one process, on two cores of a busy machine. One run each:
 
@@ -66,9 +67,9 @@ Twelve nodes, one etcd member, and 480 followers in one process, on two cores of
 | Calls to etcd a second, with no ranks | 60 | 60 |
 | With 480 ranks | 222 | 60 |
 | In the 8 s after a 15 s pause of etcd | 327 | 85 |
-| etcd's cores, with 480 ranks | 0.36 | 0.09 |
+| etcd's cores, with 480 ranks | 0.36 | 0.11 |
 | etcd's open descriptors | 507 | 27 |
-| Each node's cores | 0.005 | 0.012 |
+| Cores that the ranks add to each node | 0 | 0.006 |
 
 A rank goes back to etcd once it has tried every node and none had a lease, or twenty in a row did not
 answer. In an outage a lap takes 1.5 s a node, so etcd's load depends only on the ranks for each node. That

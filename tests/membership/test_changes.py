@@ -90,6 +90,7 @@ def test_a_joining_node_ramps_up_and_only_its_share_misses(store):
     assert len(shares) == 1 + RAMP_STEPS
     assert sum(since > before.version for since in store.map.since) == RANGES // 4
 
+    store.admin.wait_even(4, 30)  # until a node has read the last map, the one before looks settled
     kept = settled_hits(replica, "a")
     assert all(offload(replica, "b").ok)
     assert hits(replica, "b") == len(KEYS)

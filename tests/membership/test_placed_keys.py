@@ -114,7 +114,7 @@ def test_an_old_owner_and_its_client_serve_on_under_keys_that_nobody_else_stores
     monkeypatch.setenv("KVPACT_SECRET", "common" * 4)
 
     proxy.hold(UP, DOWN)
-    eventually(lambda: old_owner.address not in current.ranks[0].stats().nodes, 20)
+    eventually(lambda: all(old_owner.address not in r.stats().nodes for r in current.ranks), 20)
     assert list(write(current, keys, "new").ok) == [not there for there in on_old_owner]
     again = current.run("match", chain).keys
     assert set(again).isdisjoint(keys) and all(write(current, again, "new").ok)

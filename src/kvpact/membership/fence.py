@@ -95,6 +95,10 @@ class Fence:
     def has_tenure(self) -> bool:
         return bool(self.holding.tenure)
 
+    @property
+    def map_id(self) -> bytes:
+        return self.holding.map_id
+
     def news(self, known_map_id: bytes) -> MapNews:
         _, _, map_id, packed_map = self.holding
         return MapNews(self.leased, map_id, b"" if map_id == known_map_id else packed_map)

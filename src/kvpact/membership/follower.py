@@ -1,6 +1,6 @@
 """An executor's placement: the latest map that it has heard of.
 
-It asks one node for the map a few times a second, and moves on to another if that one is silent or
+It keeps a question for the map open at one node, and moves on to another if that one is silent or
 has lost etcd. It asks etcd only at its start, and when no node has confirmed a map. So etcd's load
 does not grow with the ranks.
 
@@ -22,7 +22,6 @@ from kvpact.timing import NODE_SILENCE_S
 from kvpact.wire.links import Link, Network, ProtocolError, Refusal
 from kvpact.wire.store_messages import OF_ANOTHER_STORE, PURPOSE, AskMap, MapNews
 
-POLL_GAP_S = 0.2
 GAP_AFTER_FAILURE_S = (0.1, 0.4)
 GAP_WITHOUT_LEASE_S = (1.0, 2.0)
 HURRY_S = 1.0  # in search of a map that a key names; every node reads etcd within this time
@@ -67,24 +66,24 @@ class Follower:
         if self._map is None or version <= self._map.version:
             return False
         if version not in self._wanted and len(self._wanted) < MAX_WANTED:
-            self._wanted[version], self._ask_s = now + HURRY_S, now
+            self._wanted[version] = now + HURRY_S
+            self._move_on(0)
             self.tick()
         return now < self._wanted.get(version, -inf)
 
     def tick(self) -> None:
         now, source = self._network.loop.now, self._source
-        if source and source.asked_s is not None:
+        if source:
             if now - max(source.asked_s, source.attempt.started_s) > NODE_SILENCE_S:
                 self._lost_source()
         elif not self._sources:
             self._finder.look()
         elif now >= self._ask_s:
-            if source is None:
-                self._sources.append(address := self._sources.pop(0))
-                self._source = source = _Source(
-                    address, self._network, self.store_id, self._heard, self._lost_source
-                )
-            source.ask(self.id)
+            self._sources.append(address := self._sources.pop(0))
+            self._source = _Source(
+                address, self._network, self.store_id, self._heard, self._lost_source
+            )
+            self._source.ask(self.id)
 
     # What nodes say.
 
@@ -99,8 +98,8 @@ class Follower:
             self._unconfirmed = 0
         if now < max(self._wanted.values(), default=-inf):
             self._move_on(0)
-        elif news.leased:
-            self._ask_s = now + POLL_GAP_S
+        elif news.leased and self._source:
+            self._source.ask(self.id)
         else:
             self._unconfirmed += 1
             self._move_on(self._network.rng.uniform(*GAP_WITHOUT_LEASE_S))
@@ -172,7 +171,7 @@ class _Source:
         heard: Callable[[MapNews], None],
         lost: Callable[[str], None],
     ) -> None:
-        self.asked_s: float | None = None  # while it owes an answer
+        self.asked_s = network.loop.now  # it always owes an answer
         self._loop, self._heard, self._lost = network.loop, heard, lost
         self._link: Link | None = None
         self._question = b""
@@ -189,7 +188,6 @@ class _Source:
         self.attempt.abandon()
 
     def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> None:
-        self.asked_s = None
         self._heard(_decode(message))
 
     def on_close(self, cause: str) -> None:

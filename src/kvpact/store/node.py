@@ -12,6 +12,7 @@ from msgspec import msgpack
 from kvpact.identity import ID_BYTES
 from kvpact.memory import Region
 from kvpact.store.clients import Clients
+from kvpact.store.followers import Followers, Source
 from kvpact.store.identities import Uses
 from kvpact.store.index import Index
 from kvpact.store.offloads import Offloads
@@ -26,7 +27,6 @@ from kvpact.wire.store_messages import (
     OF_ANOTHER_STORE,
     PURPOSE,
     STARTING,
-    MapNews,
     NodeGreeting,
     NodeStats,
     Seen,
@@ -45,7 +45,7 @@ WAITING_THREADS = 0.5  # on average, for a core; with more the node is short of 
 log = logging.getLogger(__name__)
 
 
-class Fence(Protocol):
+class Fence(Source, Protocol):
     """Says which blocks a node in a map may serve."""
 
     @property
@@ -54,8 +54,6 @@ class Fence(Protocol):
     @property
     def has_tenure(self) -> bool:
         """Whether it serves placed keys, with a lease or without."""
-
-    def news(self, known_map_id: bytes) -> MapNews: ...
 
     def names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes]:
         """What the index calls each block, or NOT_SERVED."""
@@ -80,6 +78,7 @@ class Node:
         self.index = index
         self.names: Callable[[list[bytes], Tenure], list[bytes]] = lambda blocks, _: blocks
         self.fence: Fence | None = None  # in a store in etcd
+        self.followers: Followers | None = None  # likewise
         self.clients = Clients()
         self.uses = Uses()
         self.waiters: list[Waiter] = []
@@ -118,6 +117,7 @@ class Node:
     def fence_with(self, fence: Fence, obstacle: Callable[[], str]) -> None:
         """Serve only what `fence` lets through. `obstacle` says why the node has no lease."""
         self.fence, self.names, self._obstacle = fence, fence.names, obstacle
+        self.followers = Followers(fence)
 
     def stop(self) -> None:
         """Take no more writes, and go on serving until `stopped`."""
@@ -131,6 +131,8 @@ class Node:
         if self.waiters and (self.settled or tick):
             self._wake_waiters()
         self.settled = False
+        if self.followers:
+            self.followers.turn(now)
         if tick:
             self._tick_s = now + TICK_S
             self._report_progress(now)

@@ -121,9 +121,9 @@ class Session:
             case Hold():
                 self.offloads.hold(request)
             case AskMap():
-                if node.fence is None:
+                if node.followers is None:
                     raise ProtocolError("a node of a fixed list has no map")
-                self.send(node.fence.news(request.known_map_id))
+                node.followers.ask(self, request.known_map_id)
             case Ping():
                 self.answer(Answer(request.id))
             case Echo():
@@ -141,6 +141,8 @@ class Session:
 
     def on_close(self, cause: str) -> None:
         self.node.clients.remove(self)
+        if self.node.followers:
+            self.node.followers.forget(self)
         self.offloads.close()
         self.reloads.close()
 

@@ -316,6 +316,8 @@ class Identities(Tagged, tag=20):
 
 
 class AskMap(Tagged, tag=40):
+    """The answer is a `MapNews`. It comes a moment later, unless the map is new to this link."""
+
     known_map_id: bytes
 
 
