@@ -127,7 +127,7 @@ def stragglers(clock, ranks):
 
 # In percent of the seeds. Those with none run only by name.
 SCENARIOS = {
-    race: 66,
+    race: 65.8,
     rollbacks: 1,
     deadlines: 2,
     stuck_replica: 2,
@@ -136,7 +136,7 @@ SCENARIOS = {
     full: 2,
     long: 2,
     stragglers: 2,
-    busy: 0,  # a seed of these two costs as much as 25 and 100 others
+    busy: 0.2,  # a seed of these two costs as much as 25 and 100 others
     flooded: 0,
 }
 BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS}

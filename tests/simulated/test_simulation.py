@@ -23,7 +23,7 @@ def test_the_promises_hold_under_faults(ranks, seeds):
     assert any(happened.startswith(("failed", "miss:")) for happened in counts)
 
 
-@pytest.mark.parametrize("scenario", [each for each, share in SCENARIOS.items() if share])
+@pytest.mark.parametrize("scenario", [each for each, share in SCENARIOS.items() if share >= 1])
 def test_the_promises_hold_in_every_scenario(scenario):
     counts = counts_of(range(100, 103), scenario=scenario)
     assert counts["stored"] and counts["hit"]

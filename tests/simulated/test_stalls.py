@@ -5,6 +5,7 @@ import pytest
 from kvpact import Kind
 from simulation.clock import Clock
 from simulation.faults import Faults
+from simulation.places import node_of
 from simulation.world import Setup, running
 
 
@@ -160,3 +161,16 @@ def test_slow_links_between_ranks_that_were_closed_as_silent_open_again(hop_s):
         clock.run(clock.now + 1.5)
         assert not world.healthy()
         world.wait_healthy()
+
+
+@pytest.mark.parametrize("silent", range(1, 8))
+def test_a_match_ends_within_2_s_with_what_it_has_however_many_nodes_are_silent(silent):
+    with running(Clock(silent), Setup(ranks=2, nodes=8, hasty=True)) as world:
+        world.wait_healthy()
+        [replica], chain = world.replicas, world.fresh_keys(60)
+        stored = world.store_chain(replica, chain)
+        world.clock.run(world.clock.now + 0.1)
+        first = node_of(stored.keys[0], stored)
+        for node in [node for node in world.nodes if node.name != first][:silent]:
+            node.process.pause(5)
+        assert world.match(replica, chain).first.completion.leading_hits

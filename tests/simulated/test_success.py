@@ -163,3 +163,19 @@ def test_a_writer_waits_for_a_rival_that_is_only_just_in_time():
             world.start(other, Kind.OFFLOAD, [key], if_absent=True)
             world.clock.run(world.clock.now + 2)
         world.judge_work()
+
+
+def test_a_chain_of_writers_waits_for_as_long_as_the_first_gets_further():
+    """Each has a block that the next wants, on the node before the one on which it waits itself."""
+    with healthy(replicas=6, nodes=7, ranks=1, slice_sizes=(128 << 10,)) as world:
+        keys = [world.keys_on(node, 1) for node in world.nodes[:-1]]
+        keys.append(world.keys_on(world.nodes[-1], 40))
+        world.network.throttle([world.nodes[-1].name], 10 * world.setup.block_bytes)
+        world.checks.throttled_until_s, offloads = 60, []
+        for n, replica in reversed(list(enumerate(world.replicas))):
+            offloads.append(
+                world.start(replica, Kind.OFFLOAD, keys[n] + keys[n + 1], if_absent=True)
+            )
+            world.clock.run(world.clock.now + 0.05)
+        assert all(world.finish(offload).ok for offload in offloads)
+        assert offloads[-1].ended_s - offloads[-1].began_s > 3
