@@ -23,7 +23,8 @@ An `if_absent` offload that meets another's write waits for that one's verdict, 
 | A rival that is heard from is not overtaken for a late rank | Overtaking breaks the order of the claims, and so makes cycles | 2 of 600, both just over 2 s |
 | An offload that has once stood still for 0.7 s waits for no rival beyond the age of 1.3 s | Waits in series | 0 of 600; the longest wait is 1.46 s |
 
-The middle three were measured only together.
+The middle three were measured only together. One seed of a later 2,000 showed that a stopped rival must be overtaken
+before that age, after 1 s. Otherwise its whole line runs out of time at once, and fails on each other.
 
 | Option that lost | Why |
 |---|---|

@@ -9,7 +9,7 @@ from indexes import BLOCKS, complete, served, store
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
 from kvpact.store.index import Index
-from kvpact.timing import PEER_TIMEOUT_S, QUIET_S, STILL_S
+from kvpact.timing import PEER_TIMEOUT_S, QUIET_S
 from kvpact.wire.store_messages import Offload, first_stamp
 
 
@@ -64,8 +64,8 @@ def test_the_blocks_of_a_failed_rival_go_to_the_next_in_line_so_no_two_wait_for_
 @pytest.mark.parametrize(
     ("held", "now", "patient_until_s", "overtakes"),
     [
-        (True, PEER_TIMEOUT_S, inf, False),  # it may only have a late rank
-        (True, STILL_S, inf, True),
+        (True, 0.99 * PEER_TIMEOUT_S, inf, False),  # it may only have a late rank
+        (True, PEER_TIMEOUT_S, inf, True),
         (True, 0.1, 0.1, True),
         (False, QUIET_S / 2, inf, False),
         (False, QUIET_S, inf, True),
@@ -79,6 +79,15 @@ def test_a_rival_is_overtaken_only_once_it_has_stopped(held, now, patient_until_
     assert asking(index, 2, BLOCKS[:1])(now, patient_until_s) == [
         codes.STAGED if overtakes else None
     ]
+
+
+def test_a_rival_that_has_stopped_is_overtaken_by_the_next_in_line_alone():
+    index = Index(16 * GRAIN_BYTES)
+    first, second, third = (asking(index, number, BLOCKS[:1]) for number in (1, 2, 3))
+    for now in (0, 0.9 * PEER_TIMEOUT_S):
+        assert [first(now), second(now), third(now)] == [[codes.STAGED], [None], [None]]
+    assert [third(PEER_TIMEOUT_S), second(PEER_TIMEOUT_S)] == [[None], [codes.STAGED]]
+    assert third(PEER_TIMEOUT_S) == [None]
 
 
 def test_nobody_waits_for_a_rival_whose_write_found_no_room():

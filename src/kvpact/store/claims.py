@@ -18,7 +18,7 @@ from itertools import repeat
 from kvpact import codes
 from kvpact.store.published import Published
 from kvpact.store.staging import NOT_SERVED, Staging, Writes
-from kvpact.timing import ORPHANED_S, QUIET_S, STILL_S
+from kvpact.timing import ORPHANED_S, PEER_TIMEOUT_S, QUIET_S, STILL_S
 
 _WAIT = 0  # no answer yet
 
@@ -94,7 +94,7 @@ class Claims:
     def _decide_each(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
     ) -> tuple[bytes, list[bytes]]:
-        outcome, present = bytearray(), []
+        outcome, present, waits = bytearray(), [], False
         for position, block, stamp in zip(positions, blocks, self._stamps(blocks), strict=True):
             code = staging.answers.get(position) if block else codes.NODE_UNHEALTHY
             if code is None:
@@ -107,7 +107,9 @@ class Claims:
                 if code == codes.HIT:
                     staging.stamps[position] = stamp
                     present.append(block)
+            waits |= code == _WAIT
             outcome.append(code or codes.RIVAL_WRITE)
+        staging.waits = waits
         return bytes(outcome), present
 
     def _objection(self, staging: Staging, block: bytes, present: bool, now: float) -> int:
@@ -130,7 +132,7 @@ class Claims:
         for rival in self._lines.get(block, ()):
             if rival is staging:
                 break
-            if now - rival.heard_s < QUIET_S and _is_worth_waiting_for(rival, staging, now):
+            if now < staging.patient_until_s and _keeps_its_place(rival, now):
                 return _WAIT
         return codes.STAGED
 
@@ -151,6 +153,14 @@ def _without(line: tuple[Staging, ...], staging: Staging) -> tuple[Staging, ...]
 def _grant(staging: Staging, positions: list[int], now: float) -> None:
     staging.progress_s = now
     staging.answer(positions, codes.STAGED)
+
+
+def _keeps_its_place(rival: Staging, now: float) -> bool:
+    """One that stands still for longer than a rank may be late is overtaken, while those in line
+    still have time to wait for each other."""
+    return now - rival.heard_s < QUIET_S and (
+        rival.waits or now - rival.progress_s < PEER_TIMEOUT_S
+    )
 
 
 def _is_worth_waiting_for(rival: Staging, staging: Staging, now: float) -> bool:

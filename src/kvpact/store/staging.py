@@ -50,6 +50,7 @@ class Staging(Struct, eq=False, gc=False):
     # What every rank is told about a position, once one has been: STAGED, HIT, or why it failed.
     answers: dict[int, int] = field(default_factory=dict)
     stamps: dict[int, int] = field(default_factory=dict)  # of the blocks that were a HIT
+    waits: bool = False  # its last claim here left it in line behind a rival
     declines: bool = False  # some answer is not STAGED
     claimed: list[bytes] = field(default_factory=list)  # the blocks that it has lined up for
     any_complete: bool = False  # so the verdict may be `stored`
