@@ -56,7 +56,7 @@ FRESH_GREETING_S: Final = 0.05
 
 # A node's link.
 
-LINK_QUEUE_S: Final = 0.0025
+LINK_QUEUE_S: Final = 0.0012
 """Slices in flight beyond a round trip take this long on the link. Questions wait for them."""
 LINK_MEMORY_S: Final = 0.5
 """Its speed and its load are measured over this time."""

@@ -42,6 +42,7 @@ class Link:
     def __init__(self, stretch=RELOAD_STRETCH, round_trip_s=ROUND_TRIP_S):
         self.turns, self.now, self.moved_bytes = Turns(stretch), 0.0, 0
         self.longest_queue_s = 0.0  # that a question would have waited behind slices
+        self.lag_s = lambda: 0.0  # until a rank has a turn's slices ready
         self._round_trip_s, self._free_s = round_trip_s, 0.0
         self._events, self._numbers, self._open = [], count(), set()
 
@@ -74,7 +75,14 @@ class Link:
             self.now = min(self.now + max(sleep_s, 1e-6), next_s, end_s)
 
     def _ask(self, job, name, wakes_s, patience_s):
-        transfer = Transfer(job.blocks, SLICE_BYTES, 128, lambda t: self._granted(job, wakes_s, t))
+        def shed():
+            assert not transfer.granted
+            job.admitted[job.transfers.index(transfer)] = False
+            self.turns.remove(transfer, self.now)
+
+        transfer = Transfer(
+            job.blocks, SLICE_BYTES, 128, lambda turn: self._granted(job, wakes_s, turn), shed
+        )
         job.transfers.append(transfer)
         size_bytes = job.blocks * RANKS * SLICE_BYTES
         asked = store_messages.Job(name, size_bytes, patience_s, job.ticket)
@@ -89,7 +97,7 @@ class Link:
         if turn.timed:
             back_s = max(self.now, wakes_s) + self._round_trip_s
             self.at(back_s, self.turns.path.echoed, back_s - self.now)
-        self.at(max(self.now, wakes_s) + self._round_trip_s, self._send, job, turn)
+        self.at(max(self.now, wakes_s) + self._round_trip_s + self.lag_s(), self._send, job, turn)
 
     def _send(self, job, turn):
         self._free_s = max(self._free_s, self.now) + turn.size_bytes / RATE
@@ -188,7 +196,7 @@ def test_ranks_that_pause_with_a_turn_do_not_idle_the_link(paused):
 def test_a_rank_that_has_stopped_gets_no_turns_for_its_other_jobs():
     turns, rank, granted = Turns(RELOAD_STRETCH), Rank(), []
     for number in range(100):
-        transfer = Transfer(100, SLICE_BYTES, 128, granted.append, rank)
+        transfer = Transfer(100, SLICE_BYTES, 128, granted.append, pytest.fail, rank)
         turns.add(transfer, store_messages.Job(number.to_bytes(16), 100 * SLICE_BYTES, 60), 0)
     for now in range(10):
         turns.advance(now)
@@ -225,6 +233,33 @@ def test_overload_sheds_whole_jobs_by_ticket_keeps_the_link_full_and_then_ends(s
     jobs = traffic(link, rng, 0.8, 2)
     link.run(3)
     assert all(all(job.admitted) for job in jobs)
+
+
+def test_a_flood_does_not_keep_the_lowest_tickets_out_while_its_first_jobs_are_served():
+    link = Link(OFFLOAD_STRETCH)
+    jobs = traffic(link, Random(0), 10, 4)
+    link.run(4 + 2 * LONGEST_WAIT_S)
+    lowest = [job for job in jobs if job.came_s > 2.2 and job.ticket < TICKETS / 30]
+    assert lowest and all(job.took_s < 2 for job in lowest)
+
+
+def test_a_burst_of_seconds_of_work_is_served_whole():
+    link = Link(OFFLOAD_STRETCH)
+    jobs = [link.offer(400, after_s=number / 1000) for number in range(50)]
+    link.run(8)
+    assert all(job.done_s < inf for job in jobs)
+
+
+def test_ranks_that_are_often_late_get_a_window_that_keeps_the_link_busy():
+    link = Link(OFFLOAD_STRETCH)
+    for number in range(20):
+        link.offer(16, number * 0.05)
+    link.run(1)
+    rng = Random(0)
+    link.lag_s = lambda: rng.uniform(0, 0.004) * (int(link.now * 20) % 4 > 0)
+    jobs = traffic(link, rng, 0.85, 10)
+    link.run(12)
+    assert all(job.took_s < 2 for job in jobs)
 
 
 def test_a_job_that_cannot_begin_by_its_deadline_is_shed_before_any_turn():

@@ -13,6 +13,7 @@ from kvpact.timing import LINK_QUEUE_S, SHORT_WAIT_S
 from kvpact.wire.store_messages import HELD, PENDING, Reach
 
 MAX_COPIES = 1024  # that one match asks for
+SECOND_HOME_HANDICAP = 1.5  # times its wait
 
 _NOT_HELD = b"\0"
 
@@ -256,7 +257,7 @@ class Answers:
             for home in homes(self._hashes[head], self._store.owners)
         ]
         best, other = choices[0], choices[-1]
-        if _standing(other, LINK_QUEUE_S) < _standing(best, 0):
+        if _standing(other, second=True) < _standing(best, second=False):
             best, other = other, best
         return tuple(
             (spare if _is_better(spare, own) else own).place
@@ -283,14 +284,18 @@ class _Lane:
     wait_s: float = 0.0
 
 
-def _standing(lanes: list[_Lane], handicap_s: float) -> tuple[int, int, bool, float]:
+def _standing(lanes: list[_Lane], second: bool) -> tuple[int, int, bool, float]:
     """Of a home; lower is better. A run stays where it is. A chain that comes back to the nodes
-    that evicted it teaches them what is worth keeping. Otherwise the shorter wait decides."""
+    that evicted it teaches them what is worth keeping. Otherwise the shorter wait decides.
+
+    The second home must be clearly quicker. Under overload a conversation's ticket comes from its
+    home, and one that drew anew at each turn would often be let in with nothing to reload."""
+    wait_s = max(lane.wait_s for lane in lanes)
     return (
         -sum(lane.blocks for lane in lanes),
         sum(not lane.usable for lane in lanes),
         not lanes[0].remembered,
-        max(lane.wait_s for lane in lanes) + handicap_s,
+        wait_s * SECOND_HOME_HANDICAP + LINK_QUEUE_S if second else wait_s,
     )
 
 

@@ -61,10 +61,11 @@ class Offloads:
         if len(self._transfers) >= MAX_OPEN_REQUESTS or ask.id in self._transfers:
             raise ProtocolError("too many unfinished requests")
         on_turn = partial(self._grant, ask.id)
-        transfer = Transfer(ask.slices, ask.part.slice_bytes, ask.most_slices, on_turn, self._rank)
+        on_shed = partial(self._session.shed, ask.id)
+        shape = ask.slices, ask.part.slice_bytes, ask.most_slices
+        transfer = Transfer(*shape, on_turn, on_shed, self._rank)
         self._transfers[ask.id] = transfer
-        if not self._session.line_up(self._node.inbound, ask.id, transfer, ask.job):
-            self.withdraw(ask.id)
+        self._session.line_up(self._node.inbound, ask.id, transfer, ask.job)
 
     def withdraw(self, request_id: int) -> None:
         if transfer := self._transfers.pop(request_id, None):

@@ -148,11 +148,12 @@ class Reloads:
             self._answer(get, order, names, None)
             return True
         on_turn = partial(self._take_turn, get, order)
-        transfer = Transfer(len(names), get.part.slice_bytes, get.most_slices, on_turn, self._rank)
+        on_shed = partial(self._session.shed, get.id)
+        shape = len(names), get.part.slice_bytes, get.most_slices
+        transfer = Transfer(*shape, on_turn, on_shed, self._rank)
         self._transfers[get.id] = transfer, get
         self.cost_bytes += len(get.blocks)
-        if not self._session.line_up(outbound, get.id, transfer, get.job):
-            self.withdraw(get.id)
+        self._session.line_up(outbound, get.id, transfer, get.job)
         return True
 
     def _take_turn(self, get: Get, order: int, turn: Turn) -> None:

@@ -131,8 +131,7 @@ class Session:
                     turns = node.inbound if request.inbound else node.outbound
                     turns.path.echoed(node.loop.now - sent_s)
             case Withdraw():
-                self.offloads.withdraw(request.id)
-                self.reloads.withdraw(request.id)
+                self._withdraw(request.id)
             case Drop():
                 index.drop(node.names([request.block], request.tenure)[0], request.stamp)
             case _:
@@ -161,13 +160,15 @@ class Session:
             self.node.waiters.append(Waiter(self, attempt, deadline_s))
             self.node.clients.charge(self)
 
-    def line_up(self, turns: Turns, request_id: int, transfer: Transfer, job: Job) -> bool:
-        """False if the job is shed, of which the client is then told."""
+    def line_up(self, turns: Turns, request_id: int, transfer: Transfer, job: Job) -> None:
         if turns.add(transfer, job, self.node.loop.now):
             self.node.clients.charge(self)
-            return True
-        self.send(Shed(request_id, job.patience_s < min(turns.wait_s, LONGEST_WAIT_S)))
-        return False
+        else:
+            self.shed(request_id, job.patience_s < min(turns.wait_s, LONGEST_WAIT_S))
+
+    def shed(self, request_id: int, for_deadline: bool = False) -> None:
+        self._withdraw(request_id)
+        self.send(Shed(request_id, for_deadline))
 
     def begin_turn(self, turn: Turn, inbound: bool) -> None:
         if turn.timed and inbound not in self._echoes_s:
@@ -209,6 +210,10 @@ class Session:
             link.close("stalled")
         if self.reloads.keeps_an_answer(progress, now):
             link.close("keeps an answer without reading it")
+
+    def _withdraw(self, request_id: int) -> None:
+        self.offloads.withdraw(request_id)
+        self.reloads.withdraw(request_id)
 
     def _check_map(self, request: Put | Claim | Get | Lookup | Walk) -> None:
         # A node restarted without its `--join` holds no lease, so it must not serve that store.

@@ -33,10 +33,16 @@ MAX_SHED_NAMES = 4096  # remembered for the ranks that have yet to ask
 _due = attrgetter("due_s")
 
 
+def _fair_wait_s(ticket: int) -> float:
+    """The longest that a job may wait under overload."""
+    return SHORT_WAIT_S * (LAST_WAIT + WAIT_A_HALVING * log2(TICKETS / ticket))
+
+
 @dataclass(slots=True, eq=False)
 class _Job:
     name: bytes
     due_s: float
+    ticket: int
     queued_bytes: int  # not yet granted, those of ranks that have yet to ask included
     flying_bytes: int = 0
     waiting: "deque[Transfer]" = field(default_factory=deque)  # that want another turn
@@ -61,6 +67,7 @@ class Transfer:
     slice_bytes: int
     most_slices: int  # in a turn
     on_turn: "Callable[[Turn], None]"
+    on_shed: Callable[[], None]  # before its first turn; it must then be removed
     rank: Rank = field(default_factory=Rank)
     granted: int = 0  # slices
     rounds: int = 0  # turns so far
@@ -109,18 +116,16 @@ class Turns:
 
     def add(self, transfer: Transfer, asked: Job, now: float) -> bool:
         """False if the job is shed, because it would wait longer than the node or the caller
-        allows. That is decided when its first rank asks, and holds for the others."""
+        allows. What is decided when its first rank asks holds for the others."""
         name, job_bytes = asked.name, asked.size_bytes
         if name in self._shed:
             return False
         if (job := self.jobs.get(name)) is None:
-            job = _Job(name, now + self._stretch * job_bytes / self.path.rate, job_bytes)
+            due_s = now + self._stretch * job_bytes / self.path.rate
+            job = _Job(name, due_s, asked.ticket, job_bytes)
             self._demand.offered(job_bytes)
             if self._is_hopeless(job, asked):
-                self.shed_jobs += 1
-                self._shed[name] = None
-                if len(self._shed) > MAX_SHED_NAMES:
-                    self._shed.popitem(last=False)
+                self._note_shed(name)
                 return False
             self.jobs[name] = job
             self._queued_bytes += job_bytes
@@ -160,10 +165,10 @@ class Turns:
         """Grant what fits. Call it after each batch of input, and again within the time given."""
         path, flying = self.path, self._flying
         if not (self.jobs or self._demand.full_rate):
-            path.note_room(False, 0.0, now)
-            self._demand.look(False, now)
+            self._demand.look(False, path.rate, now)
             return inf
         path.look(now)
+        path.resize(self.wait_s, self._demand)
         while flying and now - (turn := next(iter(flying))).granted_s >= path.lapse_s:
             assert turn.transfer.job
             self._forget(turn, turn.transfer.job, now)
@@ -172,8 +177,9 @@ class Turns:
             turn.transfer.rank.lapsed += 1
         while (chosen := self._choose()) and self._has_room(now):
             self._grant(*chosen, now)
-        path.note_room(chosen is not None, self.wait_s, now)
-        self._demand.look(chosen is not None, now)
+        if self._demand.look(chosen is not None, path.rate, now):
+            self._thin_out()
+            return 0
         return max(next(iter(flying)).granted_s + path.lapse_s - now, 0) if chosen else inf
 
     def _is_hopeless(self, job: _Job, asked: Job) -> bool:
@@ -186,8 +192,26 @@ class Turns:
         if wait_s > longest_s:
             self._demand.overloaded = True
         elif self._demand.overloaded:
-            longest_s = SHORT_WAIT_S * (LAST_WAIT + WAIT_A_HALVING * log2(TICKETS / asked.ticket))
+            longest_s = _fair_wait_s(job.ticket)
         return wait_s > min(longest_s, asked.patience_s)
+
+    def _thin_out(self) -> None:
+        """A flood fills the queue before it is known for one. Those jobs are judged again, or they
+        would keep out every conversation for seconds, also those that are to be served."""
+        ahead_bytes = 0
+        for job in list(self._queue):
+            if job.cuts or ahead_bytes / self._demand.full_rate <= _fair_wait_s(job.ticket):
+                ahead_bytes += job.queued_bytes
+            else:
+                self._note_shed(job.name)
+                for transfer in list(job.waiting):
+                    transfer.on_shed()
+
+    def _note_shed(self, name: bytes) -> None:
+        self.shed_jobs += 1
+        self._shed[name] = None
+        if len(self._shed) > MAX_SHED_NAMES:
+            self._shed.popitem(last=False)
 
     def _has_room(self, now: float) -> bool:
         if self.path.should_drain(now):
