@@ -238,6 +238,9 @@ def test_a_late_hit_is_not_copied_into_blocks_that_were_reused(start):
     engine.run_until_matched(aborted)
     with engine.replies_held():
         engine.step()
+        for rank in engine.ranks:  # the verdict is `hit` before the abort can cancel it
+            pieces = rank.connector._worker._transfers.reloads._in_store
+            eventually(lambda it=pieces: it and all(p.submission.done() for p in it.values()))
         (blocks,) = engine.scheduler.kv_cache_manager.get_block_ids(aborted.request_id)
         engine.scheduler.finish_requests(aborted.request_id, RequestStatus.FINISHED_ABORTED)
         engine.step()
