@@ -148,8 +148,8 @@ class Node:
 
     def waited_for_cores(self, threads: float) -> None:
         """How many of this process's threads have lately been waiting for a core, on average."""
-        for turns in (self.inbound, self.outbound):
-            turns.path.short_of_cores = threads > WAITING_THREADS
+        # A short reload waits for the turns of a long one, so those stay short at any cost.
+        self.inbound.path.short_of_cores = threads > WAITING_THREADS
 
     def stats(self) -> NodeStats:
         stats = self.index.snapshot()
