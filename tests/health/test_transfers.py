@@ -289,3 +289,14 @@ def test_a_large_store_is_sampled_unless_most_of_it_is_down(down, least, most):
     rank.run(8 * NODE_SILENCE_S)
     assert least <= len(rank.transfers.nodes.troubles()) <= most
     assert sum(node.dials > 0 for node in rank.nodes.values()) <= max(down, 40)
+
+
+@pytest.mark.parametrize(("pause_s", "sick"), [(1.2, False), (2.1, True)])
+def test_a_node_that_is_slow_while_all_wait_for_cores_is_not_sick_unless_it_stays_so(pause_s, sick):
+    rank = Rank(1)
+    rank.transfers.nodes.short_of_cores = rank.nodes["n0"].paused = True
+    task = rank.start(GET, (0, 1))
+    rank.run(pause_s)
+    rank.nodes["n0"].paused = False
+    rank.run(0.1)
+    assert bool(rank.reports) == sick and rank.succeeded(task) != sick

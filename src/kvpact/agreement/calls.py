@@ -78,9 +78,13 @@ class Calls:
         else:
             self._fail_unpaired(handle, pairing.code)
 
-    def pass_over(self, operation: Operation) -> None:
+    def skip(self, operation: Operation) -> None:
+        """The leader learns of it from the next report, which is a heartbeat's at the latest."""
         series, op_id = operation
         self._seen[series] = max(op_id, self._seen[series])
+
+    def pass_over(self, operation: Operation) -> None:
+        self.skip(operation)
         self.unreported = True
 
     def decline(self, call: Operation | Offer, code: int) -> None:

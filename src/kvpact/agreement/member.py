@@ -126,8 +126,8 @@ class Member:
             self._calls.pass_over(call)
 
     def skip(self, operation: Operation) -> None:
-        """Refuse a call without a log entry. A peer that did accept it fails a little later."""
-        self._calls.pass_over(operation)
+        """Refuse a call at no cost in messages. A peer that did accept it fails a little later."""
+        self._calls.skip(operation)
 
     def vote(self, handle: int, vote: Vote) -> None:
         """A vote that comes after the call's verdict is ignored."""

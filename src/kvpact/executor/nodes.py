@@ -29,6 +29,7 @@ from kvpact.timing import (
     QUIET_S,
     SWEEP_S,
     TICK_S,
+    VERDICT_S,
 )
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import MAX_OPEN_REQUESTS, STARTING, Reach
@@ -77,6 +78,7 @@ class Nodes:
         self.shares: dict[str, tuple[int, int]] = {}  # of reads and of offloads, where not full
         self.changed = True  # `troubles` or `members` has, since somebody last cleared this
         self._watched: dict[str, NodeState] = {}  # all in use but the idle and well
+        self.short_of_cores = False  # set by the owner: so much that requests are turned away
         self._rank = rank
         self._loop, self._rng = network.loop, network.rng
         self._owner = owner
@@ -371,8 +373,10 @@ class Nodes:
                     node.heard_s = line.moved_s = now
                 line.progress = progress
         quiet_s = now - max(node.heard_s, node.awaited_s)
-        if quiet_s > NODE_SILENCE_S:
-            return self.failed(node.address, f"no answer for {NODE_SILENCE_S:g} s", final=False)
+        # Where all wait for cores, so may the node. Operations still end by their own deadline.
+        silence_s = VERDICT_S if self.short_of_cores else NODE_SILENCE_S
+        if quiet_s > silence_s:
+            return self.failed(node.address, f"no answer for {silence_s:g} s", final=False)
         if node.keeps_slots_too_long(now) or self._is_clogged(node, now):
             self._dial_again(node)
         elif min(quiet_s, now - node.pinged_s) > HEARTBEAT_S and node.contact.connected:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from math import inf
 from typing import Any, Protocol
 
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
 from kvpact import codes, crashpoints
 from kvpact.agreement.log import LEADER
@@ -52,9 +52,20 @@ from kvpact.ipc.channel import (
     TURNED_AWAY,
     Channel,
 )
-from kvpact.ipc.records import Cancel, Config, Done, Refused, Request, Result, Stop, Submit
+from kvpact.ipc.records import (
+    MATCH,
+    OFFLOAD,
+    Cancel,
+    Config,
+    Done,
+    Refused,
+    Request,
+    Result,
+    Stop,
+    Submit,
+)
 from kvpact.memory import Region
-from kvpact.timing import GOSSIP_S, NODE_SILENCE_S, SUSPECT_S, TICK_S
+from kvpact.timing import GOSSIP_S, HEARTBEAT_S, NODE_SILENCE_S, SUSPECT_S, TICK_S
 from kvpact.wire.links import Network, ProtocolError
 
 _encode = msgpack.Encoder().encode
@@ -151,7 +162,7 @@ class Service:
         for handle, request in self.scheduler.requests():
             self._on_request(handle, request)
         if now >= self._tick_s:
-            self._tick_s = now + TICK_S
+            self._tick_s = now + (HEARTBEAT_S / 2 if self._spares_cores else TICK_S)
             self._tick()
         self._act()  # so that a call whose deadline has passed already still gets its keys
         deadline_s = self.operations.meet_deadlines()
@@ -162,7 +173,9 @@ class Service:
             return None
         if self.operations.has_work:
             return 0
-        return (self.member.heartbeat_s if self._idle() else min(self._tick_s, deadline_s)) - now
+        if self._spares_cores or self._idle():
+            return min(self.member.heartbeat_s, deadline_s) - now
+        return min(self._tick_s, deadline_s) - now
 
     def link_up(self, greeting: Greeting) -> None:
         self._greetings[greeting.rank] = greeting
@@ -193,6 +206,12 @@ class Service:
         else:
             self._names.receive(peer, message)
 
+    @property
+    def _spares_cores(self) -> bool:
+        """Waking for timers costs as much as the work does, when every wake-up finds cold caches.
+        But the leader has to watch the load."""
+        return self._load_news.short_of_cores and self.member.rank != LEADER
+
     def _idle(self) -> bool:
         if self.operations.open or not self.member.idle:
             return False
@@ -201,7 +220,7 @@ class Service:
     def _tick(self) -> None:
         now, member = self._loop.now, self.member
         self._words[HEARTBEAT_NS] = self._now_ns()
-        member.starved = self.starved
+        member.starved = self.starved or self._load_news.short_of_cores
         member.tick(now)
         self._peers.tick()
         self._transfers.tick(verdicts_can_come=member.phase is Phase.RUNNING)
@@ -262,6 +281,7 @@ class Service:
                 self._join(event.roster)
             case Frozen():
                 self._break_log.broken(event.cause)
+                self._announce(structs.replace(self._load_news, short_of_cores=False))
                 self._frozen_s, self._readiness_due = self._loop.now, True
                 self.operations.republish()
             case Settled():
@@ -283,17 +303,23 @@ class Service:
     def _on_request(self, handle: int, request: Request) -> None:
         match request:
             case Submit():
+                if request.kind in (MATCH, OFFLOAD) and not (request.runs or request.after):
+                    self.operations.welcome.offered()
                 if self.observer:
                     self.observer.taken(handle, request.kind)
                 left_s = (
                     (request.deadline_ns - self._now_ns()) / 1e9 if request.deadline_ns else inf
                 )
                 self.operations.take(handle, request, self._loop.now + left_s)
-            case Refused(kind, int(op_id), by_all=True):
-                self.member.skip((kind, op_id))
-            case Refused(kind, op_id):
-                offer = Offer(kind, request.name)
-                self.member.decline(offer if op_id is None else (kind, op_id))
+            case Refused(kind, op_id, by_all=turned_away):
+                if turned_away:
+                    self.operations.welcome.offered()
+                if op_id is None:
+                    self.member.decline(Offer(kind, request.name))
+                elif turned_away:
+                    self.member.skip((kind, op_id))
+                else:
+                    self.member.decline((kind, op_id))
             case Cancel():
                 for call in self.operations.open if request.handle is None else [request.handle]:
                     self.member.cancel(call)
@@ -306,14 +332,15 @@ class Service:
                 self._read_token()
 
     def _review_load(self, now: float) -> None:
-        ages_s = [now - operation.taken_s for operation in self.operations.open.values()]
-        news = self.operations.welcome.review(now, ages_s, self.starved)
+        operations = self.operations.open
+        oldest_s = now - next(iter(operations.values())).taken_s if operations else 0.0
+        news = self.operations.welcome.review(now, len(operations), oldest_s, self.starved)
         if news != self._load_news:
-            self._load_news = news
             self._announce(news)
             self._peers.send(range(1, self.member.size), news)
 
     def _announce(self, news: LoadNews) -> None:
+        self._load_news, self._nodes.short_of_cores = news, news.short_of_cores
         self._words[LOAD] = int(1000 * news.pressure)
         self._words[RETRY_AFTER_US] = int(1e6 * news.retry_after_s)
         self._words[TURNED_AWAY] = int(SHARES * news.turned_away)
