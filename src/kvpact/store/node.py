@@ -91,6 +91,7 @@ class Node:
         self._sightings = SightingLog()
         self._obstacle: Callable[[], str] = lambda: ""
         self._closing = False
+        self._inbound_busy_s = 0.0  # as last seen
         self._stop_by_s = self._tick_s = 0.0
         self._swept_s = self.loop.now
         self._started_s = clock()
@@ -148,8 +149,12 @@ class Node:
 
     def waited_for_cores(self, threads: float) -> None:
         """How many of this process's threads have lately been waiting for a core, on average."""
-        # A short reload waits for the turns of a long one, so those stay short at any cost.
-        self.inbound.path.short_of_cores = threads > WAITING_THREADS
+        inbound = self.inbound.path
+        inbound.short_of_cores = threads > WAITING_THREADS
+        # A short reload waits for the turns of a long one. So those grow only while they must
+        # keep up with offloads, which would otherwise take their cores.
+        offloading, self._inbound_busy_s = inbound.busy_s > self._inbound_busy_s, inbound.busy_s
+        self.outbound.path.short_of_cores = inbound.short_of_cores and offloading
 
     def stats(self) -> NodeStats:
         stats = self.index.snapshot()
