@@ -6,7 +6,7 @@ anything: whole conversations, and the same ones on every rank and replica.
 
 A conversation has hits only if the share lets it in at every turn, so the share must be steady. Yet
 a flood must be met at once. So the share is a rate that the replica can carry, which moves slowly
-until operations wait about OVERDUE_S, over the rate that is offered, which may jump.
+until operations wait about AIM_S, over the rate that is offered, which may jump.
 
 journal/overload.md has the alternatives and their figures.
 """
@@ -20,8 +20,8 @@ from msgspec import Struct
 from kvpact.timing import GOSSIP_S, OVERDUE_S, SUSPECT_S, SWEEP_S, TICK_S
 
 REVIEW_S = 2 * TICK_S
-AIM_S = OVERDUE_S  # a shorter wait lets cores idle, and a longer one outlasts a chat's pauses
-CALM = 1 / 3  # of AIM_S; a shorter wait is no queue
+AIM_S = OVERDUE_S * 2 / 3  # a shorter wait lets cores idle, and a longer outlasts a chat's pauses
+CALM = 1 / 2  # of AIM_S; a shorter wait is no queue
 QUEUE_OPERATIONS = 5  # nor are fewer than these, however long they take
 WAIT_MEMORY_S, USUAL_MEMORY_S = 8 * REVIEW_S, 40 * REVIEW_S
 # Nodes keep waits below this, and so does a silence. So such a queue is for something that no node
@@ -29,7 +29,7 @@ WAIT_MEMORY_S, USUAL_MEMORY_S = 8 * REVIEW_S, 40 * REVIEW_S
 JAM_OPERATIONS, JAM_S = 16, SUSPECT_S
 SLOW_REVIEWS = 2  # at which calls still come faster than they end; one burst is no overload
 # For a wait of twice the aim, the share is this much less at once, and the rate so much a second.
-AT_ONCE, A_SECOND = 0.3, 0.15
+AT_ONCE, A_SECOND = 0.5, 0.2
 # Peers and nodes would soon be taken for silent, so past this wait the share falls steeply.
 BRAKE_S, BRAKE_STEP_S = GOSSIP_S, 2 * REVIEW_S
 LOWEST_SHARE, LEAST_CHANGE = 0.01, 0.1
@@ -107,7 +107,7 @@ class Welcome:
         if self._allowed is None:
             jam = open_operations >= JAM_OPERATIONS and min(wait_s, oldest_s) > JAM_S
             self._jammed = jam and not starved
-            slow = self._jammed or (starved and queued and min(wait_s, 2 * oldest_s) > AIM_S)
+            slow = self._jammed or (starved and queued and min(wait_s, 2 * oldest_s) > OVERDUE_S)
             grows = self._arrived and open_operations >= self._open
             self._slow_reviews = self._slow_reviews + bool(grows) if slow else 0
             if self._slow_reviews >= SLOW_REVIEWS:
