@@ -378,6 +378,8 @@ class Operations:
             self._deliver(Done(verdict.handle, verdict.codes, result.plan if result else None))
             if positive:
                 crashpoints.reach("reported")
+        if positive and call.kind in (OFFLOAD, RELOAD):
+            self.welcome.moved(self._loop.now - operation.taken_s, self._loop.now)
         if task and task.offload:
             self._tell_store(task, verdict)
         self._order.leave(verdict.handle, -inf)

@@ -24,8 +24,8 @@ AIM_S = OVERDUE_S * 2 / 3  # a shorter wait lets cores idle, and a longer outlas
 CALM = 1 / 2  # of AIM_S; a shorter wait is no queue
 QUEUE_OPERATIONS = 5  # nor are fewer than these, however long they take
 WAIT_MEMORY_S, USUAL_MEMORY_S = 8 * REVIEW_S, 40 * REVIEW_S
-# Nodes keep waits below this, and so does a silence. So such a queue is for something that no node
-# sees, such as a link that they share, and it counts like one for cores.
+# Such a queue, if no slices get past it, is for something that no node sees, such as a link that
+# they share. It counts like one for cores.
 JAM_OPERATIONS, JAM_S = 16, SUSPECT_S
 SLOW_REVIEWS = 2  # at which calls still come faster than they end; one burst is no overload
 # For a wait of twice the aim, the share is this much less at once, and the rate so much a second.
@@ -71,6 +71,7 @@ class Welcome:
         self._offered_rate = _Rate()
         self._usual = 0.0  # requests a second, while all were let in
         self._allowed: float | None = None  # requests a second; None while there is no limit
+        self._prompt_s = 0.0  # when slices last moved without a queue
         self._told = 1.0  # the share
         self._jammed = False  # the limit is for a queue that is not for cores
         self._calm_s = 0.0  # for how long there has been no queue of that kind
@@ -86,6 +87,11 @@ class Welcome:
     def arrived(self) -> None:
         """An operation."""
         self._arrived += 1
+
+    def moved(self, took_s: float, now: float) -> None:
+        """An offload or a reload has succeeded."""
+        if took_s < OVERDUE_S:
+            self._prompt_s = now
 
     def shed(self) -> None:
         self._shed = True
@@ -106,7 +112,7 @@ class Welcome:
         rate = self._offered_rate.add(self._offered, took_s)
         if self._allowed is None:
             jam = open_operations >= JAM_OPERATIONS and min(wait_s, oldest_s) > JAM_S
-            self._jammed = jam and not starved
+            self._jammed = jam and not starved and now - self._prompt_s > GOSSIP_S
             slow = self._jammed or (starved and queued and min(wait_s, 2 * oldest_s) > OVERDUE_S)
             grows = self._arrived and open_operations >= self._open
             self._slow_reviews = self._slow_reviews + bool(grows) if slow else 0
