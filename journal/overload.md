@@ -1,12 +1,86 @@
 # Admission under overload
 
-## The problem
+Nodes shed what their links cannot carry. This page is about what no node can see: too few cores. The
+last part is about release 0.2, where the leader judged links too.
+
+## Starved cores
+
+`python -m benchmarks.links cores` puts 64 ranks, 6 nodes and the load generator on 4 cores. With the
+first `Welcome` (980f7a0), hits fell to a quarter at 10x and nodes were taken for sick 46 times. A log of
+the leader's reviews, and of each silence, showed three causes.
+
+1. **The share swung.** It halved for each 0.1 s of wait, and rose 2.5 times at a review that found a
+   core free. A replica there serves 6 requests a second, so a review sees one, and the wait is mostly
+   chance. Blocks stored in successive 2 s were 1,430, 190, 1,460, 1,510, 560. Few conversations were let
+   in twice in a row.
+2. **Timers cost as much as work.** Executors used 2.1 of the 4 cores for 35 requests a second. Each
+   woke 40 times a second for its tick, and sent a report for requests that every rank had refused.
+3. **Nodes really were silent.** A node gets no more of the cores than any of 130 other processes. We
+   suspected that pings waited behind slices on a thread of low priority. But at most silences the rank
+   had nothing left to send, and without that priority nodes were still sick 16 times.
+
+| Rule | Goodput at 3x; 10x | Hits a second (397 at 0.8x) | Times sick |
+|---|---|---|---|
+| The first `Welcome`, four runs | 950-1,280; 740-780 | 80-117; 62-84 | 11-41 |
+| Share = allowed rate / offered rate, aiming at a wait of 0.3 s | 990; 730 | 180; 75 | 30 |
+| The same, aiming at 0.5 s | 980; 720 | 142; 41 | 122 |
+| The same, aiming at 0.1 s (an earlier draft) | 830; 310 | 184; 79 | 24 |
+| 0.3 s; followers wake only for input and heartbeats; a node has 2 s. Two runs | 1,210-1,290; 770-790 | 246-266; 105-111 | 0 |
+| The same at 0.2 s, with a higher gain, and a queue counted from 4 operations | 1,250; 850 | 266; 100 | 0 |
+
+Blocks a second, at 3 and 10 times 1,500. Each is one run unless it says otherwise, with seven others on
+the other cores of the machine. We kept the last row, with a queue of 5: it lost 23 blocks to slow nodes,
+where the row above lost 352 and 384. The fewer wake-ups and the 2 s were not measured apart.
+[Performance](../docs/performance.md#overload) has the figures of what shipped.
+
+The 2 s are a longer limit, if only while the leader turns requests away. We found no sign by which a
+rank can tell a node that waits for a core from one that is paused. Operations keep their own deadline.
+
+What stands in the way of the targets:
+
+- At 10x the ranks' own processes use a whole core, most of it to make and record requests that are refused.
+- Full cores mean waits of 0.2 s, and twice that for a request. The chat pauses 1 s on average, so about a
+  quarter of its turns come before the last one is stored. At 0.8x few do.
+- Replicas choose their shares apart, and a conversation moves between them. It hits under the lowest.
+
+Two rules failed. Acting on any jump in the offered rate, at a wait of 0.1 s, would have taken the start
+of a heavy load for a flood. Starting from the mean rate of the last 4 s turned away three quarters of a
+load of 0.8x that had just begun.
+
+## A link that nodes share
+
+No node sees such a link as full, and in `python -m simulation.overload` reloads waited 4-8 s at the 99th
+percentile. So 16 open operations and a wait of 1 s count like starved cores. That gave 1.3-1.6 s, but one
+slow node then cost the work of others. Now it counts only if no offload or reload has lately been quick:
+3.3 s, at 102% goodput. The target, twice the wait at 0.8x, is missed by far.
+
+## Turns where cores are the limit
+
+A node grants three turns in 2.5 ms whatever its speed. On loopback at 2 MiB that cost a sixth of the
+rate, and left cores idle between the hand-overs. Blocks a second on 16 cores, and reload p99 in ms:
+
+| Turns | Two runs | A short request behind a long reload |
+|---|---|---|
+| d101ca9, with none | 1,164 (63), 1,057 (70) | |
+| As on a full link | 947 (76), 949 (90) | 21 ms |
+| Eight times as long, for reloads alone | 976 (62), 965 (57) | |
+| For both | 1,190 (89), 1,237 (84) | 84 ms |
+| For offloads alone, on another machine | 1,036 (124), 928 (207), against 874 (104), 940 (83) | 21 ms |
+
+Long turns would delay questions on a full link. The sign that tells the two cases apart is the kernel's
+count of waiting for a core: 1.0-2.3 of a node's threads waited on loopback. So offloads' turns grow
+while more than half a thread waits, and reloads' turns only while there are offloads too. On the small
+rig that changes nothing: match 10 / 24 ms and reload 87 / 318, against 10 / 24 and 85 / 314.
+
+## Release 0.2
+
+### The problem
 
 Queues were bounded by slots and each rank refused on its own. At ten times the capacity of three
 30 MB/s links, 8 ranks got a fifth of what 1 rank got, since each moved slices that a peer had doomed.
 Admitted reloads waited for seconds.
 
-## The design
+### The design
 
 The leader admits or sheds each operation, and says so to the others. We considered a window that
 always applies, and dropped it on paper: it adds a hop to every operation, and puts a short reload
@@ -16,7 +90,7 @@ overload is seen, and then nothing queues: an operation is let in or shed as it 
 Figures are single runs on a machine with other work, unless simulated. "Link" is `kvpact drill
 full-link` with 8 replicas of 8 ranks; "simulated" is `python -m simulation.overload`, 4 replicas.
 
-## Seeing overload
+### Seeing overload
 
 | Rule | Result |
 |---|---|
@@ -28,7 +102,7 @@ full-link` with 8 replicas of 8 ranks; "simulated" is `python -m simulation.over
 The last was the real cause. On a full link a walk's answer queues behind slices, so requests piled up
 in their matches. The leader saw a lull, opened the gate, and got all of them at once.
 
-## How much to have in flight
+### How much to have in flight
 
 With 8 replicas on one link, one reload and one offload each is 16 operations of 33 ms, so a reload
 takes about four times what it does at 0.8 of capacity. Getting under that means leaving gaps.
@@ -44,7 +118,7 @@ A replica cannot tell other replicas' traffic from a link that has become slower
 right for one wastes the other. We kept goodput, which users cannot get back, and miss the p99 target
 where many replicas share one link. Meeting both would take a signal from the link or the nodes.
 
-## Starved cores
+### Starved cores
 
 With the cores full, goodput fell to 55% of capacity at 3x and 23% at 10x. Every request still paid for
 a match, which is a whole agreement round, before it was shed. So the leader also publishes a share, and
@@ -64,7 +138,7 @@ been resting in step: goodput was 71% and 76%, so that was not why resting loses
 On a bursty trace (the chat trace at 22 times its speed, 8 replicas of 256 KiB slices on one 8 Gbit/s
 link) the link carried 0.91 of 1 GB/s, and offloads that were admitted waited 4 s at the 99th percentile.
 
-## Every drill at 0d36349
+### Every drill at 0d36349
 
 One run each on an idle 32-core machine. Bold misses its limit.
 

@@ -1,7 +1,8 @@
 """The store nodes that an executor is using: whether each is there, and what is open on it.
 
 A node says itself when it is busy, so the only sickness is silence: it owes an answer, and nothing
-at all has come from it for NODE_SILENCE_S, not even for a ping. Its batches then fail at once.
+at all has come from it for NODE_SILENCE_S, not even for a ping, or for VERDICT_S while the replica
+is short of cores. Its batches then fail at once.
 Nothing is retried but verdicts, and what was sent on a link that is replaced with no blame.
 
 A node that is not in use has no record, no link and no timer here, and is taken to be well.

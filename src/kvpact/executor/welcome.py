@@ -1,4 +1,4 @@
-"""The share of conversations that a replica takes on while it is short of cores. Pure.
+"""The share of conversations that a replica takes on while it is short of cores, or jammed. Pure.
 
 Nodes shed what their links cannot carry. But where cores are the limit, shedding an operation costs
 much of what doing it would. So the leader has the schedulers turn requests away before they cost
