@@ -12,7 +12,7 @@ from audit.record import RECOVERY_S, SLOWEST_MBIT, VERDICT_S
 
 DEADLINE_SLACK_S = 0.25  # "about one agreement round", on a busy machine
 QUEUE_S = 4  # a node sheds what would wait longer
-MEMORY_SLACK = 64 << 20
+MEMORY_SLACK = 24 << 20  # a slow leak shows only in a run of several minutes
 SHED = {"overloaded", "refused", "peer_refused"}
 
 
