@@ -7,6 +7,7 @@ import pytest
 from planted import assert_caught
 
 from kvpact import Kind
+from kvpact.ipc.channel import SHARES, TURNED_AWAY
 from simulation import bugs
 from simulation.checks import Violation
 from simulation.clock import Clock
@@ -179,3 +180,13 @@ def test_a_chain_of_writers_waits_for_as_long_as_the_first_gets_further():
             world.clock.run(world.clock.now + 0.05)
         assert all(world.finish(offload).ok for offload in offloads)
         assert offloads[-1].ended_s - offloads[-1].began_s > 3
+
+
+def test_a_leader_that_dies_while_it_turns_work_away_leaves_none_refused():
+    with healthy() as world:
+        [replica] = world.replicas
+        keeper = replica.ranks[0].keeper
+        keeper.channel.words[TURNED_AWAY] = SHARES
+        keeper.lose_executor(0.01)
+        world.clock.run(world.clock.now + 2)
+        assert world.store_plain(replica, [b"key"]).ok

@@ -129,7 +129,7 @@ class Service:
         self._nodes = self._transfers.nodes
         self._health: SharedHealth = SharedHealth(rank, size, self._peers, self._nodes)
         self._roll_call = RollCall(rank, size, self._peers.send)
-        self._load_news = LoadNews()
+        self._announce(LoadNews())  # or the scheduler would keep to a dead executor's last word
         self._names = PrivateNames(
             rank, size, self._peers.send, self.scheduler.publish_private_name
         )
