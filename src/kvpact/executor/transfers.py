@@ -368,7 +368,9 @@ class Transfers:
         if task.placed:
             won = not contested and codes.HIT not in block_codes
             self._claims_won = self._claims_won + 1 if won else 0
-        if contested and not (batch.final or task.stopped or batch.queued_s > task.patient_until_s):
+        # An offer overtakes nobody, so even an offload that is out of time makes one claim.
+        was_last = batch.final or (batch.step is CLAIM and batch.queued_s > task.patient_until_s)
+        if contested and not (was_last or task.stopped):
             again = _with_code(positions, block_codes, codes.RIVAL_WRITE)
             task.unclaimed.appendleft(Batch(task, node, CLAIM, again))
 
