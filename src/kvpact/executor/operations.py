@@ -318,6 +318,14 @@ class Operations:
                 held_up = self._order.holds_up(operation.handle)
                 self._give_up(operation, codes.RIVAL_WRITE if held_up else codes.PEER_LATE)
 
+    def count_held_up(self) -> int:
+        """How many wait for something other than a link: a rival, a rank or a verdict."""
+        return sum(
+            operation.stage is not WORKING
+            or (operation.task is not None and codes.RIVAL_WRITE in operation.task.codes)
+            for operation in self.open.values()
+        )
+
     def _announce_delay(self, operation: _Operation) -> None:
         if operation.id != _NO_ID and not operation.delayed:
             operation.delayed = True

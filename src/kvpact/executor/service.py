@@ -40,7 +40,7 @@ from kvpact.executor.readiness import assess
 from kvpact.executor.roll_call import Present, RollCall
 from kvpact.executor.scheduler import SchedulerLink
 from kvpact.executor.transfers import Transfers
-from kvpact.executor.welcome import LoadNews
+from kvpact.executor.welcome import JAM_S, LoadNews
 from kvpact.health.tracker import HealthMessage
 from kvpact.identity import digest
 from kvpact.ipc.channel import (
@@ -334,7 +334,8 @@ class Service:
     def _review_load(self, now: float) -> None:
         operations = self.operations.open
         oldest_s = now - next(iter(operations.values())).taken_s if operations else 0.0
-        news = self.operations.welcome.review(now, len(operations), oldest_s, self.starved)
+        held_up = self.operations.count_held_up() if oldest_s > JAM_S else 0
+        news = self.operations.welcome.review(now, len(operations), oldest_s, self.starved, held_up)
         if news != self._load_news:
             self._announce(news)
             self._peers.send(range(1, self.member.size), news)

@@ -99,9 +99,11 @@ class Welcome:
     def due(self, now: float) -> bool:
         return now - self._reviewed_s >= REVIEW_S
 
-    def review(self, now: float, open_operations: int, oldest_s: float, starved: bool) -> LoadNews:
+    def review(
+        self, now: float, open_operations: int, oldest_s: float, starved: bool, held_up: int = 0
+    ) -> LoadNews:
         """`oldest_s` is the age of the oldest open operation. `starved` says that this process has
-        had to wait for a core."""
+        had to wait for a core. `held_up` operations wait for a rival or a rank, which is no jam."""
         took_s = now - self._reviewed_s
         fading = exp(-took_s / WAIT_MEMORY_S)
         self._open_s = self._open_s * fading + open_operations * took_s
@@ -111,7 +113,7 @@ class Welcome:
         queued = open_operations >= QUEUE_OPERATIONS
         rate = self._offered_rate.add(self._offered, took_s)
         if self._allowed is None:
-            jam = open_operations >= JAM_OPERATIONS and min(wait_s, oldest_s) > JAM_S
+            jam = open_operations - held_up >= JAM_OPERATIONS and min(wait_s, oldest_s) > JAM_S
             self._jammed = jam and not starved and now - self._prompt_s > GOSSIP_S
             slow = self._jammed or (starved and queued and min(wait_s, 2 * oldest_s) > OVERDUE_S)
             grows = self._arrived and open_operations >= self._open
