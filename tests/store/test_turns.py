@@ -201,6 +201,7 @@ def test_a_rank_that_has_stopped_gets_no_turns_for_its_other_jobs():
     for now in range(10):
         turns.advance(now)
     assert {turn.granted_s for turn in granted} == {0}
+    assert not any(map(turns.is_moving, turns.jobs))  # so no rival waits for them
     for turn in list(granted):
         turns.ended(turn, 10)
     turns.advance(10)

@@ -112,7 +112,9 @@ class Turns:
 
     def is_moving(self, name: bytes) -> bool:
         """Whether the job waits for nothing but the link."""
-        return name in self.jobs and not self.jobs[name].lapsed
+        if (job := self.jobs.get(name)) is None or job.lapsed:
+            return False
+        return not any(transfer.rank.lapsed for transfer in job.waiting)
 
     def add(self, transfer: Transfer, asked: Job, now: float) -> bool:
         """False if the job is shed, because it would wait longer than the node or the caller
