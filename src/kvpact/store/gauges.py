@@ -96,7 +96,7 @@ class Path:
         # A stalled rank spoils some samples, and a window that shrank with them would stay small.
         self.rate = max(*self._best, demand.full_rate)
         if demand.overloaded:  # shedding keeps the queue short, however idle the link is
-            wait_s = max(wait_s, SHORT_WAIT_S)
+            wait_s = max(wait_s, 2 * SHORT_WAIT_S)
         long_s = max(wait_s - LONG_QUEUE * SHORT_WAIT_S, 0) if demand.full_rate else 0
         slack_s = min(SLACK * long_s, max(MOST_SLACK * flight_s, TICK_S))
         self.window_bytes = int(self.rate * (flight_s + slack_s))
