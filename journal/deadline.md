@@ -67,7 +67,10 @@ An operation that a node has admitted to its queue can still wait there for up t
 | A flapping node got 1.7 times its load | A ping every 0.15 s of silence, and a withdrawal and a ping for each cancelled read | Any open question serves as the ping, and small reads are not withdrawn: 1.04 |
 | An idle link with varying round trips shed work | The window fitted the median trip, so each sample showed a lower rate | A long queue opens the window |
 | A link cut one way was not noticed for 2 s | The node gave the rank a turn for each of its jobs, and each was a sign of life | A rank with a late turn gets no more |
-| Matches ended `node_unhealthy` in a flood | They waited behind granted slices | The same, and the reason is now `overloaded` |
+| That rank's other jobs then kept rivals waiting | They had no late turn, so they counted as moving | They no longer do |
+| A replica refused nearly all work for good | Its leader's executor died while it turned work away, and the next announced only changes | It starts by clearing that |
+| Another replica's stuck write made a healthy one refuse work | The waiting offloads were taken for a jam | They are not counted |
+| Matches ended `node_unhealthy` in a flood | They waited behind granted slices | No turns for a late rank, and the reason is now `overloaded` |
 | A match with a short deadline had no usable keys | It was cancelled if it had no id yet | Its vote waits for the id |
 | On Valkey, one call's deadline failed another | Freeing its slots closed the link | The other batches go again, once |
 | On Valkey, part of a stored prefix was not found | A run had gone on at its other home, and a server tells only of leading blocks | The walk asks again from the gap |
@@ -77,4 +80,6 @@ An operation that a node has admitted to its queue can still wait there for up t
 - A reader waits only 0.25 s for a verdict. On a full link with starved cores, one reload missed right after `stored`.
 - An `if_absent` write that a plain one passes waits as briefly for that one's verdict, and then fails.
 - An offload that has waited out one stuck rival gives up on the next, even a healthy one. Promise 3 wins over promise 7.
+- On links of 80 Mbit/s, 1 operation of about 30,000 ended `overloaded` without an overload. It seems that its claims waited
+  behind its own rank's long reload.
 - On Valkey a transfer keeps its slots for as long as its bytes move, whatever its deadline.
