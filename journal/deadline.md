@@ -70,12 +70,22 @@ An operation that a node has admitted to its queue can still wait there for up t
 | That rank's other jobs then kept rivals waiting | They had no late turn, so they counted as moving | They no longer do |
 | A replica refused nearly all work for good | Its leader's executor died while it turned work away, and the next announced only changes | It starts by clearing that |
 | Another replica's stuck write made a healthy one refuse work | The waiting offloads were taken for a jam | They are not counted |
+| With shared shards, a reload right after `stored` missed | The rank that was to publish had sent nothing, and its new link waited for a paused neighbour | A rank that sent slices publishes |
 | Matches ended `node_unhealthy` in a flood | They waited behind granted slices | No turns for a late rank, and the reason is now `overloaded` |
 | A match with a short deadline had no usable keys | It was cancelled if it had no id yet | Its vote waits for the id |
 | On Valkey, one call's deadline failed another | Freeing its slots closed the link | The other batches go again, once |
 | On Valkey, part of a stored prefix was not found | A run had gone on at its other home, and a server tells only of leading blocks | The walk asks again from the gap |
 
 ## Left open
+
+Of 100,000 seeds at 2ffa5ec, 72 failed, and none by a wrong hit. With the next four fixes, 23 of those still fail, and one
+of `busy` was not run again.
+
+- 16 are completions of 2.0 s or more. Two of the three that we read wait for turns of a few bytes on a path of 20 ms.
+- 6 are work that failed without a fault of its own.
+- 1 (215050) is a link that was found dead 4 s after a cut had healed.
+
+Known otherwise:
 
 - A reader waits only 0.25 s for a verdict. On a full link with starved cores, one reload missed right after `stored`.
 - An `if_absent` write that a plain one passes waits as briefly for that one's verdict, and then fails.

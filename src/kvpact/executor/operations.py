@@ -197,9 +197,7 @@ class Operations:
         layout = self._tasks.layout
         if layout.shared:
             self._transfers.route(task)
-            # Plain keys keep to one sender, so that their offloads stay in order.
-            turn = operation.digest[0] if task.placed else 0
-            if layout.sender(layout.part.rank, turn) != layout.rank:
+            if self._sender(operation, task, layout.part.rank) != layout.rank:
                 operation.step = None
             if len(layout.twins) > 1:
                 operation.sums = array("Q")
@@ -208,6 +206,10 @@ class Operations:
             self._roll_call.answer(operation.id, partial(self._all_present, operation))
         else:
             self._offload_if_ready(operation)
+
+    def _sender(self, operation: _Operation, task: Task, shard: int) -> int:
+        """Plain keys keep to one sender, so that their offloads stay in order."""
+        return self._tasks.layout.sender(shard, operation.digest[0] if task.placed else 0)
 
     def _all_present(self, operation: _Operation) -> None:
         operation.moved_s = self._loop.now
@@ -389,7 +391,7 @@ class Operations:
         if positive and call.kind in (OFFLOAD, RELOAD):
             self.welcome.moved(self._loop.now - operation.taken_s, self._loop.now)
         if task and task.offload:
-            self._tell_store(task, verdict)
+            self._tell_store(operation, task, verdict)
         self._order.leave(verdict.handle, -inf)
         same_epoch = operation.epoch == self._member.epoch
         if isinstance(call, CopyStep):
@@ -400,11 +402,14 @@ class Operations:
 
     # Publishing.
 
-    def _tell_store(self, task: Task, verdict: Decided) -> None:
+    def _tell_store(self, operation: _Operation, task: Task, verdict: Decided) -> None:
         self._transfers.decided(task)
         if verdict.codes[0] == codes.UNDECIDED:
             return
-        publisher = (verdict.index or 0) % self._member.size
+        layout = self._tasks.layout
+        publisher = (verdict.index or 0) % len(layout.sizes)
+        if layout.shared:  # a rank that sent nothing may first have to open its links
+            publisher = self._sender(operation, task, publisher)
         # Every rank aborts for itself, since the others may never have seen the operation.
         # And once the epoch is ending, the publisher may be gone.
         alone = self._member.phase is not Phase.RUNNING or not codes.any_yes(verdict.codes)
