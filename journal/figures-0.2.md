@@ -13,6 +13,17 @@ turn on one idle machine, at c6d5419. Blocks a second, medians of three.
 
 At 2 MiB and at 4 KiB the ranges of this release and of 0.1.0 overlap.
 
+The same runs for every system, with their ranges. kvpact's queues were deep: its reloads waited 93-148 ms
+at the 99th percentile, and up to 12% of them found their blocks evicted.
+
+| | 2 MiB | 512 KiB in 160 spans | 64 KiB | 4 KiB |
+|---|---|---|---|---|
+| **kvpact** | 1,207 (1,130-1,356) | 3,544 (3,011-3,612) | 21,699 (19,994-22,150) | 43,383 (38,088-46,710) |
+| Valkey 9.1 | 595 (560-635) | 2,672 (2,539-2,744) | 18,985 (15,951-19,796) | 122,463 (120,459-132,520) |
+| Valkey with an all-reduce | 594 (572-608) | | 5,593 (5,463-5,692) | 7,027 (6,962-7,128) |
+| Mooncake Store 0.3.13 | 592 (588-593) | 1,500 (1,465-1,553) | 6,126 (6,002-6,234) | 7,890 (7,764-8,369) |
+| Bare sockets with checksums | 1,607 (1,451-1,628) | | 67,118 (59,096-69,518) | 306,336 (294,969-325,154) |
+
 | Measure | Target | Measured |
 |---|---|---|
 | 2 MiB against bare sockets | 90% | 75%, and 84% with 128-block operations |

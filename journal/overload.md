@@ -11,7 +11,7 @@ the leader's reviews, and of each silence, showed three causes.
 
 1. **The share swung.** It halved for each 0.1 s of wait, and rose 2.5 times at a review that found a
    core free. A replica there serves 6 requests a second, so a review sees one, and the wait is mostly
-   chance. Blocks stored in successive 2 s were 1,430, 190, 1,460, 1,510, 560. Few conversations were let
+   chance. Blocks stored a second, in successive periods of 2 s, were 1,430, 190, 1,460, 1,510, 560. Few conversations were let
    in twice in a row.
 2. **Timers cost as much as work.** Executors used 2.1 of the 4 cores for 35 requests a second. Each
    woke 40 times a second for its tick, and sent a report for requests that every rank had refused.
@@ -43,9 +43,9 @@ What stands in the way of the targets:
   quarter of its turns come before the last one is stored. At 0.8x few do.
 - Replicas choose their shares apart, and a conversation moves between them. It hits under the lowest.
 
-Two rules failed. Acting on any jump in the offered rate, at a wait of 0.1 s, would have taken the start
-of a heavy load for a flood. Starting from the mean rate of the last 4 s turned away three quarters of a
-load of 0.8x that had just begun.
+Starting from the mean rate of the last 4 s failed: it turned away three quarters of a load of 0.8x that
+had just begun. The second and third rows also acted on any jump in the offered rate. We dropped that on
+paper, since it would take the start of any heavy load for a flood.
 
 ## A link that nodes share
 
@@ -71,6 +71,19 @@ Long turns would delay questions on a full link. The sign that tells the two cas
 count of waiting for a core: 1.0-2.3 of a node's threads waited on loopback. So offloads' turns grow
 while more than half a thread waits, and reloads' turns only while there are offloads too. On the small
 rig that changes nothing: match 10 / 24 ms and reload 87 / 318, against 10 / 24 and 85 / 314.
+
+Those runs came before the last changes to turns in [links.md](links.md). After them, eight times both
+ways left reloads far outside their budget of 95 ms. Three runs each, in turn:
+
+| Offloads' window; reloads' | Blocks a second | Reload p99, ms |
+|---|---|---|
+| d101ca9 | 1,039, 912, 1,071 | 68, 76, 65 |
+| As on a full link | 879, 855, 911 | 93, 116, 87 |
+| 8 times; 8 times | 894, 864, 1,111 | 168, 180, 144 |
+| The same, with three turns a window | 944, 899, 976 | 158, 183, 124 |
+| 3 times; 16 times, with three turns a window | 927, 895, 1,023 | 64, 97, 63 |
+| 4 times; 32 times, never drained and seldom lapsing | 824, 946, 855 | 87, 83, 77 |
+| 2 times; 32 times, likewise | 814, 871, 824 | 59, 50, 59 |
 
 ## Release 0.2
 
