@@ -50,18 +50,57 @@ found only 88% of their prefixes; it stored 99.7%, with 36 / 105 and 162 / 1,320
 hits). The other stored 99.3%, kept 97.5%, and took nodes for sick 563 times. We then left out the
 VMs that had lost most. d101ca9 ran before that change.
 
-## Other links
+## Other links, and what each part gains
 
-On the paired rig, with the rules of 7ad729b. An ideal cache hits 89.5% there.
+On the paired rig, with the rules of aa7e48d. The target is no node taken for sick, and hits within
+2 points of uncapped. The rows with a star lack that commit's last change, and had smaller nodes, on which
+an ideal cache hits 89.5%.
 
 | | Stored | Hits | Match | Reload | Offload | Times sick |
 |---|---|---|---|---|---|---|
-| As it is | 100% | 88.6% | 15 / 53 | 83 / 457 | 314 / 992 | 0 |
-| 1% loss | 100% | 88.8% | 33 / 268 | 166 / 965 | 774 / 1,751 | 0 |
-| Replicas at 900 Mbit/s, nodes not capped | 100% | 88.7% | 15 / 124 | 277 / 1,723 | 620 / 1,913 | 0 |
-| 2 ms buffers, at 3.3 times the load | Links 92% used | 814 a second, against 804 | 27 / 191 | 73 / 618 | 767 / 2,293 | 0 |
+| Not capped | 100% | 99.5% | 6 / 14 | 17 / 35 | 21 / 40 | 0 |
+| Capped * | 100% | 88.6% | 15 / 53 | 83 / 457 | 314 / 992 | 0 |
+| 2 ms buffers | 100% | 99.5% | 10 / 124 | 78 / 449 | 240 / 1,041 | 0 |
+| 1,500-byte packets | 100% | 99.5% | 11 / 27 | 89 / 366 | 296 / 1,121 | 0 |
+| 1% loss * | 100% | 88.8% | 33 / 268 | 166 / 965 | 774 / 1,751 | 0 |
+| Replicas at 900 Mbit/s, nodes not capped * | 100% | 88.7% | 15 / 124 | 277 / 1,723 | 620 / 1,913 | 0 |
+| Agents: **missed** | 100% | 92.3% | 51 / 85 | 4,371 / 7,892 | 94 / 1,751 | 0 |
+| Width 4, but no turns | 97.2% | 80.9% | 51 / 806 | 211 / 1,935 | 812 / 2,890 | 12 |
+| Turns, but width 1 | 100% | 99.8% | 11 / 30 | 214 / 1,018 | 418 / 1,143 | 0 |
 
-An earlier run with 1% loss took a node for sick once, and lost 48 blocks.
+So turns bring the hits and the match, and width brings the reload. Turns cost CPU: 7.3 s a GB against
+4.1 without. The quarter model without turns stored 95%, kept 79%, and took nodes for sick 813 times.
+
+The agents ask for 80% of all links, but for 110% of the busiest ([width.md](width.md)). Uncapped they
+hit 99.9%. An earlier run with 1% loss took a node for sick once, and lost 48 blocks.
+
+`python -m benchmarks.links links` meets its targets, with no node sick and no epoch broken:
+
+| Load | Goodput, of capacity | Hits a second |
+|---|---|---|
+| 0.8x | 79% | 965 |
+| 3x | 96.5% | 1,327 |
+| 10x | 92.9% | 1,225 |
+
+With 2 ms buffers at 3.3 times the usual load (*), the links were 92% used and no node was sick.
+
+## Against Valkey and Mooncake
+
+The small rig's requests, with slices spread over all six servers, no agreement and no checksums. Two
+runs shared the machine. The kernel allowed these two kinds of congestion control.
+
+| | Hits | Match | Reload | Offload |
+|---|---|---|---|---|
+| kvpact, alone on the machine | 99.5% | 10 / 22 | 75 / 333 | 223 / 921 |
+| Valkey 9.1, Reno | 92.1% | 13 / 27 | 64 / 445 | 171 / 829 |
+| Valkey 9.1, BBR | 92.0% | 19 / 38 | 75 / 576 | 335 / 1,130 |
+
+The target was half of Valkey's reload p99. We have three quarters of its best, so it is **missed**, and
+our medians are longer. Half would be 222 ms, against a floor of 196 at width 4. We did not find out why
+Valkey hit less.
+
+Mooncake 0.3.13 fell tens of seconds behind and hit nothing, while its two runs kept 22 cores busy. That
+may be our client's fault, so **there is no valid comparison** with it.
 
 ## The window
 
@@ -156,7 +195,8 @@ We suspect that such a VM's tunnel drops packets, and TCP's back-off does the re
 No node was marked sick in the six runs of 7ad729b.
 
 **On one machine it still happens** in `kvpact drill full-link`, where four nodes and all ranks share one
-link of 20 MB/s: in 4 of 14 runs on a very busy machine. No node can see that link's whole queue. Halving the
+link of 20 MB/s: in 4 of 14 runs on a very busy machine, with the next two trials
+counted in. No node can see that link's whole queue. Halving the
 rate when turns lapse far behind it did not end that, nor did capping it at four times what the full link
 moved. Neither was kept.
 

@@ -19,7 +19,7 @@ All stored 100%, and kept 99.1-99.5% of their prefix hits.
 | **4** | 29 / 147 | 56 / 196 | 86 / 368 | 223 / 735 | 1.06 |
 | 6 | 21 / 105 | 28 / 140 | 56 / 245 | 173 / 571 | 1.02 |
 
-Wider is always quicker. Four is the least that meets the small rig's 150 / 700 with room to spare.
+On the paired rig, width 1 had reloads of 214 / 1,018, against 83 / 457. Wider is always quicker. Four is the least that meets the small rig's 150 / 700 with room to spare.
 We went no further, because a node that is away cuts every chain of its group. With 48 nodes, that is a
 twelfth of them at width 4, and an eighth at width 6. The target is to keep 90% of hits. Width 4 kept
 93.9%, and 90.4% for the worst node (`python -m benchmarks.chains away` at 980f7a0, 16 of 48 nodes in
