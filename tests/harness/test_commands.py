@@ -16,7 +16,6 @@ import psutil
 import pytest
 from cluster import reserved_address
 
-from kvpact import Reason
 from kvpact.crashpoints import EXECUTOR_POINTS, NODE_POINTS
 from kvpact.harness.checks import check_history
 from kvpact.harness.cluster.process import is_running
@@ -276,7 +275,6 @@ def test_placed_keys_do_not_depend_on_etcd():
 
 
 @pytest.mark.slow
-@pytest.mark.xfail("deadline" not in list(Reason), strict=True, reason="calls take no deadline yet")
 def test_a_deadline_ends_reads_that_a_paused_node_holds_up():
     report = bench("--seconds 4 --rate 200 --deadline 0.05 --faults", "2 pause node:0 for=0.3")
     assert report["causes"]["deadline"] > 0 and report["on_time_ratio"] < 1
