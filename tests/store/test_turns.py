@@ -8,7 +8,7 @@ from random import Random
 
 import pytest
 
-from kvpact.store.node import OFFLOAD_STRETCH, RELOAD_STRETCH
+from kvpact.store.node import OFFLOAD_STRETCH, RELOAD_STRETCH, RELOAD_WIDENING
 from kvpact.store.turns import Rank, Transfer, Turns
 from kvpact.timing import LONGEST_WAIT_S, TICK_S
 from kvpact.wire import store_messages
@@ -291,12 +291,12 @@ def test_nothing_is_left_however_ranks_lag_pause_and_withdraw(seed):
 
 
 def test_a_node_that_is_short_of_cores_moves_as_much_in_far_fewer_turns():
-    def turns_and_time(short_of_cores):
+    def turns_and_time(widening):
         link = Link()
-        link.turns.path.short_of_cores = short_of_cores
+        link.turns.path.widening = widening
         job = link.offer(4000)
         link.run(3)
         return sum(transfer.rounds for transfer in job.transfers), job.took_s
 
-    (turns, took_s), (fewer, no_longer_s) = turns_and_time(False), turns_and_time(True)
+    (turns, took_s), (fewer, no_longer_s) = turns_and_time(1), turns_and_time(RELOAD_WIDENING)
     assert fewer < turns / 4 and no_longer_s < 1.05 * took_s

@@ -21,9 +21,7 @@ LONG_QUEUE = 0.4  # of SHORT_WAIT_S
 SLACK = 1 / 30  # of the wait beyond that
 MOST_SLACK = 4  # tight windows, or TICK_S if that is more
 LEAST_TURN_BYTES = 64 << 10  # a turn costs about as much CPU as copying this
-# Where cores are the limit, slices wait in their own sockets, and not in the way of questions.
-# Short turns then gain nothing, and each costs CPU.
-TURN_STRETCH = 8  # times LINK_QUEUE_S
+TURNS_A_WIDE_WINDOW = 3
 ROUND_TRIP_MARGIN = 1.25
 ROUND_TRIP_SAMPLES = 16
 # A round trip shows only on an empty link. One that is never empty is let run dry after so many
@@ -41,7 +39,7 @@ class Path:
 
     def __init__(self) -> None:
         self.rate = 2 * LEAST_TURN_BYTES / LINK_QUEUE_S  # bytes a second, at its best
-        self.short_of_cores = False  # set by the caller
+        self.widening = 1  # times LINK_QUEUE_S; the caller raises it while cores are the limit
         self.window_bytes = self.turn_bytes = 0
         self.job_bytes = 0.0  # a job with this much in flight lets the next one go first
         self.busy_s = 0.0  # in all: the time with a turn in flight
@@ -91,7 +89,7 @@ class Path:
 
     def resize(self, wait_s: float, demand: "Demand") -> None:
         """`wait_s` is how long the queue is."""
-        queue_s = LINK_QUEUE_S * (TURN_STRETCH if self.short_of_cores else 1)
+        queue_s = LINK_QUEUE_S * self.widening
         flight_s = ROUND_TRIP_MARGIN * self._round_trip_s + queue_s  # the tight window
         # A stalled rank spoils some samples, and a window that shrank with them would stay small.
         self.rate = max(*self._best, demand.full_rate)
@@ -101,7 +99,8 @@ class Path:
         slack_s = min(SLACK * long_s, max(MOST_SLACK * flight_s, TICK_S))
         self.window_bytes = int(self.rate * (flight_s + slack_s))
         self.job_bytes = self.rate * flight_s * JOB_SHARE
-        turn_s = max(flight_s / TURNS_A_WINDOW, SHORTEST_TURN * queue_s)
+        turn_s = max(flight_s / TURNS_A_WINDOW, SHORTEST_TURN * LINK_QUEUE_S)
+        turn_s = max(turn_s, queue_s / TURNS_A_WIDE_WINDOW)
         # Turns that lapse say nothing of the rate, so on a slow link it may be far too high.
         most_bytes = self.turn_bytes if self._last_turn_s > LINK_MEMORY_S / 8 else inf
         self.turn_bytes = max(int(min(self.rate * turn_s, most_bytes)), LEAST_TURN_BYTES)

@@ -41,6 +41,9 @@ OFFLOAD_STRETCH = 2
 # A block's first slice takes the room of all its ranks, so room is made well ahead of the window.
 ROOM_WINDOWS, LEAST_ROOM_BYTES = 16, 64 << 20
 WAITING_THREADS = 0.5  # on average, for a core; with more the node is short of cores
+# Slices then wait in their own sockets, and not in the way of questions, so the windows grow. That
+# for offloads grows less, or they would take the cores from reloads.
+OFFLOAD_WIDENING, RELOAD_WIDENING = 3, 16
 
 log = logging.getLogger(__name__)
 
@@ -149,12 +152,12 @@ class Node:
 
     def waited_for_cores(self, threads: float) -> None:
         """How many of this process's threads have lately been waiting for a core, on average."""
-        inbound = self.inbound.path
-        inbound.short_of_cores = threads > WAITING_THREADS
+        inbound, short = self.inbound.path, threads > WAITING_THREADS
+        inbound.widening = OFFLOAD_WIDENING if short else 1
         # A short reload waits for the turns of a long one. So those grow only while they must
         # keep up with offloads, which would otherwise take their cores.
         offloading, self._inbound_busy_s = inbound.busy_s > self._inbound_busy_s, inbound.busy_s
-        self.outbound.path.short_of_cores = inbound.short_of_cores and offloading
+        self.outbound.path.widening = RELOAD_WIDENING if short and offloading else 1
 
     def stats(self) -> NodeStats:
         stats = self.index.snapshot()
