@@ -228,7 +228,9 @@ def blamed_two_nodes(record):
     """Which node holds a plain key is not public, but it is only one."""
     homes = {}
     for op in record.ops.values():
-        if len(op["blocks"]) > 1 or op["source"] or op["kind"] == "match":
+        plain = not op["source"] and op["kind"] != "match"
+        # Ranks that differ in their generation ask for different blocks.
+        if not plain or len(op["blocks"]) > 1 or record.spans_switch(op):
             continue
         span = op.began, op.ended
         if "node_unhealthy" in op.reasons and not record.rank_faults(op["replica"], *span):
