@@ -77,6 +77,17 @@ def test_a_transfer_that_cannot_be_abandoned_loses_its_link_if_nothing_else_is_o
     assert not rank.reports
 
 
+def test_a_transfer_that_is_abandoned_at_the_second_try_holds_up_no_later_one(monkeypatch):
+    rank = Rank(1, grants_turns=False)
+    late = rank.start(PUT, (0, 1))
+    rank.transfers.stop(late, codes.DEADLINE)
+    monkeypatch.setattr(rank.transfers.backend, "abandon", lambda batch: True)
+    rank.transfers.stop(late, codes.CANCELLED)
+    later = rank.start(PUT, (0, 1))
+    rank.run(0.5)
+    assert rank.succeeded(later)
+
+
 def test_work_on_a_link_that_is_closed_for_a_deadline_goes_again():
     rank = Rank(1, grants_turns=False)
     rank.nodes["n0"].paused = True

@@ -133,6 +133,7 @@ class Nodes:
             node.unwanted.setdefault(batch, (self._loop.now, grace_s))
             return False
         line.land(batch)
+        node.unwanted.pop(batch, None)  # an earlier try may have failed
         line.withdrawn_s = self._loop.now
         if line.progress is None:
             line.progress = self.backend.progress(batch.node, line is node.offloads)
