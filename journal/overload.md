@@ -31,7 +31,9 @@ the leader's reviews, and of each silence, showed three causes.
 Blocks a second, at 3 and 10 times 1,500. Each is one run unless it says otherwise, with seven others on
 the other cores of the machine. We kept the last row, with a queue of 5: it lost 23 blocks to slow nodes,
 where the row above lost 352 and 384. The fewer wake-ups and the 2 s were not measured apart.
-[Performance](../docs/performance.md#overload) has the figures of what shipped.
+[Performance](../docs/performance.md#overload) has the figures of what shipped. Its goodput at 10x
+was only 19-30%, against 63% in one whole run that aimed at 0.3 s, on another machine. The likely cause,
+not isolated: the refused requests alone make operations wait nearly 0.2 s, as with the aim of 0.1 s above.
 
 The 2 s are a longer limit, if only while the leader turns requests away. We found no sign by which a
 rank can tell a node that waits for a core from one that is paused. Operations keep their own deadline.
@@ -84,6 +86,9 @@ ways left reloads far outside their budget of 95 ms. Three runs each, in turn:
 | 3 times; 16 times, with three turns a window | 927, 895, 1,023 | 64, 97, 63 |
 | 4 times; 32 times, never drained and seldom lapsing | 824, 946, 855 | 87, 83, 77 |
 | 2 times; 32 times, likewise | 814, 871, 824 | 59, 50, 59 |
+
+A second run gave 1,077, 945 and 945 with 3 and 16 times, at 56-64 ms; d101ca9 had 1,112, 928 and 1,083.
+At 2f90747, 8 times gave 968 (960-1,090), against d101ca9's 1,127 and 18f3856's 839 (687-936).
 
 ## Release 0.2
 
