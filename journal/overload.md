@@ -190,3 +190,9 @@ Offloads kept 36-73% of capacity. 99-100% of turned-away work had a retry_after_
 | Goodput a second (stopped: 708; the drill allows 5% less) | 697 | 694 | 701 |
 | Prefix hits a second (stopped) | 197 (202) | 210 (211) | 209 (210) |
 | Matches and reloads, p99 ms (stopped) | **555** (59) | **729** (185) | **605** (404) |
+
+## Six more runs on starved cores
+
+At dc3c975, three side by side on an idle machine, twice. The cores carried 2,310-2,330 blocks a second.
+Goodput was 43-58% of that at 3 times the load, and 13-25% at 10 times, with no node sick and no epoch
+broken. Whether the shorter aim of 311b30a is the cause has not been tried.
