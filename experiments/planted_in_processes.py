@@ -35,7 +35,7 @@ BUGS = {
     ),
     "one block in 256 is lost": ("store/index.py", FIND, LOSE + FIND, CHAT),
     "a walk passes fork points by": (
-        "executor/walk.py",
+        "executor/matching/walk.py",
         "in (*reach.forks, reach.held)",
         "in (reach.held,)",
         TRACE,
@@ -48,7 +48,7 @@ BUGS = {
         FULL,
     ),
     "block ids leave the generation out": (
-        "executor/layout.py",
+        "executor/operations/layout.py",
         "*namespace, generation, store",
         "*namespace, store",
         f"{CHAT} --faults '5 switch replica:*'",

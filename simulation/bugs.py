@@ -22,16 +22,16 @@ from kvpact.client import executor
 from kvpact.client.calls import OpenCalls
 from kvpact.client.generations import Generations
 from kvpact.client.names import UsedNames
-from kvpact.executor.holds import Holds
-from kvpact.executor.nodes import Nodes
-from kvpact.executor.offload_order import OffloadOrder
-from kvpact.executor.operations import Operations
-from kvpact.executor.peers import Peers
-from kvpact.executor.placing import Answers
-from kvpact.executor.roll_call import RollCall
+from kvpact.executor.matching.placing import Answers
+from kvpact.executor.matching.walk import Walk
+from kvpact.executor.operations.life import Operations
+from kvpact.executor.operations.offload_order import OffloadOrder
+from kvpact.executor.replica.peers import Peers
+from kvpact.executor.replica.roll_call import RollCall
 from kvpact.executor.scheduler import SchedulerLink
-from kvpact.executor.transfers import Transfers
-from kvpact.executor.walk import Walk
+from kvpact.executor.transfer.holds import Holds
+from kvpact.executor.transfer.nodes import Nodes
+from kvpact.executor.transfer.transfers import Transfers
 from kvpact.ipc.records import Cancel, Inherited, Named
 from kvpact.store import eviction
 from kvpact.store.claims import Claims

@@ -4,7 +4,7 @@ placement, so a new way to place blocks changes only this file."""
 from kvpact import Kind
 from kvpact.backends._blocks import block_ids
 from kvpact.chains import WIDTH, Groups, homes, is_placed, owner
-from kvpact.executor.layout import Layout
+from kvpact.executor.operations.layout import Layout
 from kvpact.identity import generation_id
 from kvpact.sizes import MAX_KEY_BYTES
 from simulation.rank import NAMESPACE

@@ -24,14 +24,14 @@ RECOVERY_BOUND_S = 10.0
 PROBES_A_NODE = 3  # fresh keys fall where they will, so a node may take several
 # Thresholds that a short run on a few nodes would never reach.
 HASTY = {
-    "kvpact.executor.transfers.WINS_BEFORE_OFFERS": 0,
-    "kvpact.executor.nodes.SMALL_STORE_NODES": 0,
-    "kvpact.executor.nodes.IDLE_LINK_S": 0.5,
+    "kvpact.executor.transfer.transfers.WINS_BEFORE_OFFERS": 0,
+    "kvpact.executor.transfer.nodes.SMALL_STORE_NODES": 0,
+    "kvpact.executor.transfer.nodes.IDLE_LINK_S": 0.5,
     "kvpact.chains.PIECE_BLOCKS": 2,
-    "kvpact.executor.walk.PIECE_BLOCKS": 2,
+    "kvpact.executor.matching.walk.PIECE_BLOCKS": 2,
     "kvpact.chains.LANE_BLOCKS": 4,
-    "kvpact.executor.walk.LANE_BLOCKS": 4,
-    "kvpact.executor.placing.LANE_BLOCKS": 4,
+    "kvpact.executor.matching.walk.LANE_BLOCKS": 4,
+    "kvpact.executor.matching.placing.LANE_BLOCKS": 4,
     "kvpact.store.gauges.LEAST_TURN_BYTES": 64,
 }
 

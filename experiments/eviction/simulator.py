@@ -8,7 +8,7 @@ from itertools import count
 
 from kvpact import codes
 from kvpact.chains import MAX_RUN_BLOCKS
-from kvpact.executor.placing import MIN_RUN_BLOCKS, MIN_RUNS_A_NODE
+from kvpact.executor.matching.placing import MIN_RUN_BLOCKS, MIN_RUNS_A_NODE
 from kvpact.store.index import Index
 from kvpact.wire.store_messages import Offload
 

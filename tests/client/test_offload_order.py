@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from kvpact.executor.offload_order import OffloadOrder
+from kvpact.executor.operations.offload_order import OffloadOrder
 
 
 def enter(order, handle, keys):

@@ -11,7 +11,7 @@ from indexes import store
 
 from kvpact import codes
 from kvpact.chains import LANE_BLOCKS, PIECE_BLOCKS, WIDTH, Cursor, Groups, homes
-from kvpact.executor.walk import NARROW_CUTS, Walk
+from kvpact.executor.matching.walk import NARROW_CUTS, Walk
 from kvpact.identity import split_ids
 from kvpact.store.index import Index
 from kvpact.timing import SHORT_WAIT_S, TICK_S

@@ -6,7 +6,7 @@ from statistics import mean, quantiles
 
 import pytest
 
-from kvpact.executor.welcome import LoadNews, Welcome
+from kvpact.executor.replica.welcome import LoadNews, Welcome
 
 SERVICE_S, STEP_S = 0.01, 0.001
 

@@ -12,7 +12,7 @@ from kvpact.client import process
 # Each bug is planted in a copy of the package, from which the executor processes then start.
 TIMEOUT_KEEPS_THE_LINK = """
 from kvpact.backends.native import NativeBackend
-from kvpact.executor.nodes import Nodes
+from kvpact.executor.transfer.nodes import Nodes
 finished = Nodes.finished
 NativeBackend.reset = lambda self, node: None
 Nodes.finished = lambda self, batch, *answer: (
@@ -20,7 +20,7 @@ Nodes.finished = lambda self, batch, *answer: (
 )
 """
 VERDICT_DOES_NOT_WAIT_FOR_IO = """
-from kvpact.executor.operations import Operations
+from kvpact.executor.operations.life import Operations
 transferred = Operations.transferred
 Operations.transferred = lambda self, task: task.handle in self.open and transferred(self, task)
 Operations.decide = lambda self, verdict: self._finish(self.open[verdict.handle], verdict)

@@ -4,7 +4,7 @@ from random import Random
 
 from cluster import agreed, eventually
 
-from kvpact.executor.transfers import WINS_BEFORE_OFFERS
+from kvpact.executor.transfer.transfers import WINS_BEFORE_OFFERS
 
 
 def test_replicas_that_race_to_offload_one_prefix_move_it_about_once(cluster):

@@ -11,7 +11,7 @@ from unittest import mock
 
 from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, OFFER, PUT, Slots, Task
-from kvpact.executor import transfers
+from kvpact.executor.transfer import transfers
 from kvpact.health.tracker import Healed, Tracker
 from kvpact.wire.store_messages import Offload, Part
 

@@ -10,7 +10,7 @@ from functools import partial
 import pytest
 from cluster import eventually
 
-from kvpact.executor.break_log import NOTICE_S
+from kvpact.executor.replica.break_log import NOTICE_S
 
 
 class Log:

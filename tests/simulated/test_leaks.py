@@ -2,7 +2,7 @@
 
 import gc
 
-from kvpact.executor.walk import Walk
+from kvpact.executor.matching.walk import Walk
 from simulation.scenarios import conversations, simulate
 
 

@@ -11,7 +11,7 @@ from kvpact.wire.query import ask_nodes
 from kvpact.wire.store_messages import AskIdentities, HeldIdentity, Identities
 
 MAX_COMPARED = 16  # the most recently used identities; a store may hold thousands of old ones
-# As `executor/tasks.py` describes an identity.
+# As `executor/operations/tasks.py` describes an identity.
 _PARTS = re.compile(
     r"model (?P<model>.*?), dtype (?P<dtype>.*?), revision (?P<revision>.*?), "
     r"layout (?P<layout>.*?), generation (?P<generation>.*), (?P<slices>\d+ ranks.*)"

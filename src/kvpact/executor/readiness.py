@@ -2,8 +2,8 @@
 
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Phase
-from kvpact.executor.nodes import Nodes
-from kvpact.executor.peers import Peers
+from kvpact.executor.replica.peers import Peers
+from kvpact.executor.transfer.nodes import Nodes
 from kvpact.ipc import records
 from kvpact.ipc.records import Readiness
 

@@ -30,17 +30,17 @@ from kvpact.agreement.messages import (
     Tagged,
 )
 from kvpact.backends.base import Slots
-from kvpact.executor.break_log import BreakLog
-from kvpact.executor.health import SharedHealth
-from kvpact.executor.layout import Layout
-from kvpact.executor.operations import Operations
-from kvpact.executor.peers import Greeting, Leaving, PeerMessage, Peers
-from kvpact.executor.private_names import PrivateNames
+from kvpact.executor.operations.layout import Layout
+from kvpact.executor.operations.life import Operations
 from kvpact.executor.readiness import assess
-from kvpact.executor.roll_call import Present, RollCall
+from kvpact.executor.replica.break_log import BreakLog
+from kvpact.executor.replica.health import SharedHealth
+from kvpact.executor.replica.peers import Greeting, Leaving, PeerMessage, Peers
+from kvpact.executor.replica.private_names import PrivateNames
+from kvpact.executor.replica.roll_call import Present, RollCall
+from kvpact.executor.replica.welcome import JAM_S, LoadNews
 from kvpact.executor.scheduler import SchedulerLink
-from kvpact.executor.transfers import Transfers
-from kvpact.executor.welcome import JAM_S, LoadNews
+from kvpact.executor.transfer.transfers import Transfers
 from kvpact.health.tracker import HealthMessage
 from kvpact.identity import digest
 from kvpact.ipc.channel import (

@@ -3,8 +3,8 @@
 import logging
 
 from kvpact.agreement.log import LEADER
-from kvpact.executor.nodes import Nodes
-from kvpact.executor.peers import Peers
+from kvpact.executor.replica.peers import Peers
+from kvpact.executor.transfer.nodes import Nodes
 from kvpact.health.tracker import Healed, Standing, Tracker, Trouble, View
 
 log = logging.getLogger(__name__)

@@ -34,15 +34,15 @@ from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, Decided, Offer, Operation, Phase, Started, Vote
 from kvpact.backends.base import Slots, Step, Task
 from kvpact.chains import NO_MAP
-from kvpact.executor.copier import Copier, CopyStep
-from kvpact.executor.layout import Layout
-from kvpact.executor.offload_order import OffloadOrder
-from kvpact.executor.placing import MatchResult, decode_match_result
-from kvpact.executor.roll_call import RollCall
-from kvpact.executor.tasks import Tasks, checksums
-from kvpact.executor.transfers import Transfers
-from kvpact.executor.walk import Walk
-from kvpact.executor.welcome import Welcome
+from kvpact.executor.matching.placing import MatchResult, decode_match_result
+from kvpact.executor.matching.walk import Walk
+from kvpact.executor.operations.copier import Copier, CopyStep
+from kvpact.executor.operations.layout import Layout
+from kvpact.executor.operations.offload_order import OffloadOrder
+from kvpact.executor.operations.tasks import Tasks, checksums
+from kvpact.executor.replica.roll_call import RollCall
+from kvpact.executor.replica.welcome import Welcome
+from kvpact.executor.transfer.transfers import Transfers
 from kvpact.ipc.records import (
     MATCH,
     OFFLOAD,

@@ -8,10 +8,10 @@ from typing import Any, Protocol
 from msgspec import Struct, msgpack
 
 from kvpact.agreement.messages import Message
-from kvpact.executor.private_names import TokenNews
-from kvpact.executor.roll_call import Present
-from kvpact.executor.validation import is_valid
-from kvpact.executor.welcome import LoadNews
+from kvpact.executor.replica.private_names import TokenNews
+from kvpact.executor.replica.roll_call import Present
+from kvpact.executor.replica.validation import is_valid
+from kvpact.executor.replica.welcome import LoadNews
 from kvpact.health.tracker import Healed, Trouble, View
 from kvpact.wire.links import Attempt, Link, Network, ProtocolError, Refusal
 

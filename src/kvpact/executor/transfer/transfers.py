@@ -31,8 +31,8 @@ from kvpact.backends.base import (
     put_at,
 )
 from kvpact.chains import NO_MAP, Groups, owner
-from kvpact.executor.holds import Holds
-from kvpact.executor.nodes import Nodes
+from kvpact.executor.transfer.holds import Holds
+from kvpact.executor.transfer.nodes import Nodes
 from kvpact.health.tracker import Healed, Trouble, admits
 from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEYS

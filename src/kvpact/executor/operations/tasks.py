@@ -11,9 +11,9 @@ from kvpact import codes
 from kvpact.backends._blocks import block_ids
 from kvpact.backends.base import CLAIM, GET, LOOKUP, PUT, Slots, Step, Task
 from kvpact.chains import PIECE
-from kvpact.executor.copier import CopyStep
-from kvpact.executor.layout import Layout
-from kvpact.executor.transfers import Transfers
+from kvpact.executor.operations.copier import CopyStep
+from kvpact.executor.operations.layout import Layout
+from kvpact.executor.transfer.transfers import Transfers
 from kvpact.identity import ID_BYTES
 from kvpact.ipc.records import OFFLOAD, RELOAD, Config, Submit
 from kvpact.wire.store_messages import Offload

@@ -17,7 +17,7 @@ from typing import NamedTuple, Protocol
 
 from kvpact import codes
 from kvpact.backends.base import Backend, Batch, Context, Slots, Task
-from kvpact.executor.node_state import Line, NodeState
+from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.health.contact import Contact
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.timing import (

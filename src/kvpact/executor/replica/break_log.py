@@ -8,7 +8,7 @@ import logging
 from collections.abc import Sequence
 from math import inf
 
-from kvpact.executor.peers import Peers
+from kvpact.executor.replica.peers import Peers
 
 NOTICE_S = 0.6  # in which every living rank has spoken since the break
 HEARD_S = 0.5

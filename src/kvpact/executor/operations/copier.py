@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 from kvpact import codes
 from kvpact.backends.base import Slots
-from kvpact.executor.placing import Copy
+from kvpact.executor.matching.placing import Copy
 from kvpact.ipc.records import OFFLOAD, RELOAD
 
 BUFFER_BYTES = 8 << 20

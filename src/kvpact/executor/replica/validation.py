@@ -16,8 +16,8 @@ from kvpact.agreement.messages import (
     Status,
     Vote,
 )
-from kvpact.executor.placing import decode_match_result
-from kvpact.executor.welcome import LoadNews
+from kvpact.executor.matching.placing import decode_match_result
+from kvpact.executor.replica.welcome import LoadNews
 
 MAX_ROUND = 1 << 48
 

@@ -12,7 +12,7 @@ from functools import partial
 
 from kvpact import codes
 from kvpact.chains import LANE_BLOCKS, PIECE_BLOCKS, Tail, candidates, deal, homes
-from kvpact.executor.placing import Answers, MatchResult, Question, Store
+from kvpact.executor.matching.placing import Answers, MatchResult, Question, Store
 from kvpact.timing import TICK_S
 from kvpact.wire.store_messages import HELD, PENDING, SUCCESSOR_BYTES, Reach
 
