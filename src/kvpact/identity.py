@@ -3,8 +3,8 @@ by moving bytes from one to the next."""
 
 import operator
 import struct
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from functools import lru_cache
 from hashlib import blake2b
 
@@ -72,6 +72,9 @@ class Namespace:
     dtype: str
     revision: str | None = ""
     layout: str | None = ""
+    # If `layout` is a digest, the settings behind it, so that `kvpact status --identities` can name
+    # those that differ. They go to the store's nodes, and are no part of the identity.
+    layout_parts: Mapping[str, str] = field(default_factory=dict, compare=False, repr=False)
 
     def __post_init__(self) -> None:
         for name, value in zip(
@@ -79,6 +82,11 @@ class Namespace:
         ):
             if not isinstance(value, str):
                 raise TypeError(f"{name} must be a str, not {type(value).__name__}")
+        parts = self.layout_parts
+        if not isinstance(parts, Mapping) or not all(
+            isinstance(text, str) for part in parts.items() for text in part
+        ):
+            raise TypeError("layout_parts must map str to str")
         if not self.model:
             raise ValueError("model must name the model")
         if self.dtype.strip().lower() in ("", "auto", "none", "default"):

@@ -4,6 +4,7 @@ import copy
 import dataclasses
 import enum
 import random
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -11,7 +12,7 @@ import torch
 
 from kvpact.adapters import fingerprint
 from kvpact.adapters.fingerprint import fingerprint_rank, fingerprint_replica, weights_of
-from kvpact.adapters.identity import digest_settings, list_settings
+from kvpact.adapters.identity import digest_settings, join_ranks, list_settings, shown_settings
 
 
 def model_with_odd_weights() -> torch.nn.Module:
@@ -170,3 +171,17 @@ def test_every_setting_counts_unless_listed_as_harmless(field, value):
     assert identity(changed) == identity(cache)
     setattr(changed, field, value)
     assert identity(changed) != identity(cache)
+
+
+def test_the_store_is_shown_no_text_but_can_tell_texts_apart():
+    plain = {"size": 16, "scale": -1e-5, "on": True, "none": None, "dtype": torch.float16}
+    texts = {"key": "hunter2", "digits": "1234", "quoted": "<a.b>", "raw": b"7", "path": Path("p")}
+    shown = shown_settings(list_settings(plain | texts, ()))
+    assert {name: shown[name] for name in plain} == {n: repr(value) for n, value in plain.items()}
+    assert all(shown[name].startswith("#") for name in texts)
+    assert len(set(shown.values())) == len(shown)
+
+
+def test_another_ranks_settings_are_listed_only_where_they_differ():
+    joined = join_ranks([{"a": "1", "b": "2"}, {"a": "1", "b": "2"}, {"a": "3"}])
+    assert joined == {"a": "1", "b": "2", "a (on rank 2)": "3", "b (on rank 2)": "unset"}

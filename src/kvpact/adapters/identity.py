@@ -11,7 +11,8 @@ import inspect
 import json
 import logging
 import os
-from collections.abc import Collection, Iterator, Mapping, Set
+import re
+from collections.abc import Collection, Iterator, Mapping, Sequence, Set
 from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any
@@ -19,8 +20,11 @@ from typing import Any
 import msgspec
 
 from kvpact.identity import digest
+from kvpact.layout_parts import hidden
 
 SETTINGS_FOLDER = "~/.cache/kvpact/settings"
+# Values that hold no free text: numbers, switches, tensor types, classes and enum members.
+_PLAIN = re.compile(r"-?\d[\d.e+-]*|True|False|None|torch\.\w+|<[\w.]+>|<\w+\.\w+: '?\w+'?>")
 
 
 def list_settings(settings: object, harmless: Collection[str]) -> dict[str, str]:
@@ -36,8 +40,25 @@ def digest_settings(listed: Mapping[str, str]) -> str:
     return digest("settings", json.dumps(listed, sort_keys=True), size=32).hex()
 
 
+def shown_settings(listed: Mapping[str, str]) -> dict[str, str]:
+    """As the store may see them. Any text may be a secret, so only its digest is shown."""
+    return {
+        path: value if _PLAIN.fullmatch(value) else hidden(value) for path, value in listed.items()
+    }
+
+
+def join_ranks(ranks: Sequence[Mapping[str, str]]) -> dict[str, str]:
+    """Rank 0's settings, and those of the other ranks where they are not the same."""
+    joined = dict(ranks[0])
+    for rank, own in enumerate(ranks):
+        for path in sorted({*own, *ranks[0]}):
+            if own.get(path) != ranks[0].get(path):
+                joined[f"{path} (on rank {rank})"] = own.get(path, "unset")
+    return joined
+
+
 def save_settings(subject: str, listed: Mapping[str, str], logger: logging.Logger) -> None:
-    """Write them to a file, one a line, so that `diff` names those in which two servers differ."""
+    """Write them to a file, one a line, so that an operator can read the values that are hidden."""
     text = "".join(f"{path} = {value}\n" for path, value in listed.items())
     _save_once(subject, digest_settings(listed)[:16], text, logger)
 

@@ -1,16 +1,21 @@
 """Which identities a store holds blocks for, and which of them are in use."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
 
+from kvpact.layout_parts import unpack
 from kvpact.store_option.locator import EtcdStore, FixedStore
 from kvpact.wire.query import ask_nodes
-from kvpact.wire.store_messages import AskIdentities, HeldIdentity, Identities
+from kvpact.wire.store_messages import (
+    MAX_COMPARED_IDENTITIES,
+    AskIdentities,
+    HeldIdentity,
+    Identities,
+)
 
-MAX_COMPARED = 16  # the most recently used identities; a store may hold thousands of old ones
 # As `executor/operations/tasks.py` describes an identity.
 _PARTS = re.compile(
     r"model (?P<model>.*?), dtype (?P<dtype>.*?), revision (?P<revision>.*?), "
@@ -45,29 +50,61 @@ class Listing(NamedTuple):
 class Difference(Struct):
     id: str
     other_id: str  # of the larger identities, the one that is most like it
-    parts: dict[str, tuple[str, str]]  # by name: its own value, and the other's
+    # By name: its own value, and the other's. A setting that one of them lacks is None there.
+    parts: dict[str, tuple[str | None, str | None]]
 
 
-def compare(identities: Sequence[Identity]) -> list[Difference]:
+def compare(
+    identities: Sequence[Identity], store: FixedStore | EtcdStore, timeout_s: float
+) -> list[Difference]:
     """What keeps the identities that are in use apart. Give them largest first."""
     used = sorted((i.idle_s, i.id) for i in identities if i.idle_s is not None)
-    recent = {identity_id for _, identity_id in used[:MAX_COMPARED]}
-    larger: dict[str, dict[str, str]] = {}
-    differences = []
-    for identity in identities:
-        if identity.id not in recent or not (described := _PARTS.fullmatch(identity.description)):
-            continue
-        own = described.groupdict()
-        candidates = [
-            Difference(
-                identity.id, other_id, {n: (own[n], v) for n, v in other.items() if v != own[n]}
-            )
-            for other_id, other in larger.items()
-        ]
-        if candidates:
-            differences.append(min(candidates, key=lambda candidate: len(candidate.parts)))
-        larger[identity.id] = own
-    return differences
+    recent = {identity_id for _, identity_id in used[:MAX_COMPARED_IDENTITIES]}
+    described = {
+        identity.id: found.groupdict()
+        for identity in identities
+        if identity.id in recent and (found := _PARTS.fullmatch(identity.description))
+    }
+    if len(described) < 2:
+        return []
+    settings = _read_layout_parts(described, store, timeout_s)
+
+    def difference(own: str, other: str) -> Difference:
+        parts = _differing(described[own], described[other])
+        known = "layout" in parts and own in settings and other in settings
+        if known and (named := _differing(settings[own], settings[other])):
+            del parts["layout"]
+            parts |= {f"setting {name}": values for name, values in named.items()}
+        return Difference(own, other, parts)
+
+    ids = list(described)
+    return [
+        min((difference(own, other) for other in ids[:count]), key=lambda found: len(found.parts))
+        for count, own in enumerate(ids[1:], 1)
+    ]
+
+
+def _differing(
+    own: Mapping[str, str], other: Mapping[str, str]
+) -> dict[str, tuple[str | None, str | None]]:
+    pairs = {name: (own.get(name), other.get(name)) for name in {**own, **other}}
+    return {name: pair for name, pair in pairs.items() if pair[0] != pair[1]}
+
+
+def _read_layout_parts(
+    ids: Iterable[str], store: FixedStore | EtcdStore, timeout_s: float
+) -> dict[str, dict[str, str]]:
+    """By identity, where some node has them. A listing leaves them out for their size."""
+    nodes, store_id = _nodes_of(store)
+    question = AskIdentities(1, compared=tuple(map(bytes.fromhex, ids)))
+    packed = {
+        held.identity.hex(): held.layout_parts
+        for answer in ask_nodes(nodes, question, None, timeout_s, store_id)
+        if isinstance(answer, Identities)
+        for held in answer.identities
+        if held.layout_parts
+    }
+    return {name: parts for name, data in packed.items() if (parts := unpack(data))}
 
 
 def list_identities(

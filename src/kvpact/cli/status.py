@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from kvpact.cli.survey import NodeStatus, StoreStatus
 
 SECONDS = (0.05, 3600.0)
+MAX_SHOWN_PARTS = 20  # two different models differ in hundreds of settings
 CLEAR_SCREEN = "\x1b[H\x1b[J"
 HEADINGS = (
     *("NODE", "HEALTH", "SHARE", "FILL", "CAPACITY", "BLOCKS", "IN/S", "OUT/S"),
@@ -76,14 +77,15 @@ def _show_identities(arguments: argparse.Namespace) -> int:
     from kvpact.cli.identities import compare, list_identities
     from kvpact.cli.survey import parse_own_store
 
-    identities, unreached = list_identities(parse_own_store(arguments.store), arguments.timeout)
+    store = parse_own_store(arguments.store)
+    identities, unreached = list_identities(store, arguments.timeout)
     rows = [
         (i.id, f"{i.blocks:,}", format_size(i.stored_bytes), str(i.links), _duration(i.idle_s))
         for i in identities
     ]
     lines = _aligned([("IDENTITY", "BLOCKS", "SIZE", "LINKS", "IDLE"), *rows], left=1)
     parts = ["PARTS", *map(_parts, identities)]
-    differences = compare(identities)
+    differences = compare(identities, store, arguments.timeout)
     if arguments.json:
         print(json.encode({"identities": identities, "differences": differences}).decode())
     elif identities:
@@ -104,12 +106,10 @@ def _parts(identity: "Identity") -> str:
 
 def _explained(difference: "Difference") -> list[str]:
     lines = ["", f"{difference.id} shares nothing with {difference.other_id}:"]
-    for name, (own, other) in difference.parts.items():
-        lines.append(f"  {name}: {own}, against {other}")
-        if name == "layout" and own.startswith(("'vllm-", "'sglang-")):
-            lines.append(
-                "    Each server logs a file that lists its settings. Run diff on the two."
-            )
+    for name, (own, other) in list(difference.parts.items())[:MAX_SHOWN_PARTS]:
+        lines.append(f"  {name}: {own or 'unset'}, against {other or 'unset'}")
+    if (more := len(difference.parts) - MAX_SHOWN_PARTS) > 0:
+        lines.append(f"  and {more} more, which --json lists")
     if not difference.parts:
         lines.append(
             "  the store is spelled differently, or the shards or a long name's end differ"

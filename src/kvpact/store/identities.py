@@ -25,6 +25,7 @@ class Use:
 
     key: Key
     description: str
+    layout_parts: bytes = b""
     used_s: float | None = None
 
 
@@ -35,6 +36,7 @@ class Uses:
     def named(self, request: Identify) -> Use:
         key = (request.generation, request.identity)
         use = self._uses.setdefault(key, Use(key, request.description))
+        use.layout_parts = use.layout_parts or request.layout_parts
         self._uses.move_to_end(key)
         if len(self._uses) > MAX_REMEMBERED:
             self._uses.popitem(last=False)
@@ -51,12 +53,16 @@ class Uses:
         for use in of_links:
             uses.setdefault(use.key, use)
             links[use.key] += 1
+        keys = list(dict.fromkeys([*uses, *holdings]))
+        if request.compared:  # an identity covers its generation, so each has one key
+            keys = [key for key in keys if key[1] in request.compared][: len(request.compared)]
         rows = []
-        for key in dict.fromkeys([*uses, *holdings]):
+        for key in keys:
             if request.generation in (None, key[0]):
                 use, held = uses.get(key) or Use(key, ""), holdings.get(key) or Holding()
                 idle_s = None if use.used_s is None else clock_s - use.used_s
                 counts = (held.blocks, held.stored_bytes, links[key])
-                rows.append(HeldIdentity(key[1], key[0], use.description, *counts, idle_s))
+                parts = use.layout_parts if request.compared else b""
+                rows.append(HeldIdentity(key[1], key[0], use.description, *counts, idle_s, parts))
         rows.sort(key=lambda row: inf if row.idle_s is None else row.idle_s)
         return Identities(request.id, rows[request.skip :][:MAX_LISTED_IDENTITIES], len(rows))

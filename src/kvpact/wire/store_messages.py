@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from kvpact.identity import ID_BYTES
+from kvpact.layout_parts import MAX_PACKED_BYTES
 from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
 
 PURPOSE = "store node"
@@ -20,6 +21,7 @@ CLOCK_TOLERANCE = 1.05  # for the rates of two machines' clocks
 MAX_HOLD_TAGS = 1024
 MAX_DESCRIPTION_CHARACTERS = 1024
 MAX_LISTED_IDENTITIES = 1024  # in one answer; each answer costs the node a pass over them all
+MAX_COMPARED_IDENTITIES = 16  # whose layouts' parts one answer holds
 
 Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
 # What a message has for each block is packed end to end, so that no side makes an object for each.
@@ -289,12 +291,15 @@ class Identify(Tagged, tag=18):
     identity: Id
     generation: Id
     description: Annotated[str, Meta(max_length=MAX_DESCRIPTION_CHARACTERS)]  # for people
+    layout_parts: Annotated[bytes, Meta(max_length=MAX_PACKED_BYTES)] = b""  # only from rank 0
 
 
 class AskIdentities(Tagged, tag=19):
     id: int
     generation: Id | None = None  # only those of this generation
     skip: Annotated[int, Meta(ge=0)] = 0
+    # If any are given, only these identities are listed, and with their `layout_parts`.
+    compared: Annotated[tuple[Id, ...], Meta(max_length=MAX_COMPARED_IDENTITIES)] = ()
 
 
 class HeldIdentity(Plain):
@@ -305,6 +310,7 @@ class HeldIdentity(Plain):
     stored_bytes: int
     links: int  # open ones that use it
     idle_s: float | None  # since its last request; None if there was none since the node started
+    layout_parts: bytes = b""
 
 
 class Identities(Tagged, tag=20):

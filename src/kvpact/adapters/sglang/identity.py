@@ -19,7 +19,13 @@ from kvpact.adapters.fingerprint import (
     share_nothing,
     weights_of,
 )
-from kvpact.adapters.identity import digest_settings, list_settings, save_settings
+from kvpact.adapters.identity import (
+    digest_settings,
+    join_ranks,
+    list_settings,
+    save_settings,
+    shown_settings,
+)
 from kvpact.adapters.sglang.config import argument, declared_harmless
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.identity import digest
@@ -83,7 +89,7 @@ _HARMLESS = [
 def namespace(storage: HiCacheStorageConfig, host: Any) -> Namespace:
     """The same on every rank. `model_name` holds the served name, the page format and the dtype."""
     scales = argument("quantization_param_path")
-    own = _digest(
+    own = _list(
         "server's",
         sglang=sglang.__version__,
         arguments=get_context().resolved_server_args_dict(),
@@ -93,23 +99,29 @@ def namespace(storage: HiCacheStorageConfig, host: Any) -> Namespace:
             if name.startswith(("SGLANG_", "SGL_")) or name in vars(type(envs))
         },
         kv_scales=Path(scales).read_text() if scales else None,
+        device=_device_name(),
         pool=_describe_pool(host),
     )
-    layout = digest(*gather(own)).hex()
+    digests, shown = zip(*gather((digest_settings(own), shown_settings(own))), strict=True)
+    layout = digest(*digests).hex()
     log.info("kvpact: this replica's settings have digest %s", layout)
     return Namespace(
         model=storage.model_name,
         dtype=str(host.dtype),
         revision=argument("revision") or "",
         layout=f"sglang-{layout}",
+        layout_parts=join_ranks(shown),
     )
 
 
 def describe_device(pool: Any) -> str:
     """The hardware and the device's pool, whose layout a page keeps when it goes to the host."""
+    return digest_settings(_list("device's", device=_device_name(), pool=_describe_pool(pool)))
+
+
+def _device_name() -> str:
     module = torch.get_device_module(argument("device"))
-    name = module.get_device_name() if hasattr(module, "get_device_name") else module.__name__
-    return _digest("device's", device=name, pool=_describe_pool(pool))
+    return str(module.get_device_name() if hasattr(module, "get_device_name") else module.__name__)
 
 
 def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
@@ -119,7 +131,7 @@ def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
     parts: list[bytes | str] = [device]
     for role, runner in runners:
         parts += [role, fingerprint_rank(weights_of(runner.model, declared_harmless()))]
-        parts.append(_digest("model's", model=runner.model_config.hf_config))
+        parts.append(digest_settings(_list("model's", model=runner.model_config.hf_config)))
         # An adapter given at launch is known to page hashes by its name and path alone. One that is
         # loaded later gets a random id.
         loaded = runner.lora_manager.loras if runner.lora_manager else {}
@@ -140,7 +152,7 @@ def _describe_pool(pool: Any) -> dict[str, Any]:
     return plain | {"type": type(pool)}
 
 
-def _digest(subject: str, /, **settings: object) -> str:
+def _list(subject: str, /, **settings: object) -> dict[str, str]:
     listed = list_settings(settings, [*_HARMLESS, *declared_harmless()])
     save_settings(subject, listed, log)
-    return digest_settings(listed)
+    return listed

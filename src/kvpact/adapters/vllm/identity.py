@@ -2,6 +2,7 @@
 
 import dataclasses
 import logging
+import os
 from typing import Any
 
 import torch
@@ -13,7 +14,13 @@ from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_bac
 from vllm.platforms import current_platform
 
 from kvpact import Namespace
-from kvpact.adapters.identity import digest_settings, list_settings, save_settings
+from kvpact.adapters.identity import (
+    digest_settings,
+    join_ranks,
+    list_settings,
+    save_settings,
+    shown_settings,
+)
 from kvpact.adapters.vllm.settings import Settings, has_draft_model
 from kvpact.identity import digest
 
@@ -69,20 +76,22 @@ _HARMLESS = {
 }
 
 
-def describe_rank(config: VllmConfig) -> list[str]:
+def describe_rank(config: VllmConfig) -> dict[str, Any]:
     """The hardware and the kernels, which pack a block as suits the device."""
     on_cpu = current_platform.is_cpu()
     device = (
         torch.backends.cpu.get_cpu_capability() if on_cpu else current_platform.get_device_name()
     )
-    return [device, *(backend.full_cls_name() for backend in get_current_attn_backends(config))]
+    backends = [backend.full_cls_name() for backend in get_current_attn_backends(config)]
+    return {"device": device, "attention_backends": backends}
 
 
-def namespace_of(config: VllmConfig, settings: Settings, rank: list[Any]) -> Namespace:
+def namespace_of(config: VllmConfig, settings: Settings, rank: object) -> Namespace:
     """One rank's share of the identity. `rank` describes its device and its cache."""
     everything = vars(config) | {
         "vllm": vllm.__version__,
-        "environment": envs.compile_factors(),  # vLLM's variables, less addresses and secrets
+        # vLLM's variables, less addresses and secrets, and the seed of its block hashes.
+        "environment": envs.compile_factors() | {"PYTHONHASHSEED": os.getenv("PYTHONHASHSEED")},
         "rank": rank,
         # A draft model's layers are part of each block.
         "speculative_config": config.speculative_config if has_draft_model(config) else None,
@@ -98,6 +107,7 @@ def namespace_of(config: VllmConfig, settings: Settings, rank: list[Any]) -> Nam
         dtype=str(model.dtype).removeprefix("torch."),
         revision="" if settings.model_name else commit or "",
         layout=digest_settings(listed),
+        layout_parts=shown_settings(listed),
     )
 
 
@@ -105,7 +115,8 @@ def namespace_of_replica(ranks: list[Namespace]) -> Namespace:
     """The same on every rank, although their devices and caches may differ."""
     layout = digest(*(field for rank in ranks for field in rank.fields())).hex()
     logger.info("kvpact: this replica's settings have digest %s", layout)
-    return dataclasses.replace(ranks[0], layout=f"vllm-{layout}")
+    parts = join_ranks([rank.layout_parts for rank in ranks])
+    return dataclasses.replace(ranks[0], layout=f"vllm-{layout}", layout_parts=parts)
 
 
 def _harmless_paths() -> list[str]:

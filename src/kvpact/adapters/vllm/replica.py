@@ -28,7 +28,7 @@ def join_replica(
     parallel = config.parallel_config
     worker = parallel.data_parallel_index * parallel.world_size + rank
     host = "127.0.0.1" if len(set(_from_all_ranks(get_ip()))) == 1 else get_ip()
-    namespace = namespace_of(config, settings, [describe_rank(config), pages.describe()])
+    namespace = namespace_of(config, settings, describe_rank(config) | {"pages": pages.describe()})
     executor = Executor(
         pages.pool,
         store=settings.store,
