@@ -3,7 +3,7 @@
 from unittest.mock import patch
 
 from kvpact import Kind
-from kvpact.backends.native import NativeBackend
+from kvpact.backends.native_client import NativeClient
 from kvpact.timing import EXPIRY_S
 from simulation.busy import busy, flooded
 from simulation.chains import Chains, Conversations
@@ -103,7 +103,7 @@ def stragglers(clock, ranks):
     executors die in the next one. As on Valkey, a transfer ends early only with its link."""
     rng = clock.rng
     setup = Setup(ranks=3, nodes=2, slice_sizes=(128 << 10,))
-    with running(clock, setup) as world, patch.object(NativeBackend, "abandon", lambda *_: False):
+    with running(clock, setup) as world, patch.object(NativeClient, "abandon", lambda *_: False):
         [replica], faults = world.replicas, Faults(world)
         world.wait_healthy()
         keys = [world.keys_on(node, 1) for node in world.nodes]

@@ -11,10 +11,10 @@ from kvpact.client import process
 
 # Each bug is planted in a copy of the package, from which the executor processes then start.
 TIMEOUT_KEEPS_THE_LINK = """
-from kvpact.backends.native import NativeBackend
+from kvpact.backends.native_client import NativeClient
 from kvpact.executor.transfer.nodes import Nodes
 finished = Nodes.finished
-NativeBackend.reset = lambda self, node: None
+NativeClient.close = lambda self: None
 Nodes.finished = lambda self, batch, *answer: (
     batch in batch.task.batches and finished(self, batch, *answer)
 )

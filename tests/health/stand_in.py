@@ -49,58 +49,11 @@ class Backend:
     def places(self, task):
         return task.hashes
 
-    def looking_up(self, node):
-        return False
-
-    def answer_is_due(self, node):
-        return False
-
-    def oldest_turn_s(self, node):
-        return inf
-
-    def takes_offer(self, node, slices):
-        return self.grants_turns and slices * self._context.slots.slice_bytes <= 1 << 20
+    def client(self, node):
+        return Client(node, self, self._context)
 
     def tick(self):
         pass
-
-    def probe(self, node):
-        model = self.models[node]
-        model.dials += model.links is None
-        model.links = model.links or [Link(), Link()]
-        self._queue(node, 0, None, lambda: self._context.listener.answered(node))
-
-    def send(self, batch):
-        self.sent.append(batch)
-        count, writes = len(batch.positions), batch.step in (PUT, OFFER)
-        size = count * self._context.slots.slice_bytes * (writes or batch.step is GET)
-        code = codes.STORED if writes else codes.STAGED if batch.step is CLAIM else codes.HIT
-        if batch.step in (CLAIM, OFFER):
-            code = self.models[batch.node].lost_claims or code
-        if code == codes.RIVAL_WRITE:  # a node waits a little for the rival
-            size = 0.2 * self.models[batch.node].bytes_per_s
-        answer = batch, bytes([code]) * count, [1] * count
-        self._queue(
-            batch.node, size, batch, lambda: self._context.listener.finished(*answer), writes
-        )
-
-    def settle(self, node, task, verdict, done):
-        self._queue(node, 0, None, lambda: (self.settled.append(task), done()))
-
-    def hold(self, node, tasks, done):
-        self._queue(node, 0, None, lambda: done([self.models[node].holds] * len(tasks)))
-
-    def progress(self, node, writes):
-        return self.models[node].links[writes].moved
-
-    def abandon(self, batch):
-        if self.grants_turns:
-            for link in self.models[batch.node].links:
-                link.jobs = deque(job for job in link.jobs if job[1] is not batch)
-        return self.grants_turns
-
-    def reset(self, node):
-        self.models[node].links = None
 
     def step(self):
         for model in self.models.values():
@@ -114,8 +67,55 @@ class Backend:
                         break
                     link.jobs.popleft()[2]()
 
-    def _queue(self, node, size, batch, then, writes=False):
-        self.models[node].links[writes].jobs.append([size, batch, then])
+
+class Client:
+    looking_up, answer_is_due, oldest_turn_s = False, False, inf
+
+    def __init__(self, node, backend, context):
+        self._node, self._backend, self._model = node, backend, backend.models[node]
+        self._listener, self._slice_bytes = context.listener, context.slots.slice_bytes
+
+    def takes_offer(self, slices):
+        return self._backend.grants_turns and slices * self._slice_bytes <= 1 << 20
+
+    def probe(self):
+        model = self._model
+        model.dials += model.links is None
+        model.links = model.links or [Link(), Link()]
+        self._queue(0, None, lambda: self._listener.answered(self._node))
+
+    def send(self, batch):
+        self._backend.sent.append(batch)
+        count, writes = len(batch.positions), batch.step in (PUT, OFFER)
+        size = count * self._slice_bytes * (writes or batch.step is GET)
+        code = codes.STORED if writes else codes.STAGED if batch.step is CLAIM else codes.HIT
+        if batch.step in (CLAIM, OFFER):
+            code = self._model.lost_claims or code
+        if code == codes.RIVAL_WRITE:  # a node waits a little for the rival
+            size = 0.2 * self._model.bytes_per_s
+        answer = batch, bytes([code]) * count, [1] * count
+        self._queue(size, batch, lambda: self._listener.finished(*answer), writes)
+
+    def settle(self, task, verdict, done):
+        self._queue(0, None, lambda: (self._backend.settled.append(task), done()))
+
+    def hold(self, tasks, done):
+        self._queue(0, None, lambda: done([self._model.holds] * len(tasks)))
+
+    def progress(self, writes):
+        return self._model.links[writes].moved
+
+    def abandon(self, batch):
+        if self._backend.grants_turns:
+            for link in self._model.links:
+                link.jobs = deque(job for job in link.jobs if job[1] is not batch)
+        return self._backend.grants_turns
+
+    def close(self):
+        self._model.links = None
+
+    def _queue(self, size, batch, then, writes=False):
+        self._model.links[writes].jobs.append([size, batch, then])
 
 
 class Rank:

@@ -6,7 +6,7 @@ from random import Random
 from unittest import mock
 
 import pytest
-from health.stand_in import Rank
+from health.stand_in import Client, Rank
 
 from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, OFFER, PUT
@@ -81,7 +81,7 @@ def test_a_transfer_that_is_abandoned_at_the_second_try_holds_up_no_later_one(mo
     rank = Rank(1, grants_turns=False)
     late = rank.start(PUT, (0, 1))
     rank.transfers.stop(late, codes.DEADLINE)
-    monkeypatch.setattr(rank.transfers.backend, "abandon", lambda batch: True)
+    monkeypatch.setattr(Client, "abandon", lambda client, batch: True)
     rank.transfers.stop(late, codes.CANCELLED)
     later = rank.start(PUT, (0, 1))
     rank.run(0.5)

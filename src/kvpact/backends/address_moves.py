@@ -11,6 +11,14 @@ its request was sent, since a paused executor may read it long after its server 
 
 import struct
 from collections.abc import Sequence
+from functools import partial
+
+from kvpact.backends.base import Context
+from kvpact.backends.native_client import NativeClient
+from kvpact.backends.placement import FixedList
+from kvpact.timing import FRESH_GREETING_S, NODE_SILENCE_S, OVERDUE_S
+from kvpact.wire.links import Refusal
+from kvpact.wire.store_messages import Sightings
 
 NEIGHBOURS = 2
 
@@ -41,3 +49,97 @@ class Notes:
             other, other_s = latest, latest_s
         _NOTE.pack_into(self._memory, offset, server, clock_s, other, other_s)
         return None if other == _NOBODY else float(other_s)
+
+
+class AddressMoves:
+    """The `Guard` of every client in a fixed list."""
+
+    def __init__(self, nodes: Sequence[str], context: Context) -> None:
+        self._context = context
+        self._network = context.network
+        self._notes = Notes(nodes, context.notes)
+        self._clients: dict[str, NativeClient] = {}  # that the executor has
+        self._asking: dict[str, tuple[float, list[NativeClient]]] = {}  # until when, and whom
+        self._visits: dict[NativeClient, float] = {}  # to neighbours not in use; until when
+
+    def client(self, node: str) -> NativeClient:
+        self._clients[node] = NativeClient(node, FixedList.store_id, self._context, self)
+        return self._clients[node]
+
+    def tick(self) -> None:
+        now = self._network.loop.now
+        for node in [node for node, (until_s, _) in self._asking.items() if now > until_s]:
+            self._stop_asking(node)
+        for visit in [visit for visit, until_s in self._visits.items() if now > until_s]:
+            visit.close()
+
+    def is_asking(self, node: str) -> bool:
+        return node in self._asking
+
+    def opened(self, client: NativeClient, server: bytes) -> None:
+        if client in self._visits:
+            return
+        now_s = self._network.clock()
+        look = partial(self._look_for_moves, client, server, now_s)
+        if now_s - client.dialled_s < FRESH_GREETING_S:
+            return look()
+        # The greeting may have waited in a buffer, and its server may be gone by now.
+        client.confirm(look)
+
+    def served(self, node: str, server: bytes, asked_s: float) -> None:
+        self._notes.met(node, server, asked_s)
+
+    def sighted(self, client: NativeClient, sightings: Sightings) -> None:
+        node, servers = sightings.address, sightings.servers
+        if client in self._visits:
+            client.close()
+        if (own := self._clients.get(node)) and own.greeting and servers:
+            if ages_s := [age_s for server, age_s in servers if server != own.greeting.server]:
+                own.displace(min(ages_s))
+            if servers[0][0] != own.greeting.server:
+                cause = "another server now answers at this address"
+                return self._context.listener.failed(node, cause, final=False)
+        if sightings.id and node in self._asking:
+            self._stop_asking(node)
+
+    def failed(self, client: NativeClient, refusal: Refusal) -> None:
+        if client in self._visits:
+            client.close()
+        else:
+            self._context.listener.failed(client.node, refusal.reason, refusal.final)
+        for node, (_, asked) in list(self._asking.items()):
+            if client in asked:
+                asked.remove(client)
+                if not asked and node in self._asking:
+                    self._stop_asking(node)
+
+    def closed(self, client: NativeClient) -> None:
+        if self._visits.pop(client, None) is None:
+            del self._clients[client.node]
+            self._asking.pop(client.node, None)
+
+    def _look_for_moves(self, own: NativeClient, server: bytes, met_s: float) -> None:
+        node, now_s = own.node, self._network.clock()
+        if (other_s := self._notes.met(node, server, met_s)) is not None:
+            own.displace(max(0.0, now_s - other_s))
+        asked = [self._reach(neighbour) for neighbour in self._notes.neighbours(node)]
+        for client in asked:
+            client.report_server(node, server, met_s)
+            if client not in self._visits:
+                self._context.listener.written_to(client.node)
+        if asked:
+            self._asking[node] = (self._network.loop.now + OVERDUE_S, asked)
+        else:
+            own.approve()
+
+    def _reach(self, neighbour: str) -> NativeClient:
+        if (client := self._clients.get(neighbour)) and client.dialled:
+            return client
+        client = NativeClient(neighbour, FixedList.store_id, self._context, self)
+        self._visits[client] = self._network.loop.now + 2 * NODE_SILENCE_S
+        client.probe()
+        return client
+
+    def _stop_asking(self, node: str) -> None:
+        del self._asking[node]
+        self._clients[node].approve()

@@ -1,8 +1,8 @@
 """The narrow interface between an executor and a store.
 
-The executor keeps the operations, their deadlines and the nodes' health. A backend says which node
-owns a place, moves batches, and passes verdicts on. Everything is called on the loop's thread, and
-a backend never calls its listener back from inside one of these calls.
+The executor keeps the operations, their deadlines and the nodes' health. A `Backend` says which
+node owns a place, and gives a `NodeClient` for each, which moves batches and passes verdicts on.
+Everything is called on the loop's thread, and the listener is never called back from inside a call.
 """
 
 from array import array
@@ -86,7 +86,7 @@ class Task(Struct, eq=False, gc=False):
     map_ids: bytes = b""  # that its keys name, end to end; empty for the executor's own
     successors: bytes = b""  # for a walk
 
-    # The rest belongs to `executor.transfers`.
+    # The rest belongs to `executor.transfer`.
     identity: Identify | None = None  # for the node's report of what it holds
     tenures: dict[str, int] = field(default_factory=dict)  # of its nodes, when it was routed
     moved_s: float = 0.0  # when it, or a rival that it waits for, last got any further
@@ -100,7 +100,7 @@ class Task(Struct, eq=False, gc=False):
     claim: "Batch | None" = None  # the one that is being made
     unclaimed: "deque[Batch]" = field(default_factory=deque)  # those that follow it
     nodes: dict[str, Sequence[int]] = field(default_factory=dict)  # an offload's positions on each
-    held_s: dict[str, float] = field(default_factory=dict)  # see `executor.holds`
+    held_s: dict[str, float] = field(default_factory=dict)  # see `executor.transfer.holds`
 
     _blocks: list[bytes] | None = None
 
@@ -117,7 +117,7 @@ class Task(Struct, eq=False, gc=False):
         return self._blocks
 
     def for_verdict(self, with_ids: bool) -> "Task":
-        """Only what `Backend.settle` needs. Whole tasks that were kept for seconds would leave the
+        """Only what `NodeClient.settle` needs. Whole tasks, kept for seconds, would leave the
         next ones no memory that is still in a cache."""
         ids, none = self.packed_ids if with_ids else b"", _NO_NUMBERS
         kept = Task(self.handle, self.part, ids, none, (), self.offload, _NO_CODES, none)
@@ -201,7 +201,7 @@ class Listener(Protocol):
         """An answer to a WALK, and the last unless it has `pending`. None: the node cannot say."""
 
     def written_to(self, node: str) -> None:
-        """The backend has sent something of its own on the node's link. Unless a probe follows, TCP
+        """A client has sent something of its own on the node's link. Unless a probe follows, TCP
         could be retrying it, ever more slowly, when the link is next needed."""
 
     def nodes_changed(self) -> None: ...
@@ -213,6 +213,52 @@ class Context:
     slots: Slots  # the rank's pool; every task's pool has slices of the same size
     listener: Listener
     notes: memoryview  # NOTES_BYTES that start as zeroes and outlive the executor's process
+
+
+class NodeClient(Protocol):
+    """Talks to one node until it fails or is closed. Another then takes its place."""
+
+    @property
+    def looking_up(self) -> bool:
+        """Whether the probe waits for somebody other than the node, such as a name server."""
+
+    @property
+    def answer_is_due(self) -> bool:
+        """Whether a request is open that waits for no turn, so that it serves as a probe."""
+
+    @property
+    def oldest_turn_s(self) -> float:
+        """When the oldest turn that is under way began, among those that the node meant to take a
+        moment. One of a single slice may need longer. `inf` if there is none."""
+
+    def probe(self) -> None:
+        """Open the links that are lacking, and make a round trip. It may be called again while one
+        is under way, which a client can take as a reason to try a second path."""
+
+    def takes_offer(self, slices: int) -> bool:
+        """Whether an OFFER of so many slices could go now, in one frame and without a turn."""
+
+    def send(self, batch: Batch) -> None:
+        """Start a batch, once the node has answered. It ends in `finished`, `shed` or `reached`,
+        unless it is abandoned or lost to `close`."""
+
+    def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
+        """Publish or abort an offload's writes, and call `done` once the node has. Any rank may
+        repeat it."""
+
+    def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
+        """Keep these offloads' staged writes from expiring. `done` is told, for each, whether
+        the node still had them."""
+
+    def progress(self, writes: bool) -> int:
+        """A count that changes as the node takes or sends bytes: on the link that carries the
+        slices of offloads if `writes`, and otherwise on the one that carries all else."""
+
+    def abandon(self, batch: Batch) -> bool:
+        """Have a sent batch leave its slots alone, if that costs no link."""
+
+    def close(self) -> None:
+        """Drop the links and batches, silently. Afterwards none of them touches a slot."""
 
 
 class Backend(Protocol):
@@ -250,44 +296,8 @@ class Backend(Protocol):
     def places(self, task: Task) -> Sequence[int]:
         """The place of each of a task's plain blocks."""
 
-    def probe(self, node: str) -> None:
-        """Open the links that the node lacks, and make a round trip. It may be called again
-        while one is under way, which a backend can take as a reason to try a second path."""
-
-    def looking_up(self, node: str) -> bool:
-        """Whether the probe waits for somebody other than the node, such as a name server."""
+    def client(self, node: str) -> NodeClient:
+        """It does nothing before its first probe. The node's last client must have been closed."""
 
     def tick(self) -> None:
         """Called every few tens of milliseconds while a probe or a batch is under way."""
-
-    def answer_is_due(self, node: str) -> bool:
-        """Whether a request is open that waits for no turn, so that it serves as a probe."""
-
-    def oldest_turn_s(self, node: str) -> float:
-        """When the oldest turn that is under way began, among those that the node meant to take a
-        moment. One of a single slice may need longer. `inf` if there is none."""
-
-    def takes_offer(self, node: str, slices: int) -> bool:
-        """Whether an OFFER of so many slices could go now, in one frame and without a turn."""
-
-    def send(self, batch: Batch) -> None:
-        """Start a batch on a node that has answered. It ends in `finished`, `shed` or `reached`,
-        unless it is abandoned or lost to `reset`."""
-
-    def settle(self, node: str, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
-        """Publish or abort an offload's writes, and call `done` once the node has. Any rank may
-        repeat it."""
-
-    def hold(self, node: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
-        """Keep these offloads' staged writes from expiring. `done` is told, for each, whether
-        the node still had them."""
-
-    def progress(self, node: str, writes: bool) -> int:
-        """A count that changes as the node takes or sends bytes: on the link that carries the
-        slices of offloads if `writes`, and otherwise on the one that carries all else."""
-
-    def abandon(self, batch: Batch) -> bool:
-        """Have a sent batch leave its slots alone, if that costs no link."""
-
-    def reset(self, node: str) -> None:
-        """Drop the node's links and batches, silently. Afterwards none of them touches a slot."""

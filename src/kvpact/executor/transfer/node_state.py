@@ -4,7 +4,7 @@ from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 from math import inf
 
-from kvpact.backends.base import GET, OFFER, PUT, Batch, Task
+from kvpact.backends.base import GET, OFFER, PUT, Batch, NodeClient, Task
 from kvpact.health.contact import Contact
 
 
@@ -16,7 +16,7 @@ class Line:
     flying: dict[Batch, None] = field(default_factory=dict)
     flying_blocks: int = 0
     moved_s: float = 0.0  # when one of them last got further
-    progress: int | None = None  # the backend's count, once they have been quiet for a tick
+    progress: int | None = None  # the client's count, once they have been quiet for a tick
     withdrawn_s: float = -inf  # when a batch last was, after it had been sent
 
     @property
@@ -48,6 +48,7 @@ class Line:
 class NodeState:
     address: str
     contact: Contact
+    client: NodeClient
     questions: Line = field(default_factory=Line)
     reloads: Line = field(default_factory=Line)
     offloads: Line = field(default_factory=Line)

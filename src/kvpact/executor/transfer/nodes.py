@@ -129,14 +129,14 @@ class Nodes:
         line.unqueue(batch)
         if batch not in line.flying:
             return True
-        if not self.backend.abandon(batch):
+        if not node.client.abandon(batch):
             node.unwanted.setdefault(batch, (self._loop.now, grace_s))
             return False
         line.land(batch)
         node.unwanted.pop(batch, None)  # an earlier try may have failed
         line.withdrawn_s = self._loop.now
         if line.progress is None:
-            line.progress = self.backend.progress(batch.node, line is node.offloads)
+            line.progress = node.client.progress(line is node.offloads)
         return True
 
     def moved_s(self, batch: Batch) -> float:
@@ -151,7 +151,11 @@ class Nodes:
             return line.moved_s
         is_first = batch is next(iter(line.flying), None)
         until_s = inf if is_first else batch.moved_s + LONGEST_WAIT_S
-        return min(node.heard_s, until_s, self.backend.oldest_turn_s(batch.node))
+        return min(node.heard_s, until_s, node.client.oldest_turn_s)
+
+    def takes_offer(self, batch: Batch) -> bool:
+        node = self.in_use.get(batch.node)
+        return node is not None and node.client.takes_offer(len(batch.positions))
 
     def is_crowded_out(self, batch: Batch) -> bool:
         """Whether it has long had no answer because other slices fill its link."""
@@ -180,7 +184,7 @@ class Nodes:
         if address in self.members:
             node = self._use(address)
             if node.linked:
-                self.backend.hold(address, tasks, done)
+                node.client.hold(tasks, done)
             if not node.waiting:
                 self.written_to(address)
 
@@ -305,7 +309,7 @@ class Nodes:
         if (node := self.in_use.get(address)) is None:
             contact = Contact(self._rank, self._rng)
             contact.see(self._view.nodes.get(address), self._loop.now)
-            node = self.in_use[address] = NodeState(address, contact)
+            node = self.in_use[address] = NodeState(address, contact, self.backend.client(address))
             self._note_standing(node)
         node.keep_until_s = self._loop.now + IDLE_LINK_S
         self._watched[address] = node
@@ -340,7 +344,7 @@ class Nodes:
                 batch = line.take()
                 line.flying[batch] = None
                 line.flying_blocks += len(batch.positions)
-                self.backend.send(batch)
+                node.client.send(batch)
 
     def _has_room(self, node: NodeState, line: Line) -> bool:
         unbounded = self.backend.grants_turns or line is node.questions
@@ -348,7 +352,7 @@ class Nodes:
         return fits and len(line.flying) < MAX_FLYING and not node.unwanted
 
     def _send_verdict(self, node: NodeState, task: Task, verdict: bytes) -> None:
-        self.backend.settle(node.address, task, verdict, partial(self._acknowledged, node, task))
+        node.client.settle(task, verdict, partial(self._acknowledged, node, task))
 
     def _acknowledged(self, node: NodeState, task: Task) -> None:
         node.heard_s = self._loop.now
@@ -357,7 +361,7 @@ class Nodes:
     def _probe(self, node: NodeState) -> None:
         self._expect_answer(node)
         node.probing, node.pinged_s = True, self._loop.now
-        self.backend.probe(node.address)
+        node.client.probe()
 
     def _expect_answer(self, node: NodeState) -> None:
         if not node.waiting:
@@ -366,11 +370,11 @@ class Nodes:
     # Silence.
 
     def _check(self, node: NodeState, now: float) -> None:
-        if not node.linked and self.backend.looking_up(node.address):
+        if not node.linked and node.client.looking_up:
             return self._wait_for_name(node, now)
         for line in node.lines:
             if node.owes(line) and now - line.moved_s > TICK_S / 2:
-                progress = self.backend.progress(node.address, line is node.offloads)
+                progress = node.client.progress(line is node.offloads)
                 if line.progress not in (None, progress):
                     node.heard_s = line.moved_s = now
                 line.progress = progress
@@ -383,7 +387,7 @@ class Nodes:
             self._dial_again(node)
         elif min(quiet_s, now - node.pinged_s) > HEARTBEAT_S and node.contact.connected:
             # A node in trouble must not be sent more than usual, and any answer will do.
-            if not (node.linked and (node.probing or self.backend.answer_is_due(node.address))):
+            if not (node.linked and (node.probing or node.client.answer_is_due)):
                 self._probe(node)
             self._probe_next_claims(node)
         self._feed(node)
@@ -393,7 +397,7 @@ class Nodes:
         and TCP retries it ever more slowly, or it is full of slices that nobody waits for."""
         if not self.backend.grants_turns:
             return any(x.flying and node.heard_s - x.moved_s > NODE_SILENCE_S for x in node.lines)
-        return node.linked and now - self.backend.oldest_turn_s(node.address) > LONGEST_WAIT_S
+        return node.linked and now - node.client.oldest_turn_s > LONGEST_WAIT_S
 
     def _dial_again(self, node: NodeState) -> None:
         """Replace its links without blaming it. Batches that are still wanted go again, once.
@@ -435,7 +439,9 @@ class Nodes:
 
     def _close(self, node: NodeState) -> list[Batch]:
         """Returns the batches that were on its links."""
-        self.backend.reset(node.address)
+        node.client.close()
+        if self.in_use.get(node.address) is node:
+            node.client = self.backend.client(node.address)
         node.linked = node.probing = False
         node.unwanted.clear()
         batches = [batch for line in node.lines for batch in line.flying]

@@ -353,7 +353,7 @@ class Transfers:
         their claim is won. It can then go with the slices, which saves a round trip."""
         expected = batch.task.placed and self._claims_won >= WINS_BEFORE_OFFERS
         fresh = batch.task.codes[batch.positions[0]] != codes.RIVAL_WRITE
-        return expected and fresh and self.backend.takes_offer(batch.node, len(batch.positions))
+        return expected and fresh and self.nodes.takes_offer(batch)
 
     def _after_claim(self, batch: Batch) -> None:
         task, node, positions = batch.task, batch.node, batch.positions

@@ -1,4 +1,4 @@
-"""The link to one of kvpact's store nodes: its requests, and the checks on their answers."""
+"""The client of one of kvpact's store nodes: its requests, and the checks on their answers."""
 
 from array import array
 from collections.abc import Callable, Sequence
@@ -79,27 +79,37 @@ _decode = msgpack.Decoder(Answer | Grant | Echo | Shed | Reach | Working | Sight
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
 
 
-class Owner(Protocol):
-    def link_opened(self, link: "NodeLink") -> None: ...
+class Guard(Protocol):
+    """Checks that a new link leads to a server whose blocks are current, and then approves it."""
 
-    def link_pinged(self, link: "NodeLink") -> None: ...
+    def is_asking(self, node: str) -> bool: ...
 
-    def link_failed(self, link: "NodeLink", refusal: Refusal) -> None: ...
+    def opened(self, client: "NativeClient", server: bytes) -> None: ...
 
-    def link_sighted(self, link: "NodeLink", sightings: Sightings) -> None: ...
+    def served(self, node: str, server: bytes, asked_s: float) -> None: ...
+
+    def sighted(self, client: "NativeClient", sightings: Sightings) -> None: ...
+
+    def failed(self, client: "NativeClient", refusal: Refusal) -> None:
+        """In place of the listener."""
+
+    def closed(self, client: "NativeClient") -> None: ...
 
 
-class NodeLink:
-    """It is used until it fails or is closed, and then replaced."""
-
-    def __init__(self, node: str, context: Context, owner: Owner) -> None:
+class NativeClient:
+    def __init__(
+        self, node: str, store_id: bytes, context: Context, guard: Guard | None = None
+    ) -> None:
         self.node = node
         self.greeting: NodeGreeting | None = None  # while it is open
         self.dialled_s = 0.0  # on the network's clock, which runs through pauses
         self._opened_s = 0.0  # likewise
         self._network = context.network
         self._listener = context.listener
-        self._owner = owner
+        self._store_id = store_id
+        self._guard = guard
+        self._approved = False
+        self._probing = False  # a probe has no answer yet
         self._pool, size = context.slots, context.slots.slice_bytes
         frame_bytes = COPIED_FRAME_BYTES if size < ZERO_COPY_BYTES else FRAME_BYTES
         fit = min(frame_bytes // size, MAX_FRAME_EXTENTS // len(self._pool.spans), MAX_BATCH_BLOCKS)
@@ -123,19 +133,14 @@ class NodeLink:
 
     @property
     def dialled(self) -> bool:
-        """Whether it is open or opening."""
+        """Whether its link is open or opening."""
         return bool(self._attempts)
 
     @property
     def looking_up(self) -> bool:
-        """Whether it waits for the system's resolver, which says nothing about the node."""
-        now = self._network.loop.now
-        return not self._link and any(attempt.started_s >= now for attempt in self._attempts[:1])
-
-    @property
-    def received(self) -> int:
-        """Only the node's own word counts, since a paused node's kernel goes on taking bytes."""
-        return self._link.received if self._link else 0
+        if self._link:
+            return self._guard is not None and self._guard.is_asking(self.node)
+        return any(attempt.started_s >= self._network.loop.now for attempt in self._attempts[:1])
 
     @property
     def answer_is_due(self) -> bool:
@@ -148,8 +153,12 @@ class NodeLink:
     def oldest_turn_s(self) -> float:
         return next(iter(self._frames_s.values()), inf)
 
-    def probe(self, greeting: bytes) -> None:
-        attempts, network = self._attempts, self._network
+    def progress(self, writes: bool) -> int:
+        """Only the node's own word counts, since a paused node's kernel goes on taking bytes."""
+        return self._link.received if self._link else 0
+
+    def probe(self) -> None:
+        attempts, network, self._probing = self._attempts, self._network, True
         if self._link:
             self._tell(Ping(PING_ID))
         # TCP itself waits a whole second before it repeats a lost first packet.
@@ -158,17 +167,23 @@ class NodeLink:
         ):
             self.dialled_s = self.dialled_s if attempts else network.clock()
             opened = partial(self._opened, len(attempts))
-            attempts.append(network.dial(self.node, PURPOSE, greeting, opened, self._failed))
+            attempts.append(network.dial(self.node, PURPOSE, self._store_id, opened, self._failed))
 
     def close(self) -> None:
         attempts, self._attempts, self._link, self.greeting = self._attempts, [], None, None
         self._batches.clear()
         for attempt in attempts:
             attempt.abandon()
+        if self._guard:
+            self._guard.closed(self)
+
+    def approve(self) -> None:
+        self._approved = True
+        self._pinged()
 
     # Requests.
 
-    def takes_unasked(self, slices: int) -> bool:
+    def takes_offer(self, slices: int) -> bool:
         size_bytes = (self._put_slices + slices) * self._pool.slice_bytes
         return slices <= self._most_slices and size_bytes <= self._unasked_bytes
 
@@ -195,7 +210,7 @@ class NodeLink:
             where = task.offload, _packed(positions), blocks
             self._tell(Claim(request_id, tenure, *where, patience_s))
 
-    def abandon(self, batch: Batch) -> None:
+    def abandon(self, batch: Batch) -> bool:
         """The kernel may still read slices that it was lent. That is harmless: this rank will not
         vote for their write, so the node never serves it."""
         assert self._link
@@ -210,10 +225,18 @@ class NodeLink:
         if batch is self._receiving:
             self._link.discard_slices()
         self._forget(batch)
+        return True
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
-        assert task.offload
-        self._tell(Settle(task.offload.tag, verdict, self._expect(lambda _: done())))
+        assert task.offload and self.greeting
+        server, sent_s = self.greeting.server, self._network.clock()
+
+        def acknowledged(_: Answer) -> None:
+            if self._guard:
+                self._guard.served(self.node, server, sent_s)
+            done()
+
+        self._tell(Settle(task.offload.tag, verdict, self._expect(acknowledged)))
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         tags, held = [task.offload.tag for task in tasks if task.offload], list[bool]()
@@ -271,7 +294,7 @@ class NodeLink:
 
     def _send_slices(self, request_id: int, batch: Batch) -> None:
         slices = len(batch.positions)
-        unasked = batch.step is OFFER or self.takes_unasked(slices)
+        unasked = batch.step is OFFER or self.takes_offer(slices)
         self._put_slices += slices
         if unasked:
             return self._put(request_id, batch, 0, slices)
@@ -317,7 +340,8 @@ class NodeLink:
         elif isinstance(answer, Sightings):
             late_s = lateness_s(answer.link_age_s, self._network.clock() - self._opened_s)
             answer.servers = [(server, age_s + late_s) for server, age_s in answer.servers]
-            self._owner.link_sighted(self, answer)
+            if self._guard:
+                self._guard.sighted(self, answer)
         elif isinstance(answer, Working) or (batch := self._batches.get(answer.id)) is None:
             pass
         elif isinstance(answer, Grant) and self._grant_fits(batch, answer):
@@ -351,10 +375,21 @@ class NodeLink:
         self._opened_s = self._network.clock()
         while self._reports:
             self.report_server(*self._reports.pop(0))
-        self._owner.link_opened(self)
+        if self._guard:
+            self._guard.opened(self, self.greeting.server)
+        else:
+            self.approve()
+
+    def _pinged(self) -> None:
+        if self._probing and self._approved:
+            self._probing = False
+            self._listener.answered(self.node)
 
     def _failed(self, refusal: Refusal) -> None:
-        self._owner.link_failed(self, refusal)
+        if self._guard:
+            self._guard.failed(self, refusal)
+        else:
+            self._listener.failed(self.node, refusal.reason, refusal.final)
 
     def _grant_fits(self, batch: Batch, grant: Grant) -> bool:
         left = len(batch.positions) - self._sent_slices.get(grant.id, len(batch.positions))
@@ -365,7 +400,7 @@ class NodeLink:
             raise ProtocolError("an answer with the wrong slices")
         if (batch := self._batches.get(answer.id)) is None:
             if answer.id == PING_ID:
-                self._owner.link_pinged(self)
+                self._pinged()
             elif callback := self._callbacks.pop(answer.id, None):
                 callback(answer)
             elif sums:  # for a batch that was abandoned

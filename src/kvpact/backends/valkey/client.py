@@ -1,0 +1,136 @@
+"""The client of one Valkey server. Slices go out on its last link, and all else on the first."""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from functools import cache, partial
+from math import inf
+from typing import Protocol
+
+from kvpact import codes
+from kvpact.backends.base import Batch, Context, Step, Task
+from kvpact.backends.valkey.jobs import (
+    JOBS,
+    MOVED,
+    BatchJob,
+    Check,
+    Walk,
+    WriteSteps,
+    keys_at,
+    own_stamps,
+)
+from kvpact.backends.valkey.link import Link
+from kvpact.backends.valkey.location import Location
+from kvpact.backends.valkey.server import Setup
+from kvpact.backends.valkey.slices import Slices
+from kvpact.backends.valkey.visits import Visit
+from kvpact.wire.loop import Loop
+
+SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
+PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone seldom add up to this
+
+
+class Cluster(Protocol):
+    """Knows all the servers."""
+
+    def connected(self, client: "ValkeyClient", setups: list[Setup]) -> None: ...
+
+    def redirected(self, node: str) -> None: ...
+
+    def closed(self, client: "ValkeyClient") -> None: ...
+
+
+class ValkeyClient:
+    answer_is_due = False
+    oldest_turn_s = inf
+
+    def __init__(self, node: str, location: Location, context: Context, cluster: Cluster) -> None:
+        self.node = node
+        self.visit: Visit | None = None  # set once the server may be given work
+        self.links: list[Link] = []
+        self._location = location
+        self._context = context
+        self._listener = context.listener
+        self._cluster = cluster
+        self._slices = cache(Slices)  # by pool and rank
+        self._jobs: dict[Batch, BatchJob] = {}  # sent and not finished
+        self._setups: list[Setup] = []
+
+    @property
+    def looking_up(self) -> bool:
+        return any(link.looking_up for link in self.links)
+
+    def probe(self) -> None:
+        if not self.links:
+            count = 1 + (self._context.slots.slice_bytes >= SEPARATE_LINK_BYTES)
+            loop = self._context.network.loop
+            assert isinstance(loop, Loop), "links use real sockets"
+            self.links = [Link(self._location, self.node, loop, self) for _ in range(count)]
+        elif self.visit:
+            self.links[0].add(Check(), partial(self._listener.answered, self.node))
+
+    def takes_offer(self, slices: int) -> bool:
+        return False
+
+    def send(self, batch: Batch) -> None:
+        task, waited_s = batch.task, self._context.network.loop.now - batch.queued_s
+        slices = self._slices(task.pool or self._context.slots, task.part.rank)
+        job = self._jobs[batch] = JOBS[batch.step](batch, slices, waited_s)
+        self.links[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, job))
+
+    def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
+        steps: defaultdict[bytes, list[int]] = defaultdict(list)
+        for position in task.nodes[self.node]:
+            code = verdict[min(position, len(verdict) - 1)]
+            if code != codes.HIT:
+                steps[b"publish" if code == codes.STORED else b"abort"].append(position)
+        calls = [(step, keys_at(task, at), own_stamps(task, at)) for step, at in steps.items()]
+        # A write whose hash slot has left needs no verdict: it will count on no server.
+        self.links[0].add(WriteSteps(calls), done)
+
+    def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
+        calls = []
+        for task in tasks:
+            staged = [at for at in task.nodes[self.node] if task.codes[at] <= codes.STORED]
+            calls.append((b"hold", keys_at(task, staged), own_stamps(task, staged)))
+        job = WriteSteps(calls)
+        self.links[0].add(
+            job, lambda: done([max(answer, default=0) <= codes.STAGED for answer in job.codes])
+        )
+
+    def progress(self, writes: bool) -> int:
+        return self.links[-1 if writes else 0].moved // PROGRESS_BYTES
+
+    def abandon(self, batch: Batch) -> bool:
+        return self._jobs[batch].abandon()
+
+    def close(self) -> None:
+        for link in self.links:
+            link.close()
+        self._cluster.closed(self)
+
+    def _finish(self, job: BatchJob) -> None:
+        batch = job.batch
+        del self._jobs[batch]
+        if MOVED in job.codes or (isinstance(job, Walk) and not job.reach):
+            self._cluster.redirected(self.node)
+        if isinstance(job, Walk):
+            return self._listener.reached(batch, job.reach)
+        if codes.CHECKSUM in job.codes:
+            damaged = [i for i, code in enumerate(job.codes) if code == codes.CHECKSUM]
+            keys = keys_at(batch.task, [batch.positions[i] for i in damaged])
+            self.links[0].add(WriteSteps([(b"drop", keys, [job.stamps[i] for i in damaged])]))
+        self._listener.finished(batch, bytes(job.codes), job.stamps)
+
+    # What the links report.
+
+    def opened(self, setup: Setup) -> None:
+        self._setups.append(setup)
+        if len(self._setups) == len(self.links):
+            self._cluster.connected(self, self._setups)
+
+    def heard(self, at_s: float) -> None:
+        if self.visit:
+            self.visit.answered_s = max(self.visit.answered_s, at_s)
+
+    def broke(self, cause: str, final: bool) -> None:
+        self._listener.failed(self.node, cause, final)
