@@ -236,9 +236,8 @@ class Link:
         self.process.frames_read += 1
         self.process.heard_s[self.other.process.host] = frame.sent_s
         self._network.tap.read(self, frame)
-        message = memoryview(frame.message)
         try:
-            payload = self.handler.on_frame(message, frame.sums, frame.slice_bytes)
+            payload = self.handler.on_frame(frame.message, frame.sums, frame.slice_bytes)
         except ProtocolError as error:  # no process here lies, so one of the two is wrong
             raise Violation("protocol", f"{self.process.host} is sent {error}") from error
         assert payload or not frame.sums or self.closed, "slices where none belong"

@@ -5,6 +5,7 @@ import errno
 import itertools
 import os
 import socket
+import struct
 from array import array
 
 from msgspec import msgpack
@@ -12,7 +13,6 @@ from msgspec import msgpack
 from kvpact import codes
 from kvpact.identity import ID_BYTES, digest
 from kvpact.wire.address import numeric_address, split_address
-from kvpact.wire.connection import PREFIX
 from kvpact.wire.links import Refusal
 from kvpact.wire.proofs import NONCE_BYTES, PROTOCOL_VERSION, Challenge, Hello, Proof, prove
 from kvpact.wire.store_messages import (
@@ -29,6 +29,7 @@ from kvpact.wire.store_messages import (
 )
 
 GENERATION = b"g" * 16
+PREFIX = struct.Struct("<III")  # of a frame: bytes of message, slices, bytes a slice
 
 _ECHOES = [msgpack.encode(Echo(inbound)) for inbound in (False, True)]
 

@@ -8,12 +8,13 @@ from itertools import pairwise
 from random import Random
 
 import pytest
+from raw import PREFIX, encode_frame
 from xxhash import xxh3_64_intdigest
 
 from kvpact.memory import Region
 from kvpact.wire._pump import gather, mix_checksums, scatter
 from kvpact.wire.address import tune
-from kvpact.wire.connection import PREFIX, Connection, frame
+from kvpact.wire.connection import Connection
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.transfer import DISCARD, Payload, pack_spans
@@ -196,9 +197,67 @@ def test_slices_that_are_discarded_half_way_touch_no_slot_and_cost_no_frame(seed
             time.sleep(0.01)
         end.link.discard_slices()
         region.view[:] = mine = rng.randbytes(SLOTS * slice_bytes)
-        send(data[cut:] + frame(b"after"), until=lambda: len(end.messages) == 2)
+        send(data[cut:] + encode_frame(b"after"), until=lambda: len(end.messages) == 2)
         assert end.messages == [b"slices", b"after"] and region.view == mine
         end.link.discard_slices()  # with none on their way
         send(data, until=lambda: len(end.messages) == 3)
         assert b"".join(slice_in(region, spans, slot) for slot in (5, 4, 3, 2)) == data[-size:]
-        assert end.link.received == 2 * len(data) + len(frame(b"after"))
+        assert end.link.received == 2 * len(data) + len(encode_frame(b"after"))
+
+
+@pytest.fixture
+def wired():
+    with ExitStack() as stack:
+        stack.callback((loop := Loop()).close)
+        stack.callback((pump := Pump(loop, 2)).close)
+        yield loop, End(stack, loop, pump)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_messages_keep_their_order_and_bytes_however_they_are_cut(wired, seed):
+    (loop, end), rng = wired, Random(seed)
+    end.link.max_message = 1 << 20
+    sizes = [rng.choice([0, 1, 50, 8180, 130_000, 1 << 20]) for _ in range(40)]
+    messages, held = [rng.randbytes(size) for size in sizes], b""
+    for message in messages:  # more than the socket takes, so some wait for a worker
+        end.link.send(message)
+        if rng.random() < 0.3:
+            loop.flush()
+    loop.flush()
+    while len(end.messages) < len(messages):
+        with suppress(BlockingIOError):
+            held = held or end.far.recv(rng.choice([1, 5, 12, 8192, 500_000]))
+            held = held[end.far.send(held) :]
+        loop.run_once(0)
+    assert end.messages == messages and not end.link.receiving
+    assert end.link.received == end.link.written == sum(sizes) + PREFIX.size * len(sizes)
+
+
+@pytest.mark.parametrize(
+    ("data", "cause"),
+    [
+        (PREFIX.pack(101, 0, 0), "protocol error: oversized frame"),
+        (PREFIX.pack(0, 1025, 1), "protocol error: oversized frame"),
+        (PREFIX.pack(2**32 - 1, 2**32 - 1, 2**32 - 1), "protocol error: oversized frame"),
+        (PREFIX.pack(0, 1, 2**32 - 1) + bytes(8), "protocol error: slices where none belong"),
+        (PREFIX.pack(5, 0, 0) + b"cut", "connection closed"),
+    ],
+)
+def test_a_bad_frame_closes_its_link_once_and_says_why(wired, data, cause):
+    (loop, end), causes = wired, []
+    end.on_frame, end.on_close = lambda *_: None, causes.append
+    end.far.send(data)
+    end.far.shutdown(socket.SHUT_WR)
+    while not end.link.closed:
+        loop.run_once(1)
+    end.link.send(b"too late")
+    loop.flush()
+    assert causes == [cause]
+
+
+def test_a_handlers_own_bug_is_not_taken_for_the_other_sides(wired):
+    loop, end = wired
+    end.on_frame = lambda *_: 1 / 0
+    end.far.send(encode_frame(b"any"))
+    with pytest.raises(ZeroDivisionError):
+        loop.run_once(5)

@@ -323,7 +323,7 @@ class NativeClient:
 
     # What the link reports.
 
-    def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> Payload | None:
+    def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> Payload | None:
         answer = _decode(message)
         if self._ignored and isinstance(answer, Answer | Shed):
             self._ignored.discard(answer.id)

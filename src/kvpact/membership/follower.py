@@ -187,7 +187,7 @@ class _Source:
         self._closed = True
         self.attempt.abandon()
 
-    def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> None:
+    def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
         self._heard(_decode(message))
 
     def on_close(self, cause: str) -> None:

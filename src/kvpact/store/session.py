@@ -88,7 +88,7 @@ class Session:
         self._progress = -1
         self._progress_s = 0.0
 
-    def on_frame(self, message: memoryview, sums: Numbers, slice_bytes: int) -> Payload | None:
+    def on_frame(self, message: bytes, sums: Numbers, slice_bytes: int) -> Payload | None:
         request, node, index = _decode(message), self.node, self._index
         index.stats.requests += 1
         index.clock_s, self.asked_s = node.clock(), node.loop.now

@@ -1,6 +1,9 @@
 from array import array
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence, Sized
 from typing import TypeAlias
+
+from kvpact.wire.links import Handler
+from kvpact.wire.transfer import Payload
 
 _Extents: TypeAlias = list[tuple[int, int]] | tuple[bytes, Sequence[int]]  # see transfer.py
 
@@ -54,3 +57,59 @@ class Workers:
     def add(self, transfer: Transfer, /) -> None: ...
     def forget(self, socket: int, /) -> None:
         """Drop the socket's transfers. Once this returns no thread touches their memory."""
+
+class Poller:
+    """The base of `loop.Loop`, which sets the private fields and has `_run_timers`."""
+
+    now: float
+    """Seconds that this process has run. A pause of our own must not time out its peers."""
+    before_sleep: list[Callable[[], None]]
+    _handlers: dict[int, Callable[[int], None]]
+    _forgotten: set[int]  # since the last wait
+    _epoll_fd: int
+    _timer_s: float  # when `_run_timers` is due
+    _max_step_s: float  # of `now`, in one turn
+
+    def run_once(self, timeout_s: float, /) -> bool:
+        """Wait for events, handle them, and say if there were any. The caller flushes first."""
+
+    def flush(self) -> None:
+        """Make the calls in `before_sleep`, until there are none."""
+
+class ProtocolError(Exception):
+    """The other side broke the protocol. Raised by a handler, it costs that link and no more."""
+
+class Framer:
+    """The base of `connection.Connection`, which has the methods that are named here."""
+
+    handler: Handler
+    max_message: int
+    closed: bool
+    written: int  # bytes given to `send`
+    _sent: int
+    _received: int
+    _partial: bytearray  # the start of a frame's head
+    _takes_slices: bool  # so input is left to `_on_slices`
+
+    def __init__(
+        self,
+        socket: int,
+        before_sleep: list[Callable[[], None]],
+        inbox: memoryview,
+        transfers: Sized,
+        /,
+    ) -> None: ...
+    def send(self, message: bytes, payload: Payload | None = None, /) -> None:
+        """Queue a frame. One with a payload is left to `_send_slices`."""
+
+    def flush(self) -> None:
+        """Calls `_flush_behind` if there are `transfers`, or the socket does not take it all."""
+
+    def _queue_head(
+        self, message: bytes, sums: array[int], slice_bytes: int, sums_follow: bool, /
+    ) -> None: ...
+    def _queue_slices(self, memory: memoryview, extents: _Extents, /) -> None: ...
+    def _take_unsent(self) -> bytes: ...
+    def _on_events(self, events: int, /) -> None:
+        """Reads once, and gives each frame to the handler. A payload then goes to `_receive`, a
+        hang-up to `_on_broken`, and any exception to `_on_error`."""

@@ -128,7 +128,7 @@ class _Caller:
             network.loop, network.pump, sock, self, proofs.MAX_HANDSHAKE_BYTES
         )
 
-    def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> None:
+    def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
         step = proofs.decode_step(message)
         reply: Challenge | Proof | Refusal
         if isinstance(step, Hello) and self._hello is None:

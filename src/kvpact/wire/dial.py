@@ -124,7 +124,7 @@ class Dial:
             with self._connecting.pop() as sock:
                 self._network.loop.forget(sock.fileno())
 
-    def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> None:
+    def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
         connection, step = self._connection, proofs.decode_step(message)
         secrets, hello, challenge = self._network.secrets, self._hello, self._challenge
         assert connection

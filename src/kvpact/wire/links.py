@@ -12,11 +12,8 @@ from typing import Any, Protocol
 
 from msgspec import Struct
 
+from kvpact.wire._pump import ProtocolError as ProtocolError
 from kvpact.wire.transfer import Payload
-
-
-class ProtocolError(Exception):
-    """The other side broke the protocol. Raised by a handler, it costs that link and no more."""
 
 
 class Refusal(Struct, array_like=True, tag=True):
@@ -27,8 +24,8 @@ class Refusal(Struct, array_like=True, tag=True):
 
 
 class Handler(Protocol):
-    def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> Payload | None:
-        """Handle a frame. If it has slices, say where they go. `message` must not be kept."""
+    def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> Payload | None:
+        """Handle a frame. If it has slices, say where they go."""
 
     def on_close(self, cause: str) -> None:
         """Called once, whichever side closed the link."""
@@ -61,7 +58,7 @@ class Link(Protocol):
     def progress(self, up_to: int = ...) -> int:
         """Bytes received, plus those of the first `up_to` written that the other kernel has."""
 
-    def send(self, message: bytes, payload: Payload | None = None) -> None:
+    def send(self, message: bytes, payload: Payload | None = None, /) -> None:
         """Queue a frame, which leaves at the loop's next flush at the latest."""
 
     def flush(self) -> None: ...

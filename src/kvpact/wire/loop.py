@@ -6,14 +6,15 @@ import heapq
 import os
 import select
 import threading
-import time
 from collections import deque
 from collections.abc import Callable
 from itertools import count
+from math import inf
+
+from kvpact.wire._pump import Poller
 
 MAX_STEP_S = 0.25
 READ_BYTES = 120 << 10
-MAX_EVENTS = 256  # in one turn; epoll gives the others first in the next
 
 
 def spare_the_collector() -> None:
@@ -22,17 +23,12 @@ def spare_the_collector() -> None:
     gc.set_threshold(20_000)
 
 
-class Loop:
+class Loop(Poller):
     def __init__(self) -> None:
-        self.now = 0.0
-        """Seconds that this process has run. A pause of our own must not time out its peers."""
-        self.before_sleep: list[Callable[[], None]] = []
         self.inbox = memoryview(bytearray(READ_BYTES))
         """For a handler to read into. All share it, so that it stays in the processor's cache."""
-        self._clock_s = time.monotonic()
         self._epoll = select.epoll()
-        self._handlers: dict[int, Callable[[int], None]] = {}
-        self._forgotten: set[int] = set()  # since the last wait
+        self._epoll_fd, self._max_step_s = self._epoll.fileno(), MAX_STEP_S
         self._calls: deque[Callable[[], None]] = deque()
         self._timers: list[tuple[float, int, Callable[[], None]]] = []  # a heap, by `now`
         self._timer_ids = count()
@@ -60,30 +56,13 @@ class Loop:
 
     def call_later(self, delay_s: float, call: Callable[[], None]) -> None:
         heapq.heappush(self._timers, (self.now + delay_s, next(self._timer_ids), call))
+        self._timer_s = self._timers[0][0]
 
-    def flush(self) -> None:
-        while self.before_sleep:
-            calls, self.before_sleep = self.before_sleep, []
-            for call in calls:
-                call()
-
-    def run_once(self, timeout_s: float) -> bool:
-        """Wait for events, handle them, and say if there were any. The caller flushes first."""
-        handlers, timers = self._handlers, self._timers
-        if timers and timeout_s > timers[0][0] - self.now:
-            timeout_s = timers[0][0] - self.now
-        ready = self._epoll.poll(timeout_s if timeout_s > 0 else 0, MAX_EVENTS)
-        clock_s = time.monotonic()
-        step_s, self._clock_s = clock_s - self._clock_s, clock_s
-        self.now += step_s if step_s < MAX_STEP_S else MAX_STEP_S
-        forgotten = self._forgotten
-        forgotten.clear()
-        for fd, events in ready:
-            if fd not in forgotten:  # or else its number may now be another's
-                handlers[fd](events)
+    def _run_timers(self) -> None:
+        timers = self._timers
         while timers and timers[0][0] <= self.now:
             heapq.heappop(timers)[2]()
-        return bool(ready)
+        self._timer_s = timers[0][0] if timers else inf
 
     def _run_calls(self, _: int) -> None:
         os.eventfd_read(self._wake_fd)
@@ -92,6 +71,7 @@ class Loop:
 
     def close(self) -> None:
         self._epoll.close()
+        self._epoll_fd = -1
         with self._closing:
             os.close(self._wake_fd)
             self._wake_fd = -1

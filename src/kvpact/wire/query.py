@@ -32,7 +32,7 @@ class _Question:
     def _failed(self, refusal: Refusal) -> None:
         self.on_close(refusal.reason)
 
-    def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> None:
+    def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
         self.outcome = _decode(message)
 
     def on_close(self, cause: str) -> None:

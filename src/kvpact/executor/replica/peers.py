@@ -56,7 +56,7 @@ class _PeerLink:
         self._peer = peer
         connection.handler, connection.max_message = self, MAX_MESSAGE_BYTES
 
-    def on_frame(self, message: memoryview, sums: "array[int]", slice_bytes: int) -> None:
+    def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
         self.heard_s = self._peers.loop.now
         decoded = _decode(message)
         if not is_valid(decoded, self._peers.size):

@@ -154,8 +154,7 @@ void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end) {
     }
 }
 
-/* Copies between the extents and `data`, as far as `data` goes. */
-static int copy(const Extents *extents, char *data, Py_ssize_t size, int inward) {
+int extents_copy(const Extents *extents, char *data, Py_ssize_t size, int inward) {
     if (size > extents->size) return fail("more bytes than the extents hold");
     for (const Extent *extent = extents->items; size > 0; extent++) {
         Py_ssize_t count = Py_MIN(extent->length, size);
@@ -173,7 +172,7 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     Py_ssize_t size;
     if (!PyArg_ParseTuple(args, "y*On", &extents.memory, &description, &size)) return NULL;
     if (!extents_open(&extents, description, 0)) data = PyBytes_FromStringAndSize(NULL, size);
-    if (data && copy(&extents, PyBytes_AsString(data), size, 0)) Py_CLEAR(data);
+    if (data && extents_copy(&extents, PyBytes_AsString(data), size, 0)) Py_CLEAR(data);
     extents_close(&extents);
     return data;
 }
@@ -183,7 +182,7 @@ static PyObject *scatter(PyObject *module, PyObject *args) {
     Py_buffer data;
     PyObject *description;
     if (!PyArg_ParseTuple(args, "w*Oy*", &extents.memory, &description, &data)) return NULL;
-    int failed = extents_open(&extents, description, 1) || copy(&extents, data.buf, data.len, 1);
+    int failed = extents_open(&extents, description, 1) || extents_copy(&extents, data.buf, data.len, 1);
     extents_close(&extents);
     PyBuffer_Release(&data);
     return failed ? NULL : Py_NewRef(Py_None);

@@ -1,12 +1,18 @@
 /* The byte pump: it moves ranges of shared memory to and from non-blocking sockets, and takes their
- * checksums on the way, without the GIL. It knows nothing of messages or blocks, and decides
- * nothing. ../_pump.pyi describes the interface. */
+ * checksums on the way, without the GIL. It also cuts frames, but knows nothing of messages or blocks,
+ * and decides nothing. ../_pump.pyi describes the interface. */
 
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdlib.h>
+
+/* Drops what a call returned. -1 if it raised, and else 0. */
+static inline int call_failed(PyObject *result) {
+    Py_XDECREF(result);
+    return result ? 0 : -1;
+}
 
 /* checksum.c: XXH3-64, of bytes that lie together or come in pieces */
 
@@ -44,6 +50,8 @@ typedef struct {
  * and both `_close`s are safe on any that started as zeroes. */
 int extents_open(Extents *extents, PyObject *description, int may_discard);
 void extents_close(Extents *extents);
+/* Between the extents and `data`, as far as `data` goes. */
+int extents_copy(const Extents *extents, char *data, Py_ssize_t size, int inward);
 void cursor_advance(Cursor *cursor, const Extents *extents, int64_t count);
 int mixer_open(Mixer *mixer, const Extents *extents);
 void mixer_close(Mixer *mixer);
@@ -71,3 +79,8 @@ typedef struct Transfer {
 
 int transfer_step(Transfer *transfer); /* call it without the GIL */
 extern PyType_Spec transfer_spec;
+
+/* framer.c and poller.c: what a connection does for every frame, and a loop in every turn */
+
+int framer_prepare(PyObject *module);
+extern PyType_Spec framer_spec, poller_spec;

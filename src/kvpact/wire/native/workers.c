@@ -133,15 +133,16 @@ static PyType_Spec workers_spec = {"kvpact.wire._pump.Workers", sizeof(Workers),
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvpact.wire._pump", NULL, -1, extent_functions};
 
+static PyTypeObject *add_type(PyObject *module, PyType_Spec *spec) {
+    PyTypeObject *type = (PyTypeObject *)PyType_FromSpec(spec);
+    return type && !PyModule_AddType(module, type) ? type : NULL;
+}
+
 PyMODINIT_FUNC PyInit__pump(void) {
     PyObject *module = PyModule_Create(&definition);
-    if (!module) return NULL;
-    transfer_type = (PyTypeObject *)PyType_FromSpec(&transfer_spec);
-    PyObject *workers_type = PyType_FromSpec(&workers_spec);
-    if (!transfer_type || !workers_type || PyModule_AddType(module, transfer_type)
-        || PyModule_AddType(module, (PyTypeObject *)workers_type)) {
-        Py_DECREF(module);
-        return NULL;
-    }
+    int ready = module && (transfer_type = add_type(module, &transfer_spec))
+                && add_type(module, &workers_spec) && add_type(module, &poller_spec)
+                && add_type(module, &framer_spec) && !framer_prepare(module);
+    if (!ready) Py_CLEAR(module);
     return module;
 }
