@@ -95,7 +95,7 @@ def restarted_rank_votes():
     with (
         _wrap(Member, "_on_other_epoch", rejoin),
         _wrap(Member, "_pursue_seal", trust_all),
-        _disable(Member, "contradicts"),
+        _disable(Member, "_reject"),
     ):
         yield
 

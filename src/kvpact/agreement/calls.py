@@ -5,6 +5,7 @@ it. After a yes vote only the log decides.
 """
 
 from collections import OrderedDict
+from itertools import compress
 
 from msgspec import structs
 
@@ -45,15 +46,15 @@ class Calls:
         self._votes: list[Vote] = []
         self._offers: list[Offer] = []
         self._delayed: list[Operation] = []
+        self.urgent = False  # there are votes or offers
         self.unreported = False  # `_seen` or `_delayed` has changed
-
-    @property
-    def urgent(self) -> bool:
-        return bool(self._votes or self._offers)
 
     @property
     def waiting(self) -> bool:
         return bool(self.opened_s or self.unreported)
+
+    def oldest_age_s(self, now: float) -> float:
+        return now - next(iter(self.opened_s.values()), now)
 
     def open(self, handle: int, call: Operation | Offer, now: float) -> None:
         assert handle not in self.opened_s
@@ -61,6 +62,7 @@ class Calls:
         if isinstance(call, Offer):
             self._unpaired.add(handle)
             self._offers.append(structs.replace(call, handle=handle))
+            self.urgent = True
         else:
             self._start(handle, call)
 
@@ -90,10 +92,12 @@ class Calls:
     def decline(self, call: Operation | Offer, code: int) -> None:
         if isinstance(call, Offer):
             self._offers.append(call)
+            self.urgent = True
             return
         self.pass_over(call)
         if call not in self._closed:
             self._votes.append(Vote(call, b"", codes.whole(code)))
+            self.urgent = True
 
     def vote(self, handle: int, vote: Vote) -> None:
         if handle not in self._operations:
@@ -103,6 +107,7 @@ class Calls:
         assert op_id in self._unvoted[series], "a rank votes once"
         del self._unvoted[series][op_id]
         self._votes.append(vote)
+        self.urgent = True
         if not codes.any_yes(vote.codes):
             self._finish(vote.operation, vote.codes)
 
@@ -136,15 +141,14 @@ class Calls:
             self._finish(operation, entry.codes, index, entry.plan)
 
     def report(self, epoch: int, accepted: int, applied: int) -> Report:
-        floors = [
-            next(iter(unvoted)) - 1 if unvoted else seen
-            for unvoted, seen in zip(self._unvoted, self._seen, strict=True)
-        ]
+        floors = self._seen[:]
+        for series in compress(range(SERIES), self._unvoted):
+            floors[series] = next(iter(self._unvoted[series])) - 1
         report = Report(epoch, self._votes, self._offers, self._seen[:], floors, accepted, applied)
         if self._delayed:
             report.delayed = tuple(op for op in self._delayed if op[1] in self._unvoted[op[0]])
             self._delayed = []
-        self._votes, self._offers, self.unreported = [], [], False
+        self._votes, self._offers, self.urgent, self.unreported = [], [], False, False
         return report
 
     def unvoted(self) -> tuple[Operation, ...]:
@@ -154,7 +158,7 @@ class Calls:
         verdict = codes.whole(codes.REPLICA_INCOMPLETE)
         for handle in sorted(self._unpaired):
             self._fail_unpaired(handle, codes.REPLICA_INCOMPLETE)
-        self._votes, self._offers, self._delayed = [], [], []
+        self._votes, self._offers, self._delayed, self.urgent = [], [], [], False
         for series, unvoted in enumerate(self._unvoted):
             for op_id in list(unvoted):
                 self._finish((series, op_id), verdict)

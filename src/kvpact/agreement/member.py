@@ -24,9 +24,12 @@ from random import Random
 from kvpact import codes
 from kvpact.agreement.calls import Calls
 from kvpact.agreement.lag import Contact
-from kvpact.agreement.log import LEADER, Leader, Log, majority
+from kvpact.agreement.log import LEADER, Leader, Log, News, majority
 from kvpact.agreement.messages import (
     NO_BALLOT,
+    RUNNING,
+    SEALING,
+    SETTLED,
     Accept,
     Accepted,
     Append,
@@ -34,13 +37,13 @@ from kvpact.agreement.messages import (
     Entry,
     Event,
     Frozen,
+    Held,
     Joined,
     Learned,
     Message,
     Offer,
     Operation,
     Outbox,
-    Phase,
     Prepare,
     Promise,
     Report,
@@ -54,6 +57,10 @@ from kvpact.agreement.messages import (
 )
 from kvpact.agreement.seal import Seal
 from kvpact.timing import GOSSIP_S, HEARTBEAT_S, OVERDUE_S, PROPOSER_STAGGER_S, SUSPECT_S
+
+
+class ContradictionError(Exception):
+    """A peer's message would break an invariant, which no working peer's does."""
 
 
 def epoch_id(roster: Roster) -> int:
@@ -76,7 +83,7 @@ class Member:
         self.incarnation = rng.getrandbits(62) + 1  # names this executor process
         self.events: list[Event] = []
         self.outbox: Outbox = []
-        self.phase = Phase.SEALING if inherited else Phase.SETTLED
+        self.phase = SEALING if inherited else SETTLED
         self.roster = inherited  # of the current epoch, or else the last one
         self.epoch = epoch_id(inherited)
         self.applied = applied  # log entries acted on; never more than are committed
@@ -96,7 +103,7 @@ class Member:
         self._statuses: dict[int, tuple[Status, float]] = {}  # each peer's last, and when it came
         self._contacts: dict[int, Contact] = {}  # with the watched ranks, in this epoch
         self._called_s = inf  # when it took the first call that the leader has not been told of
-        self._acknowledged = 0  # how much of the log the leader has been told of
+        self._asked = False  # the leader waits to hear that this rank holds its entries
         self._report_due = False
         self.heartbeat_s = 0.0  # `flush` is due by then, or peers take this rank for a lagging one
         self._propose_s = 0.0
@@ -105,13 +112,18 @@ class Member:
     @property
     def idle(self) -> bool:
         """Nothing but heartbeats depends on the next tick."""
-        if self.phase is not Phase.RUNNING:
-            return self.phase is Phase.SETTLED or self._seal is None
+        if self.phase is not RUNNING:
+            return self.phase is SETTLED or self._seal is None
         return not (self._calls.waiting or (self._leader and self._leader.waiting))
+
+    @property
+    def has_news(self) -> bool:
+        """Whether acting on events has given `flush` more to say."""
+        return self._calls.urgent or self.phase is not RUNNING
 
     def open(self, handle: int, call: Operation | Offer, now: float) -> None:
         """Take a call. It gets one `Decided`, after `Started` if it is worth any I/O."""
-        if self.phase is Phase.RUNNING:
+        if self.phase is RUNNING:
             self._calls.open(handle, call, now)
             self._called_s = min(self._called_s, now)
         else:
@@ -120,7 +132,7 @@ class Member:
 
     def decline(self, call: Operation | Offer) -> None:
         """Tell the peers that this rank refused a call."""
-        if self.phase is Phase.RUNNING:
+        if self.phase is RUNNING:
             self._calls.decline(call, codes.PEER_REFUSED)
         elif not isinstance(call, Offer):
             self._calls.pass_over(call)
@@ -134,7 +146,7 @@ class Member:
         self._calls.vote(handle, vote)
 
     def cancel(self, handle: int, code: int = codes.CANCELLED) -> None:
-        if self.phase is Phase.RUNNING:
+        if self.phase is RUNNING:
             self._calls.cancel(handle, code)
 
     def delay(self, handle: int) -> None:
@@ -152,35 +164,39 @@ class Member:
         if peer in self._watched:
             self._freeze(f"the link to rank {peer} broke", now)
 
-    def contradicts(self, peer: int, message: Message) -> bool:
-        """Whether the message would break an invariant, which no working peer's does. Such a one
-        must not be received."""
-        if (
-            isinstance(message, Status)
-            or message.epoch != self.epoch
-            or self.phase is Phase.SETTLED
-        ):
+    def receive(self, peer: int, message: Message, now: float) -> None:
+        """Raises ContradictionError, with nothing changed."""
+        if type(message) is Status:
+            self._on_status(peer, message, now)
+        elif message.epoch != self.epoch or self.phase is SETTLED:
+            return
+        elif type(message) is Append:
+            self._hear_leader(peer, message, now)
+        elif type(message) is Report or type(message) is Held:
+            if self._leader:
+                self._on_report(self._leader, peer, message, now)
+        else:
+            if self._contradicts_seal(message):
+                self._reject(message)
+            self._freeze(f"rank {peer} is sealing the epoch", now)
+            if isinstance(message, Sealed):
+                self._settle(message.tail, now)
+            else:
+                self._on_seal_message(peer, message, now)
+
+    def _reject(self, message: Message) -> None:
+        raise ContradictionError(f"{type(message).__name__} contradicts what has been agreed")
+
+    def _contradicts_seal(self, message: SealMessage | Sealed) -> bool:
+        if isinstance(message, Prepare | Accepted):
             return False
-        log = self._log
-        match message:
-            case Report():
-                return self._leader is not None and self._leader.contradicts(peer, message)
-            case Append():
-                start, entries, commit = message.start, message.entries, message.commit
-                if peer != LEADER or not message.stable <= commit <= start + len(entries):
-                    return True
-                if not entries or start != log.end or self.applied > start:
-                    return False
-                return self._unsound(log.between(self.applied, start) + entries)
-            case Accept() if self._seal and self._seal.contradicts(message):
-                return True
-            case Promise(tail=tail) | Accept(tail=tail) | Sealed(tail=tail):
-                skipped = self.applied - tail.base
-                return skipped < 0 or self._unsound(tail.entries[skipped:])
-        return False
+        if isinstance(message, Accept) and self._seal and self._seal.contradicts(message):
+            return True
+        skipped = self.applied - message.tail.base
+        return skipped < 0 or self._unsound(message.tail.entries[skipped:])
 
     def _unsound(self, unapplied: list[Entry]) -> bool:
-        if self.phase is not Phase.RUNNING and self._seal is None:
+        if self.phase is not RUNNING and self._seal is None:
             return False  # a successor does not know how its predecessor voted
         earlier: set[Operation] = set()
         for entry in unapplied:
@@ -190,35 +206,14 @@ class Member:
             earlier.add(entry.operation)
         return False
 
-    def receive(self, peer: int, message: Message, now: float) -> None:
-        if isinstance(message, Status):
-            self._on_status(peer, message, now)
-        elif message.epoch != self.epoch or self.phase is Phase.SETTLED:
-            return
-        elif isinstance(message, Report):
-            if self._leader:
-                self._contacts[peer].hear(message.sent_s, message.echo_s, message.starved, now)
-                self._leader.take(peer, message, now)
-        elif isinstance(message, Append):
-            if contact := self._contacts.get(peer):
-                echo_s = min(message.echoes_s[self.rank - 1 : self.rank], default=inf)
-                contact.hear(message.sent_s, echo_s, message.starved, now)
-            self._on_append(message)
-        else:
-            self._freeze(f"rank {peer} is sealing the epoch", now)
-            if isinstance(message, Sealed):
-                self._settle(message.tail, now)
-            else:
-                self._on_seal_message(peer, message, now)
-
     def tick(self, now: float) -> None:
-        if self.phase is not Phase.RUNNING:
+        if self.phase is not RUNNING:
             return
         self._report_due = self._calls.unreported
         if self._leader:
             self._leader.tick(now)
         # Links that are slow but hold nothing up for long are left alone.
-        held_up = now - next(iter(self._calls.opened_s.values()), now) > SUSPECT_S
+        held_up = self._calls.oldest_age_s(now) > SUSPECT_S
         for peer, contact in self._contacts.items():
             if now - contact.heard_s > SUSPECT_S:
                 self._freeze(f"rank {peer} has been silent for {SUSPECT_S:g} s", now)
@@ -229,50 +224,86 @@ class Member:
 
     def flush(self, now: float) -> None:
         """Turn all input since the last call into messages. Call it after every batch of input."""
-        if self.phase is Phase.SEALING:
-            self._pursue_seal(now)
-        if self.phase is Phase.SETTLED and self.rank == LEADER:
-            self._form_epoch(now)
-        heartbeat = now >= self.heartbeat_s
-        if heartbeat:
+        if self.phase is not RUNNING:
+            self._between_epochs(now)
+        if heartbeat := now >= self.heartbeat_s:
             self.heartbeat_s = now + HEARTBEAT_S
-        if self.phase is Phase.RUNNING:
-            self._run(heartbeat, now)
-        elif heartbeat:
-            self.outbox.append((self._peers, self._status()))
+        if self.phase is not RUNNING:
+            if heartbeat:
+                self.outbox.append((self._peers, self._status()))
+            return
+        if heartbeat or self._calls.urgent or self._report_due:
+            self._report(heartbeat, now)
+        elif self._asked:
+            self._asked = False
+            self.outbox.append(((LEADER,), Held(self.epoch, self._log.end, self.applied)))
+        if self._leader and (news := self._leader.news(heartbeat, now)):
+            self._announce(news, heartbeat, now)
 
-    def _run(self, heartbeat: bool, now: float) -> None:
-        calls, end = self._calls, self._log.end
-        if heartbeat or calls.urgent or self._report_due or end > self._acknowledged:
-            self._acknowledged, self._report_due = end, False
-            report = calls.report(self.epoch, end, self.applied)
-            if heartbeat and now - next(iter(calls.opened_s.values()), now) > OVERDUE_S:
-                report.unvoted = calls.unvoted()
-            report.held_s, self._called_s = max(0.0, now - self._called_s), inf
-            if self._leader:
-                self._leader.take(self.rank, report, now)
-            else:
-                report.sent_s, report.echo_s = now, self._contacts[LEADER].echo(now)
-                report.starved = self.starved
-                self.outbox.append(((LEADER,), report))
-        if self._leader and (append := self._leader.news(heartbeat, now)):
+    def _between_epochs(self, now: float) -> None:
+        if self.phase is SEALING:
+            self._pursue_seal(now)
+        if self.phase is SETTLED and self.rank == LEADER:
+            self._form_epoch(now)
+
+    def _report(self, heartbeat: bool, now: float) -> None:
+        calls = self._calls
+        report = calls.report(self.epoch, self._log.end, self.applied)
+        if heartbeat and calls.oldest_age_s(now) > OVERDUE_S:
+            report.unvoted = calls.unvoted()
+        if now > self._called_s:
+            report.held_s = now - self._called_s
+        self._called_s, self._asked, self._report_due = inf, False, False
+        if self._leader:
+            self._leader.take(self.rank, report, now)
+        else:
+            report.sent_s, report.echo_s = now, self._contacts[LEADER].echo(now)
+            report.starved = self.starved
+            self.outbox.append(((LEADER,), report))
+
+    def _announce(self, news: News, heartbeat: bool, now: float) -> None:
+        for _, append in news:
             append.starved = self.starved
             if heartbeat:
                 append.echoes_s = tuple(contact.echo(now) for contact in self._contacts.values())
-            self.outbox.append((self._peers, append))
-            self._follow(append)
+        self.outbox += news
+        self._follow(append)
+
+    def _on_report(self, leader: Leader, peer: int, report: Report | Held, now: float) -> None:
+        if leader.contradicts(peer, report):
+            self._reject(report)
+        if type(report) is Held:
+            leader.note_held(peer, report.accepted, report.applied)
+        else:
+            self._contacts[peer].hear(report.sent_s, report.echo_s, report.starved, now)
+            leader.take(peer, report, now)
+
+    def _hear_leader(self, peer: int, append: Append, now: float) -> None:
+        log, start, entries = self._log, append.start, append.entries
+        if peer != LEADER or not append.stable <= append.commit <= start + len(entries):
+            self._reject(append)
+        # A sealing rank acknowledges nothing, but may still learn what was committed.
+        follows = start == log.end and (self.phase is RUNNING or self._seal)
+        if follows and entries and self._unsound(log.between(self.applied, start) + entries):
+            self._reject(append)
+        if contact := self._contacts.get(peer):
+            echo_s = append.echoes_s[self.rank - 1] if append.echoes_s else inf
+            contact.hear(append.sent_s, echo_s, append.starved, now)
+        if follows:
+            self._on_append(append)
 
     def _on_append(self, append: Append) -> None:
-        # A sealing rank acknowledges nothing, but may still learn what was committed.
-        if append.start == self._log.end and (self._seal or self.phase is Phase.RUNNING):
-            self._log.entries += append.entries
-            self._follow(append)
+        if append.entries:
+            self._log.extend(append.entries)
+        if append.commit < self._log.end and self.rank < append.asked:
+            self._asked |= bool(append.entries) or append.again
+        self._follow(append)
 
     def _follow(self, append: Append) -> None:
         assert append.commit <= self._log.end, "the leader commits only what it has sent"
         if append.commit > self.applied:
             self._apply(self._log.between(self.applied, append.commit))
-        if self.phase is Phase.RUNNING:
+        if self.phase is RUNNING:
             assert append.stable <= self.applied, "an entry is kept until every rank applies it"
             self._log.trim(append.stable)
             for pairing in append.pairings:
@@ -294,23 +325,23 @@ class Member:
             return
         if status.roster != self.roster:
             self._on_other_epoch(peer, status, now)
-        elif self.phase is Phase.RUNNING and status.phase is not Phase.RUNNING:
+        elif self.phase is RUNNING and status.phase is not RUNNING:
             self._freeze(f"rank {peer} is sealing the epoch", now)
-        elif self._sealed and status.phase is Phase.SEALING:
+        elif self._sealed and status.phase is SEALING:
             self.outbox.append(((peer,), self._sealed))
 
     def _on_other_epoch(self, peer: int, status: Status, now: float) -> None:
         incarnation, serial = status.roster[self.rank]
         if incarnation != self.incarnation:
             return
-        if self.phase is Phase.SETTLED and serial == self._serial:
+        if self.phase is SETTLED and serial == self._serial:
             known = [ticket[0] for ticket in status.roster] == self._incarnations
-            if status.phase is Phase.RUNNING and known:
+            if status.phase is RUNNING and known:
                 self._join(status.roster, now)
                 return
             self._serial += 1
             self.heartbeat_s = now
-        if status.phase is not Phase.SETTLED:
+        if status.phase is not SETTLED:
             # This rank never voted in that epoch, so nothing in it is positive. (Or it has since
             # moved on, which took a later ticket from the peer: then the peer ignores this.)
             self.outbox.append(((peer,), Sealed(epoch_id(status.roster), Tail(0, []))))
@@ -324,7 +355,7 @@ class Member:
         roster = tuple(
             status.ticket
             for _, status in sorted(statuses.items())
-            if status.phase is Phase.SETTLED
+            if status.phase is SETTLED
             and status.peers_seen == own.peers_seen
             and status.ticket not in self.roster
         )
@@ -333,13 +364,13 @@ class Member:
             self.outbox.append((self._peers, self._status()))
 
     def _join(self, roster: Roster, now: float) -> None:
-        assert self.phase is Phase.SETTLED, "a rank is in doubt about one epoch at most"
+        assert self.phase is SETTLED, "a rank is in doubt about one epoch at most"
         assert roster[self.rank] == (self.incarnation, self._serial), "a ticket is used once"
         assert not self._calls.opened_s, "no call outlives its epoch"
-        self.phase, self.roster, self.epoch = Phase.RUNNING, roster, epoch_id(roster)
+        self.phase, self.roster, self.epoch = RUNNING, roster, epoch_id(roster)
         self._serial += 1
         self._log, self._sealed = Log(), None
-        self.applied = self._acknowledged = 0
+        self.applied, self._asked = 0, False
         self._contacts = {peer: Contact(now) for peer in self._watched}
         self._called_s = inf
         self.heartbeat_s = now
@@ -348,9 +379,9 @@ class Member:
         self.events.append(Joined(roster))
 
     def _freeze(self, cause: str, now: float) -> None:
-        if self.phase is not Phase.RUNNING:
+        if self.phase is not RUNNING:
             return
-        self.phase, self._leader = Phase.SEALING, None
+        self.phase, self._leader = SEALING, None
         self._seal = Seal(self.epoch, self.rank, self._log)
         self.heartbeat_s = now
         self._propose_s = now + PROPOSER_STAGGER_S * self.rank
@@ -405,7 +436,7 @@ class Member:
 
     def _settle(self, tail: Tail | None, now: float) -> None:
         """End the epoch with its final log, or with none if its majority is gone for good."""
-        assert self.phase is Phase.SEALING
+        assert self.phase is SEALING
         if tail is not None:
             assert tail.base <= self.applied, "an entry is kept until every rank has applied it"
             self._sealed = Sealed(self.epoch, tail)
@@ -416,5 +447,5 @@ class Member:
                 self.events += [Learned(self.epoch, e) for e in entries if codes.any_yes(e.codes)]
         code = codes.UNDECIDED if tail is None else codes.REPLICA_INCOMPLETE
         self._calls.end_epoch(code)
-        self.phase, self._seal, self.heartbeat_s = Phase.SETTLED, None, now
+        self.phase, self._seal, self.heartbeat_s = SETTLED, None, now
         self.events.append(Settled(code))

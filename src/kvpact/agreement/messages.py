@@ -2,8 +2,9 @@
 
 from enum import IntEnum
 from math import inf
+from typing import Annotated, final
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 Ticket = tuple[int, int]
 """A rank's incarnation and a serial number. It admits its rank to at most one epoch."""
@@ -11,8 +12,6 @@ Roster = tuple[Ticket, ...]
 """One ticket a rank. It names an epoch."""
 Ballot = tuple[int, int]
 """A round and the rank that proposes in it."""
-Operation = tuple[int, int]
-"""A series and an id. Ids rise within a series."""
 
 # The first series are the scheduler's ids, one for each kind of call. The rest start afresh in
 # every epoch: the executors' own copying, and for each kind the ids that the leader assigns.
@@ -24,11 +23,19 @@ STAMP_BYTES = 8
 NO_ID = -(1 << 63)
 NO_BALLOT: Ballot = (0, 0)
 
+Operation = tuple[Annotated[int, Meta(ge=0, lt=SERIES)], int]
+"""A series and an id. Ids rise within a series."""
+IdBySeries = Annotated[list[int], Meta(min_length=SERIES, max_length=SERIES)]
+Codes = Annotated[bytes, Meta(min_length=1)]
+
 
 class Phase(IntEnum):
     RUNNING = 0
     SEALING = 1
     SETTLED = 2
+
+
+RUNNING, SEALING, SETTLED = Phase  # `Phase.RUNNING` is a slow lookup on Python 3.11
 
 
 class Plain(Struct, array_like=True, gc=False):
@@ -38,7 +45,7 @@ class Plain(Struct, array_like=True, gc=False):
 class Vote(Plain):
     operation: Operation
     digest: bytes  # of the generation, kind and keys
-    codes: bytes  # one a block
+    codes: Codes  # one a block
     stamps: bytes = b""  # the write that each code speaks of; empty if this rank did not look
     plan: bytes = b""  # what a match found, from the one rank that looked
     shard: int = 0  # ranks with the same shard must have the same `checksums`
@@ -47,14 +54,14 @@ class Vote(Plain):
 
 class Entry(Plain):
     operation: Operation
-    codes: bytes
+    codes: Codes
     plan: bytes = b""
 
 
 class Offer(Plain):
     """A call that came without an id."""
 
-    kind: int
+    kind: Annotated[int, Meta(ge=0, lt=KINDS)]
     name: bytes  # a digest of its keys and its label
     handle: int | None = None  # None if the rank refused the call
 
@@ -78,6 +85,7 @@ class Tagged(Plain, tag=True):
     pass
 
 
+@final
 class Status(Tagged, tag=0):
     """Gossip between epochs. From the leader, with phase RUNNING, it starts an epoch."""
 
@@ -88,14 +96,15 @@ class Status(Tagged, tag=0):
     promised: Ballot
 
 
+@final
 class Report(Tagged, tag=1):
     """From each rank to the leader."""
 
     epoch: int
     votes: list[Vote]
     offers: list[Offer]
-    seen: list[int]  # for each series, the last id taken
-    floors: list[int]  # for each series, no vote up to this id is still to come
+    seen: IdBySeries  # the last id taken
+    floors: IdBySeries  # no vote up to this id is still to come
     accepted: int  # how many log entries the rank holds
     applied: int  # how many it has acted on
     sent_s: float = inf  # on the rank's clock
@@ -108,8 +117,9 @@ class Report(Tagged, tag=1):
     unvoted: tuple[Operation, ...] | None = None
 
 
+@final
 class Append(Tagged, tag=2):
-    """From the leader to every rank."""
+    """From the leader to the other ranks."""
 
     epoch: int
     start: int  # the index of the first of `entries`
@@ -117,9 +127,20 @@ class Append(Tagged, tag=2):
     pairings: list[Pairing]
     commit: int  # a majority holds this many entries, so their verdicts may be reported
     stable: int  # every rank has acted on this many, so they may be forgotten
+    asked: int  # the ranks below this one are to say that they hold the entries
+    again: bool  # also those of earlier messages
     sent_s: float = inf  # on the leader's clock
     echoes_s: tuple[float, ...] = ()  # in a heartbeat, for ranks 1 and up
     starved: bool = False
+
+
+@final
+class Held(Tagged, tag=8):
+    """The answer to an `Append`, from a rank that has nothing else to report."""
+
+    epoch: int
+    accepted: int
+    applied: int
 
 
 class Prepare(Tagged, tag=3):
@@ -153,7 +174,7 @@ class Sealed(Tagged, tag=7):
 
 
 SealMessage = Prepare | Promise | Accept | Accepted
-Message = Status | Report | Append | SealMessage | Sealed
+Message = Status | Report | Append | Held | SealMessage | Sealed
 Outbox = list[tuple[tuple[int, ...], Message]]
 
 

@@ -4,7 +4,7 @@ import os
 import socket
 import time
 from functools import partial
-from select import EPOLLIN
+from select import EPOLLET, EPOLLIN
 from typing import NamedTuple
 
 from kvpact.executor.service import Service
@@ -53,7 +53,8 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
         )
         serve_scrapes(socket.socket(fileno=fds.metrics), metrics)
     loop.watch(rank_fd, EPOLLIN, lambda _: os._exit(0))
-    loop.watch(channel.request_bell.fileno(), EPOLLIN, lambda _: channel.request_bell.clear())
+    # Each ring is an event of its own, which saves the system call that would clear the bell.
+    loop.watch(channel.request_bell.fileno(), EPOLLIN | EPOLLET, lambda _: None)
     words[EXECUTOR_PID] = os.getpid()
 
     def note(use: cores.CoreUse) -> None:
@@ -61,20 +62,24 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
 
     cores.watch(loop, cores.loop_use, note)
     operations = service.operations
+    watching = True  # a predecessor may have been
     while (sleep_s := service.turn()) is not None:
         if operations.longest_bytes >= WATCH_BYTES:
-            words[WATCHING_NS] = time.monotonic_ns() + WATCH_NS
-        operations.longest_bytes = 0
-        _wait(loop, service, words, loop.now + sleep_s)
+            words[WATCHING_NS], watching = time.monotonic_ns() + WATCH_NS, True
+            operations.longest_bytes = 0
+        if watching:
+            watching = _watch(loop, service, words, loop.now + sleep_s)
+        else:
+            loop.run_once(sleep_s)
 
 
-def _wait(loop: Loop, service: Service, words: memoryview, until_s: float) -> None:
-    """Run the loop until something has happened. The ring is always looked at after the time, so
-    a request that did not ring is seen."""
+def _watch(loop: Loop, service: Service, words: memoryview, until_s: float) -> bool:
+    """Run the loop until something has happened, and say whether submits still need not ring. The
+    ring is always looked at after the time, so a request that did not ring is seen."""
     while True:
         watching = time.monotonic_ns() < words[WATCHING_NS]
         sleep_s = 0 if service.scheduler.has_requests else until_s - loop.now
         if loop.run_once(min(sleep_s, WATCH_STEP_S) if watching else sleep_s):
-            return
+            return watching
         if not watching or sleep_s <= WATCH_STEP_S:
-            return
+            return watching

@@ -1,7 +1,5 @@
 """The executor's end of the rings to its scheduler."""
 
-from collections.abc import Iterator
-
 from msgspec import msgpack
 
 from kvpact.ipc.channel import REQUESTS_READ, RESULTS_READ, STATE, Channel
@@ -19,6 +17,7 @@ class SchedulerLink:
             channel.readiness.get() or _encode(Readiness()), type=Readiness
         )
         self._channel, self._words = channel, channel.words
+        self._read_request = channel.requests.read
         # A predecessor took the calls up to here, and may have left some without a result.
         self._read = self._inherited_calls = self._words[REQUESTS_READ]
         self._written = channel.results.end(self._words[RESULTS_READ])
@@ -26,17 +25,18 @@ class SchedulerLink:
 
     @property
     def has_requests(self) -> bool:
-        return self._channel.requests.read(self._read) is not None
+        return self._read_request(self._read) is not None
 
-    def requests(self) -> Iterator[tuple[int, Request]]:
+    def requests(self) -> list[tuple[int, Request]]:
         """Some of the records that wait, with their handles."""
-        for _ in range(MAX_REQUESTS_A_TURN):
-            found = self._channel.requests.read(self._read)
-            if found is None:
-                return
+        requests: list[tuple[int, Request]] = []
+        while found := self._read_request(self._read):
+            if len(requests) == MAX_REQUESTS_A_TURN:
+                self._channel.request_bell.ring()
+                break
             self._read = self._words[REQUESTS_READ] = found[1]
-            yield self._read, _decode(found[0])
-        self._channel.request_bell.ring()
+            requests.append((self._read, _decode(found[0])))
+        return requests
 
     def token(self) -> Token | None:
         """None while the scheduler is writing it."""
@@ -47,7 +47,7 @@ class SchedulerLink:
         end = self._channel.results.write(self._written, _encode(result), self._words[RESULTS_READ])
         assert end is not None, "the ring has room for the results of every open call"
         self._written = end
-        self._bell_due |= not isinstance(result, Named)
+        self._bell_due |= type(result) is not Named
 
     def recover(self, code: int) -> None:
         """End the calls that a predecessor took."""

@@ -12,17 +12,18 @@ from msgspec import msgpack, structs
 
 from kvpact import codes, crashpoints
 from kvpact.agreement.log import LEADER
-from kvpact.agreement.member import Member
+from kvpact.agreement.member import ContradictionError, Member
 from kvpact.agreement.messages import (
+    RUNNING,
     Append,
     Decided,
     Event,
     Frozen,
+    Held,
     Joined,
     Learned,
     Message,
     Offer,
-    Phase,
     Report,
     Roster,
     Settled,
@@ -158,24 +159,21 @@ class Service:
     def turn(self) -> float | None:
         """Act on all input so far. Returns how long the caller may wait for more, or None once
         the executor has ended."""
-        now = self._loop.now
+        now, operations = self._loop.now, self.operations
         for handle, request in self.scheduler.requests():
             self._on_request(handle, request)
         if now >= self._tick_s:
             self._tick_s = now + (HEARTBEAT_S / 2 if self._spares_cores else TICK_S)
             self._tick()
-        self._act()  # so that a call whose deadline has passed already still gets its keys
-        deadline_s = self.operations.meet_deadlines()
-        self.operations.work()
+        if operations.due_s <= now:
+            self._act()  # so that a call whose deadline has passed already still gets its keys
+            operations.work()
         self._advance()
         # The store must have this rank's verdicts before the links go.
         if self._stop_by_s is not None and (now >= self._stop_by_s or not self._nodes.owes):
             return None
-        if self.operations.has_work:
-            return 0
-        if self._spares_cores or self._idle():
-            return min(self.member.heartbeat_s, deadline_s) - now
-        return min(self._tick_s, deadline_s) - now
+        ticks = not self._spares_cores and (operations.open or not self._idle())
+        return min(self._tick_s if ticks else self.member.heartbeat_s, operations.due_s) - now
 
     def link_up(self, greeting: Greeting) -> None:
         self._greetings[greeting.rank] = greeting
@@ -191,10 +189,14 @@ class Service:
 
     def receive(self, peer: int, message: PeerMessage) -> None:
         if isinstance(message, Tagged):  # the agreement's, which nearly all are
-            if self.member.contradicts(peer, message):
-                raise ProtocolError("a message that contradicts what the replica has agreed")
-            self.member.receive(peer, message, self._loop.now)
-            self._act()  # while the events still belong to the member's epoch
+            if crashpoints.armed:
+                _reach_on_receipt(message, self.member.rank)
+            try:
+                self.member.receive(peer, message, self._loop.now)
+            except ContradictionError as error:
+                raise ProtocolError(str(error)) from None
+            if self.member.events:
+                self._act()  # while they still belong to the member's epoch
         elif isinstance(message, HealthMessage):
             self._health.receive(peer, message)
         elif isinstance(message, Present):
@@ -206,16 +208,8 @@ class Service:
         else:
             self._names.receive(peer, message)
 
-    @property
-    def _spares_cores(self) -> bool:
-        """Waking for timers costs as much as the work does, when every wake-up finds cold caches.
-        But the leader has to watch the load."""
-        return self._load_news.short_of_cores and self.member.rank != LEADER
-
     def _idle(self) -> bool:
-        if self.operations.open or not self.member.idle:
-            return False
-        return self._transfers.idle and not self._peers.missing
+        return self._transfers.idle and self.member.idle and self._peers.complete
 
     def _tick(self) -> None:
         now, member = self._loop.now, self.member
@@ -223,12 +217,12 @@ class Service:
         member.starved = self.starved or self._load_news.short_of_cores
         member.tick(now)
         self._peers.tick()
-        self._transfers.tick(verdicts_can_come=member.phase is Phase.RUNNING)
+        self._transfers.tick(verdicts_can_come=member.phase is RUNNING)
         self._health.tick()
         self.operations.tick()
         if member.rank == LEADER and self.operations.welcome.due(now):
             self._review_load(now)
-        if member.phase is not Phase.RUNNING:
+        if member.phase is not RUNNING:
             self._readiness_due = True
             self._break_log.tick()
             # While an epoch runs, only links to the leader carry anything.
@@ -239,10 +233,12 @@ class Service:
         """What must outlive this process is written before anything is sent, so that no peer knows
         more of this rank than its successor would."""
         member, loop = self.member, self._loop
-        while True:
+        if member.events:
             self._act()
+        while True:
             member.flush(loop.now)
-            more = self._act()
+            if more := bool(member.events):
+                self._act()
             self._words[APPLIED] = member.applied
             if self._readiness_due or self._nodes.changed:
                 self._readiness_due = self._nodes.changed = False
@@ -250,24 +246,22 @@ class Service:
             outbox, member.outbox = member.outbox, []
             for peers, message in outbox:
                 self._peers.send(peers, message)
-            loop.flush()
+            if loop.before_sleep:
+                loop.flush()
             self.scheduler.flush()
             if crashpoints.armed:
                 for _, message in outbox:
-                    _reach_crash_points(message)
-            if not (more or member.events):
+                    _reach_after_sending(message)
+            if member.events:
+                self._act()
+            elif not (more and member.has_news):
                 return
 
-    def _act(self) -> bool:
+    def _act(self) -> None:
         events = self.member.events
-        if not events:
-            return False
-        while events:
-            batch = events[:]
-            events.clear()
-            for event in batch:
-                self._on_event(event)
-        return True
+        for event in events:  # which grow meanwhile
+            self._on_event(event)
+        events.clear()
 
     def _on_event(self, event: Event) -> None:
         match event:
@@ -342,6 +336,9 @@ class Service:
 
     def _announce(self, news: LoadNews) -> None:
         self._load_news, self._nodes.short_of_cores = news, news.short_of_cores
+        # Waking for timers costs as much as the work does, when every wake-up finds cold caches.
+        # But the leader has to watch the load.
+        self._spares_cores = news.short_of_cores and self.member.rank != LEADER
         self._words[LOAD] = int(1000 * news.pressure)
         self._words[RETRY_AFTER_US] = int(1e6 * news.retry_after_s)
         self._words[TURNED_AWAY] = int(SHARES * news.turned_away)
@@ -356,9 +353,15 @@ class Service:
             self.observer.done(result.handle)
 
 
-def _reach_crash_points(sent: Message) -> None:
-    if isinstance(sent, Report):
-        if any(codes.any_yes(vote.codes) for vote in sent.votes):
+def _reach_on_receipt(message: Message, rank: int) -> None:
+    """A rank that is not asked to acknowledge an entry has accepted it once it has come."""
+    if isinstance(message, Append) and message.entries and rank >= message.asked:
+        crashpoints.reach("accepted")
+
+
+def _reach_after_sending(sent: Message) -> None:
+    if isinstance(sent, Report | Held):
+        if isinstance(sent, Report) and any(codes.any_yes(vote.codes) for vote in sent.votes):
             crashpoints.reach("voted")
         if sent.accepted > sent.applied:
             crashpoints.reach("accepted")

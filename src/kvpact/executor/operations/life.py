@@ -31,7 +31,7 @@ from xxhash import xxh3_128_digest
 from kvpact import codes, crashpoints
 from kvpact.agreement import messages
 from kvpact.agreement.member import Member
-from kvpact.agreement.messages import COPY_SERIES, Decided, Offer, Operation, Phase, Started, Vote
+from kvpact.agreement.messages import COPY_SERIES, RUNNING, Decided, Offer, Operation, Started, Vote
 from kvpact.backends.base import Slots, Step, Task
 from kvpact.chains import NO_MAP
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
@@ -135,8 +135,7 @@ class Operations:
         call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after, submit.visit)
         operation = self._add(handle, submit, xxh3_128_digest(_encode(call)))
         if deadline_s < inf:
-            operation.deadline_s = deadline_s
-            heappush(self._deadlines, (deadline_s, handle))
+            self._set_deadline(operation, deadline_s)
         moved_bytes = len(submit.slots) // 4 * self._pool.slice_bytes
         self.longest_bytes = max(self.longest_bytes, moved_bytes)
         self.welcome.arrived()
@@ -146,7 +145,7 @@ class Operations:
             return self._member.open(handle, (submit.kind, submit.op_id), self._loop.now)
         self._member.open(handle, Offer(submit.kind, submit.name), self._loop.now)
         # A read harms nothing, so it need not wait for its id.
-        if submit.kind != OFFLOAD and self._member.phase is Phase.RUNNING:
+        if submit.kind != OFFLOAD and self._member.phase is RUNNING:
             self._read(operation)
 
     def start(self, started: Started) -> None:
@@ -238,11 +237,18 @@ class Operations:
     # From the I/O to the vote.
 
     @property
-    def has_work(self) -> bool:
-        return bool(self._summing or self._order.freed)
+    def due_s(self) -> float:
+        """When `work` next has something to do."""
+        if self._summing or self._order.freed:
+            return 0.0
+        return self._deadlines[0][0] if self._deadlines else inf
 
     def work(self) -> None:
-        """Begin the offloads whose turn has come, and take a few more checksums."""
+        """Meet the callers' deadlines that have come, begin the offloads whose turn has come, and
+        take a few more checksums."""
+        while self._deadlines and self._deadlines[0][0] <= self._loop.now:
+            if operation := self.open.get(heappop(self._deadlines)[1]):
+                self._give_up(operation, codes.DEADLINE)
         while self._order.freed:
             if operation := self.open.get(self._order.freed.pop()):
                 self._offload_if_ready(operation)
@@ -289,15 +295,11 @@ class Operations:
 
     # The deadline.
 
-    def meet_deadlines(self) -> float:
-        """Act on the callers' deadlines that have come. Returns when the next one will."""
-        deadlines = self._deadlines
+    def _set_deadline(self, operation: _Operation, deadline_s: float) -> None:
+        operation.deadline_s, deadlines = deadline_s, self._deadlines
         if len(deadlines) > 2 * len(self.open):  # or distant ones would pile up behind near ones
             deadlines[:] = sorted(entry for entry in deadlines if entry[1] in self.open)
-        while deadlines and deadlines[0][0] <= self._loop.now:
-            if operation := self.open.get(heappop(deadlines)[1]):
-                self._give_up(operation, codes.DEADLINE)
-        return deadlines[0][0] if deadlines else inf
+        heappush(deadlines, (deadline_s, operation.handle))
 
     def tick(self) -> None:
         now = self._loop.now
@@ -380,6 +382,8 @@ class Operations:
 
     def _finish(self, operation: _Operation, verdict: Decided) -> None:
         del self.open[verdict.handle]
+        if not self.open:
+            self._deadlines.clear()
         call, task, positive = operation.call, operation.task, codes.any_yes(verdict.codes)
         result = decode_match_result(verdict.plan) if verdict.plan else None
         if isinstance(call, Submit):
@@ -412,7 +416,7 @@ class Operations:
             publisher = self._sender(operation, task, publisher)
         # Every rank aborts for itself, since the others may never have seen the operation.
         # And once the epoch is ending, the publisher may be gone.
-        alone = self._member.phase is not Phase.RUNNING or not codes.any_yes(verdict.codes)
+        alone = self._member.phase is not RUNNING or not codes.any_yes(verdict.codes)
         if alone or publisher == self._member.rank:
             self._transfers.settle(task, verdict.codes)
         else:

@@ -91,6 +91,10 @@ class Peers:
         own = self._own
         return [r for r in range(len(own.ranks)) if r != own.rank and r not in self.links]
 
+    @property
+    def complete(self) -> bool:
+        return len(self.links) == self.size - 1
+
     def send(self, peers: Sequence[int], message: PeerMessage) -> None:
         data = _encode(message)
         for peer in peers:
@@ -103,6 +107,8 @@ class Peers:
             link.connection.close("silent")
 
     def tick(self) -> None:
+        if self.complete and not self._dials:
+            return
         now = self.loop.now
         for peer, dial in list(self._dials.items()):
             if now - dial.heard_s > DIAL_TIMEOUT_S:

@@ -2,12 +2,11 @@
 
 from kvpact import codes
 from kvpact.agreement.messages import (
-    KINDS,
     PAIRED_SERIES,
-    SERIES,
     Accept,
     Append,
     Entry,
+    Held,
     Pairing,
     Prepare,
     Promise,
@@ -27,18 +26,17 @@ _VERDICTS = bytes(range(codes.STORED, codes.UNDECIDED)) + bytes((codes.OVERLOADE
 
 def is_valid(message: object, size: int) -> bool:
     match message:
-        case Report():
-            return (
-                len(message.seen) == len(message.floors) == SERIES
-                and (not message.offers or all(0 <= o.kind < KINDS for o in message.offers))
-                and (not message.delayed or all(0 <= op[0] < SERIES for op in message.delayed))
-                and _coded(message.votes, _VOTES)
-            )
         case Append():
             for pairing in message.pairings:
                 if len(pairing.handles) != size or not _names_or_fails(pairing):
                     return False
-            return _coded(message.entries, _VERDICTS)
+            if message.echoes_s and len(message.echoes_s) != size - 1:
+                return False
+            return not message.entries or _coded(message.entries, _VERDICTS)
+        case Held():
+            return True
+        case Report():
+            return _coded(message.votes, _VOTES)
         case LoadNews():
             numbers = (message.pressure, message.retry_after_s, message.turned_away)
             return all(0 <= number <= 1 for number in numbers)
@@ -54,13 +52,13 @@ def is_valid(message: object, size: int) -> bool:
 def _names_or_fails(pairing: Pairing) -> bool:
     if pairing.operation is None:
         return codes.HIT < pairing.code < codes.UNDECIDED
-    return PAIRED_SERIES <= pairing.operation[0] < SERIES
+    return pairing.operation[0] >= PAIRED_SERIES
 
 
 def _coded(items: list[Vote] | list[Entry], allowed: bytes) -> bool:
     for item in items:
         if item.plan:
             decode_match_result(item.plan)  # a failure here closes the link too
-        if not (0 <= item.operation[0] < SERIES and item.codes) or item.codes.strip(allowed):
+        if item.codes.strip(allowed):
             return False
     return True
