@@ -7,9 +7,45 @@ floating IP, a key is rewritten at B. When the address returns, A still has the 
 checksum. A may have run all along, or have resumed from a directory whose witness is intact, since B
 was on another machine. To A it all looks like a quiet spell, or an ordinary restart.
 
-## Options
+## The address as the arbiter
 
-Compared on paper; the last was built.
+We first left it all to the executors (below), and argued that nothing more could be known: once all who saw B
+have restarted, A is in the state of a history with no B. That gave the nodes no part. A can look for itself.
+
+| Option | Verdict |
+|---|---|
+| Drop plain keys once no executor that could have seen a move is left | Breaks promise 2 with no fault, whenever the last replica closes. And an executor whose link to A stays open sees nothing |
+| A dials the address, and drops its plain keys when it finds another node | Not enough: A may be paused, down or cut off for the whole visit |
+| **The same, but only a dial renews a 2 s term, and a newcomer waits out a term** | Chosen for names, proxies and NATs |
+| A term for the node's own IP address too | Every node would wait at its start, and lose its plain keys at each restart |
+| **Ask the kernel when that address was added** | Chosen for those. It knows through any pause or restart |
+
+A term's random name is mixed into the ids of plain keys, as a range's version is with etcd. So nothing is
+scanned or dropped, and placed keys are untouched. Release 0.2 would serve the unmixed names from a directory
+in which they have since been replaced, so the format's version rose to 3.
+
+Promises 2 and 6 pull against each other here. To keep its plain keys through any 10 s cut, a node needs a
+term of over 10 s. Every newcomer, and every node back from a longer cut, would then wait over 10 s. So the
+term is short, and a dial that gets through to the address and finds nobody also renews it, for up to 10 s.
+A break between a proxy and the node then loses nothing. A cut between the node and the proxy loses its plain keys.
+
+Two rules came from that exception. A dial that connects and then hears nothing counts only if the three after
+it connected too, since the node may have been cut off just then. And a newcomer begins its wait again after
+any 0.6 s in which it did not answer itself.
+
+`simulation/membership/addresses.py` runs the shipped terms through moves, pauses, cuts and restarts, and catches six
+planted bugs. In its first form, 1 of 400 seeds gave two owners: the address went back to A for 20 ms, between
+two of B's dials, just as A's cut ended. No rate of dialling excludes that, so the simulated address now stays
+for 0.7 s wherever it goes.
+
+**What cannot be known:** that an address leads others to another node, while each of the node's own dials
+leads to itself or to nobody.
+
+## Executors as witnesses
+
+We meant to delete these. But that last case is common: an IP address that two machines have at once, while the
+network moves its route, or a name that some have cached. Executors that meet both nodes catch it, and nothing else
+does. They also drop placed keys, which a term leaves alone. The options were compared on paper.
 
 | Option | Why not |
 |---|---|
@@ -29,20 +65,10 @@ seen before its successor's first block. Only durations cross machines. A messag
 sighting look later than it was, which drops more and never less. `models/store.pml` shows that staged
 writes must go as well as published ones.
 
-## What no design could close
-
-Without an arbiter on the path of each operation, knowledge has to arrive from somewhere.
-
-- **Nobody is left who saw B.** A list of one node whose replicas have all restarted, for example. The
-  returning A, its files and its clients are then in exactly the state of a history with no B. Any
-  rule that emptied it would also empty it at every ordinary restart.
-- **Those who saw B cannot be reached.** Waiting for them would make one sick node stop its
-  neighbours. Executors wait a quarter of a second and go on.
-- **A and B both serve at once.** A read from A can come before the news of B does.
-
-Two gaps are this design's own. Only two neighbours are told, and they keep it in memory. And a
-virtual machine whose boot clock stood still while it was frozen takes its blocks for newer than they
-are; a lease from etcd rests on the same clock. A store that must survive all this uses etcd.
+It fails if nobody is left who saw B, or if they cannot be reached: waiting for them would make one sick node
+stop its neighbours. Only two neighbours are told, and they keep it in memory. And a virtual machine whose boot
+clock stood still while it was frozen takes its blocks for newer than they are. Terms and etcd's leases rest on
+the same clock.
 
 ## News that is held up
 

@@ -1,4 +1,5 @@
 import signal
+import subprocess
 
 import pytest
 from cluster import Cluster
@@ -13,6 +14,13 @@ def pytest_configure():
 def cluster():
     with Cluster() as cluster:
         yield cluster
+
+
+@pytest.fixture
+def own_network():
+    probe = "unshare -rn tc qdisc add dev lo root tbf rate 1mbit burst 9k limit 9k"
+    if subprocess.run(probe, shell=True, capture_output=True).returncode:
+        pytest.skip("a private network namespace with tc is not available")
 
 
 def pytest_collection_modifyitems(items):

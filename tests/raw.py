@@ -111,10 +111,10 @@ class RawLink:
 class RawClient(RawLink):
     """Rank 0 of a replica, at a store node."""
 
-    def __init__(self, address, secret=b""):
+    def __init__(self, address, secret=b"", greeting=b""):
         super().__init__(address)
         self._ids = itertools.count(2)
-        assert isinstance(self.shake_hands(secret=secret), Proof)
+        assert isinstance(self.shake_hands(secret=secret, greeting=greeting), Proof)
 
     def ask(self, request, slices=()):
         self.send(request, slices)

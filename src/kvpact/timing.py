@@ -53,6 +53,8 @@ IDLE_LINK_S: Final = 120.0
 """An unused link in a large store is then closed. At the peak a rank uses each within 20 s."""
 FRESH_GREETING_S: Final = 0.05
 """No node restarts this fast, so a greeting that took less is from the server that is there."""
+TERM_S: Final = 2.0
+"""Behind a name or a proxy, a node serves plain keys for this long after it last checked it."""
 
 # A node's link.
 
@@ -87,5 +89,8 @@ assert STILL_S + 2 * OVERDUE_S < VERDICT_S, "there is time left for the slots an
 assert OVERDUE_S + 2 * HEARTBEAT_S < QUIET_S < PEER_TIMEOUT_S, "an offload that moves is not quiet"
 assert PEER_TIMEOUT_S + HEARTBEAT_S < STILL_S, "a rival's late rank is waited for"
 assert DOUBT_S + RECOVERY_S + PROBE_GAP_S < EXPIRY_S, "a broken link loses no agreed write"
+assert 2 * NODE_SILENCE_S < TERM_S < FORMING_S, (
+    "a busy node keeps its term; a new one is waited for"
+)
 assert VERDICT_S + ORPHANED_S < RECOVERY_S, "a stuck replica keeps no other out for longer"
 assert NODE_SILENCE_S + 4 * PROBE_GAP_S + RAMP_S < RECOVERY_S, "a node is in full use in time"

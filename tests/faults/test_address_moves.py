@@ -2,12 +2,22 @@
 
 import os
 import signal
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
 
 import pytest
-from cluster import eventually
+from cluster import Cluster, eventually
+from durable import durable_node, retired_copy_of, witness_of
+from msgspec import msgpack
 from proxy import Proxy
+from raw import RawClient, block_id
 
-from kvpact import Reason
+from kvpact import Reason, codes
+from kvpact.timing import TERM_S
+from kvpact.wire.store_messages import LISTED, ListedCaller
 
 KEYS = [b"%d" % n for n in range(24)]
 SLOTS = range(len(KEYS))
@@ -36,7 +46,8 @@ def move(proxy, node):
 
 @pytest.mark.parametrize("witness", ["the rank", "the neighbour"])
 def test_a_server_that_comes_back_serves_nothing_that_was_replaced(cluster, witness):
-    a, b = cluster.node(), cluster.node()
+    """Where the nodes cannot see the move, executors do. Here the nodes are told not to look."""
+    a, b = (cluster.node("64MiB", "--fixed-address") for _ in range(2))
     proxy = cluster.enter_context(Proxy(a.address))
     nodes = [proxy.address] + [cluster.node().address] * (witness == "the neighbour")
     options = {"ranks": 1, "slots": len(KEYS), "store": ",".join(nodes)}
@@ -71,3 +82,114 @@ def test_a_link_that_breaks_after_a_restart_costs_no_block(cluster):
     store(replica, "kept")
     proxy.cut()
     assert all(reload(replica)) and all(reload(cluster.replica(**options)))
+
+
+def visit(cluster, address, label=None):
+    """A new replica, which knows nothing of the others, writes or reads one key and closes."""
+    replica = cluster.replica(ranks=1, slots=1, store=address)
+    replica.fill(0, label or "nothing")
+    done = replica.run("offload" if label else "reload", [b"key"], [0])
+    found = next((name for name in ("old", "new") if done.ok[0] and replica.holds(0, name)), None)
+    replica.close()
+    return found
+
+
+@pytest.mark.parametrize("meanwhile", ["runs", "is paused", "is down"])
+def test_a_node_notices_a_move_that_nobody_is_left_to_tell_of(cluster, tmp_path, meanwhile):
+    a, b = durable_node(cluster, tmp_path), cluster.node()
+    proxy = cluster.enter_context(Proxy(a.address))
+    assert visit(cluster, proxy.address, "old") == visit(cluster, proxy.address) == "old"
+    leave, come_back = {"is paused": (a.pause, a.resume), "is down": (a.kill, a.start)}.get(
+        meanwhile, (lambda: None, lambda: None)
+    )
+    leave()
+    move(proxy, b)
+    assert visit(cluster, proxy.address, "new") == "new"
+    move(proxy, a)
+    come_back()
+    assert visit(cluster, proxy.address) is None
+    assert visit(cluster, proxy.address, "new") == visit(cluster, proxy.address) == "new"
+
+
+def test_a_link_that_outlives_a_move_gets_no_replaced_write(cluster):
+    a, b = cluster.node(), cluster.node()
+    proxy = cluster.enter_context(Proxy(a.address))
+    reader = cluster.replica(ranks=1, slots=1, store=proxy.address)
+    assert visit(cluster, proxy.address, "old") == "old"
+    assert reader.run("reload", [b"key"], [0]).ok == (True,)
+    proxy.target = b.address
+    assert visit(cluster, proxy.address, "new") == "new"
+    assert reader.run("reload", [b"key"], [0]).ok == (False,)
+
+
+@pytest.mark.parametrize("fault", ["a pause", "no way to itself"])
+def test_placed_keys_need_no_term(cluster, fault):
+    node = cluster.node()
+    proxy = cluster.enter_context(Proxy(node.address))
+    replica = cluster.replica(ranks=1, slots=1, store=proxy.address)
+    keys = replica.run("match", [b"hash"]).keys
+    assert all(replica.run("offload", keys, [0]).ok + replica.run("offload", [b"key"], [0]).ok)
+    if fault == "a pause":
+        node.pause()
+    else:  # only the replica's open link still leads there
+        proxy.target = cluster.node().address
+    time.sleep(TERM_S)
+    node.resume()
+    eventually(lambda: all(replica.run("reload", keys, [0]).ok))
+    assert not any(replica.run("reload", [b"key"], [0]).ok)
+
+
+def test_a_node_that_cannot_dial_its_address_takes_no_plain_key(cluster):
+    node = cluster.node()
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        address = f"127.0.0.1:{silent.getsockname()[1]}"
+        greeting = LISTED + msgpack.encode(ListedCaller(address, can_wait=False))
+        with RawClient(node.address, greeting=greeting) as client:
+            time.sleep(1.5 * TERM_S)
+            client.put(block_id("a"), b"plain")
+            assert client.last.codes == bytes([codes.NODE_UNHEALTHY])
+
+
+@pytest.mark.slow
+def test_a_break_behind_a_proxy_for_under_ten_seconds_loses_no_plain_key(cluster):
+    proxy = cluster.enter_context(Proxy(cluster.node().address))
+    assert visit(cluster, proxy.address, "old") == "old"
+    proxy.swallowing = True
+    time.sleep(9.5)
+    proxy.swallowing = False
+    assert visit(cluster, proxy.address) == "old"
+
+
+def test_a_floating_ip_that_was_away_starts_empty(own_network, tmp_path):
+    """It runs `float_an_ip` in a network of its own."""
+    script = f"import test_address_moves as t; t.float_an_ip({str(tmp_path)!r})"
+    folders = os.pathsep.join(map(str, Path(__file__).parents[:2]))
+    env = os.environ | {"PYTHONPATH": folders, "KVPACT_SECRET": "secret"}
+    subprocess.run(["unshare", "-rn", sys.executable, "-c", script], env=env, check=True)
+
+
+def float_an_ip(folder):
+    def ip(command):
+        subprocess.run(["ip", *command.split()], check=True)
+
+    def float_away_and_back():
+        ip("address delete 192.0.2.1/32 dev lo")
+        time.sleep(0.05)
+        ip("address add 192.0.2.1/32 dev lo")
+
+    ip("link set lo up")
+    ip("address add 192.0.2.1/32 dev lo")
+    port = os.getpid() % 10_000 + 20_000  # names files in /dev/shm, which other networks share
+    address = f"192.0.2.1:{port}"
+    with Cluster() as cluster:
+        node = cluster.add_node("64MiB", "--data-dir", folder, address=f"0.0.0.0:{port}")
+        for path in (witness_of(node.address), retired_copy_of(node.address)):
+            cluster.callback(path.unlink, missing_ok=True)
+        node.start()
+        for leave, come_back in ((node.pause, node.resume), (node.kill, node.start)):
+            for moved, found in ((False, "old"), (True, None)):
+                assert visit(cluster, address, "old") == "old"
+                leave()
+                float_away_and_back() if moved else ip("address replace 192.0.2.1/32 dev lo")
+                come_back()
+                assert visit(cluster, address) == found

@@ -2,7 +2,6 @@
 
 import math
 import os
-import subprocess
 from collections import defaultdict
 
 import msgspec
@@ -145,13 +144,6 @@ class Story:
 @pytest.fixture
 def story():
     return Story()
-
-
-@pytest.fixture
-def own_network():
-    probe = "unshare -rn tc qdisc add dev lo root tbf rate 1mbit burst 9k limit 9k"
-    if subprocess.run(probe, shell=True, capture_output=True).returncode:
-        pytest.skip("a private network namespace with tc is not available")
 
 
 @pytest.fixture

@@ -297,8 +297,8 @@ def test_a_refusal_at_start_loses_nothing(node, data):
     node.kill()
     assert "TiB of space" in refusal("--data-dir", data, "--capacity", "4000TiB")
     header = (data / "kvpact.json").read_bytes()
-    edit_header(data, kvpact_data_version=3)
-    assert "format version 3" in refusal("--data-dir", data)
+    edit_header(data, kvpact_data_version=4)
+    assert "format version 4" in refusal("--data-dir", data)
     (data / "kvpact.json").write_bytes(header)
     node.start()
     with RawClient(node.address) as client:
@@ -372,7 +372,7 @@ def ledger_of(mark, record):
     return bytes([mark]).ljust(1 << 14, b"\0") + (b"\xff" * 4 + record).ljust(128 << 14, b"\0")
 
 
-def test_format_version_2(data, listener):
+def test_format_version_3(data, listener):
     """Written from the two modules' descriptions. If it fails, the format needs a new version."""
     with DataDirectory(data, 4096, listener) as opened:
         publish(opened.index, A)
@@ -385,11 +385,13 @@ def test_format_version_2(data, listener):
     inodes = [p.stat().st_ino for p in (data, data / "kvpact.blocks", data / "kvpact.ledger")]
     assert len(bytes.fromhex(header.pop("nonce"))) == 16
     assert header == {
-        "kvpact_data_version": 2,
+        "kvpact_data_version": 3,
         "capacity_bytes": 4096,
         "address": f"127.0.0.1:{listener.getsockname()[1]}",
         "boot_id": Path("/proc/sys/kernel/random/boot_id").read_text().strip(),
         "inodes": [data.stat().st_dev, *inodes],
+        "first_stamps": [],
+        "fixed_address": False,
     }
     assert (data / "kvpact.blocks").stat().st_size == 4096
     assert (data / "kvpact.retired").read_bytes() == OLD.ljust(1 << 20, b"\0")
@@ -402,8 +404,19 @@ def test_format_version_2(data, listener):
     path, digests = witness.witness_path(listener), struct.pack("<QQ", ledger_digest, ledger_digest)
     token = digest(digest(text), path.stat().st_ino, path.stat().st_ctime_ns)
     assert path.read_bytes() == token + digests
-    path.write_bytes(digest(text) + digests)  # as release 0.2 wrote it
+    header = json.loads(text) | {"kvpact_data_version": 2}  # the rest is as release 0.2 wrote it
+    del header["first_stamps"], header["fixed_address"]
+    (data / "kvpact.json").write_bytes(text := json.dumps(header).encode())
+    path.write_bytes(digest(text) + digests)
     assert served(reopen(data, listener), [A]) and path.read_bytes()[:16] != digest(text)
+    assert served(reopen(data, listener), [A])
+
+
+def test_a_directory_starts_empty_if_its_plain_keys_would_get_their_old_names_back(data, listener):
+    with DataDirectory(data, 4096, listener) as opened:
+        publish(opened.index, A)
+    with DataDirectory(data, 4096, listener, fixed_address=True) as opened:
+        assert not served(opened.index, [A])
 
 
 def test_a_directory_of_format_version_1_opens_whole_and_stays_correct(node, data):
@@ -430,7 +443,7 @@ def test_a_directory_of_format_version_1_opens_whole_and_stays_correct(node, dat
             assert client.get(A, 600) == content
             client.put(C, b"retired", generation=OLD)
             assert client.last.codes == bytes([codes.RETIRED])
-    assert json.loads((data / "kvpact.json").read_text())["kvpact_data_version"] == 2
+    assert json.loads((data / "kvpact.json").read_text())["kvpact_data_version"] == 3
     with RawClient(node.address) as client:
         client.put(A, b"complete, with no verdict")
     restart(node)

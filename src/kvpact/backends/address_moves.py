@@ -1,24 +1,29 @@
 """Keeps a node of a fixed list from serving writes that were replaced while it was away.
 
-If an address leads to server A, then B, then A again, A has missed B's writes and cannot know it.
-A fixed list has no arbiter, so the executors that met B are the witnesses. Each notes whom it met,
-in memory that outlives its process, and tells the next two nodes of the list. Before it uses a new
-link it consults its notes and those two nodes. If another server has answered at the address, it
-says how long ago, and the node drops what it got before then. A restart loses nothing this way:
-the earlier server last answered before the later one began. For that, an answer is dated by when
-its request was sent, since a paused executor may read it long after its server has gone.
+If an address leads to server A, then B, then A again, A has missed B's writes. Mostly it notices
+that itself (see `store/terms.py`). But it cannot if its own dials went on leading to itself, as
+when both machines have the IP address. Then the executors that met B are the only witnesses.
+
+Each notes whom it met, in memory that outlives its process, and tells the next two nodes of the
+list. Before it uses a new link it consults its notes and those two nodes. If another server has
+answered at the address, it says how long ago, and the node drops what it got before then. A restart
+loses nothing this way: the earlier server last answered before the later one began. For that, an
+answer is dated by when its request was sent, since a paused executor may read it long after its
+server has gone.
 """
 
 import struct
 from collections.abc import Sequence
 from functools import partial
 
+from msgspec import msgpack
+
 from kvpact.backends.base import Context
 from kvpact.backends.native_client import NativeClient
 from kvpact.backends.placement import FixedList
 from kvpact.timing import FRESH_GREETING_S, NODE_SILENCE_S, OVERDUE_S
 from kvpact.wire.links import Refusal
-from kvpact.wire.store_messages import Sightings
+from kvpact.wire.store_messages import LISTED, ListedCaller, Sightings
 
 NEIGHBOURS = 2
 
@@ -59,11 +64,14 @@ class AddressMoves:
         self._network = context.network
         self._notes = Notes(nodes, context.notes)
         self._clients: dict[str, NativeClient] = {}  # that the executor has
+        self._has_work = False
         self._asking: dict[str, tuple[float, list[NativeClient]]] = {}  # until when, and whom
         self._visits: dict[NativeClient, float] = {}  # to neighbours not in use; until when
 
     def client(self, node: str) -> NativeClient:
-        self._clients[node] = NativeClient(node, FixedList.store_id, self._context, self)
+        self._has_work = self._has_work or any(client.used for client in self._clients.values())
+        introduction = LISTED + msgpack.encode(ListedCaller(node, can_wait=not self._has_work))
+        self._clients[node] = NativeClient(node, introduction, self._context, self)
         return self._clients[node]
 
     def tick(self) -> None:
@@ -114,6 +122,7 @@ class AddressMoves:
                     self._stop_asking(node)
 
     def closed(self, client: NativeClient) -> None:
+        self._has_work |= client.used
         if self._visits.pop(client, None) is None:
             del self._clients[client.node]
             self._asking.pop(client.node, None)

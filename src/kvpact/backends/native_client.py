@@ -33,6 +33,7 @@ from kvpact.wire.store_messages import (
     MAX_BATCH_BLOCKS,
     MAX_HOLD_TAGS,
     MAX_MESSAGE_BYTES,
+    PLACED_IN_LIST,
     PURPOSE,
     TICKETS,
     Answer,
@@ -98,15 +99,17 @@ class Guard(Protocol):
 
 class NativeClient:
     def __init__(
-        self, node: str, store_id: bytes, context: Context, guard: Guard | None = None
+        self, node: str, introduction: bytes, context: Context, guard: Guard | None = None
     ) -> None:
+        """`introduction` is what it greets the node with."""
         self.node = node
+        self.used = False  # it has been given a batch
         self.greeting: NodeGreeting | None = None  # while it is open
         self.dialled_s = 0.0  # on the network's clock, which runs through pauses
         self._opened_s = 0.0  # likewise
         self._network = context.network
         self._listener = context.listener
-        self._store_id = store_id
+        self._introduction = introduction
         self._guard = guard
         self._approved = False
         self._probing = False  # a probe has no answer yet
@@ -167,7 +170,9 @@ class NativeClient:
         ):
             self.dialled_s = self.dialled_s if attempts else network.clock()
             opened = partial(self._opened, len(attempts))
-            attempts.append(network.dial(self.node, PURPOSE, self._store_id, opened, self._failed))
+            attempts.append(
+                network.dial(self.node, PURPOSE, self._introduction, opened, self._failed)
+            )
 
     def close(self) -> None:
         attempts, self._attempts, self._link, self.greeting = self._attempts, [], None, None
@@ -190,6 +195,7 @@ class NativeClient:
     def send(self, batch: Batch) -> None:
         task, step, positions, request_id = batch.task, batch.step, batch.positions, next(self._ids)
         self._batches[request_id], self._requests[batch] = batch, request_id
+        self.used = True
         if task.identity is not self._identity and task.identity:
             self._identity = task.identity
             self._tell(task.identity)
@@ -282,7 +288,7 @@ class NativeClient:
         self._link.send(_encode(request))
 
     def _tenure(self, task: Task) -> int:
-        return task.tenures.get(self.node, FIXED_LIST)
+        return task.tenures.get(self.node, PLACED_IN_LIST if task.placed else FIXED_LIST)
 
     def _job(self, batch: Batch) -> Job:
         task = batch.task

@@ -40,6 +40,12 @@ def add_parser(subparsers: Any) -> None:
         "--advertise", metavar="HOST:PORT", help="what executors dial, if not --listen"
     )
     parser.add_argument(
+        "--fixed-address",
+        action="store_true",
+        help="in a fixed list: no other node will ever answer at this one's name or proxy, so it "
+        "keeps its plain keys there through pauses and restarts",
+    )
+    parser.add_argument(
         "--metrics", metavar="[HOST:]PORT", help="serve Prometheus metrics; on loopback by default"
     )
     parser.add_argument("--exit-with-parent", action="store_true", help="end when the parent does")
@@ -55,6 +61,8 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.store.directory import DataDirectory
     from kvpact.store.index import Index
     from kvpact.store.node import Node
+    from kvpact.store.own_addresses import OwnAddresses, first_stamps
+    from kvpact.store.terms import NO_SALT
     from kvpact.store.witness import revoke_witnesses
     from kvpact.timing import TICK_S
     from kvpact.wire import address, cores
@@ -91,11 +99,12 @@ def run(arguments: argparse.Namespace) -> None:
         agent = Agent(location, listener, arguments.advertise or name, capacity_bytes, data_dir)
     server, resumed = None, False
     if data_dir:
-        directory = DataDirectory(data_dir, capacity_bytes, listener)
+        directory = DataDirectory(data_dir, capacity_bytes, listener, arguments.fixed_address)
         region, index = directory.region, directory.index
-        server, resumed = directory.server, directory.resumed
+        server, resumed, stamps = directory.server, directory.resumed, directory.first_stamps
     else:
         region, index = Region.create("the store's arena", capacity_bytes), Index(capacity_bytes)
+        stamps = first_stamps(listener)
         revoke_witnesses(listener)
     if (spare_bytes := available_bytes()) < WORKING_BYTES:
         raise ValueError(
@@ -106,7 +115,11 @@ def run(arguments: argparse.Namespace) -> None:
     loop = Loop()
     network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
     addresses = [arguments.advertise] if arguments.advertise else []
-    node = Node(network, listener, region, index, network.clock, addresses, server)
+    # --fixed-address spares plain keys behind a name or a proxy a wait at each start, and their
+    # loss after a pause. It is off because only the operator can know that the address never
+    # moves. See journal/address-moves.md.
+    own = (lambda _: NO_SALT) if arguments.fixed_address else OwnAddresses(listener, stamps).salt
+    node = Node(network, listener, region, index, network.clock, addresses, server, own)
     index.stats.started_s = time.time()
     if agent:
         agent.start(node, network, resumed)

@@ -156,7 +156,7 @@ class Layout:
                 if self.etcd:
                     flags += ["--join", self._store_for("node", index)]
                 if not self.plan.valkey and (self.etcd or listen != address):
-                    flags += ["--advertise", address]
+                    flags += ["--advertise", address, "--fixed-address"]
                 if self.plan.valkey and self._switch:  # no other machine can reach it
                     flags += ["--protected-mode", "no"]
                 node = self._store.add_node(self.plan.capacity_bytes, *flags, address=listen)

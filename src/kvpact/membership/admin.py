@@ -10,9 +10,9 @@ from kvpact.membership import storemap
 from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import Location
-from kvpact.membership.probes import REFUSED
 from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, RETIRED, Change, Snapshot
 from kvpact.store.index import MAX_RETIRED
+from kvpact.wire.links import REFUSED
 from kvpact.wire.query import ask_nodes
 from kvpact.wire.store_messages import Retire
 

@@ -19,6 +19,7 @@ from kvpact.identity import ID_BYTES, digest
 from kvpact.membership.registry import Snapshot
 from kvpact.membership.storemap import Era, StoreMap
 from kvpact.store.index import Index
+from kvpact.store.segment import salted
 from kvpact.wire.store_messages import NEEDS_LEASE, MapNews
 
 CLOSED = bytes(ID_BYTES)  # the salt of a range that the node may not serve
@@ -122,8 +123,7 @@ class Fence:
             return [b""] * len(blocks)
         ids, mask = b"".join(blocks), len(salts) - 1
         chosen = [salts[place & mask] for place in struct.unpack("<" + "I12x" * len(blocks), ids)]
-        mixed = (int.from_bytes(ids) ^ int.from_bytes(b"".join(chosen))).to_bytes(len(ids))
-        names = struct.unpack(f"{ID_BYTES}s" * len(blocks), mixed)
+        names = salted(ids, b"".join(chosen))
         if CLOSED not in chosen:
-            return list(names)
+            return names
         return [b"" if salt is CLOSED else name for name, salt in zip(names, chosen, strict=True)]

@@ -9,13 +9,12 @@ from dataclasses import dataclass
 from functools import partial
 from math import inf
 
-from kvpact.wire.links import Link, Refusal
+from kvpact.wire.links import REFUSED, Link, Refusal
 from kvpact.wire.tcp import TcpNetwork
 
 PROBE_GAP_S = 0.5
 PROBE_TIMEOUT_S = 1.0
 PURPOSE = "probe"  # which nothing serves, so a living node turns the caller away
-REFUSED = Refusal("connection refused", final=False)
 
 Connect = Callable[[str, Callable[[bool], None]], None]
 """Returns at once. Later, from any thread, it says whether the address refused a connection."""

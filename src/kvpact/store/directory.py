@@ -33,6 +33,7 @@ from kvpact.memory import HUGE_PAGE_BYTES, Region, available_bytes
 from kvpact.sizes import format_size
 from kvpact.store.index import MAX_RETIRED, Index
 from kvpact.store.ledger import Ledger, Unproven, digest_retired, ledger_bytes
+from kvpact.store.own_addresses import first_stamps
 from kvpact.store.retired import RETIRED_BYTES, RetiredCopy, parse_retired
 from kvpact.store.segment import Saved
 from kvpact.store.witness import (
@@ -44,7 +45,9 @@ from kvpact.store.witness import (
 )
 from kvpact.wire.address import join_address
 
-FORMAT_VERSION = 2  # version 1 differs only in its records, which the ledger still reads
+# Version 2 lacks the header's last two fields, and its readers would serve plain keys under names
+# that have ended. Version 1 also has other records, which the ledger still reads.
+FORMAT_VERSION = 3
 HEADER, BLOCKS, LEDGER, RETIRED = FILES = (
     "kvpact.json",
     "kvpact.blocks",
@@ -67,6 +70,8 @@ class Header(_Versioned):
     boot_id: str
     inodes: list[int]  # the device, the directory, the blocks and the ledger
     nonce: str  # 16 random bytes, in hex
+    first_stamps: list[int] = []  # see own_addresses.py
+    fixed_address: bool = False  # the flag, which changes the names of plain keys
 
 
 class DataDirectory(ExitStack):
@@ -77,12 +82,17 @@ class DataDirectory(ExitStack):
     index: Index
     resumed: bool
     server: bytes  # a random name for these blocks, which is new whenever the node starts empty
+    first_stamps: list[int]
 
-    def __init__(self, path: Path, capacity_bytes: int, listener: socket.socket) -> None:
+    def __init__(
+        self, path: Path, capacity_bytes: int, listener: socket.socket, fixed_address: bool = False
+    ) -> None:
         super().__init__()
         self._path = path
         self._capacity_bytes = capacity_bytes
         self._listener = listener
+        self._fixed_address = fixed_address
+        self.first_stamps = first_stamps(listener)
         self._sizes = {BLOCKS: capacity_bytes, LEDGER: ledger_bytes(capacity_bytes)}
         self._fd = _lock(path)
         with ExitStack() as lock:
@@ -124,6 +134,10 @@ class DataDirectory(ExitStack):
             raise Unproven(f"its blocks were served at {header.address}")
         if header.capacity_bytes != self._capacity_bytes:
             raise Unproven(f"its capacity was {header.capacity_bytes} bytes")
+        if header.kvpact_data_version < 3:
+            header.first_stamps, header.fixed_address = self.first_stamps, self._fixed_address
+        if header.fixed_address != self._fixed_address:
+            raise Unproven("--fixed-address was added or taken away")
         for name, size in (self._sizes | {RETIRED: RETIRED_BYTES}).items():
             status = self._status(name)
             if status is None or status.st_size != size:
@@ -135,7 +149,7 @@ class DataDirectory(ExitStack):
         ledger = self._map_ledger(ledger_digest)
         saved = ledger.load(self._retired)
         revoke_witnesses(self._listener, keep_own=True)
-        self.server = bytes.fromhex(header.nonce)
+        self.server, self.first_stamps = bytes.fromhex(header.nonce), header.first_stamps
         if header.kvpact_data_version < FORMAT_VERSION:
             header.kvpact_data_version = FORMAT_VERSION
             replace_token(self._listener, self._write_header(header))
@@ -179,6 +193,8 @@ class DataDirectory(ExitStack):
                 boot_id,
                 self._inodes(),
                 self.server.hex(),
+                self.first_stamps,
+                self._fixed_address,
             )
             token = self._write_header(header)
         except OSError as error:

@@ -7,7 +7,7 @@ import logging
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
-from msgspec import msgpack
+from msgspec import DecodeError, msgpack
 
 from kvpact.identity import ID_BYTES
 from kvpact.memory import Region
@@ -19,14 +19,18 @@ from kvpact.store.offloads import Offloads
 from kvpact.store.session import Session, Waiter
 from kvpact.store.sightings import SightingLog
 from kvpact.store.stalls import Stalls
+from kvpact.store.terms import NO_SALT, OwnSalt, Terms
 from kvpact.store.turns import Turns
 from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
-from kvpact.wire.links import Link, Network, Refusal
+from kvpact.wire.address import split_address
+from kvpact.wire.links import Link, Network, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
+    LISTED,
     MAX_MESSAGE_BYTES,
     OF_ANOTHER_STORE,
     PURPOSE,
     STARTING,
+    ListedCaller,
     NodeGreeting,
     NodeStats,
     Seen,
@@ -62,6 +66,17 @@ class Fence(Source, Protocol):
         """What the index calls each block, or NOT_SERVED."""
 
 
+def _listed_caller(greeting: bytes) -> ListedCaller | None:
+    if not greeting.startswith(LISTED):
+        return None
+    try:
+        caller = msgpack.decode(greeting.removeprefix(LISTED), type=ListedCaller)
+        split_address(caller.address)
+    except (DecodeError, ValueError):
+        raise ProtocolError("a greeting with no address") from None
+    return caller
+
+
 class Node:
     def __init__(
         self,
@@ -72,6 +87,7 @@ class Node:
         clock: Callable[[], float],
         addresses: Sequence[str] = (),
         server: bytes | None = None,
+        own_salt: OwnSalt = lambda _: NO_SALT,
     ) -> None:
         """`clock` goes on through pauses and restarts of the process, unlike the loop's.
         `server` names blocks that outlive the process, and is the same at each start if they do."""
@@ -79,7 +95,6 @@ class Node:
         self.clock = clock
         self.region = region
         self.index = index
-        self.names: Callable[[list[bytes], Tenure], list[bytes]] = lambda blocks, _: blocks
         self.fence: Fence | None = None  # in a store in etcd
         self.followers: Followers | None = None  # likewise
         self.clients = Clients()
@@ -100,6 +115,7 @@ class Node:
         self._started_s = clock()
         process = network.rng.randbytes(ID_BYTES)
         self._greeting = msgpack.encode(NodeGreeting(server or process, process))
+        self.terms = Terms(network, self._greeting, own_salt)
         network.accept(listener, PURPOSE, self._admit, self._opened, addresses)
 
     @property
@@ -120,7 +136,7 @@ class Node:
 
     def fence_with(self, fence: Fence, obstacle: Callable[[], str]) -> None:
         """Serve only what `fence` lets through. `obstacle` says why the node has no lease."""
-        self.fence, self.names, self._obstacle = fence, fence.names, obstacle
+        self.fence, self._obstacle = fence, obstacle
         self.followers = Followers(fence)
 
     def stop(self) -> None:
@@ -140,6 +156,7 @@ class Node:
         if tick:
             self._tick_s = now + TICK_S
             self._report_progress(now)
+            self.terms.tick()
             if now - self._swept_s >= SWEEP_S:
                 self._sweep(now)
         has_room = not self.inbound.jobs or self.index.prepare(self._coming_bytes())
@@ -195,20 +212,25 @@ class Node:
     def _why_closed(self) -> str:
         return "" if self.fence and self.fence.has_tenure else self._obstacle()
 
-    def _admit(self, store_id: bytes) -> bytes | Refusal:
+    def _admit(self, greeting: bytes) -> bytes | Refusal:
         """Callers with a fixed list, and tools, name no store."""
+        caller = _listed_caller(greeting)
+        store_id = b"" if caller else greeting
         if obstacle := self._why_closed():
             return Refusal(STARTING + obstacle, final=False)
         if store_id and self.fence and not self.fence.store_id:
             return Refusal(STARTING + "it has not read the first map", final=False)
         if store_id and not (self.fence and store_id == self.fence.store_id):
             return Refusal(OF_ANOTHER_STORE, final=False)
+        if caller and not self.fence and self.terms.called_at(caller.address) and caller.can_wait:
+            return Refusal(STARTING + "it waits in case another node had this address", final=False)
         if not self.clients.make_room(self.loop.now):
             return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
         return self._greeting
 
-    def _opened(self, link: Link, _: bytes) -> None:
-        session = Session(self, link)
+    def _opened(self, link: Link, greeting: bytes) -> None:
+        caller = _listed_caller(greeting)
+        session = Session(self, link, caller.address if caller else "")
         link.handler, link.max_message = session, MAX_MESSAGE_BYTES
         self.clients.add(session)
 

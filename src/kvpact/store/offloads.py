@@ -135,8 +135,9 @@ class Offloads:
         return self._index.begin(offload, self._node.loop.now, identity)
 
     def _names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes]:
-        node = self._node
-        return [NOT_SERVED] * len(blocks) if node.stopping else node.names(blocks, tenure)
+        if self._node.stopping:
+            return [NOT_SERVED] * len(blocks)
+        return self._session.names(blocks, tenure)
 
     def _claim(
         self, claim: Claim, patient_until_s: float, awaited: list[bytes], may_wait: bool

@@ -117,7 +117,7 @@ class Reloads:
         return now - oldest.checked_s > RECOVERY_S
 
     def _names(self, blocks: bytes, tenure: Tenure) -> list[bytes]:
-        return self._node.names(self._session.ids(blocks), tenure)
+        return self._session.names(self._session.ids(blocks), tenure)
 
     def _walk_again(self, walk: Walk, reach: Reach, order: int, may_wait: bool) -> bool:
         names = self._names(walk.blocks, walk.tenure)

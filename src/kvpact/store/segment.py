@@ -32,6 +32,11 @@ def shared_ids(packed: bytes) -> list[bytes]:
     return split_ids(packed)
 
 
+def salted(ids: bytes, salts: bytes) -> list[bytes]:
+    """What the index calls these blocks, given a salt for each. Both lie end to end."""
+    return split_ids((int.from_bytes(ids) ^ int.from_bytes(salts)).to_bytes(len(ids)))
+
+
 class Origin(NamedTuple):
     """What all the blocks of one offload have in common."""
 

@@ -19,6 +19,7 @@ from kvpact.wire.links import Link, ProtocolError
 from kvpact.wire.store_messages import (
     FIXED_LIST,
     MAX_OPEN_REQUESTS,
+    PLACED_IN_LIST,
     Answer,
     Ask,
     AskIdentities,
@@ -42,6 +43,7 @@ from kvpact.wire.store_messages import (
     Settle,
     Shed,
     Sightings,
+    Tenure,
     Walk,
     Withdraw,
     lateness_s,
@@ -72,7 +74,8 @@ class Waiter:
 
 
 class Session:
-    def __init__(self, node: "Node", link: Link) -> None:
+    def __init__(self, node: "Node", link: Link, address: str) -> None:
+        """`address` is the one that the client dialled, if it has a fixed list."""
         self.node = node
         self.link = link
         self.waiting = 0  # its requests among the node's waiters
@@ -81,6 +84,7 @@ class Session:
         self.watched: set[str] = set()  # addresses whose new servers it wants to hear of
         self.offloads = Offloads(self)
         self.reloads = Reloads(self)
+        self._address = address
         self._opened_s = node.clock()
         self._index = node.index
         self._echoes_s: dict[bool, float] = {}  # when each that is out was sent
@@ -133,7 +137,7 @@ class Session:
             case Withdraw():
                 self._withdraw(request.id)
             case Drop():
-                index.drop(node.names([request.block], request.tenure)[0], request.stamp)
+                index.drop(self.names([request.block], request.tenure)[0], request.stamp)
             case _:
                 self._about_the_node(request)
         return None
@@ -151,6 +155,14 @@ class Session:
         if len(packed) % ID_BYTES:
             raise ProtocolError("a block's id is cut short")
         return shared_ids(packed)
+
+    def names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes]:
+        """What the index calls each block, or NOT_SERVED."""
+        if self.node.fence:
+            return self.node.fence.names(blocks, tenure)
+        if self._address and tenure == FIXED_LIST:
+            return self.node.terms.names(self._address, blocks)
+        return blocks
 
     def attempt(self, attempt: Attempt, patient: bool = True) -> None:
         """Now, and if need be again after each verdict, for a short while."""
@@ -217,7 +229,7 @@ class Session:
 
     def _check_map(self, request: Put | Claim | Get | Lookup | Walk) -> None:
         # A node restarted without its `--join` holds no lease, so it must not serve that store.
-        if (request.tenure == FIXED_LIST) != (self.node.fence is None):
+        if (request.tenure in (FIXED_LIST, PLACED_IN_LIST)) != (self.node.fence is None):
             raise ProtocolError("one side uses a map in etcd, and the other a fixed list")
         if self.use:
             self.use.used_s = self._index.clock_s

@@ -23,6 +23,10 @@ class Refusal(Struct, array_like=True, tag=True):
     final: bool = True  # trying again cannot help
 
 
+REFUSED = Refusal("connection refused", final=False)
+"""Nothing listens at the address."""
+
+
 class Handler(Protocol):
     def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> Payload | None:
         """Handle a frame. If it has slices, say where they go."""

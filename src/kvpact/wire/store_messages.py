@@ -11,6 +11,7 @@ from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
 PURPOSE = "store node"
 OF_ANOTHER_STORE = "it belongs to another store"
 STARTING = "it is starting: "  # opens the refusal of a node that is alive, but cannot serve yet
+LISTED = b"from a fixed list: "  # longer than a store's id
 MAX_MESSAGE_BYTES = 80 << 10
 MAX_BATCH_BLOCKS = 256
 MAX_WALK_BLOCKS = 2 * MAX_BATCH_BLOCKS  # a lane, and the blocks of a narrow run
@@ -28,9 +29,9 @@ Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
 Blocks = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_BATCH_BLOCKS * ID_BYTES)]
 Positions = Annotated[bytes, Meta(max_length=MAX_BATCH_BLOCKS * 2)]  # array("H")
 Stamps = bytes  # array("Q")
-# For placed keys in a store in etcd, that of the node which is meant. Otherwise one of these two.
+# For placed keys in a store in etcd, that of the node which is meant. Otherwise one of these.
 Tenure = int
-FIXED_LIST, NEEDS_LEASE = 0, -1
+FIXED_LIST, NEEDS_LEASE, PLACED_IN_LIST = 0, -1, -2  # the first two are for plain keys
 Address = Annotated[str, Meta(max_length=300)]
 Age = Annotated[float, Meta(ge=0, le=1e12)]  # seconds; no two machines' clocks are compared
 
@@ -70,6 +71,14 @@ class Job(Plain):
 def first_stamp(tag: bytes) -> int:
     """The stamp that names the write at position 0 of an offload. The others follow it."""
     return int.from_bytes(tag[:8]) >> 2 | 1 << 62
+
+
+class ListedCaller(Plain):
+    """After LISTED, the greeting of an executor that has a fixed list. One that has a map greets
+    with its store's id, and a tool may say nothing."""
+
+    address: Address  # of the node, as the list has it
+    can_wait: bool  # it has no work yet, so the node refuses it if plain keys are about to work
 
 
 class NodeGreeting(Plain):

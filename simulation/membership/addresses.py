@@ -1,0 +1,170 @@
+"""One address of a fixed list, which leads now to one node and now to another.
+
+Clients may use any node at any time, as if their links outlived every move. The nodes run the
+shipped `Terms`. No executor is a witness.
+"""
+
+from collections import Counter
+from random import Random
+from types import SimpleNamespace
+
+from kvpact.store.terms import Terms
+from kvpact.timing import RECOVERY_S, TERM_S, TICK_S
+from kvpact.wire.links import REFUSED, Refusal
+from simulation.checks import Violation
+from simulation.clock import Clock
+from simulation.membership.node import CLOCK_DRIFT
+
+ADDRESS, BLOCK = "front:7400", bytes(range(16))
+STORM_S = 120.0
+LEAST_STAY_S = 0.7  # no node could notice an address that is elsewhere only between its dials
+OUTAGES = ("refuses", "closes", "swallows")  # what the address does while it leads to nobody
+FAULTS = ("move", "move", "visit", "visit", "pause", "cut", "restart", "outage")
+
+
+class _Dial:
+    def __init__(self, node, opened, failed):
+        self.started_s = self.heard_s = node.clock()
+        self._node, self._opened, self._failed = node, opened, failed
+        self._over = False
+        self._travel(self._connect)
+
+    def abandon(self):
+        self._over = True
+
+    def close(self, cause, reset):
+        self._failed(Refusal(cause, final=False))
+
+    def _travel(self, then, *args):
+        world = self._node.world
+        world.clock.after(0.0001 + world.rng.random() ** 8 / 20, self._go, then, args)
+
+    def _go(self, then, args):
+        node, clock = self._node, self._node.world.clock
+        if clock.now < (until_s := max(node.cut_until_s, node.paused_until_s)):
+            clock.at(until_s + clock.rng.random() / 100, self._go, then, args)
+        elif not self._over and node.alive:
+            then(*args)
+
+    def _connect(self):
+        target = self._node.world.target
+        if target == "refuses":
+            return self._failed(REFUSED)
+        self.heard_s = self._node.clock()
+        self._node.connected()
+        if target != "swallows":
+            self._travel(self._greet, target)
+
+    def _greet(self, target):
+        if target == "closes" or not target.alive:
+            self._failed(Refusal("closed", final=False))
+        elif target.world.clock.now < max(target.cut_until_s, target.paused_until_s):
+            target.world.clock.after(0.01, self._go, self._greet, (target,))
+        else:
+            self._travel(self._opened, self, target.greeting)
+
+
+class _Node:
+    """It is its own `Network`."""
+
+    def __init__(self, world, blocks):
+        self.world, self.blocks = world, blocks
+        self.rng, self.greeting = Random(world.rng.random()), world.rng.randbytes(16)
+        self.alive, self.paused_until_s, self.cut_until_s = True, 0.0, 0.0
+        self.on_connect = None  # an aimed fault
+        self._rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
+        self._terms = Terms(self, self.greeting, lambda _: None)
+        self._terms.called_at(ADDRESS)
+        self._tick()
+
+    def clock(self):
+        return self.world.clock.now * self._rate
+
+    def dial(self, address, purpose, greeting, opened, failed):
+        return _Dial(self, opened, failed)
+
+    def connected(self):
+        if action := self.on_connect:
+            self.on_connect = None
+            action()
+
+    def name(self):
+        runs = self.alive and self.world.clock.now >= self.paused_until_s
+        return runs and self._terms.names(ADDRESS, [BLOCK])[0]
+
+    def _tick(self):
+        if self.alive:
+            if self.world.clock.now >= self.paused_until_s:
+                self._terms.tick()
+            self.world.clock.after(TICK_S, self._tick)
+
+
+def simulate_moves(seed, trace=None):
+    clock = Clock(seed, trace)
+    world = SimpleNamespace(clock=clock, rng=clock.rng, counts=Counter(), latest=0)
+    world.nodes = [_Node(world, {}) for _ in range(clock.rng.randint(2, 3))]
+    world.target = world.home = world.nodes[0]
+    _traffic(world)
+    while clock.now < STORM_S:
+        clock.run(clock.now + LEAST_STAY_S + clock.rng.expovariate(1 / 3))
+        _strike(world)
+    world.target = node = world.home
+    for each in world.nodes:
+        each.paused_until_s = each.cut_until_s = 0.0
+        each.on_connect = None
+    clock.run(clock.now + 2.5 * TERM_S)
+    if not (name := node.name()):
+        raise Violation("recovery", "the node at the address does not serve plain keys")
+    world.target = clock.rng.choice(OUTAGES)
+    clock.run(clock.now + RECOVERY_S - 0.001)
+    world.target = node
+    clock.run(clock.now + TERM_S)
+    if node.name() != name:
+        raise Violation("saved means readable", "a break of under 10 s ended a term")
+    return world.counts
+
+
+def _strike(world):
+    rng, clock, home = world.rng, world.clock, world.home
+    kind, node = rng.choice(FAULTS), rng.choice([home, rng.choice(world.nodes)])
+    seconds = rng.uniform(LEAST_STAY_S, rng.choice([1, 2, 6]) * TERM_S)
+    clock.note("fault", kind, world.nodes.index(node), f"{seconds:.2f}")
+    world.counts[kind] += 1
+    if kind == "move":
+        world.target = world.home = rng.choice(world.nodes)
+    elif kind == "visit":  # the address leaves and returns, and its node may miss all of that
+        world.target = rng.choice([other for other in world.nodes if other is not home])
+        back_s = clock.now + seconds
+        if blindness := rng.choice([None, "paused_until_s", "cut_until_s"]):
+            setattr(home, blindness, back_s)
+        clock.run(back_s)
+        world.target = home
+    elif kind == "pause":
+        node.paused_until_s = clock.now + seconds
+    elif kind == "cut":  # twice, the second time just after one dial has connected
+        world.target = rng.choice(world.nodes)
+        node.cut_until_s = clock.now + rng.uniform(0, TERM_S)
+        node.on_connect = lambda: setattr(node, "cut_until_s", clock.now + seconds)
+        clock.run(node.cut_until_s + seconds)
+        node.on_connect, world.target = None, home
+    elif kind == "restart":  # with its data directory
+        node.alive = False
+        successor = world.nodes[world.nodes.index(node)] = _Node(world, node.blocks)
+        world.target = world.home = successor if node is home else home
+    else:
+        world.target = rng.choice(OUTAGES)
+        clock.run(clock.now + seconds)
+        world.target = home
+
+
+def _traffic(world):
+    serving = [(node, name) for node in world.nodes if (name := node.name())]
+    if len(serving) > 1:
+        raise Violation("one owner", f"two nodes serve the address at {world.clock.now:.2f}")
+    for node, name in serving:
+        if node.blocks.get(name, world.latest) != world.latest:
+            raise Violation("one write", f"a replaced write is served at {world.clock.now:.2f}")
+        world.counts["hit"] += name in node.blocks
+        if world.clock.chance(0.3):
+            node.blocks[name] = world.latest = world.latest + 1
+    world.clock.after(0.02, _traffic, world)

@@ -1,0 +1,94 @@
+"""The addresses that lead straight to a node's socket, and so need no term (see `terms`).
+
+A floating IP address is the node's own too, but it may go to another machine and come back while
+the node is paused or down. The kernel stamps each address with the time at which it was added. So
+the index knows a plain key by a name that depends on that stamp, and an address that has been away
+starts empty. Those that were there when the node's blocks began leave the names as they are.
+"""
+
+import socket
+import struct
+import time
+from collections.abc import Collection, Iterator
+from functools import lru_cache
+from ipaddress import IPv4Address, IPv6Address, ip_address
+from math import inf
+
+from kvpact.identity import digest
+from kvpact.store.terms import NO_SALT
+from kvpact.timing import TICK_S
+from kvpact.wire.address import split_address
+
+MAX_FIRST_STAMPS = 64  # they must fit in a data directory's header
+
+# From rtnetlink(7) and linux/if_addr.h.
+_MESSAGE, _ATTRIBUTE = struct.Struct("=IHHII"), struct.Struct("=HH")  # each begins with its length
+_RTM_NEWADDR, _RTM_GETADDR, _DUMP_REQUEST, _IFADDRMSG_BYTES = 20, 22, 0x301, 8
+_IFA_ADDRESS, _IFA_LOCAL, _IFA_CACHEINFO = 1, 2, 6
+_CSTAMP = struct.Struct("=8xI4x")  # in an ifa_cacheinfo
+
+Ip = IPv4Address | IPv6Address
+
+
+def first_stamps(listener: socket.socket) -> list[int]:
+    """For a node that starts empty."""
+    if ip_address(listener.getsockname()[0]).is_loopback:
+        return []
+    return sorted(set(_read_stamps().values()))[:MAX_FIRST_STAMPS]
+
+
+class OwnAddresses:
+    def __init__(self, listener: socket.socket, first: Collection[int]) -> None:
+        host, self._port = listener.getsockname()[:2]
+        self._bound, self._first = ip_address(host), first
+        self._stamps: dict[bytes, int] = {}
+        self._read_s = -inf
+
+    def salt(self, address: str) -> bytes | None:
+        """An `OwnSalt`."""
+        if (ip := _listened_on(address, self._bound, self._port)) is None:
+            return None
+        if ip.is_loopback or ip.is_unspecified:
+            return NO_SALT
+        # No address goes to another machine, takes a write there and returns within a tick.
+        if (now := time.clock_gettime(time.CLOCK_BOOTTIME)) > self._read_s + TICK_S:
+            self._stamps, self._read_s = _read_stamps(), now
+        if (stamp := self._stamps.get(ip.packed)) is None:
+            return None
+        return NO_SALT if stamp in self._first else digest("address added", stamp)
+
+
+@lru_cache(64)
+def _listened_on(address: str, bound: Ip, bound_port: int) -> Ip | None:
+    """The IP address in `address`, if the socket would take its connections."""
+    host, port = split_address(address)
+    if host == "localhost":
+        host = "127.0.0.1" if bound.version == 4 else "::1"
+    try:
+        ip = ip_address(host)
+    except ValueError:  # a name, which can be given to another machine at any time
+        return None
+    return ip if port == bound_port and (bound.is_unspecified or ip == bound) else None
+
+
+def _read_stamps() -> dict[bytes, int]:
+    """When each of the machine's IP addresses was added. Renewing one keeps its stamp."""
+    stamps: dict[bytes, int] = {}
+    request = _MESSAGE.pack(_MESSAGE.size + _IFADDRMSG_BYTES, _RTM_GETADDR, _DUMP_REQUEST, 0, 0)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, socket.NETLINK_ROUTE) as kernel:
+        kernel.send(request + bytes(_IFADDRMSG_BYTES))
+        while True:
+            for kind, body in _records(kernel.recv(1 << 16), _MESSAGE):
+                if kind != _RTM_NEWADDR:  # the end
+                    return stamps
+                fields = dict(_records(body[_IFADDRMSG_BYTES:], _ATTRIBUTE))
+                ip = fields.get(_IFA_LOCAL) or fields[_IFA_ADDRESS]
+                stamps[ip] = _CSTAMP.unpack(fields.get(_IFA_CACHEINFO, bytes(_CSTAMP.size)))[0]
+
+
+def _records(data: bytes, head: struct.Struct) -> Iterator[tuple[int, bytes]]:
+    at = 0
+    while at < len(data):
+        length, kind, *_ = head.unpack_from(data, at)
+        yield kind, data[at + head.size : at + length]
+        at += length + -length % 4

@@ -1,0 +1,187 @@
+"""Keeps a node of a fixed list from serving plain keys that another node has replaced.
+
+A name, a proxy or a NAT may lead to node A, then to B, then to A again. A fixed list has no
+arbiter, so the address itself is one: a node keeps dialling each such address by which it is
+called, and serves plain keys there only during a *term*.
+
+- A term lasts TERM_S from the last dial that showed no other node there. It ends at once if a dial
+  finds one. A node that is paused, or cut off from the address, lets it run out.
+- A term begins once the node has found itself there for longer than TERM_S without a gap. So any
+  other node's term has ended by then.
+- The index knows a plain key by a name that depends on the term, so each term starts empty.
+
+A dial that gets through to the address and finds nobody behind it also keeps the term. Otherwise a
+short break between a proxy and the node would lose its blocks, against promise 2.
+
+Placed keys are written once, and need no term. Nor does the node's own IP address, for which the
+kernel vouches (see `own_addresses`).
+"""
+
+import logging
+from collections import OrderedDict, deque
+from collections.abc import Callable
+from math import inf
+from random import Random
+
+from kvpact.identity import ID_BYTES
+from kvpact.store.segment import salted
+from kvpact.store.staging import NOT_SERVED
+from kvpact.timing import RECOVERY_S, TERM_S
+from kvpact.wire.links import REFUSED, Link, Network, Refusal
+from kvpact.wire.store_messages import CLOCK_TOLERANCE, PURPOSE
+
+DIALS_A_TERM = 10
+OPEN_DIALS = 4  # the oldest is given up when another begins
+MAX_ADDRESSES = 16  # a node is called by one in each list that names it
+NO_SALT = b""
+
+OwnSalt = Callable[[str], bytes | None]
+"""What to mix into the plain keys that come by an address. None if it is not the node's own."""
+
+log = logging.getLogger(__name__)
+
+
+class Term:
+    """What the dials of one address have shown. Times are on a clock that counts pauses."""
+
+    def __init__(self, rng: Random) -> None:
+        self._rng = rng
+        self._salt = NO_SALT
+        self._until_s = -inf
+        self._first_s = inf  # since when the node has found itself without a gap
+        self._last_s = -inf  # when it began the latest dial that did
+        self._other_s = -inf  # when it last found another node
+
+    def salt(self, now: float) -> bytes | None:
+        return self._salt if now < self._until_s else None
+
+    def is_coming(self, now: float) -> bool:
+        """Whether the node is finding itself, and only waits for another's term to end."""
+        return now >= self._until_s and now - self._last_s < TERM_S / 2
+
+    def found_itself(self, dialled_s: float, now: float) -> None:
+        if dialled_s <= self._other_s:
+            return
+        # Another node may have taken a longer gap for an address with nobody behind it.
+        if now - self._last_s > (OPEN_DIALS - 1) * TERM_S / DIALS_A_TERM:
+            self._first_s = now
+        self._last_s = max(self._last_s, dialled_s)
+        if now >= self._until_s:
+            if dialled_s - self._first_s < TERM_S * CLOCK_TOLERANCE:
+                return
+            self._salt = self._rng.randbytes(ID_BYTES)
+        self._until_s = self._last_s + TERM_S
+
+    def found_nobody(self, dialled_s: float, now: float) -> None:
+        if now < self._until_s and dialled_s < self._last_s + RECOVERY_S:
+            self._until_s = max(self._until_s, dialled_s + TERM_S)
+
+    def found_another(self, now: float) -> None:
+        self._until_s, self._last_s, self._other_s = -inf, -inf, now
+
+
+class _Dial:
+    def __init__(self, network: Network, address: str, own_greeting: bytes, term: Term) -> None:
+        self._clock, self._own_greeting, self._term = network.clock, own_greeting, term
+        self._dialled_s = network.clock()
+        self._ended = self._refused = False
+        self._attempt = network.dial(address, PURPOSE, b"", self._opened, self._failed)
+
+    @property
+    def got_through(self) -> bool:
+        """Whether something at the address has accepted or refused the connection."""
+        return self._refused or self._attempt.heard_s > self._attempt.started_s
+
+    def give_up(self, path_is_up: bool) -> None:
+        """Silence says that nobody is there only if the node could have heard an answer."""
+        if not self._ended and self.got_through and path_is_up:
+            self._term.found_nobody(self._dialled_s, self._clock())
+        self._attempt.abandon()
+
+    def _opened(self, link: Link, greeting: bytes) -> None:
+        self._ended = True
+        link.close("checked", reset=False)  # a proxy may log each reset
+        if greeting == self._own_greeting:
+            self._term.found_itself(self._dialled_s, self._clock())
+        else:
+            self._term.found_another(self._clock())
+
+    def _failed(self, refusal: Refusal) -> None:
+        if self._ended:  # by closing its own link
+            return
+        self._ended, self._refused = True, refusal == REFUSED
+        if refusal.final:
+            self._term.found_another(self._clock())
+        elif self.got_through:
+            self._term.found_nobody(self._dialled_s, self._clock())
+
+
+class _Address:
+    def __init__(self, network: Network, address: str, own_greeting: bytes) -> None:
+        self.term = Term(network.rng)
+        self._network, self._address, self._own_greeting = network, address, own_greeting
+        self._dials: deque[_Dial] = deque()
+        self._known_s = network.clock()
+        self._due_s = -inf
+        self._served: bool | None = None  # as last logged
+
+    @property
+    def is_starting(self) -> bool:
+        now = self._network.clock()
+        return self.term.is_coming(now) or now - self._known_s < TERM_S / 2
+
+    def tick(self) -> None:
+        if (now := self._network.clock()) < self._due_s:
+            return
+        self._due_s = now + TERM_S / DIALS_A_TERM
+        if len(self._dials) == OPEN_DIALS:
+            self._dials.popleft().give_up(all(dial.got_through for dial in self._dials))
+        self._dials.append(_Dial(self._network, self._address, self._own_greeting, self.term))
+        self._log(self.term.salt(now) is not None)
+
+    def close(self) -> None:
+        for dial in self._dials:
+            dial.give_up(path_is_up=False)
+
+    def _log(self, serves: bool) -> None:
+        if serves == self._served or (self._served is None and not serves and self.is_starting):
+            return
+        self._served = serves
+        if serves:
+            log.info("serving plain keys at %s, starting empty", self._address)
+        else:
+            log.warning(
+                "serving only placed keys at %s, until dialling it shows that it leads here. If "
+                "no other node can ever answer there, start this one with --fixed-address",
+                self._address,
+            )
+
+
+class Terms:
+    def __init__(self, network: Network, own_greeting: bytes, own_salt: OwnSalt) -> None:
+        self._network, self._own_greeting, self._own_salt = network, own_greeting, own_salt
+        self._addresses: OrderedDict[str, _Address] = OrderedDict()  # the last one called is last
+
+    def called_at(self, address: str) -> bool:
+        """A caller has dialled this address. True if a term there is about to begin."""
+        if self._own_salt(address) is not None:
+            return False
+        if address not in self._addresses:
+            self._addresses[address] = _Address(self._network, address, self._own_greeting)
+        self._addresses.move_to_end(address)
+        if len(self._addresses) > MAX_ADDRESSES:
+            self._addresses.popitem(last=False)[1].close()
+        return self._addresses[address].is_starting
+
+    def tick(self) -> None:
+        for address in self._addresses.values():
+            address.tick()
+
+    def names(self, address: str, blocks: list[bytes]) -> list[bytes]:
+        """What the index calls these plain keys, or NOT_SERVED."""
+        salt = self._own_salt(address)
+        if salt is None and address in self._addresses:
+            salt = self._addresses[address].term.salt(self._network.clock())
+        if salt is None:
+            return [NOT_SERVED] * len(blocks)
+        return salted(b"".join(blocks), salt * len(blocks)) if salt else blocks
