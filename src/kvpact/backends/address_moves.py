@@ -75,6 +75,8 @@ class AddressMoves:
         return self._clients[node]
 
     def tick(self) -> None:
+        if not (self._asking or self._visits):
+            return
         now = self._network.loop.now
         for node in [node for node, (until_s, _) in self._asking.items() if now > until_s]:
             self._stop_asking(node)

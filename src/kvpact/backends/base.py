@@ -126,9 +126,8 @@ class Task(Struct, eq=False, gc=False):
 
     def ids_at(self, positions: Sequence[int]) -> bytes:
         """End to end."""
-        first, last = positions[0], positions[-1]
-        if last - first + 1 == len(positions):
-            return self.packed_ids[first * ID_BYTES : (last + 1) * ID_BYTES]
+        if type(positions) is range:
+            return self.packed_ids[positions.start * ID_BYTES : positions.stop * ID_BYTES]
         return b"".join(pick(self.blocks, positions))
 
     def fail(self, positions: Sequence[int], code: int) -> None:
@@ -153,6 +152,8 @@ class Batch(Struct, eq=False, gc=False):
 
 def pick(values: Sequence[T], positions: Sequence[int]) -> Sequence[T]:
     """The values at the positions, with no loop in Python."""
+    if type(positions) is range:
+        return values[positions.start : positions.stop]
     first, last = positions[0], positions[-1]
     if last - first + 1 == len(positions):
         return values[first : last + 1]

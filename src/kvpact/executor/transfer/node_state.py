@@ -66,6 +66,7 @@ class NodeState:
     heard_s: float = -inf  # the last sign of life
     awaited_s: float = 0.0  # since when it has owed an answer
     pinged_s: float = -inf
+    withdrawn_s: float = -inf  # the latest of its lines'
 
     @property
     def lines(self) -> tuple[Line, Line, Line]:
@@ -76,10 +77,7 @@ class NodeState:
         """Whether the node owes an answer."""
         if self.questions.flying or self.reloads.flying or self.offloads.flying or self.probing:
             return True
-        withdrawn_s = max(
-            self.questions.withdrawn_s, self.reloads.withdrawn_s, self.offloads.withdrawn_s
-        )
-        return self.linked and (bool(self.owed) or withdrawn_s > self.heard_s)
+        return self.linked and (bool(self.owed) or self.withdrawn_s > self.heard_s)
 
     def owes(self, line: Line) -> bool:
         """A withdrawn batch counts until the node has spoken, or short deadlines would keep its

@@ -117,7 +117,10 @@ class Nodes:
     def submit(self, batch: Batch) -> None:
         node = self._use(batch.node)
         batch.queued_s = batch.moved_s = self._loop.now
-        node.line_of(batch).queued.setdefault(batch.task, deque()).append(batch)
+        line = node.line_of(batch)
+        if node.linked and not line.queued and self._has_room(node, line):
+            return self._send(node, line, batch)
+        line.queued.setdefault(batch.task, deque()).append(batch)
         self._feed(node)
 
     def withdraw(self, batch: Batch, grace_s: float) -> bool:
@@ -134,7 +137,7 @@ class Nodes:
             return False
         line.land(batch)
         node.unwanted.pop(batch, None)  # an earlier try may have failed
-        line.withdrawn_s = self._loop.now
+        node.withdrawn_s = line.withdrawn_s = self._loop.now
         if line.progress is None:
             line.progress = node.client.progress(line is node.offloads)
         return True
@@ -338,13 +341,15 @@ class Nodes:
             return
         for line in node.lines:
             while line.queued and self._has_room(node, line):
-                self._expect_answer(node)
-                if not line.flying:
-                    line.moved_s, line.progress = self._loop.now, None
-                batch = line.take()
-                line.flying[batch] = None
-                line.flying_blocks += len(batch.positions)
-                node.client.send(batch)
+                self._send(node, line, line.take())
+
+    def _send(self, node: NodeState, line: Line, batch: Batch) -> None:
+        if not line.flying:
+            self._expect_answer(node)
+            line.moved_s, line.progress = self._loop.now, None
+        line.flying[batch] = None
+        line.flying_blocks += len(batch.positions)
+        node.client.send(batch)
 
     def _has_room(self, node: NodeState, line: Line) -> bool:
         unbounded = self.backend.grants_turns or line is node.questions
