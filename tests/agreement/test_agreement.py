@@ -9,7 +9,17 @@ from hypothesis import strategies as st
 
 from kvpact import codes
 from kvpact.agreement.member import Member
-from kvpact.agreement.messages import Decided, Learned, Offer, Phase, Sealed, Settled, Started, Vote
+from kvpact.agreement.messages import (
+    Decided,
+    Due,
+    Learned,
+    Offer,
+    Phase,
+    Sealed,
+    Settled,
+    Started,
+    Vote,
+)
 from kvpact.agreement.tally import Tally, combine
 
 NAMES = {value: name.lower() for name, value in vars(codes).items() if isinstance(value, int)}
@@ -109,6 +119,8 @@ class Replica:
                 self._said.append(f"{rank}: {NAMES[event.codes[0]]}")
             elif isinstance(event, Started):
                 self._started[rank, event.handle] = event.operation
+            elif isinstance(event, Due):
+                self._said.append(f"{rank}: due")
             elif isinstance(event, Learned):
                 self._said.append(f"{rank}: learned {NAMES[event.entry.codes[0]]}")
             elif isinstance(event, Settled) and event.code == codes.UNDECIDED:
@@ -232,6 +244,16 @@ def test_a_failure_does_not_wait_for_a_rank_that_does_not_answer():
     replica.vote([0, 2, 3, 4, 5, 6], 1)
     replica.vote([7], 1, codes.DEADLINE)
     assert replica.wait() == [f"{rank}: deadline" for rank in range(8) if rank != 1]
+
+
+def test_a_deadline_reaches_the_ranks_at_work_and_one_that_makes_the_call_later():
+    replica = Replica(4)
+    replica.open([0, 1, 2], 1)
+    replica.vote([1, 2], 1)
+    replica.members[1].hasten(1)
+    assert replica.wait() == ["0: due"]
+    replica.open([3], 1)
+    assert replica.wait() == ["3: due"]
 
 
 def test_a_leader_that_nobody_hears_reports_nothing_until_it_hears_the_seal():

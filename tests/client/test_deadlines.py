@@ -40,3 +40,22 @@ def test_a_bad_deadline_raises_and_changes_nothing(cluster):
         with pytest.raises(error, match="deadline_s"):
             executor.reload(1, [b"key"], [0], deadline_s=bad)
     assert executor.reload(1, [b"key"], [0]).result(20).reasons == (Reason.ABSENT,)
+
+
+@pytest.mark.parametrize("hasty", [0, 1])
+def test_one_ranks_deadline_ends_its_peers_wait_for_a_paused_node(cluster, hasty):
+    """Without it they would wait until the node is taken for silent, and blame it."""
+    well, paused = cluster.node(), cluster.node()
+    replica, key_on = cluster.replica(3), {}
+    for key in (bytes([n]) for n in range(32)):
+        before = well.stats().slices_in
+        assert all(replica.run("offload", [key], [0]).ok)
+        key_on[well if well.stats().slices_in > before else paused] = key
+    keys = [key_on[well], key_on[paused]]
+    paused.pause()
+    reloads = [
+        executor.reload(1, keys, [0, 1], deadline_s=0.3 if rank == hasty else None)
+        for rank, executor in enumerate(replica.ranks)
+    ]
+    assert agreed(reloads).reasons == (None, Reason.DEADLINE)
+    assert all(min(executor.stats().nodes.values()) == 1 for executor in replica.ranks)

@@ -4,7 +4,7 @@ A rank that has not voted yes may fail an operation on its own, because it then 
 it. After a yes vote only the log decides.
 """
 
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from itertools import compress
 
 from msgspec import structs
@@ -15,6 +15,7 @@ from kvpact.agreement.messages import (
     NO_ID,
     SERIES,
     Decided,
+    Due,
     Entry,
     Event,
     Offer,
@@ -26,6 +27,7 @@ from kvpact.agreement.messages import (
 )
 
 MAX_CLOSED = 4096  # failures remembered for ranks that have yet to make the call
+MAX_DUE_EARLY = 64  # a call that is forgotten here still has its own deadline
 
 
 class Calls:
@@ -42,11 +44,13 @@ class Calls:
         self._unvoted: list[OrderedDict[int, None]] = [OrderedDict() for _ in range(SERIES)]
         self._seen = [NO_ID] * SERIES  # the last id taken or refused
         self._closed: OrderedDict[Operation, int] = OrderedDict()  # failed, and with what code
+        self._due_early: deque[Operation] = deque(maxlen=MAX_DUE_EARLY)  # before their calls
         # What the leader has yet to be told.
         self._votes: list[Vote] = []
         self._offers: list[Offer] = []
         self._delayed: list[Operation] = []
-        self.urgent = False  # there are votes or offers
+        self._due: list[Operation] = []
+        self.urgent = False  # there are votes, offers or deadlines
         self.unreported = False  # `_seen` or `_delayed` has changed
 
     @property
@@ -125,6 +129,18 @@ class Calls:
             self._delayed.append(operation)
             self.unreported = True
 
+    def hasten(self, handle: int) -> None:
+        if operation := self._operations.get(handle):
+            self._due.append(operation)
+            self.urgent = True
+
+    def hastened(self, operation: Operation) -> None:
+        series, op_id = operation
+        if op_id in self._unvoted[series]:
+            self._events.append(Due(self._handles[operation]))
+        elif op_id > self._seen[series]:
+            self._due_early.append(operation)
+
     def voted_yes(self, operation: Operation) -> bool:
         """Whether this rank has, and still awaits the verdict."""
         return operation in self._handles and operation[1] not in self._unvoted[operation[0]]
@@ -148,6 +164,8 @@ class Calls:
         if self._delayed:
             report.delayed = tuple(op for op in self._delayed if op[1] in self._unvoted[op[0]])
             self._delayed = []
+        if self._due:
+            report.due, self._due = tuple(self._due), []
         self._votes, self._offers, self.urgent, self.unreported = [], [], False, False
         return report
 
@@ -158,7 +176,7 @@ class Calls:
         verdict = codes.whole(codes.REPLICA_INCOMPLETE)
         for handle in sorted(self._unpaired):
             self._fail_unpaired(handle, codes.REPLICA_INCOMPLETE)
-        self._votes, self._offers, self._delayed, self.urgent = [], [], [], False
+        self._votes, self._offers, self._delayed, self._due, self.urgent = [], [], [], [], False
         for series, unvoted in enumerate(self._unvoted):
             for op_id in list(unvoted):
                 self._finish((series, op_id), verdict)
@@ -168,6 +186,7 @@ class Calls:
             self._finish(operation, codes.whole(code))
         self._seen[KINDS:] = [NO_ID] * (SERIES - KINDS)
         self._closed.clear()
+        self._due_early.clear()
         self._withdrawn.clear()
 
     def _start(self, handle: int, operation: Operation) -> None:
@@ -180,6 +199,8 @@ class Calls:
         self._operations[handle] = operation
         self._unvoted[operation[0]][operation[1]] = None
         self._events.append(Started(handle, operation))
+        if operation in self._due_early:
+            self._events.append(Due(handle))
 
     def _fail_unpaired(self, handle: int, code: int) -> None:
         self._unpaired.remove(handle)

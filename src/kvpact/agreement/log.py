@@ -65,6 +65,7 @@ class Leader:
         self._rest = tuple(range(self._asked, size))
         self._sent = self._sent_to_rest = 0  # entries
         self._asks_all = False
+        self._due: dict[Operation, None] = {}  # to be passed on
         self._commit = self._sent_commit = 0
         self._awaited = 0  # the length of log that every rank should have held since `_awaited_s`
         self._awaited_s = 0.0
@@ -99,6 +100,9 @@ class Leader:
                     self._append(Entry(vote.operation, codes.whole(failure[1])))
             elif entry := self._tally.add(rank, vote):
                 self._append(entry)
+        for operation in report.due:
+            if operation in self._tally.open:
+                self._due[operation] = None
         if report.unvoted is not None:
             for entry in self._tally.close_skipped(rank, set(report.unvoted)):
                 self._append(entry)
@@ -120,7 +124,7 @@ class Leader:
         """Everything that has become ready since the last call. Any one of the messages has all
         that the leader itself must act on."""
         log, commit, pairings = self._log, self._commit, self._pairer.pairings
-        to_all = heartbeat or self._asks_all or pairings or commit > self._sent_commit
+        to_all = heartbeat or self._asks_all or pairings or self._due or commit > self._sent_commit
         if not to_all and log.end == self._sent:
             return []
         assert commit >= self._sent_commit, "what is committed stays so"
@@ -132,6 +136,10 @@ class Leader:
             entries = log.between(self._sent_to_rest, log.end)
             news.append((self._rest, Append(self._epoch, self._sent_to_rest, entries, *rest)))
             self._sent_to_rest = log.end
+        if self._due:
+            for _, append in news:
+                append.due = tuple(self._due)
+            self._due.clear()
         self._sent, self._sent_commit, self._asks_all = log.end, commit, False
         self._pairer.pairings = []
         return news

@@ -154,6 +154,12 @@ class Member:
         another has skipped the call or is late."""
         self._calls.delay(handle)
 
+    def hasten(self, handle: int) -> None:
+        """The call's deadline has come. Ranks that have yet to vote get `Due`, or else this one
+        would wait for the latest of their deadlines."""
+        if self.phase is RUNNING:
+            self._calls.hasten(handle)
+
     def link_up(self, peer: int, incarnation: int, now: float) -> None:
         self.link_down(peer, now)
         self._incarnations[peer] = incarnation
@@ -308,6 +314,8 @@ class Member:
             self._log.trim(append.stable)
             for pairing in append.pairings:
                 self._calls.paired(pairing)
+            for operation in append.due:
+                self._calls.hastened(operation)
 
     def _apply(self, entries: list[Entry]) -> None:
         for entry in entries:

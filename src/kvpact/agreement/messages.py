@@ -115,6 +115,7 @@ class Report(Tagged, tag=1):
     # Now and then, every call that the rank has yet to vote on. A floor cannot show that the rank
     # has skipped an id while an older call is still at work.
     unvoted: tuple[Operation, ...] | None = None
+    due: tuple[Operation, ...] = ()  # the caller's deadline has come, and there is no verdict
 
 
 @final
@@ -132,6 +133,7 @@ class Append(Tagged, tag=2):
     sent_s: float = inf  # on the leader's clock
     echoes_s: tuple[float, ...] = ()  # in a heartbeat, for ranks 1 and up
     starved: bool = False
+    due: tuple[Operation, ...] = ()  # some rank's deadline has come, so all are to vote now
 
 
 @final
@@ -189,6 +191,12 @@ class Started(Plain):
     operation: Operation
 
 
+class Due(Plain):
+    """Another rank's deadline has come, so this one is to vote for what it has."""
+
+    handle: int
+
+
 class Decided(Plain):
     handle: int
     codes: bytes
@@ -213,4 +221,4 @@ class Settled(Plain):
     code: int
 
 
-Event = Joined | Started | Decided | Learned | Frozen | Settled
+Event = Joined | Started | Due | Decided | Learned | Frozen | Settled

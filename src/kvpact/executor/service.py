@@ -17,6 +17,7 @@ from kvpact.agreement.messages import (
     RUNNING,
     Append,
     Decided,
+    Due,
     Event,
     Frozen,
     Held,
@@ -269,6 +270,8 @@ class Service:
                 self.operations.start(event)
             case Decided():
                 self.operations.decide(event)
+            case Due():
+                self.operations.meet_deadline(event.handle)
             case Learned():
                 self.operations.learn(event)
             case Joined():

@@ -12,8 +12,8 @@ A verdict can come at any stage, since another rank may have voted no. The resul
 no I/O can write to the slots.
 
 Until it has voted, an operation has one deadline. That is STILL_S after it last got further, which
-bytes that move and a live node's word both count as, or the caller's own if that comes first. At
-the deadline the rank votes for what it has. After the vote, only the agreement ends it.
+bytes that move and a live node's word both count as, or any rank's caller's if that comes first.
+At the deadline the rank votes for what it has. After the vote, only the agreement ends it.
 """
 
 import itertools
@@ -53,7 +53,6 @@ from kvpact.ipc.records import (
     Named,
     Result,
     Submit,
-    keys_digest,
 )
 from kvpact.timing import HEARTBEAT_S, OVERDUE_S, STILL_S, VERDICT_S
 from kvpact.wire.links import EventLoop
@@ -131,7 +130,7 @@ class Operations:
     # From the call to the I/O.
 
     def take(self, handle: int, submit: Submit, deadline_s: float) -> None:
-        keys = submit.name or keys_digest(submit.lengths, submit.keys, submit.runs, submit.map_ids)
+        keys = submit.name or (submit.lengths, submit.keys, submit.runs, submit.map_ids)
         call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after, submit.visit)
         operation = self._add(handle, submit, xxh3_128_digest(_encode(call)))
         if deadline_s < inf:
@@ -247,8 +246,8 @@ class Operations:
         """Meet the callers' deadlines that have come, begin the offloads whose turn has come, and
         take a few more checksums."""
         while self._deadlines and self._deadlines[0][0] <= self._loop.now:
-            if operation := self.open.get(heappop(self._deadlines)[1]):
-                self._give_up(operation, codes.DEADLINE)
+            self.meet_deadline(handle := heappop(self._deadlines)[1])
+            self._member.hasten(handle)
         while self._order.freed:
             if operation := self.open.get(self._order.freed.pop()):
                 self._offload_if_ready(operation)
@@ -294,6 +293,10 @@ class Operations:
             self._member.vote(operation.handle, vote)
 
     # The deadline.
+
+    def meet_deadline(self, handle: int) -> None:
+        if operation := self.open.get(handle):
+            self._give_up(operation, codes.DEADLINE)
 
     def _set_deadline(self, operation: _Operation, deadline_s: float) -> None:
         operation.deadline_s, deadlines = deadline_s, self._deadlines
