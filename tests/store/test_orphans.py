@@ -8,7 +8,8 @@ from indexes import BLOCKS, complete, held, run_of, store
 
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
-from kvpact.store.index import CROWDED_EXPIRY_S, Index
+from kvpact.store.index import Index
+from kvpact.store.room import CROWDED_EXPIRY_S
 from kvpact.wire.store_messages import Offload
 
 

@@ -6,7 +6,7 @@ publishing or expiring it drops them, and aborting it uncovers them. So a reader
 write that a later `stored` one replaced, even if that verdict never arrives.
 
 A complete write may have been agreed `stored`, so it is kept through EXPIRY_S of silence. Only on
-a node that is full of such writes are some evicted sooner, as `orphans.py` allows.
+a node that is full of such writes are some evicted sooner, as `room.py` allows.
 Persistence shows a write exactly while that write is published and nothing hides it.
 
 Every call takes a batch of blocks. When they are all in the same state, which is the usual case,
@@ -16,23 +16,21 @@ it decides once for all of them.
 from array import array
 from collections import OrderedDict
 from collections.abc import Callable, Container
-from itertools import compress, groupby, repeat, takewhile
+from itertools import compress, groupby, repeat
 from math import inf
 
 from msgspec import Struct
 
 from kvpact import codes
-from kvpact.store.arena import Arena, Numbers, footprint
+from kvpact.store.arena import Arena, Numbers
 from kvpact.store.claims import Claims
-from kvpact.store.orphans import evictable
 from kvpact.store.published import Published, Stretch
+from kvpact.store.room import Room
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
 from kvpact.store.staging import NOT_SERVED, Staging, Writes
 from kvpact.timing import EXPIRY_S, ORPHANED_S
 from kvpact.wire.store_messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload, first_stamp
 
-CROWDED_EXPIRY_S = 2.0  # for an offload with no complete write, when its space is needed
-CROWDED_SCAN_GAP_S = 0.1  # after a search for room that found none
 MAX_TOMBSTONES = 1 << 16
 MAX_RETIRED = 1 << 16
 MAX_OPEN_POSITIONS = 1 << 19
@@ -76,7 +74,9 @@ class Index:
         self._stagings: OrderedDict[bytes, Staging] = OrderedDict()  # the longest silent first
         self._claims = Claims(self.published, self._in_doubt, self._stagings)
         self._open_positions = 0  # the answers and writes of all stagings
-        self._scanned_s = -inf
+        self._room = Room(
+            self.arena, self.published, self._stagings.values(), self._abandon, self._evict
+        )
         self._tombstones: OrderedDict[bytes, int] = OrderedDict()  # with why each offload failed
         self._oldest_s = inf  # nothing that it holds or stages was written before this
 
@@ -288,7 +288,7 @@ class Index:
             ]
             lost = staging.select(writes, [not keep for keep in kept])
             self.stats.aborted += len(lost.ids) - len(writes.replaced)
-            self._free(staging, lost)
+            self._room.free(staging, lost)
             if writes.order:
                 self._end_doubt(writes, writes.ids, list(compress(writes.ids, kept)))
                 uncovered += lost.ids
@@ -388,53 +388,13 @@ class Index:
     def _allocate(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
     ) -> Writes | None:
-        """Writes for as many of the first blocks as are new, differ, and find room."""
-        origin, count = staging.origin, len(blocks)
-        if not staging.writes.keys().isdisjoint(positions):
-            count = next(at for at, position in enumerate(positions) if position in staging.writes)
-        if count > 1 and min(len(set(blocks)), len(set(positions))) < len(blocks):
-            count = 1
-        if not (count := self._make_room(staging, count, now)):
-            return None
-        starts, sums = self.arena.take(count, origin.size), array("Q", [0]) * (count * origin.ranks)
-        tag = staging.offload.tag
-        writes = Writes(tag, positions[:count], blocks[:count], starts, sums, origin.ranks)
-        staging.writes.update(dict.fromkeys(writes.positions, writes))
-        self._open_positions += count
-        self.published.policy.taken_bytes += count * footprint(origin.size)
-        self.stats.staged_writes += count
-        self.stats.staged_bytes += count * origin.size
+        if writes := self._room.allocate(staging, positions, blocks, now, self.clock_s):
+            count = len(writes.ids)
+            staging.writes.update(dict.fromkeys(writes.positions, writes))
+            self._open_positions += count
+            self.stats.staged_writes += count
+            self.stats.staged_bytes += count * staging.origin.size
         return writes
-
-    def _make_room(self, staging: Staging, count: int, now: float) -> int:
-        """How many of the blocks now fit."""
-        arena, published, block_bytes = self.arena, self.published, footprint(staging.origin.size)
-        count = min(count, arena.capacity_bytes // block_bytes)
-        if arena.free_bytes + published.policy.held_bytes < count * block_bytes:
-            self._clear_silent(staging, count * block_bytes, now)
-            count = min(count, (arena.free_bytes + published.policy.held_bytes) // block_bytes)
-        while arena.free_bytes < (wanted := count * block_bytes):
-            if not (
-                published.evict(wanted, self.clock_s) or self._clear_silent(staging, wanted, now)
-            ):
-                break
-        if count := min(count, arena.free_bytes // block_bytes):
-            published.avoid_crumbs(count, staging.origin.size, self.clock_s)
-        return count
-
-    def _clear_silent(self, asking: Staging, wanted_bytes: int, now: float) -> bool:
-        """Nothing published can make room, so take it from silent offloads. True if any came."""
-        if now - self._scanned_s < CROWDED_SCAN_GAP_S:
-            return False
-        arena, stagings, before = self.arena, self._stagings.values(), self.arena.free_bytes
-        for staging in list(takewhile(lambda s: now - s.heard_s >= CROWDED_EXPIRY_S, stagings)):
-            if not staging.any_complete:
-                self._abandon(staging)
-        for staging, writes, count in evictable(stagings, asking, wanted_bytes, arena, now):
-            self._evict(staging, writes, count)
-        if arena.free_bytes == before:
-            self._scanned_s = now
-        return arena.free_bytes > before
 
     def _evict(self, staging: Staging, writes: Writes, count: int) -> None:
         """Drop the first `count` of these writes. The others can still be published."""
@@ -451,13 +411,8 @@ class Index:
         writes = arrival.staging.writes[arrival.positions[at]]
         writes.arriving &= ~(1 << arrival.rank)
         if arrival.staging.closed:
-            self._free(arrival.staging, writes)
+            self._room.free(arrival.staging, writes)
         return writes
-
-    def _free(self, staging: Staging, writes: Writes) -> None:
-        if not writes.arriving:
-            self.arena.give(writes.starts, staging.origin.size)
-            self.published.policy.taken_bytes -= len(writes.starts) * footprint(staging.origin.size)
 
     def _complete(self, staging: Staging, writes: Writes) -> int:
         in_doubt = self._in_doubt
@@ -504,7 +459,7 @@ class Index:
         if writes.order:
             self._end_doubt(writes, winning, winning)
             self.published.drop(winning)
-        self._free(staging, part)
+        self._room.free(staging, part)
         return len(winning)
 
     def _close(self, staging: Staging) -> list[Writes]:
