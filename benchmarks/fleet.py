@@ -2,12 +2,19 @@
 
     python benchmarks/fleet.py collected/ [--faults '90 partition rank:1.0 for=5']
 
-Faults less than GAP_S apart form one incident, which is followed for AFTER_S past its end.
+Faults less than GAP_S apart form one incident, which is followed for AFTER_S past its end. A fault
+of etcd is an incident by itself, so others may happen during it. An incident passes if the fleet
+keeps KEPT of its calm prefix hits over any WINDOW_S of it. In a run with `--deadline`, one of the
+store must also end every match and reload within OVERRUN_MS of its deadline.
+
 The last line has the figures of `kvpact check --json`, less the series and the rules' tallies.
+Exits with 1 if a promise was broken or an incident did not pass.
 """
 
 import argparse
 import math
+import sys
+from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -16,6 +23,7 @@ import numpy as np
 
 from kvpact.cli.check import add_history_arguments, read_history
 from kvpact.harness.checks import check_history
+from kvpact.harness.checks.footprints import overlaps
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History
 from kvpact.harness.history.outcomes import Array, Outcomes
@@ -27,75 +35,128 @@ from kvpact.harness.report.waits import percentile, waits_ms
 
 GAP_S = 6.0
 AFTER_S = 10.0
+WINDOW_S = 10.0
+WINDOW_STEP_S = 0.1
+KEPT = 0.85
+OVERRUN_MS = 20.0
 
 
-def incidents(faults: list[Fault]) -> Iterator[tuple[str, float, float]]:
-    groups: list[list[Fault]] = []
-    for fault in sorted(faults, key=lambda fault: fault.at_s):
-        if not groups or fault.at_s > max(map(end_of, groups[-1])) + GAP_S:
-            groups.append([])
-        groups[-1].append(fault)
-    for group in groups:
-        yield f"{len(group)} x {group[0]}", group[0].at_s, max(map(end_of, group))
+class Incident(NamedTuple):
+    faults: list[Fault]
+    begin_s: float
+    end_s: float
+
+    def __str__(self) -> str:
+        counts = Counter(f"{fault.action} {fault.target}" for fault in self.faults)
+        names = ", ".join(f"{count} x {name}" for name, count in counts.items())
+        return f"{names}; {self.begin_s:.1f} s to {self.end_s:.1f} s"
 
 
-def end_of(fault: Fault) -> float:
-    return fault.at_s + (fault.for_s or 0)
+def incidents(history: History) -> Iterator[Incident]:
+    def end_s(group: list[Fault]) -> float:
+        return min(max(fault.until_s for fault in group), history.plan.seconds)
+
+    for of_etcd in (True, False):
+        groups: list[list[Fault]] = []
+        for fault in sorted(history.faults, key=lambda fault: fault.at_s):
+            if (fault.target == "etcd") == of_etcd:
+                if not groups or fault.at_s > end_s(groups[-1]) + GAP_S:
+                    groups.append([])
+                groups[-1].append(fault)
+        yield from (Incident(group, group[0].at_s, end_s(group)) for group in groups)
 
 
-class Stretch(NamedTuple):
-    """The figures of the work that was due in a stretch of the run."""
+def inside(times_us: Array, begin_s: float, end_s: float) -> Array:
+    return (times_us >= begin_s * 1e6) & (times_us < end_s * 1e6)
 
-    goodput_per_s: float
-    stored_ratio: float
-    hit_ratio: float  # prefix hits over the blocks that requests wanted
-    reload_p99_ms: float
 
-    def beside(self, calm: "Stretch") -> str:
-        return (
-            f"goodput {self.goodput_per_s:,.0f}/s, stored {self.stored_ratio:.2%}, "
-            f"prefix hits {self.hit_ratio:.1%} ({self.hit_ratio / calm.hit_ratio:.1%} of calm), "
-            f"reload p99 {self.reload_p99_ms:.0f} ms "
-            f"({self.reload_p99_ms / calm.reload_p99_ms:.2f} times calm)"
-        )
+def overruns(history: History) -> tuple[Array, Array]:
+    """When each rank's reads were submitted, and how many ms past the deadline they ended.
+
+    Those that a fault among their own ranks held up are left out: a deadline cannot hurry a vote.
+    """
+    times_us, over_ms = [], []
+    for life in history.lives:
+        submits, reports = life.tables[Table.SUBMITS], life.tables[Table.REPORTS]
+        reports = reports[(reports["op"] >> t.ID_BITS != t.OFFLOAD) & (reports["refused"] == 0)]
+        asked = submits[np.searchsorted(submits["op"], reports["op"])]
+        begin_us = asked["due_us"] + asked["lag_us"]
+        own = [f for f in history.faults if not f.spares_ranks and f.index == life.replica]
+        spans = [(fault.at_s, fault.until_s) for fault in own]
+        judged = ~overlaps(spans, begin_us, begin_us + reports["wait_us"])
+        times_us.append(begin_us[judged])
+        over_ms.append(reports["wait_us"][judged] / 1000 - (history.plan.deadline_s or 0) * 1000)
+    return np.concatenate(times_us), np.concatenate(over_ms)
 
 
 class Stretches:
+    """The figures of the work that was due in a stretch of the run."""
+
     def __init__(self, history: History, outcomes: Outcomes) -> None:
-        self._operations, self._prefixes = outcomes.operations, count_prefixes(outcomes)
+        self._plan, self._operations = history.plan, outcomes.operations
+        self._prefixes = count_prefixes(outcomes)
         self._good = outcomes.count(outcomes.blocks["verdict"] >= t.STORED)
         self._waits_ms = waits_ms(history, outcomes)
+        self._overruns = overruns(history)
 
-    def between(self, begin_s: float, end_s: float) -> Stretch:
-        def inside(due_us: Array) -> Array:
-            return (due_us >= begin_s * 1e6) & (due_us < end_s * 1e6)
+    def hit_ratio(self, begin_s: float, end_s: float) -> float:
+        asked = inside(self._prefixes.due_us, begin_s, end_s)
+        return float(self._prefixes.hits[asked].sum() / max(1, self._prefixes.wanted[asked].sum()))
 
-        good, size, due_us = self._good, self._operations["size"], self._operations["due_us"]
-        offloads, reloads = (
-            inside(due_us) & (self._operations["kind"] == kind) for kind in (t.OFFLOAD, t.RELOAD)
+    def worst_hit_ratio(self, begin_s: float, end_s: float) -> float:
+        """Of all windows that meet the stretch, and lie after the warm-up."""
+        first_s = max(begin_s - WINDOW_S, self._plan.warmup_s)
+        last_s = max(first_s, min(end_s, self._plan.seconds - WINDOW_S))
+        starts_s = np.arange(first_s, last_s + WINDOW_STEP_S / 2, WINDOW_STEP_S).tolist()
+        return min(self.hit_ratio(start_s, start_s + WINDOW_S) for start_s in starts_s)
+
+    def overruns_ms(self, begin_s: float, end_s: float) -> Array:
+        """Of the reads that reached their deadline."""
+        times_us, over_ms = self._overruns
+        reached: Array = over_ms[inside(times_us, begin_s, end_s) & (over_ms > 0)]
+        return reached if self._plan.deadline_s else reached[:0]
+
+    def describe(self, begin_s: float, end_s: float) -> str:
+        due = inside(self._operations["due_us"], begin_s, end_s)
+        offloads, reloads = (due & (self._operations["kind"] == k) for k in (t.OFFLOAD, t.RELOAD))
+        stored = self._good[offloads].sum() / max(1, self._operations["size"][offloads].sum())
+        text = (
+            f"stored {stored:.2%}, prefix hits {self.hit_ratio(begin_s, end_s):.1%}, "
+            f"reload p99 {percentile(self._waits_ms[reloads], 99) or math.nan:.0f} ms"
         )
-        asked = inside(self._prefixes.due_us)
-        return Stretch(
-            good[offloads | reloads].sum() / (end_s - begin_s),
-            good[offloads].sum() / size[offloads].sum(),
-            self._prefixes.hits[asked].sum() / self._prefixes.wanted[asked].sum(),
-            percentile(self._waits_ms[reloads], 99) or math.nan,
-        )
+        if len(over_ms := self.overruns_ms(begin_s, end_s)):
+            text += (
+                f"; {len(over_ms):,} reports past the deadline, by {spread(over_ms)} ms, "
+                f"{(over_ms > OVERRUN_MS).sum():,} by over {OVERRUN_MS:.0f}"
+            )
+        return text
 
 
-def print_incidents(history: History, outcomes: Outcomes) -> None:
-    plan, stretches = history.plan, Stretches(history, outcomes)
-    found = list(incidents(history.faults))
+def judge_incidents(history: History, outcomes: Outcomes) -> bool:
+    """Prints each incident, and returns whether all passed."""
+    found = sorted(incidents(history), key=lambda incident: incident.begin_s)
     if not found:
-        return
-    calm = stretches.between(plan.warmup_s, found[0][1])
-    print(f"calm, before any fault\n  {calm.beside(calm)}")
-    print(f"from the first fault on\n  {stretches.between(found[0][1], plan.seconds).beside(calm)}")
-    next_begins_s = [begin_s for _, begin_s, _ in found[1:]] + [plan.seconds]
-    for (name, begin_s, end_s), next_s in zip(found, next_begins_s, strict=True):
-        stretch = stretches.between(begin_s, min(end_s + AFTER_S, next_s))
-        print(f"{name}, {begin_s:.1f} s to {end_s:.1f} s")
-        print(f"  {stretch.beside(calm)}")
+        return True
+    stretches, passed = Stretches(history, outcomes), True
+    calm_s = history.plan.warmup_s, found[0].begin_s
+    if not (calm := stretches.hit_ratio(*calm_s)):
+        print("no prefix hit between the warm-up and the first fault, so no incident is judged")
+        return False
+    print(f"calm, before any fault\n  {stretches.describe(*calm_s)}")
+    for incident in found:
+        span_s = incident.begin_s, incident.end_s + AFTER_S
+        kept = stretches.worst_hit_ratio(incident.begin_s, incident.end_s) / calm
+        cold_start = any(fault.action == "switch" for fault in incident.faults)
+        misses = ["hits"] if kept < KEPT and not cold_start else []
+        of_store = all(fault.spares_ranks or fault.action == "retire" for fault in incident.faults)
+        if of_store and (stretches.overruns_ms(*span_s) > OVERRUN_MS).any():
+            misses.append("deadline")
+        if any(fault.options.get("confirmed") == "no" for fault in incident.faults):
+            misses.append("retire was not confirmed")
+        print(f"{incident}: {'MISSED ' + ', '.join(misses) if misses else 'passed'}")
+        print(f"  worst {WINDOW_S:.0f} s: {kept:.1%} of calm hits; {stretches.describe(*span_s)}")
+        passed &= not misses
+    return passed
 
 
 def cores(rows: Rows, column: str, history: History) -> float:
@@ -139,7 +200,7 @@ def print_usage(history: History, outcomes: Outcomes) -> None:
     print(spread(np.repeat(submits["wall_us"], submits["count"])))
 
 
-def main() -> None:
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_history_arguments(parser)
     history = read_history(parser.parse_args())
@@ -150,11 +211,12 @@ def main() -> None:
     goodput_per_s = report.stored_per_s + report.hit_per_s
     print(f"goodput a node: {goodput_per_s / history.plan.store_nodes:,.0f} blocks/s")
     print_usage(history, outcomes)
-    print_incidents(history, outcomes)
+    passed = judge_incidents(history, outcomes)
     figures = msgspec.structs.asdict(report)
     del figures["series"], figures["checks"]
     print(msgspec.json.encode(figures).decode())
+    return 0 if passed and not findings.violations else 1
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

@@ -218,6 +218,23 @@ def test_every_crash_point_is_reached_and_survived(tmp_path, target, points):
 
 
 @pytest.mark.slow
+def test_retire_drops_the_generation_that_the_replicas_left(tmp_path):
+    schedule = "1 switch replica:*; 2 retire replica:1"
+    words = f"bench {SMALL} --request-blocks 8 --replicas 2 --seconds 6 --history"
+    result = kvpact(words, tmp_path / "run", "--faults", schedule)
+    history = load(tmp_path / "run")
+    assert f"retired '{history.plan.name}-0' on 2 of 2 nodes" in result.stderr
+    assert history.faults[-1].options == {"confirmed": "yes"}
+
+
+@pytest.mark.parametrize(
+    "schedule", ["2 retire replica:0", "1 switch replica:0; 2 retire replica:0"]
+)
+def test_a_generation_in_use_is_not_retired(schedule):
+    result = kvpact(f"bench {SMALL} --replicas 2 --faults", schedule, expect=2)
+    assert "every replica must switch" in result.stderr
+
+
 def test_a_rolling_switch_empties_each_replicas_view():
     report = bench("--replicas 2 --seconds 4 --think 1 --faults", "2 switch replica:* over=1")
     assert report["faults"] == 2 and report["checks"]["old_bytes"]["checked"] > 0

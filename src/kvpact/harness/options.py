@@ -15,7 +15,7 @@ import msgspec
 from kvpact.harness.cluster.network import Link
 from kvpact.harness.errors import HarnessError
 from kvpact.harness.faults.schedule import read_schedule
-from kvpact.harness.plan import RECOMPUTE_BYTES_PER_S, RELAYED_ACTIONS, Plan, Spread
+from kvpact.harness.plan import RECOMPUTE_BYTES_PER_S, RELAYED_ACTIONS, Fault, Plan, Spread
 from kvpact.harness.workloads import Agents, Chat, Race, Script, Steps, Trace, Workload
 from kvpact.harness.workloads.requests import PEAK_BLOCKS_PER_S
 from kvpact.harness.workloads.trace_file import read_trace
@@ -270,6 +270,9 @@ def _validate(plan: Plan) -> None:
             "partition, slow and isolate work on one machine; across machines, do them in the "
             "network and name them to `kvpact check --faults`"
         )
+    for fault in plan.faults:
+        if fault.action == "retire" and not _all_have_left(plan, fault):
+            raise HarnessError(f"before {fault}, every replica must switch as often as that one")
     if plan.replica_link and actions & {*RELAYED_ACTIONS}:
         raise HarnessError("partition and slow do not work with --replica-mbit")
     if plan.etcd_members and (plan.store or plan.valkey):
@@ -283,3 +286,12 @@ def _validate(plan: Plan) -> None:
             "faults act only on the run's own processes, which the nodes of --store are not; "
             "do them yourself and name them to `kvpact check --faults`"
         )
+
+
+def _all_have_left(plan: Plan, retire: Fault) -> bool:
+    """A replica that still used the retired generation would stop caching."""
+    switches = [
+        sum(at_s < retire.at_s for at_s in plan.switch_times(replica))
+        for replica in range(plan.replicas)
+    ]
+    return 0 < switches[retire.index] <= min(switches)

@@ -41,6 +41,11 @@ class Fault(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.target == "node" or self.needs_etcd or self.options.get("from") == "store"
 
     @property
+    def changes_weights(self) -> bool:
+        """Such a step is planned like a fault, but breaks nothing."""
+        return self.action in ("switch", "retire")
+
+    @property
     def needs_etcd(self) -> bool:
         return self.target == "etcd" or self.action in ("join", "drain", "isolate")
 

@@ -86,7 +86,7 @@ def gains(counter: Array) -> Array:
 
 
 def _losses(history: History) -> Iterator[_Loss]:
-    plan, faults = history.plan, [f for f in history.faults if f.action != "switch"]
+    plan, faults = history.plan, [f for f in history.faults if not f.changes_weights]
     yield from (_Loss(move.begin_s, move.end_s) for move in possible_moves(history))
     on_nodes: dict[int | None, list[Fault]] = {None: []}
     in_replicas: dict[int | None, list[Fault]] = {None: []}

@@ -132,7 +132,7 @@ class _Rules:
         a fault is on the block's node, or in a replica that wrote the block."""
         spans: dict[tuple[str, int], list[Span]] = defaultdict(list)
         for fault in self._history.faults:
-            if fault.for_s != 0:
+            if fault.for_s != 0 and not fault.changes_weights:
                 group = fault.target if fault.target in ("node", "etcd") else "replica"
                 spans[group, fault.index].append((fault.at_s, fault.until_s + SETTLE_S))
         during, nodes = np.zeros(len(asked.at), bool), self._outcomes.blocks["node"]

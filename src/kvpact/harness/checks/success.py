@@ -42,7 +42,7 @@ class _Trouble:
             self.all.append((-math.inf, plan.warmup_s))
         of_etcd = [f for f in history.faults if f.target == "etcd" or f.action == "isolate"]
         for fault in history.faults:
-            if plan.placed_keys and fault in of_etcd:
+            if fault.action == "retire" or (plan.placed_keys and fault in of_etcd):
                 continue
             spans = {"node": self.nodes, "etcd": None}.get(fault.target, self.replicas)
             span = fault.at_s, _recovered_s(fault, of_etcd)

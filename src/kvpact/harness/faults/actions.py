@@ -5,8 +5,11 @@ To add one, write a context manager that holds the fault while it is open and gi
 """
 
 import asyncio
+import bisect
 import contextlib
 import signal
+import subprocess
+import sys
 from collections.abc import AsyncIterator, Callable, Mapping
 from typing import NamedTuple
 
@@ -18,6 +21,7 @@ from kvpact.harness.cluster.relay import Rule
 from kvpact.harness.faults import membership
 from kvpact.harness.faults.active import ActiveFault
 from kvpact.harness.layout import relayed_groups
+from kvpact.harness.load.driver import generation_name
 from kvpact.harness.load.process import Rank
 from kvpact.harness.plan import RANK_TARGETS
 from kvpact.sizes import parse_size
@@ -132,6 +136,25 @@ def _slow(active: ActiveFault) -> contextlib.AbstractAsyncContextManager[None]:
     return _relayed(active, Rule("", delay_s=delay_s, bytes_per_s=bytes_per_s))
 
 
+@contextlib.asynccontextmanager
+async def _retire(active: ActiveFault) -> AsyncIterator[None]:
+    """Runs `kvpact retire` on the generation that the replica left last."""
+    plan, fault = active.scene.layout.plan, active.fault
+    assert isinstance(active.child, Rank)
+    left = bisect.bisect(plan.switch_times(fault.index), fault.at_s) - 1
+    command = await asyncio.create_subprocess_exec(
+        *(*active.child.inside, sys.executable, "-m", "kvpact", "retire", "--force"),
+        *(generation_name(plan, left), "--store", active.child.config.store),
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+    )
+    said, _ = await command.communicate()
+    active.scene.announce(said.decode().strip())
+    options = {"confirmed": "no" if command.returncode else "yes"}
+    active.fault = msgspec.structs.replace(fault, options=options)
+    yield
+
+
 class Action(NamedTuple):
     hold: Callable[[ActiveFault], contextlib.AbstractAsyncContextManager[None]] | None
     targets: tuple[str, ...]
@@ -154,4 +177,5 @@ ACTIONS = {
     "drain": Action(membership.drain, ("node",), fatal=True),
     "isolate": Action(membership.isolate, ("node", "replica")),
     "switch": Action(None, ("replica",)),  # each rank does it, at the time in the plan
+    "retire": Action(_retire, ("replica",)),
 }

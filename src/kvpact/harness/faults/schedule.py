@@ -38,6 +38,7 @@ _DRAWN_ACTIONS = {
     "throttle": 1,
     "switch": 1,
 }
+_INSTANT_ACTIONS = ("switch", "retire", "join")
 _TARGET = re.compile(r"([a-z]+):(\*|[0-9]{1,9}(?:-[0-9]{1,9})?)(?:\.(\*|[0-9]{1,9}))?")
 
 
@@ -85,7 +86,7 @@ def _parse_line(line: str, plan: Plan) -> Iterator[Fault]:
 
 def _default_for_s(action: str, target: str) -> float | None:
     replaced_at_once = ACTIONS[action].fatal and target == "executor"
-    return 0.0 if action in ("restart", "stop", "switch", "join") or replaced_at_once else None
+    return 0.0 if action in ("restart", "stop", *_INSTANT_ACTIONS) or replaced_at_once else None
 
 
 def _parse_target(word: str, action: str, plan: Plan) -> tuple[str, list[tuple[int, int]]]:
@@ -120,7 +121,7 @@ def _choose(text: str, count: int, noun: str) -> range:
 
 
 def _parse_options(words: list[str], action: str, target: str) -> dict[str, str]:
-    known = [*ACTIONS[action].options, "over", *([] if action in ("switch", "join") else ["for"])]
+    known = [*ACTIONS[action].options, "over", *([] if action in _INSTANT_ACTIONS else ["for"])]
     options: dict[str, str] = {}
     for word in words:
         name, _, value = word.partition("=")
