@@ -1,0 +1,243 @@
+"""The real walk and real indexes, with no network and no ranks. It is quick, and free of noise.
+
+    python -m benchmarks.chains.model eviction --trace TRACE [--nodes 24] [--capacity-s 31]
+    python -m benchmarks.chains.model balance --workload forks
+    python -m benchmarks.chains.model cost
+
+Requests that are due at one instant all match before any of them writes, and all their blocks are
+staged before any is published.
+"""
+
+import argparse
+import heapq
+import json
+import random
+import sys
+from array import array
+from collections import Counter, OrderedDict, defaultdict
+from itertools import count, groupby, takewhile
+from operator import attrgetter
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from kvpact import codes
+from kvpact.chains import WIDTH, Groups
+from kvpact.executor.matching.walk import Walk
+from kvpact.harness.workloads.trace_file import read_trace
+from kvpact.identity import split_ids
+from kvpact.store.index import Index
+from kvpact.wire.store_messages import Offload
+
+from .traffic import SPLIT, WORKLOADS, workload_for
+
+BLOCK_BYTES = 512
+TRACE_SPEED = 12
+MIXER = 0x9E3779B97F4A7C15F39CC061  # so that every byte of a hash varies
+
+_tags = count()
+_due_s = attrgetter("due_s")
+
+
+class Nodes:
+    """As a walk sees the store. A block's hash is also its name."""
+
+    away, stops_at_gaps = (), False
+
+    def __init__(self, count, capacity_blocks):
+        self.owners, self.node_count = range(count), count
+        self.groups = Groups(count, min(WIDTH, count))
+        self.indexes = [Index(capacity_blocks * BLOCK_BYTES) for _ in self.owners]
+        self.now = 0.0
+        self.moved, self.counts = Counter(), Counter()
+        self._questions = []
+
+    def usable(self, place):
+        return True
+
+    def walk(self, place, ids, successors, answered):
+        self._questions.append((place, split_ids(ids), successors, answered))
+
+    def match(self, hashes):
+        """The count of hits, and each block's place."""
+        results = []
+        Walk(self, hashes, hashes, None, results.append).start()
+        self.counts["matches"] += 1
+        while not results:
+            questions, self._questions = self._questions, []
+            self.counts.update(rounds=1, questions=len(questions))
+            for question in questions:
+                self._answer(*question)
+        self._questions.clear()
+        (result,) = results
+        if copies := result.copies:
+            self.counts["copies"] += len(copies)
+            copied = [hashes[copy.position] for copy in copies]
+            self.reload(copied, [copy.source for copy in copies])
+            self.offload([(copied, [copy.target for copy in copies])])
+        return result.plan.hits, [place for place, size in result.plan.pieces for _ in range(size)]
+
+    def reload(self, hashes, places):
+        for node, ids, _ in self._by_node(hashes, places):
+            self.indexes[node].published.touch(ids, 0)
+            self.moved[node] += len(ids)
+
+    def offload(self, writes):
+        staged = []
+        for hashes, places in writes:
+            for node, ids, positions in self._by_node(hashes, places):
+                index = self.indexes[node]
+                offload = Offload(next(_tags).to_bytes(16), b"g", len(hashes), 1, BLOCK_BYTES)
+                arrival = index.stage(index.begin(offload, 0), positions, ids, 0, 0, True)
+                index.staged(arrival, array("Q", [0] * len(ids)))
+                staged.append((index, offload))
+                self.moved[node] += len(arrival.starts)
+        for index, offload in staged:
+            index.settle(offload.tag, bytes([codes.STORED]) * offload.count)
+
+    def _answer(self, place, blocks, successors, answered):
+        index = self.indexes[place % self.node_count]
+        held, _ = index.holdings(blocks, index.order, ())
+        answered(index.published.walk(blocks, held, successors, self.now, 0.0))
+
+    def _by_node(self, hashes, places):
+        batches = defaultdict(lambda: ([], []))
+        for at, place in enumerate(places):
+            ids, positions = batches[place % self.node_count]
+            ids.append(place.to_bytes(4, "little") + hashes[at])
+            positions.append(at)
+        return [(node, *batch) for node, batch in batches.items()]
+
+
+def play(nodes, requests, seed):
+    """Yields each request's length, and the nodes of its hits."""
+    for nodes.now, together in groupby(requests, _due_s):
+        writes = []
+        for request in together:
+            hashes = [((key + (seed << 80)) * MIXER % 2**96).to_bytes(12) for key in request.chain]
+            hits, places = nodes.match(hashes)
+            yield len(hashes), [place % nodes.node_count for place in places[:hits]]
+            nodes.reload(hashes[:hits], places[:hits])
+            writes.append((hashes[hits:], places[hits:]))
+        nodes.offload(writes)
+
+
+def lru_hits(requests, capacity_blocks):
+    held, hits = OrderedDict(), 0
+    for request in requests:
+        hits += sum(1 for _ in takewhile(held.__contains__, request.chain))
+        for key in reversed(request.chain):
+            held[key] = None
+            held.move_to_end(key)
+        while len(held) > capacity_blocks:
+            held.popitem(last=False)
+    return hits
+
+
+def costs(nodes):
+    """For each match."""
+    counts, names = nodes.counts, ("rounds", "questions", "walker_calls", "node_calls")
+    return {name: round(counts[name] / counts["matches"], 2) for name in names if counts[name]}
+
+
+def eviction(args):
+    trace = replace(read_trace(args.trace), split=SPLIT, copies=args.copies, speed=TRACE_SPEED)
+    requests = list(trace.requests(0, 1, 0))
+    distinct = len({key for request in requests for key in request.chain})
+    blocks = round(distinct * args.capacity_s / trace.recorded[-1].at_s / args.nodes)
+    first, last = (round(len(requests) * share) for share in args.part)
+    requests, nodes = requests[first:last], Nodes(args.nodes, blocks)
+    played = [(size, len(read)) for size, read in play(nodes, requests, args.seed)]
+    wanted, hits = map(sum, zip(*played, strict=True))
+    over_lru = hits / lru_hits(requests, blocks * args.nodes)
+    return {"blocks_a_node": blocks, "hits": hits / wanted, "over_lru": over_lru} | costs(nodes)
+
+
+def balance(args):
+    """`kept` is the share of hits that come before a node's first. Copies would keep more."""
+    workload, nodes = workload_for(args), Nodes(args.nodes, 1 << 17)
+    each = [workload.requests(replica, args.replicas, 0) for replica in range(args.replicas)]
+    end_s = args.warmup + args.seconds
+    due = takewhile(lambda request: request.due_s < end_s, heapq.merge(*each, key=_due_s))
+    warmup, lost, hits = None, Counter(), 0
+    for _, read in play(nodes, due, args.seed):
+        if nodes.now >= args.warmup:
+            warmup, hits = warmup or nodes.moved.copy(), hits + len(read)
+            lost.update({node: len(read) - read.index(node) for node in set(read)})
+    moved = nodes.moved - warmup
+    return {
+        "busiest_over_mean": max(moved.values()) * args.nodes / moved.total(),
+        "kept_mean": 1 - lost.total() / args.nodes / hits,
+        "kept_worst": 1 - max(lost.values()) / hits,
+        "copies": nodes.counts["copies"],
+    } | costs(nodes)
+
+
+def cost(args):
+    """Of one match of each kind, with the Python calls of the walker and of all nodes' indexes."""
+    nodes, rng, figures = Nodes(args.nodes, 1 << 17), random.Random(args.seed), {}
+
+    def fresh(count):
+        return [rng.randbytes(12) for _ in range(count)]
+
+    def serve(chain):
+        nodes.now += 0.05
+        hits, places = nodes.match(chain)
+        nodes.offload([(chain[hits:], places[hits:])])
+        return chain
+
+    def count_call(frame, event, _):
+        folder = Path(frame.f_code.co_filename).parent.name
+        if event == "call" and folder in ("kvpact", "matching", "store"):
+            nodes.counts["node_calls" if folder == "store" else "walker_calls"] += 1
+
+    prompts = {"": [], "short prompt, ": fresh(10), "long prompt, ": fresh(200)}
+    for prompt in list(prompts.values()) * 200:
+        serve(prompt + fresh(20))
+    kinds = {"16 new": ([], 0, 16), "8 stored, 8 new": ([], 8, 8)}
+    for name, prompt in prompts.items():
+        kinds[f"{name}300 new"] = prompt, 0, 300
+        kinds[f"{name}200 stored, 100 new"] = prompt, 200, 100
+    for kind, (prompt, stored, new) in kinds.items():
+        chains = [
+            serve(prompt + fresh(stored + rng.randrange(4))) if stored else prompt
+            for _ in range(50)
+        ]
+        nodes.counts.clear()
+        for chain in [chain + fresh(new) for chain in chains]:
+            sys.setprofile(count_call)
+            nodes.match(chain)
+            sys.setprofile(None)
+        figures[kind] = costs(nodes)
+    return figures
+
+
+MEASURES = {"eviction": eviction, "balance": balance, "cost": cost}
+
+
+def parse(arguments=None):
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    add = parser.add_argument
+    add("measure", choices=MEASURES)
+    add("--workload", choices=WORKLOADS, default="trace")
+    add("--trace", type=Path)
+    add("--copies", type=int, default=1, help="of the trace")
+    add("--part", type=float, nargs=2, default=(0, 1), help="of the trace, such as 0.5 1")
+    add("--capacity-s", type=float, default=31, help="of the trace's new blocks")
+    add("--nodes", type=int, default=48)
+    add("--replicas", type=int, default=8)
+    add("--rate", type=float, default=30_000, help="blocks a second in all")
+    add("--warmup", type=float, default=8)
+    add("--seconds", type=float, default=22)
+    add("--seed", type=int, default=0, help="of the hashes")
+    return parser.parse_args(arguments)
+
+
+def measure(args):
+    return MEASURES[args.measure](args)
+
+
+if __name__ == "__main__":
+    print(json.dumps(measure(parse())))
