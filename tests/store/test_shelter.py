@@ -7,6 +7,7 @@ import pytest
 from indexes import held, store
 
 from kvpact.store.index import Index
+from kvpact.store.lru import Period
 
 KIB = 1 << 10
 CAPACITY_BYTES = 4096 * KIB
@@ -97,3 +98,13 @@ def test_an_identity_that_did_well_for_long_is_sheltered_soon_after_a_neighbour_
         node.serve((1).to_bytes(16), size, chain)
     tenants = [documents_and_scraps(rng), chats(rng)]
     assert hits_of(node, tenants)[1] >= 0.9 * hits_of(Lru(), tenants)[1]
+
+
+def test_one_unlucky_miss_does_not_make_a_node_an_lru_for_good():
+    """Few chats return soon enough for an LRU, so keeping up with one would never repay it."""
+    rng, node, lru, identity = random.Random(0), Node(), Lru(), bytes(16)
+    texts, size = [fresh(rng, 2) for _ in range(40)], 16 * KIB
+    node.index.published.policy._lru.compare(identity, 4 * size, Period(size), False, 0)
+    chains = [fresh(rng, 2) if at % 5 else texts[at // 5 % 40] for at in range(REQUESTS)]
+    assert sum(lru.serve(identity, size, chain) for chain in chains) == 0
+    assert sum(node.serve(identity, size, chain) for chain in chains) > 1000

@@ -93,6 +93,7 @@ class Policy:
         size = sum([segment.total_bytes for segment in segments])
         self._clock += size
         self.held_bytes += size
+        self._lru.count_write(segments[0].origin.identity, size, self._clock)
         depth = earlier[-1].depth if earlier else 0
         for segment in segments:
             depth = segment.depth = max(segment.depth, depth)

@@ -7,6 +7,7 @@ periods that fit. An LRU would hold just the blocks of those.
 """
 
 from collections import OrderedDict
+from math import exp
 
 from msgspec import Struct
 
@@ -15,6 +16,10 @@ PERIODS_A_CAPACITY = 64
 OWED_SHARE = 0.9
 # Doing as well as an LRU pays a debt off, but slowly: the shelter then ends, which may cost hits.
 OWED_SHARE_IN_DEBT = 0.99
+# Of the bytes that a node's only identity writes, so it may fall one point of hit ratio behind.
+# Sheltering it makes the whole node an LRU, which one unlucky miss should not do. An identity
+# that writes a tenth of the bytes costs little to shelter, and is forgiven a tenth as much.
+FORGIVEN_SHARE = 0.01
 # Good times are soon forgotten, or they would excuse a long bad time after them.
 CREDIT_HALF_LIFE_TURNOVERS, DEBT_HALF_LIFE_TURNOVERS = 4, 32
 MAX_ACCOUNTS = 1 << 14
@@ -27,6 +32,7 @@ class Period(Struct, eq=False, gc=False):
 class _Account(Struct, gc=False):
     balance_bytes: float  # the identity's hits, less those that it is owed
     clock: int  # when that was so
+    written_share: float = 0.0  # of the node's bytes, over about the last turnover
 
 
 class Lru:
@@ -66,21 +72,32 @@ class Lru:
         self, identity: bytes, size: int, last: Period | None, hit: bool, clock: int
     ) -> None:
         """Blocks that were last used in the period `last` were wanted again."""
+        account = self._account(identity, clock)
+        owed_share = OWED_SHARE_IN_DEBT if account.balance_bytes < 0 else OWED_SHARE
+        account.balance_bytes += size * (hit - owed_share * would_hold(last))
+
+    def count_write(self, identity: bytes, size: int, clock: int) -> None:
+        account = self._account(identity, clock)
+        account.written_share += size / self._capacity_bytes
+        account.balance_bytes += size * FORGIVEN_SHARE * account.written_share
+
+    def is_owed(self, identity: bytes) -> bool:
+        """Whether it has had too few hits."""
+        account = self._accounts.get(identity)
+        return account is not None and account.balance_bytes < 0
+
+    def _account(self, identity: bytes, clock: int) -> _Account:
         account = self._accounts.pop(identity, None) or _Account(0.0, clock)
         self._accounts[identity] = account
         if len(self._accounts) > MAX_ACCOUNTS:
             self._accounts.popitem(last=False)
         in_debt = account.balance_bytes < 0
         half_life = DEBT_HALF_LIFE_TURNOVERS if in_debt else CREDIT_HALF_LIFE_TURNOVERS
-        account.balance_bytes *= 0.5 ** ((clock - account.clock) / self._capacity_bytes / half_life)
-        owed_share = OWED_SHARE_IN_DEBT if in_debt else OWED_SHARE
-        account.balance_bytes += size * (hit - owed_share * would_hold(last))
+        turnovers = (clock - account.clock) / self._capacity_bytes
+        account.balance_bytes *= 0.5 ** (turnovers / half_life)
+        account.written_share *= exp(-turnovers)
         account.clock = clock
-
-    def is_owed(self, identity: bytes) -> bool:
-        """Whether it has had too few hits."""
-        account = self._accounts.get(identity)
-        return account is not None and account.balance_bytes < 0
+        return account
 
 
 def would_hold(period: Period | None) -> bool:
