@@ -22,7 +22,7 @@ from kvpact.client import executor
 from kvpact.client.calls import OpenCalls
 from kvpact.client.generations import Generations
 from kvpact.client.names import UsedNames
-from kvpact.executor.matching.placing import Answers
+from kvpact.executor.matching.answers import Answers
 from kvpact.executor.matching.walk import Walk
 from kvpact.executor.operations.life import Operations
 from kvpact.executor.operations.offload_order import OffloadOrder
@@ -228,7 +228,7 @@ def silent_node_goes_unnoticed():
 
 
 def walk_ignores_forks():
-    return _edit(Answers, "heads", ", *self._forks", "")
+    return _edit(Answers, "heads", ", *self.forks", "")
 
 
 def walk_leaves_a_home_that_awaits_a_verdict():
@@ -236,7 +236,7 @@ def walk_leaves_a_home_that_awaits_a_verdict():
 
 
 def continued_walk_ignores_earlier_forks():
-    return _edit(Answers, "heads", "*self._forks", "*(f for f in self._forks if f >= self._start)")
+    return _edit(Answers, "heads", "*self.forks", "*(f for f in self.forks if f >= self.start)")
 
 
 # Work that fails for no reason.

@@ -23,6 +23,7 @@ from msgspec.structs import replace
 
 from kvpact import codes
 from kvpact.chains import WIDTH, Groups
+from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import Walk
 from kvpact.harness.workloads.trace_file import read_trace
 from kvpact.identity import split_ids
@@ -50,7 +51,7 @@ class Nodes:
         self.indexes = [Index(capacity_blocks * BLOCK_BYTES) for _ in self.owners]
         self.now = 0.0
         self.moved, self.counts = Counter(), Counter()
-        self._questions = []
+        self._prompts, self._questions = Prompts(), []
 
     def usable(self, place):
         return True
@@ -61,7 +62,7 @@ class Nodes:
     def match(self, hashes):
         """The count of hits, and each block's place."""
         results = []
-        Walk(self, hashes, hashes, None, results.append).start()
+        Walk(self, self._prompts, hashes, hashes, None, results.append).start()
         self.counts["matches"] += 1
         while not results:
             questions, self._questions = self._questions, []

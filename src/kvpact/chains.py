@@ -59,9 +59,8 @@ class Groups(Struct, array_like=True, gc=False, frozen=True):
 
     def lanes(self, home: int) -> tuple[int, ...]:
         """A place for each lane of a run. The first is the home itself."""
-        return tuple(
-            self.shifted(home, lane * self.entries // self.width) for lane in range(self.width)
-        )
+        entries, width = self.entries, self.width
+        return tuple([self.shifted(home, lane * entries // width) for lane in range(width)])
 
     def shifted(self, place: int, entries: int) -> int:
         """The place so many entries further round the table."""
@@ -138,16 +137,16 @@ class Plan(Struct, array_like=True, gc=False):
     miss: int  # the code that says why the first block after the hits was not found
 
 
-def deal(start: int, stop: int, width: int) -> Iterator[tuple[int, int, int]]:
+def deal(start: int, stop: int, width: int) -> list[tuple[int, int, int]]:
     """The lane, start and stop of each piece between two positions, counted from a run's head."""
-    if width == 1 and start < stop:
-        yield 0, start, stop
-        return
-    while start < stop:
-        number = start // PIECE_BLOCKS
-        end = min((number + 1) * PIECE_BLOCKS, stop)
-        yield number % width, start, end
-        start = end
+    if start >= stop:
+        return []
+    if width == 1:
+        return [(0, start, stop)]
+    return [
+        (at // PIECE_BLOCKS % width, max(at, start), min(at + PIECE_BLOCKS, stop))
+        for at in range(start - start % PIECE_BLOCKS, stop, PIECE_BLOCKS)
+    ]
 
 
 def owner(owners: Sequence[_Node], place: int) -> _Node:

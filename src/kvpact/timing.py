@@ -64,6 +64,8 @@ LINK_MEMORY_S: Final = 0.5
 """Its speed and its load are measured over this time."""
 SHORT_WAIT_S: Final = 0.5
 """A longer wait for a turn is shed under overload, and avoided where there is a choice."""
+ALIKE_WAITS_S: Final = SHORT_WAIT_S / 10
+"""Nodes that hold the same blocks share the reads evenly while their waits differ by less."""
 LONGEST_WAIT_S: Final = 4.0
 """A longer one is always shed. Chance makes no such queue on a link that is 90% used."""
 

@@ -11,6 +11,7 @@ from indexes import store
 
 from kvpact import codes
 from kvpact.chains import LANE_BLOCKS, PIECE_BLOCKS, WIDTH, Cursor, Groups, homes
+from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import NARROW_CUTS, Walk
 from kvpact.identity import split_ids
 from kvpact.store.index import Index
@@ -40,7 +41,9 @@ class Nodes:
         self.away = ()  # known to be sick
         self.silent = set()  # not known to be
         self.waits_s, self.asked = Counter(), Counter()
-        self._answers = []
+        self.prompts = [Prompts(), Prompts()]  # of two ranks
+        self.rounds = 0  # of the last match: how many of its questions had to follow one another
+        self._answers, self._round = [], 0
 
     def names(self, count):
         return [self.rng.randbytes(12) for _ in range(count)]
@@ -56,12 +59,15 @@ class Nodes:
             return answered(None)
         self.asked[node := self.node(place)] += 1
         if node not in self.silent:
-            self._answers.append((node, split_ids(ids), successors, answered))
+            self._answers.append((self._round + 1, node, split_ids(ids), successors, answered))
 
     def match(self, hashes, after=None, most_answers=1 << 30):
         """Copies are made at once. With `most_answers`, a deadline may cut it short."""
         results, chain = [], [*after.hashes, *hashes] if after else hashes
-        walk = Walk(self, chain, chain, after and after.tail, results.append)
+        walk = Walk(
+            self, self.rng.choice(self.prompts), chain, chain, after and after.tail, results.append
+        )
+        self.rounds = self._round = 0
         walk.start()
         while self._answers and most_answers and not results:
             most_answers -= 1
@@ -111,8 +117,12 @@ class Nodes:
         for head, end in pairwise([*heads, len(hashes)]):
             place = self.rng.choice(homes(hashes[head], self.owners))
             self.save(hashes[head:end], [place] * (end - head))
+        for index in self.indexes:  # as after a restart
+            policy = index.published.policy
+            policy.resume(policy.held_bytes)
 
-    def _answer(self, node, blocks, successors, answered):
+    def _answer(self, number, node, blocks, successors, answered):
+        self._round, self.rounds = number, max(self.rounds, number)
         index = self.indexes[node]
         held, _ = index.holdings(blocks, index.order, ())
         if self.stops_at_gaps:
@@ -299,3 +309,59 @@ def test_a_run_that_went_on_at_its_other_home_is_found_on_nodes_that_stop_at_gap
     nodes.save(chain[:80], [first] * 30 + [second] * 20 + [first] * 30)
     assert nodes.serve(chain).hits == 80
     assert nodes.hits_in_parts(chain) == 90
+
+
+@pytest.mark.parametrize(
+    ("prompt_blocks", "stored", "new", "rounds", "questions"),
+    [
+        (0, 0, 16, 1, 2),
+        (0, 8, 8, 1, 2),
+        (0, 0, 300, 1, 8),
+        (0, 200, 100, 1, 8),
+        (10, 0, 300, 1, 11),
+        (10, 200, 100, 2, 17),
+        (200, 0, 300, 1, 20),
+        (200, 200, 100, 1, 20),
+    ],
+)
+def test_what_a_match_costs(prompt_blocks, stored, new, rounds, questions):
+    nodes = Nodes(48)
+    prompt = nodes.names(prompt_blocks)
+    for _ in range(100):
+        nodes.now += 0.05
+        nodes.serve(prompt + nodes.names(1))
+    chain = prompt + nodes.names(stored)
+    if stored:
+        nodes.serve(chain)
+    nodes.asked.clear()
+    assert nodes.match(chain + nodes.names(new)).hits == len(chain)
+    assert nodes.rounds == rounds and nodes.asked.total() <= questions
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_rank_that_expects_a_lost_fork_point_stores_where_other_ranks_look(seed):
+    nodes = Nodes(48, seed)
+    nodes.prompts, prompt = [Prompts()], nodes.names(10)
+    for _ in range(12):
+        chat = prompt + nodes.names(40)
+        places = nodes.serve(chat).places
+    node = nodes.node(places[0])
+    nodes.indexes[node] = Index(1 << 26)
+    nodes.save(chat[:10], places)
+    chat += nodes.names(40)
+    nodes.serve(chat)
+    nodes.prompts = [Prompts()]
+    assert nodes.match(chat).hits == len(chat)
+
+
+def test_a_chain_that_is_read_again_and_again_leaves_a_crowded_node():
+    nodes = Nodes(48)
+    hashes = nodes.names(640)
+    places = nodes.serve(hashes).places
+    crowded = nodes.node(places[20])
+    nodes.waits_s[crowded] = 2 * SHORT_WAIT_S
+    reads = [nodes.match(hashes).places for _ in range(4)]
+    assert reads[:3] == [places] * 3
+    moved = [old for old, new in zip(places, reads[3], strict=True) if old != new]
+    assert moved == [places[20]] * 160
+    assert sum(index.stats.published for index in nodes.indexes) == 640 + 160

@@ -1,11 +1,12 @@
 """What walks learn about where chains part."""
 
 import random
+from itertools import pairwise
 
 import pytest
 from indexes import complete, run_of, store, walk
 
-from kvpact.store.forks import COPY_GAP_S, SHARED_CHAINS, SHARED_WINDOW_S
+from kvpact.store.forks import COPY_GAP_S, SHARED_CHAINS, SHARED_WINDOW_S, VIRAL_COPY_GAP_S
 from kvpact.store.index import Index
 from kvpact.wire.store_messages import HELD, PENDING
 
@@ -73,14 +74,32 @@ def test_a_prefix_is_shared_only_while_many_different_chains_pass_it(walker):
     assert not walker.walk(walker.branch(8)).shared
 
 
-def test_one_walker_a_second_is_asked_to_copy_once_a_prefix_has_been_shared_for_that_long(walker):
-    reaches = []
-    for step in range(1000):
-        walker.now = step * COPY_GAP_S / 100
-        reaches.append(walker.walk(walker.branch(8)))
-    shared = next(step for step, reach in enumerate(reaches) if reach.shared)
-    copies = [step - shared for step, reach in enumerate(reaches) if reach.copy]
-    assert copies == pytest.approx(list(range(100, 1000, 100)), rel=0.011)
+@pytest.mark.parametrize(("others", "gap_s"), [(30, COPY_GAP_S), (0, VIRAL_COPY_GAP_S)])
+def test_one_walker_at_a_time_is_asked_to_copy_once_a_prefix_has_been_shared_for_a_second(
+    walker, others, gap_s
+):
+    shared_s, copies_s = [], []
+    for step in range(640):
+        walker.now = step / 128
+        for _ in range(others):
+            walker.walk(run_of(walker.rng, 1))
+        reach = walker.walk(walker.branch(8))
+        shared_s += [walker.now] * bool(reach.shared)
+        copies_s += [walker.now] * reach.copy
+    assert copies_s[0] == shared_s[0] + COPY_GAP_S
+    assert {later - earlier for earlier, later in pairwise(copies_s)} == {gap_s}
+
+
+def test_one_walker_a_second_is_told_that_a_chain_is_hot_once_it_has_come_back_twice(walker):
+    assert [walker.walk(walker.chain).hot for _ in range(4)] == [False, False, True, False]
+    walker.now += COPY_GAP_S
+    assert walker.walk(walker.chain).hot
+
+
+def test_a_walk_does_not_split_a_lane_at_the_blocks_of_other_lanes(walker):
+    dealt = [block for own in walker.chain for block in (own, *run_of(walker.rng, 3))]
+    assert walker.walk(dealt).held.count(HELD) == 20
+    assert walker.index.published.policy.held_segments == 1
 
 
 @pytest.mark.parametrize(("others", "viral"), [(3, 8), (30, 0)])

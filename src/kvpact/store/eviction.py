@@ -55,6 +55,9 @@ class Policy:
     def remembers(self, block: bytes) -> bool:
         return block in self.ghosts.by_first_id
 
+    def is_restored(self, segment: Segment) -> bool:
+        return segment.published_at <= self._resumed_at
+
     def hit_ratios(self, scales: Iterable[float]) -> dict[float, float]:
         """As `Sizing.hit_ratios`."""
         return self.sizing.hit_ratios(scales, max(self._clock, 1) / self._capacity_bytes)

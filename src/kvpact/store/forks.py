@@ -20,6 +20,8 @@ VIRAL_SHARE = 0.05  # of the node's recent walks
 VIRAL_WALKS = 8.0  # and at least this many, so that nothing is viral on an idle node
 RECENT_S = 5.0  # a walk's weight falls to 1/e in this time
 COPY_GAP_S = 1.0  # and before the first copy, which a prompt that is gone by then does not need
+VIRAL_COPY_GAP_S = COPY_GAP_S / 8  # each such copy serves only one group of many
+HOT_TIER = 4  # a block that has twice come back promptly
 
 
 def successor(successors: bytes, number: int) -> bytes | None:
@@ -84,6 +86,14 @@ class Walks:
 
     def __init__(self) -> None:
         self._recent = Recent()
+        self._hot_due_s = -inf
+
+    def is_hot(self, tier: int, now: float) -> bool:
+        """As `Reach.hot`. A copy costs a busy link one more read, so few walkers may make one."""
+        if tier < HOT_TIER or now < self._hot_due_s:
+            return False
+        self._hot_due_s = now + COPY_GAP_S
+        return True
 
     def reach(
         self, held: bytes, successors: bytes, forks: list[tuple[int, Branches]], now: float
@@ -100,6 +110,8 @@ class Walks:
                     reach.viral = count
         if longest_shared:
             reach.copy = now >= longest_shared.copy_due_s
-            if reach.copy or longest_shared.copy_due_s == inf:
+            if reach.copy and reach.viral:
+                longest_shared.copy_due_s = now + VIRAL_COPY_GAP_S
+            elif reach.copy or longest_shared.copy_due_s == inf:
                 longest_shared.copy_due_s = now + COPY_GAP_S
         return reach

@@ -12,6 +12,7 @@ does either job first for the blocks that it is asked about.
 from array import array
 from collections.abc import Container, Iterator
 from dataclasses import dataclass
+from itertools import compress
 from math import inf
 
 from kvpact.identity import ID_BYTES
@@ -20,7 +21,7 @@ from kvpact.store.arena import Arena, footprint
 from kvpact.store.eviction import Policy
 from kvpact.store.forks import Branches, Walks, successor
 from kvpact.store.segment import Origin, Persistence, Saved, Segment
-from kvpact.wire.store_messages import HELD, NodeStats, Reach
+from kvpact.wire.store_messages import HELD, PENDING, NodeStats, Reach
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
 MAX_OPEN_WALKS = 256  # many are never followed by a reload, so the count must not grow for ever
@@ -161,14 +162,10 @@ class Published:
     ) -> Reach:
         """A walk has found those of its blocks for which `held` has HELD."""
         used, forks, last = [], [], held.rfind(HELD) + 1
-        if held.count(HELD) < last:  # a write in doubt may hide some that are published
-            found = [
-                b if is_held == HELD[0] else b"" for b, is_held in zip(blocks, held, strict=True)
-            ]
-        else:
-            found = blocks[:last]
-        for at, whole, start, stop in self.stretches(found):
-            segment, number = self._narrow(whole, start, stop), at + stop - start
+        # Without the gaps between them, a lane's pieces stay one segment.
+        numbers = list(compress(range(1, last + 1), held.replace(PENDING, b"\0")))
+        for at, whole, start, stop in self.stretches([blocks[n - 1] for n in numbers]):
+            segment, number = self._narrow(whole, start, stop), numbers[at + stop - start - 1]
             segment.walks = min(segment.walks + 1, MAX_OPEN_WALKS)
             self.policy.sizing.count_matched(segment.total_bytes)
             used.append(segment)
@@ -179,10 +176,12 @@ class Published:
                     self._record_fork(segment)
             if segment.branches and segment.branches.is_fork:
                 forks.append((number, segment.branches))
+        reach = self._walks.reach(held, successors, forks, now)
         if used:
+            reach.restored = any(map(self.policy.is_restored, used))
+            reach.hot = self._walks.is_hot(used[0].tier, now)
             self.policy.touch(used)
             self._trim_listing(clock_s)
-        reach = self._walks.reach(held, successors, forks, now)
         reach.remembered = last < len(blocks) and self.policy.remembers(blocks[last])
         return reach
 

@@ -252,6 +252,8 @@ class Reach(Tagged, tag=13):
     reload_wait_s: float = 0.0
     pending: list[bytes] = []  # the tags of the PENDING writes. If any, a later Reach follows.
     arriving: list[bytes] = []  # of offloads of these blocks that cannot have been agreed yet
+    restored: bool = False  # some were stored before the node started, perhaps by an older release
+    hot: bool = False  # they are read again and again, and this walker may copy them
 
 
 class Working(Tagged, tag=14):

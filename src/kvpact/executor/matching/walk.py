@@ -2,7 +2,8 @@
 
 Why it finds the whole prefix, however writers raced: a writer starts a run only at a boundary, or
 after a block that its node calls a fork point, and a block stays one while it is stored. The walk
-begins at a boundary, and at every such position asks all lanes of both homes.
+begins at a boundary, and at every such position asks both homes. It leaves out only lanes that
+begin after the first missing block.
 
 A walk moves no slice and reserves nothing, so a wrong or stale answer costs a miss and no more.
 """
@@ -11,8 +12,10 @@ from collections.abc import Callable
 from functools import partial
 
 from kvpact import codes
-from kvpact.chains import LANE_BLOCKS, PIECE_BLOCKS, Tail, candidates, deal, homes
-from kvpact.executor.matching.placing import Answers, MatchResult, Question, Store
+from kvpact.chains import LANE_BLOCKS, PIECE_BLOCKS, Tail, candidates, deal, owner
+from kvpact.executor.matching.answers import Answers, Question, Store
+from kvpact.executor.matching.placing import MatchResult, conclude
+from kvpact.executor.matching.prompts import Prompts
 from kvpact.timing import TICK_S
 from kvpact.wire.store_messages import HELD, PENDING, SUCCESSOR_BYTES, Reach
 
@@ -28,6 +31,7 @@ class Walk:
     def __init__(
         self,
         store: Store,
+        prompts: Prompts,
         hashes: list[bytes],
         names: list[bytes],
         after: Tail | None,
@@ -37,13 +41,17 @@ class Walk:
         earlier match that this one continues."""
         self.over = False
         self._store = store
+        self._prompts = prompts
         self._hashes = hashes
         self._names = names
-        self._successors = [*(name[:SUCCESSOR_BYTES] for name in names[1:]), _NO_SUCCESSOR]
+        self._successors = [name[:SUCCESSOR_BYTES] for name in names[1:]] + [_NO_SUCCESSOR]
         self._done = done
         self._answers = Answers(store, hashes, after)
+        self._width = self._answers.groups.width
+        self._expected_forks, self._expected_viral = prompts.expect(names)
         self._lanes_asked: dict[int, int] = {}  # by head
         self._spares_asked: set[int] = set()  # heads
+        self._unanswered = 0
         self._asking = False  # some questions are answered at once, before the next is put
         self._idle_from_s: float | None = None  # since when it has needed none of the open answers
 
@@ -52,6 +60,7 @@ class Walk:
 
     def tick(self, now: float) -> None:
         """An answer that cannot add a hit is worth a moment, for a better choice of nodes."""
+        self._advance()
         if self._awaited():
             self._idle_from_s = None
         elif self._idle_from_s is None:
@@ -61,23 +70,40 @@ class Walk:
 
     def stop(self, code: int) -> None:
         """End with what has been found. If that may not be all, the code says why."""
-        if not self.over:
-            self.over = True
-            self._done(self._answers.conclude(code if self._awaited() else 0))
+        if self.over:
+            return
+        if code:  # the latest answers may show that the walk is not at its end
+            self._ask_all()
+        self.over, answers = True, self._answers
+        if answers.shared or self._expected_forks:
+            found = [fork for fork in answers.forks if fork <= answers.shared]
+            self._prompts.learn(self._names, self._expected_forks, found, answers.viral)
+        self._done(conclude(answers, code if code and self._awaited() else 0))
 
     def _answered(self, question: Question, reach: Reach | None) -> None:
-        if not self.over:
-            self._answers.add(question, reach)
-            if not self._asking:
-                self._advance()
+        """Most answers lead to no further question, so they are left for the last, or a tick."""
+        if self.over:
+            return
+        self._unanswered -= not question.answered
+        self._answers.add(question, reach)
+        leads_on = reach and (reach.restored or (reach.forks and not self._expected_forks))
+        if (leads_on or not self._unanswered) and not self._asking:
+            self._advance()
 
     def _advance(self) -> None:
-        self._asking = True
-        while self._ask_more():
-            pass
+        if not self.over:
+            self._ask_all()
+            if not self._unanswered and not self._awaited():
+                self.stop(0)
+
+    def _ask_all(self) -> None:
+        self._asking, answered = True, -1
+        answers = self._answers
+        while answered < len(answers.questions) - self._unanswered or not answers.reviewed:
+            answered = len(answers.questions) - self._unanswered
+            answers.review()
+            self._ask_more()
         self._asking = False
-        if not self._awaited() and all(q.answered for q in self._answers.questions):
-            self.stop(0)
 
     def _awaited(self) -> bool:
         """Whether an answer that is still to come may have the first missing block."""
@@ -95,26 +121,40 @@ class Walk:
                 return True
         return False
 
-    def _ask_more(self) -> bool:
-        """Ask about each head that the answers so far point to. False if there was none."""
-        answers, width = self._answers, self._store.groups.width
-        asked = len(answers.questions)
-        for head in answers.heads():
-            self._ask_homes(head, width)
-        if self._awaited():
-            return len(answers.questions) > asked
-        # A run may begin where the others end: after a narrow one, or if a node has lost the mark
-        # of a fork point. That is rare, so one lane is asked first.
-        for head in (answers.unbroken, answers.hits):
+    def _ask_more(self) -> None:
+        """Ask about each head that the answers so far point to, and each that is expected."""
+        answers, width = self._answers, self._width
+        heads = sorted(
+            {*answers.heads(), *self._expected_forks, *[q.head for q in answers.holders]}
+        )
+        prompt_end = max(self._expected_forks, default=0)
+        viral = max(answers.viral, self._expected_viral)
+        # New blocks do not go into a prompt's run, so its empty lanes need not tell their waits.
+        reached = max(answers.hits, prompt_end)
+        for head in heads:
+            lanes = (reached - head) // PIECE_BLOCKS + 1 if head < prompt_end else width
+            self._ask_homes(head, min(lanes, width))
+            if head < viral and head not in self._spares_asked:
+                self._ask_spare(head, viral)
+        restored = [q for q in answers.holders if q.reach and q.reach.restored]
+        if (restored or self._store.stops_at_gaps) and not self._awaited():
+            self._ask_about_narrow_runs()
+            if self._store.stops_at_gaps:
+                self._ask_past_gap(answers.hits)
+
+    def _ask_about_narrow_runs(self) -> None:
+        """One may begin where the others end. That is rare, so only first lanes are asked."""
+        answers = self._answers
+        heads = [answers.unbroken, answers.hits]
+        for question in answers.holders:
+            if question.is_first_lane and question.reach and self._width > 1:
+                held, head = question.reach.held, question.head
+                end = head + len(held) - len(held.lstrip(HELD))
+                if end > head + PIECE_BLOCKS:  # so it is narrow
+                    heads += [end, *(cut for cut in NARROW_CUTS if head < cut < end)]
+        for head in heads:
+            answers.guess_head(head)
             self._ask_homes(head, 1)
-        if self._store.stops_at_gaps:
-            self._ask_past_gap(answers.hits)
-        for question in [q for q in answers.questions if q.is_first_lane and q.reach]:
-            self._follow_first_lane(question)
-        for head in sorted(self._lanes_asked.keys() - self._spares_asked):
-            if head < answers.viral and answers.holds_any(head):
-                self._ask_spare(head)
-        return len(answers.questions) > asked
 
     def _ask_past_gap(self, hits: int) -> None:
         """A run may have gone on at its other home, which then lacks its first blocks."""
@@ -122,61 +162,65 @@ class Walk:
         told = {q.place for q in covering if q.spans[0][0] == hits or q.says(hits - 1) == HELD}
         for q in {q.place: q for q in covering if q.reach and q.place not in told}.values():
             spans = [(max(start, hits), stop) for start, stop in q.spans if stop > hits]
-            self._ask(Question(q.head, q.home, q.lane, q.place, spans, spare=False))
-
-    def _follow_first_lane(self, question: Question) -> None:
-        assert question.reach
-        held = question.reach.held
-        leading = len(held) - len(held.lstrip(HELD))
-        if leading:
-            self._ask_homes(question.head, self._store.groups.width)
-        if leading > PIECE_BLOCKS and self._store.groups.width > 1:  # so it is narrow
-            end = question.head + leading
-            for head in [end, *(cut for cut in NARROW_CUTS if question.head < cut < end)]:
-                self._ask_homes(head, 1)
+            self._ask([Question(q.head, q.home, q.lane, q.place, spans, spare=False)])
 
     def _ask_homes(self, head: int, lanes: int) -> None:
-        asked = self._lanes_asked.get(head, 0)
-        if asked < lanes and head < len(self._hashes):
-            self._lanes_asked[head] = lanes
-            for home in homes(self._hashes[head], self._store.owners):
-                self._ask_lanes(head, home, range(asked, lanes), spare=False)
+        asked, length = self._lanes_asked.get(head, 0), len(self._hashes)
+        if asked >= lanes or head >= length:
+            return
+        self._lanes_asked[head] = lanes
+        spans = self._spans(head, length)
+        narrow_end = min(head + LANE_BLOCKS, length)
+        spans[0] = [(head, narrow_end)] + [span for span in spans[0] if span[0] >= narrow_end]
+        self._ask_lanes(head, self._answers.homes(head), spans, range(asked, lanes), spare=False)
 
-    def _ask_spare(self, head: int) -> None:
-        """A viral prefix may have a copy on every group. Each chain tries one of them."""
+    def _ask_spare(self, head: int, viral: int) -> None:
+        """A viral prefix may have a copy on every group. Each chain draws one of them."""
         self._spares_asked.add(head)
-        store, groups = self._store, self._store.groups
-        own = homes(self._hashes[head], store.owners)
-        count = min(store.node_count // groups.width, MAX_SPARE_HOMES)
-        if count > len(own):
-            number = next(candidates(self._hashes[-1])) % count
-            spare = groups.shifted(own[0], number * groups.entries // groups.width // count)
-            if spare not in own:
-                self._ask_lanes(head, spare, range(groups.width), spare=True)
+        answers, groups, owners = self._answers, self._answers.groups, self._store.owners
+        homes = answers.homes(head)
+        count = min(self._store.node_count // groups.width, MAX_SPARE_HOMES)
+        if count <= len(homes):
+            return
+        number = next(candidates(self._hashes[-1])) % count
+        spare = groups.shifted(homes[0][0], number * groups.entries // groups.width // count)
+        for home in homes:  # its group has a copy already
+            if owner(owners, spare) in [owner(owners, place) for place in home]:
+                return answers.drawn_homes.add(home[0])
+        answers.drawn_homes.add(spare)
+        spans = self._spans(head, viral)
+        self._ask_lanes(head, [groups.lanes(spare)], spans, range(self._width), spare=True)
 
-    def _ask_lanes(self, head: int, home: int, lanes: range, spare: bool) -> None:
-        answers, groups = self._answers, self._store.groups
-        end = min(answers.viral if spare else answers.boundary_after(head), len(self._hashes))
-        narrow_end = head if spare else min(head + LANE_BLOCKS, len(self._hashes))
-        spans: list[list[tuple[int, int]]] = [[] for _ in range(groups.width)]
-        if narrow_end > head:
-            spans[0].append((head, narrow_end))
-        for lane, start, stop in deal(
-            0, min(end, answers.boundary_after(head)) - head, groups.width
-        ):
-            if lane or head + start >= narrow_end:
-                spans[lane].append((head + start, head + stop))
-        places = groups.lanes(home)
+    def _spans(self, head: int, end: int) -> list[list[tuple[int, int]]]:
+        """For each lane of the run, its pieces that come before `end`."""
+        spans: list[list[tuple[int, int]]] = [[] for _ in range(self._width)]
+        length = min(end, self._answers.boundary_after(head)) - head
+        for lane, start, stop in deal(0, length, self._width):
+            spans[lane].append((head + start, head + stop))
+        return spans
+
+    def _ask_lanes(
+        self,
+        head: int,
+        homes: list[tuple[int, ...]],
+        spans: list[list[tuple[int, int]]],
+        lanes: range,
+        spare: bool,
+    ) -> None:
         for lane in lanes:
-            if spans[lane]:
-                self._ask(Question(head, home, lane, places[lane], spans[lane], spare))
+            if own := spans[lane]:
+                self._ask([Question(head, home[0], lane, home[lane], own, spare) for home in homes])
 
-    def _ask(self, question: Question) -> None:
-        self._answers.questions.append(question)
+    def _ask(self, questions: list[Question]) -> None:
+        """They are all about the same blocks."""
         names, successors = list[bytes](), list[bytes]()
-        for start, stop in question.spans:
+        for start, stop in questions[0].spans:
             names += self._names[start:stop]
             successors += self._successors[start:stop]
-        place = question.place.to_bytes(4, "little")
-        ids, answered = place + place.join(names), partial(self._answered, question)
-        self._store.walk(question.place, ids, b"".join(successors), answered)
+        self._answers.questions += questions
+        self._unanswered += len(questions)
+        packed_successors = b"".join(successors)
+        for question in questions:
+            place = question.place.to_bytes(4, "little")
+            ids, answered = place + place.join(names), partial(self._answered, question)
+            self._store.walk(question.place, ids, packed_successors, answered)

@@ -35,6 +35,7 @@ from kvpact.agreement.messages import COPY_SERIES, RUNNING, Decided, Offer, Oper
 from kvpact.backends.base import Slots, Step, Task
 from kvpact.chains import NO_MAP
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
+from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import Walk
 from kvpact.executor.operations.copier import Copier, CopyStep
 from kvpact.executor.operations.layout import Layout
@@ -120,6 +121,7 @@ class Operations:
         self._copy_handles = itertools.count(-1, -1)
         self._deadlines: list[tuple[float, int]] = []  # a heap of the callers', with handles
         self._walks: dict[int, Walk] = {}
+        self._prompts = Prompts()
         self._summing: OrderedDict[int, Iterator[None]] = OrderedDict()
         self._stored: deque[tuple[float, Task, bytes]] = deque()  # lately, and published by another
         self._review_s = 0.0
@@ -184,7 +186,7 @@ class Operations:
         elif self._transfers.owners:
             assert isinstance(call, Submit)
             after, done = call.after.tail if call.after else None, partial(self._walked, operation)
-            walk = Walk(self._transfers, *self._tasks.chain(call), after, done)
+            walk = Walk(self._transfers, self._prompts, *self._tasks.chain(call), after, done)
             self._walks[operation.handle] = walk
             walk.start()
         else:

@@ -1,0 +1,156 @@
+"""A walk's questions, and what their answers add up to."""
+
+from collections.abc import Callable, Sequence
+from operator import attrgetter
+from typing import Protocol
+
+from msgspec import Struct
+
+from kvpact.chains import Groups, Tail, homes
+from kvpact.wire.store_messages import HELD, PENDING, Reach
+
+NOT_HELD = b"\0"
+
+_chain_order = attrgetter("spare", "head")
+
+
+class Store(Protocol):
+    @property
+    def owners(self) -> Sequence[str]: ...
+
+    @property
+    def groups(self) -> Groups: ...
+
+    @property
+    def node_count(self) -> int: ...
+
+    @property
+    def away(self) -> tuple[int, ...]: ...
+
+    @property
+    def stops_at_gaps(self) -> bool:
+        """Whether a node tells only of the blocks before the first that it lacks."""
+
+    def usable(self, place: int) -> bool: ...
+
+    def walk(
+        self, place: int, ids: bytes, successors: bytes, answered: Callable[[Reach | None], None]
+    ) -> None: ...
+
+
+class Question(Struct, eq=False, gc=False):
+    """What one node is asked: the blocks of the chain that one lane of one run may have."""
+
+    head: int
+    home: int
+    lane: int
+    place: int
+    spans: list[tuple[int, int]]  # positions in the chain: each a start and a stop
+    spare: bool  # it is about a copy beyond the two homes, which only this walk may look for
+    answered: bool = False
+    reach: Reach | None = None  # None if the node cannot say
+    holdings: bytes = b""  # `Reach.held` by position in the chain; empty if it has nothing
+
+    @property
+    def is_first_lane(self) -> bool:
+        return not self.lane and not self.spare
+
+    def covers(self, position: int) -> bool:
+        return any(start <= position < stop for start, stop in self.spans)
+
+    def says(self, position: int) -> bytes:
+        return self.holdings[position : position + 1]
+
+    def end_of(self, number: int) -> int:
+        """The position after the block that the node calls by this number, or 0 for none."""
+        for start, stop in self.spans:
+            if number <= stop - start:
+                return start + number if number else 0
+            number -= stop - start
+        raise AssertionError("a reach has been checked against its question")
+
+
+class Answers:
+    """The answers of one walk. What they add up to is as of the last `review`."""
+
+    def __init__(self, store: Store, hashes: list[bytes], after: Tail | None) -> None:
+        self.store, self.groups, self.hashes, self.after = store, store.groups, hashes, after
+        self.questions: list[Question] = []
+        self.first_boundary = after.overhang if after else 0
+        self.start = after.overhang + after.offset if after else 0  # of the match's own blocks
+        self.hits = self.start  # the position of the first block that no answer has
+        self.unbroken = 0  # the same, counting the earlier match's blocks too
+        self.shared = self.viral = 0  # as in `Reach`, but positions in the chain
+        self.forks: set[int] = set()  # the positions that follow a fork point
+        self.holders: list[Question] = []  # whose answers count, and have some block
+        self.drawn_homes: set[int] = set()  # where this chain is to read a viral prefix
+        self.arriving: set[bytes] = set()
+        # Where runs can begin, whether or not there is a fork point.
+        self._given_heads = {0, *range(self.first_boundary, len(hashes), self.groups.run_blocks)}
+        if after:
+            self._given_heads.add(self.start - after.in_run)
+        self._guessed_heads: set[int] = set()
+        self._not_empty: list[Question] = []
+        self.reviewed = True
+        self._homes: dict[int, list[tuple[int, ...]]] = {}  # by head
+
+    def homes(self, head: int) -> list[tuple[int, ...]]:
+        """Each home of the run, as the places of its lanes."""
+        if head not in self._homes:
+            places = homes(self.hashes[head], self.store.owners)
+            self._homes[head] = list(map(self.groups.lanes, places))
+        return self._homes[head]
+
+    def heads(self) -> list[int]:
+        """Where runs are known to be able to begin."""
+        return sorted({*self._given_heads, *self.forks})
+
+    def boundary_after(self, position: int) -> int:
+        run_blocks = self.groups.run_blocks
+        return position + run_blocks - (position - self.first_boundary) % run_blocks
+
+    def add(self, question: Question, reach: Reach | None) -> None:
+        question.answered, question.reach = True, reach
+        if reach is None:
+            return
+        self.arriving.update(reach.arriving)
+        if not reach.held.strip(NOT_HELD) and not question.holdings:
+            return
+        holdings, at = bytearray(len(self.hashes)), 0
+        for start, stop in question.spans:
+            holdings[start:stop] = reach.held[at : at + stop - start]
+            at += stop - start
+        if not question.holdings:
+            self._not_empty.append(question)
+        question.holdings, self.reviewed = bytes(holdings), False
+
+    def guess_head(self, head: int) -> None:
+        """Count what is found there, since every walk would make the same guess."""
+        if head not in self._guessed_heads:
+            self._guessed_heads.add(head)
+            self.reviewed = False
+
+    def review(self) -> None:
+        """An answer counts only if earlier ones lead to its run. Otherwise a walk that asked ahead
+        might put new blocks into a run that other walks cannot find."""
+        if self.reviewed:
+            return
+        self.reviewed, self.holders = True, []
+        held = 0  # a byte for each position
+        for question in sorted(self._not_empty, key=_chain_order):
+            head, reach = question.head, question.reach
+            if not (head in self._given_heads or head in self.forks or head in self._guessed_heads):
+                continue
+            if question.spare and head >= self.viral:
+                continue
+            self.holders.append(question)
+            held |= int.from_bytes(question.holdings.replace(PENDING, NOT_HELD), "little")
+            if reach and reach.forks and not question.spare:
+                self.forks.update(map(question.end_of, reach.forks))
+                self.shared = max(self.shared, question.end_of(reach.shared))
+                self.viral = max(self.viral, question.end_of(reach.viral))
+        flags = held.to_bytes(len(self.hashes) + 1, "little")
+        self.hits, self.unbroken = flags.index(0, self.start), flags.index(0)
+
+    def holders_of(self, position: int) -> list[Question]:
+        return [q for q in self.holders if q.holdings[position] == HELD[0]]
