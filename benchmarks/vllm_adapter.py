@@ -56,11 +56,23 @@ class InstantEngine(Engine):
 
 
 class Stopwatch:
-    """Adds up the time spent in some objects' methods, step by step."""
+    """Adds up the thread's CPU time in some objects' methods, step by step."""
 
     def __init__(self):
         self.steps = defaultdict(list)
         self._spent = defaultdict(float)
+
+    def watch_engine(self, engine):
+        self.watch(
+            "scheduler step, all of it", engine.scheduler, ("schedule", "update_from_output")
+        )
+        self.watch("connector in the scheduler", engine.connector, SCHEDULER_CALLS)
+        self.watch("connector in a worker", engine.ranks[0].connector, WORKER_CALLS)
+
+    def print_steps(self, skipped):
+        for label, times_us in self.steps.items():
+            cuts = statistics.quantiles(times_us[skipped:], n=100)
+            print(f"  {label:28} p50 {cuts[49]:7.0f} us   p99 {cuts[98]:7.0f} us")
 
     def watch(self, label, owner, names):
         for name in names:
@@ -73,9 +85,9 @@ class Stopwatch:
 
     def _timed(self, label, method):
         def timed(*args):
-            started_at = time.perf_counter()
+            started_at = time.thread_time()
             result = method(*args)
-            self._spent[label] += time.perf_counter() - started_at
+            self._spent[label] += time.thread_time() - started_at
             return result
 
         return timed
@@ -94,11 +106,7 @@ def step_cost(cluster, slice_bytes, running, steps):
         engine.add([*stem, 0])
     engine.run()
     engine.evict_local_blocks()
-    stopwatch.watch(
-        "scheduler step, all of it", engine.scheduler, ("schedule", "update_from_output")
-    )
-    stopwatch.watch("connector in the scheduler", engine.connector, SCHEDULER_CALLS)
-    stopwatch.watch("connector in a worker", engine.ranks[0].connector, WORKER_CALLS)
+    stopwatch.watch_engine(engine)
     for _ in range(running + steps):
         requests.append(engine.add(stems.pop() + new_prompt(256 + len(stems) % BLOCK), running))
         engine.step()
@@ -108,9 +116,24 @@ def step_cost(cluster, slice_bytes, running, steps):
     engine.close()
     reloaded = sum(engine.reused[request.request_id] == 256 for request in requests)
     print(f"{slice_bytes >> 10} KiB slices, {running} running, {reloaded}/{len(requests)} reloaded")
-    for label, times_us in stopwatch.steps.items():
-        cuts = statistics.quantiles(times_us[running:], n=100)
-        print(f"  {label:28} p50 {cuts[49]:7.0f} us   p99 {cuts[98]:7.0f} us")
+    stopwatch.print_steps(skipped=running)
+
+
+def idle_step_cost(cluster, slice_bytes, running, steps):
+    """No request arrives. All decode in step, so that most steps fill no block."""
+    engine = InstantEngine(cluster, slice_bytes, blocks=running * 16 + 128, tokens=2048)
+    stopwatch = Stopwatch()
+    for _ in range(running):
+        engine.add(new_prompt(BLOCK + 1), steps + 10)
+    stopwatch.watch_engine(engine)
+    for _ in range(steps):
+        engine.step()
+        stopwatch.end_step()
+        time.sleep(0.01)
+    engine.run()
+    engine.close()
+    print(f"{running} running, with nothing to move")
+    stopwatch.print_steps(skipped=10)
 
 
 def timed(action, *arguments):
@@ -181,6 +204,8 @@ def main():
         cluster.node("4GiB")
         if args.steps:
             step_cost(cluster, 64 << 10, 256, args.steps)
+            for running in (1, 256):
+                idle_step_cost(cluster, 64 << 10, running, 100)
         for shape in SHAPES:
             throughput(cluster, *shape, args.rounds)
 

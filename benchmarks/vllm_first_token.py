@@ -21,8 +21,6 @@ from cluster import Cluster
 from engines.vllm_rig import transfer_config
 from engines.vllm_server import BLOCK, Server
 
-from kvpact.adapters.deadlines import DEFAULT_MARGIN_S
-
 
 def first_token_ms(server, prompt, reused):
     started_at = time.perf_counter()
@@ -60,7 +58,7 @@ def main():
     options += ["--kv-cache-memory-bytes", str(1 << 30)]
     with Cluster() as cluster, tempfile.TemporaryDirectory() as logs:
         settings = {"store": cluster.node("4GiB").address, "generation": "first"}
-        transfer = transfer_config(settings | {"deadline_margin_s": DEFAULT_MARGIN_S})
+        transfer = transfer_config(settings | {"deadline_margin_s": None})
         servers = [
             Server(cluster, args.model, config, Path(logs, str(number)), *options)
             for number, config in enumerate((None, transfer, transfer))
@@ -72,13 +70,13 @@ def main():
             prompt = [rng.randrange(100, 20000) for _ in range(tokens)]
             for case, taken_ms in one_round(*servers, prompt).items():
                 times_ms[case].append(taken_ms)
-        reloaded = servers[2].metric('vllm:kvpact_blocks_total.*"reloaded"')
+        # `cached_tokens` would count a reload that failed, too.
+        assert "KV load failure" not in servers[2].log
     medians = {}
     for case, (_warming_up, *taken_ms) in times_ms.items():
         medians[case] = round(statistics.median(taken_ms), 1)
         print(f"{case:42} {medians[case]:8.1f} ms  ({min(taken_ms):.1f} to {max(taken_ms):.1f})")
-    share = reloaded / (args.blocks * (args.rounds + 1))
-    print(json.dumps({"tokens": tokens, "median_ms": medians, "reloaded_share": share}))
+    print(json.dumps({"tokens": tokens, "median_ms": medians}))
 
 
 if __name__ == "__main__":

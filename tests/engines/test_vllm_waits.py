@@ -1,19 +1,24 @@
 """What a request waits for: steps, the pool and a slow store. And what becomes of a long prompt."""
 
+import math
+import random
+import signal
 import time
 from functools import partial
+from unittest import mock
 
 import pytest
 import zmq
 from cluster import eventually
-from engines.vllm_rig import BLOCK, Engine
+from engines.vllm_rig import BLOCK, SAMPLED, Engine
 from vllm.lora.request import LoRARequest
 
 from kvpact import Kind
-from kvpact.adapters.deadlines import MAX_RECOMPUTE_S
+from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, MAX_RECOMPUTE_S
 from kvpact.adapters.vllm.line import SchedulerEnd, WorkerEnd
 from kvpact.adapters.vllm.messages import Greeting
 from kvpact.adapters.vllm.pace import Pace
+from kvpact.adapters.vllm.resting import Resting
 
 PREFIX = 32 * BLOCK
 PROMPT = list(range(100, 100 + PREFIX + 1))
@@ -77,6 +82,44 @@ def test_a_long_prompt_with_a_short_answer_is_stored_whole(start, overlap, cache
     assert start(cache=cache).generate(PROMPT) == PREFIX
 
 
+@pytest.mark.parametrize("overlap", [False, True])
+@pytest.mark.parametrize("blocks", [200, 24], ids=["roomy", "full"])
+def test_an_answer_is_stored_whole_and_gathered_only_while_vllm_has_room(start, overlap, blocks):
+    start = partial(start, pool_size="1MiB", blocks=blocks, engine={"max_tokens": 23 * BLOCK})
+    engine, prompt = start(overlap=overlap), PROMPT[: 10 * BLOCK + 1]
+    request = engine.add(prompt, new_tokens=12 * BLOCK + 5)
+    with engine.requests_held():
+        engine.run(until=lambda: engine.is_matched(request))
+    engine.run(until=lambda: request.num_output_tokens == 12 * BLOCK + 3)
+    assert engine.planner._chains.get(request.request_id).offloaded == (22 if blocks == 24 else 18)
+    engine.run()
+    assert engine.counts == {"offloaded": 22}
+    assert start().generate([*prompt, *[SAMPLED] * (12 * BLOCK)]) == 22 * BLOCK
+
+
+def test_a_decoding_request_is_looked_at_about_once_a_block(start):
+    engine = start(pool_size="1MiB")
+    request = engine.add(PROMPT[: BLOCK + 1], new_tokens=10 * BLOCK)
+    engine.run(until=lambda: engine.counts["offloaded"] or engine.is_matched(request))
+    offloads = engine.planner._offloads
+    with mock.patch.object(offloads, "plan_running", wraps=offloads.plan_running) as looked_at:
+        engine.run()
+    assert looked_at.call_count <= 13 and engine.counts == {"offloaded": 11}
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_resting_request_is_woken_before_it_can_have_computed_its_tokens(seed):
+    rng = random.Random(seed)
+    tokens_a_step, tokens = rng.randint(1, 5), rng.randint(-2, 64)
+    resting, scheduled = Resting(tokens_a_step), {"other": 1, "rests": 1}
+    assert resting.begin_step(scheduled) == ["other", "rests"]
+    resting.rest("rests", tokens)
+    steps = 1
+    while resting.begin_step(scheduled) == ["other"]:
+        steps += 1
+    assert steps == max(math.ceil(tokens / tokens_a_step), 1)
+
+
 @pytest.mark.parametrize("loss", ["reused", "reset", "other weights"])
 def test_a_tail_that_leaves_the_cache_is_dropped_and_counted(start, loss):
     start = partial(start, blocks=34, engine={"max_tokens": 33 * BLOCK})
@@ -135,6 +178,47 @@ def test_a_paused_store_is_given_up_at_the_deadline(start, store, paused_before)
         eventually(
             lambda rank=rank: rank.executor.stats().reasons.keys() & {"deadline", "cancelled"}
         )
+
+
+@pytest.mark.parametrize("before", [Kind.MATCH, Kind.RELOAD])
+@pytest.mark.parametrize("fault", ["paused node", "killed node", "frozen executor"])
+def test_with_the_default_deadline_a_fault_costs_only_hits(start, store, fault, before):
+    """Nothing is patched: the deadline comes from the steps that the engine has timed. A busy
+    machine may cut any reload short, so no count of hits is demanded while the fault lasts."""
+    start().generate(PROMPT)
+    engine = start(deadline_margin_s=None)
+    assert engine.connector._settings.deadline_margin_s == DEFAULT_MARGIN_S
+
+    def reloads_some():
+        engine.evict_local_blocks()
+        return engine.generate(PROMPT) > 0
+
+    begin, end = {
+        "paused node": (store.pause, store.resume),
+        "killed node": (store.kill, store.start),
+        "frozen executor": [
+            partial(engine.signal_executors, number, [1])
+            for number in (signal.SIGSTOP, signal.SIGCONT)
+        ],
+    }[fault]
+    engine.generate(OTHER)
+    eventually(reloads_some)
+    assert engine.planner._pace.for_reload(PREFIX) < MAX_RECOMPUTE_S
+    engine.evict_local_blocks()
+    if before is Kind.MATCH:
+        begin()
+    request = engine.add(PROMPT)
+    if before is Kind.RELOAD:
+        engine.run_until_matched(request)
+        begin()
+    try:
+        engine.run(until=request.is_finished)
+        assert (request.num_output_tokens, engine.reused[request.request_id]) == (1, 0)
+    finally:
+        end()
+    engine.run()
+    assert engine.generate(PROMPT) == PREFIX  # the model checks that late replies spoiled nothing
+    eventually(reloads_some, 30)
 
 
 def test_a_late_reload_keeps_its_leading_blocks(start, store):

@@ -63,13 +63,16 @@ torch.set_num_threads(1)  # on a busy machine, spinning threads make tiny tensor
 
 
 def transfer_config(settings, **overrides):
+    """The long margin is so that a busy machine cuts no reload short. None gives the default."""
+    settings = {"deadline_margin_s": 30} | settings
+    if settings["deadline_margin_s"] is None:
+        del settings["deadline_margin_s"]
     return {
         "kv_connector": "KVPactConnector",
         "kv_connector_module_path": "kvpact.adapters.vllm",
         "kv_role": "kv_both",
         "kv_load_failure_policy": "recompute",
-        # The margin is so that a busy machine cuts no reload short.
-        "kv_connector_extra_config": {"deadline_margin_s": 30} | settings,
+        "kv_connector_extra_config": settings,
     } | overrides
 
 

@@ -131,5 +131,6 @@ class Chains:
             self.send_matches()
 
     def _hashes(self, chain: Chain, start: int, stop: int) -> list[bytes]:
-        hashes = self._layout.hashes(chain.request, start, stop)
-        return keys_under(self._weights.fingerprint, hashes)
+        return keys_under(
+            self._weights.fingerprint, self._layout.hashes(chain.request, start, stop)
+        )

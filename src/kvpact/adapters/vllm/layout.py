@@ -8,7 +8,6 @@ reaches.
 """
 
 import math
-from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from vllm.config import VllmConfig
@@ -26,6 +25,7 @@ from kvpact.adapters.vllm.settings import refusal
 
 # In these, a block holds the keys and values of its own tokens, and is never written again.
 _SUPPORTED = (FullAttentionManager, SlidingWindowManager, ChunkedLocalAttentionManager)
+ROOMY_USAGE = 0.9  # of vLLM's cache, held by running requests
 
 
 class CachedBlock(NamedTuple):
@@ -59,6 +59,8 @@ class ChainLayout:
             )
         # Otherwise vLLM cannot resume from the middle of a reload, where no window was loaded.
         self.keeps_partial_reloads = kinds == [FullAttentionManager]
+        self._all_full = set(kinds) == {FullAttentionManager}  # a window lets go of its blocks
+        self._pool = cache.block_pool
         self.period_tokens: int = cache.coordinator.scheduler_block_size
         self._hash_tokens: int = cache.block_pool.hash_block_size
         # A drafter such as EAGLE fills a block from some tokens that follow it too, so the block's
@@ -72,30 +74,40 @@ class ChainLayout:
         self._period = [
             (group, count, index) for group, count in enumerate(counts) for index in range(count)
         ]
+        self._width = len(self._period)
+        self._numbers = [number.to_bytes(2) for number in range(self._width)]
+
+    def keeps_free_blocks(self) -> bool:
+        """Whether a request that ends now is likely to have all its blocks a step later."""
+        return self._all_full and self._pool.get_usage() < ROOMY_USAGE
 
     def blocks_in(self, tokens: int) -> int:
         """The length of the chain of the whole periods in `tokens`."""
-        return tokens // self.period_tokens * len(self._period)
+        return tokens // self.period_tokens * self._width
 
     def tokens_in(self, blocks: int) -> int:
-        return blocks // len(self._period) * self.period_tokens
+        return blocks // self._width * self.period_tokens
 
     def hashed_blocks(self, request: Request) -> int:
         """Draft tokens, and those of a step whose output is not in yet, have no hash."""
-        tokens = len(request.block_hashes) * self._hash_tokens
-        return self.blocks_in(max(tokens - self._periods_ahead * self.period_tokens, 0))
+        periods = len(request.block_hashes) * self._hash_tokens // self.period_tokens
+        return max(periods - self._periods_ahead, 0) * self._width
 
     def filled_blocks(self, request: Request, computed_tokens: int) -> int:
         """The leading blocks that have their name and their final bytes."""
         final_tokens = max(computed_tokens - self._rewritten_tokens, 0)
         return min(self.blocks_in(final_tokens), self.hashed_blocks(request))
 
+    def tokens_to_fill_more(self, blocks: int) -> int:
+        """With fewer computed tokens than this, no more than `blocks` blocks are filled."""
+        return (blocks // self._width + 1) * self.period_tokens + self._rewritten_tokens
+
     def hashes(self, request: Request, start: int, stop: int) -> list[bytes]:
         """vLLM's chained hash of each block's period, and the block's number within the period."""
-        width, stride = len(self._period), self.period_tokens // self._hash_tokens
-        hashes, ahead = request.block_hashes, self._periods_ahead
+        width, stride = self._width, self.period_tokens // self._hash_tokens
+        hashes, ahead, numbers = request.block_hashes, self._periods_ahead, self._numbers
         return [
-            hashes[(position // width + 1 + ahead) * stride - 1] + (position % width).to_bytes(2)
+            hashes[(position // width + 1 + ahead) * stride - 1] + numbers[position % width]
             for position in range(start, stop)
         ]
 
@@ -114,12 +126,13 @@ class ChainLayout:
                 cached.append(CachedBlock((group, block.block_id), block, block.block_hash))
         return cached
 
-    def _blocks(self, request_id: str, start: int, stop: int) -> Iterator[tuple[int, Any]]:
+    def _blocks(self, request_id: str, start: int, stop: int) -> list[tuple[int, Any]]:
         """Each position's group, and vLLM's block, or None if it has left its window."""
-        tables = [manager.req_to_blocks.get(request_id, ()) for manager in self._managers]
-        width = len(self._period)
+        blocks, width, period, managers = [], self._width, self._period, self._managers
         for position in range(start, stop):
-            group, count, index = self._period[position % width]
+            group, count, index = period[position % width]
             index += position // width * count
-            table = tables[group]
-            yield group, table[index] if index < len(table) and not table[index].is_null else None
+            table = managers[group].req_to_blocks.get(request_id, ())
+            held = index < len(table) and not table[index].is_null
+            blocks.append((group, table[index] if held else None))
+        return blocks

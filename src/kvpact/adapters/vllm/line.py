@@ -5,6 +5,7 @@ knows the worker's public key, and that key reaches the scheduler alone, in the 
 """
 
 import math
+import pickle
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
@@ -13,6 +14,9 @@ import zmq
 from vllm.utils.network_utils import get_tcp_uri
 
 from kvpact.adapters.vllm.messages import Doubt, Greeting, Match, Outcome
+
+# Plain numbers, since arithmetic on ZeroMQ's enums costs more than a message does.
+_EVENTS, _READABLE = int(zmq.EVENTS), int(zmq.POLLIN)
 
 
 class WorkerEnd:
@@ -47,15 +51,18 @@ class SchedulerEnd:
         socket.curve_serverkey = worker.key
         socket.connect(worker.address)
         self._sockets.append(socket)
-        self._poller.register(socket, zmq.POLLIN)
+        self._poller.register(socket, _READABLE)
 
     def send(self, match: Match) -> None:
+        data = pickle.dumps(match)
         for socket in self._sockets:
-            socket.send_pyobj(match)
+            socket.send(data)
 
     def receive(self, timeout_s: float = 0) -> Iterator[Outcome | Doubt]:
         """What has come, after waiting up to `timeout_s` for the first."""
-        for socket, _ in self._poller.poll(math.ceil(timeout_s * 1000)):
+        if timeout_s:
+            self._poller.poll(math.ceil(timeout_s * 1000))
+        for socket in self._sockets:
             yield from _received(socket)
 
     def close(self) -> None:
@@ -72,5 +79,5 @@ def _new_socket() -> Any:
 
 
 def _received(socket: Any) -> Iterator[Any]:
-    while socket.events & zmq.POLLIN:
-        yield socket.recv_pyobj()
+    while socket.getsockopt(_EVENTS) & _READABLE:
+        yield pickle.loads(socket.recv())

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec import Struct
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorMetadata,
     KVConnectorWorkerMetadata,
@@ -26,7 +27,7 @@ class Generation(NamedTuple):
     name: str
 
 
-class Match(NamedTuple):
+class Match(Struct):
     op_id: int
     generation: Generation
     hashes: Sequence[bytes]
@@ -73,7 +74,7 @@ class Plan(KVConnectorMetadata):
     abandoned: dict[str, list[int] | None] = field(default_factory=dict)
 
 
-class Outcome(NamedTuple):
+class Outcome(Struct):
     """One rank is done with an operation."""
 
     op_id: int
@@ -88,7 +89,7 @@ class Outcome(NamedTuple):
     end: ChainEnd | None = None
 
 
-class Doubt(NamedTuple):
+class Doubt(Struct):
     """A worker has seen an update, which no step has reported yet. It says so before it matches,
     so that the request is not admitted on top of vLLM's own blocks of the old weights."""
 

@@ -1,8 +1,9 @@
-"""Decides which blocks to offload: each that the store lacks, in the step that fills it.
+"""Decides which blocks to offload: each that the store lacks.
 
-Blocks that find no slot then are tried again in later steps, even after their request has ended.
-They are not held back for that. vLLM keeps a finished request's blocks in its prefix cache until it
-needs the memory, and a block is read only while it still has the hash that it had.
+A prompt's blocks go in the step that fills them, and an answer's a few at a time. Blocks that find
+no slot are tried again in later steps, even after their request has ended. They are not held back
+for that. vLLM keeps a finished request's blocks in its prefix cache until it needs the memory, and
+a block is read only while it still has the hash that it had.
 """
 
 from collections import Counter, deque
@@ -14,6 +15,8 @@ from kvpact.adapters.vllm.chains import Chain, Chains
 from kvpact.adapters.vllm.layout import CachedBlock, ChainLayout
 from kvpact.adapters.vllm.messages import Page
 from kvpact.adapters.vllm.operations import OpenOperations
+
+GATHERED_TOKENS = 128  # of an answer. One block costs the scheduler about as much as eight do.
 
 
 @dataclass(slots=True)
@@ -42,24 +45,31 @@ class Offloads:
         self._chains = chains
         self._operations = operations
         self._counts = counts
+        self._gathered_blocks = layout.blocks_in(GATHERED_TOKENS)
         self._tails: deque[_Tail] = deque()  # oldest first
 
     def has_tails(self) -> bool:
         return bool(self._tails)
 
-    def plan_running(self, chain: Chain, computed_tokens: int) -> None:
-        """`computed_tokens` includes those of the step being planned."""
-        nothing_new = self._layout.blocks_in(computed_tokens) <= chain.offloaded
-        if nothing_new and self._chains.is_current(chain):  # most requests, in most steps
-            return
-        chain = self._chains.current(chain.request)
+    def plan_running(self, chain: Chain, computed_tokens: int, *, gather: bool) -> int:
+        """`computed_tokens` includes those of the step being planned. With `gather`, a few blocks
+        wait for more. Returns the computed tokens from which on there is more to plan."""
+        layout, request = self._layout, chain.request
+        if not self._chains.is_current(chain):
+            chain = self._chains.current(request)
         chain.admitted = True
-        chain.filled = self._layout.filled_blocks(chain.request, computed_tokens)
-        # For good: a store that recovers gets no backlog.
-        chain.given_up |= self._operations.sheds_offloads()
-        if not chain.given_up:
-            self._chains.start_matching(chain)
-            self._issue(chain, partial(self._layout.pages, chain.request.request_id))
+        chain.filled = layout.filled_blocks(request, computed_tokens)
+        waiting = chain.filled - chain.offloaded
+        gathering = gather and chain.end is not None and waiting < self._gathered_blocks
+        if waiting > 0 and not (chain.given_up or gathering):
+            # For good: a store that recovers gets no backlog.
+            chain.given_up = self._operations.sheds_offloads()
+            if not chain.given_up:
+                self._chains.start_matching(chain)
+                self._issue(chain, partial(layout.pages, request.request_id))
+                if chain.offloaded < chain.filled:
+                    return computed_tokens
+        return layout.tokens_to_fill_more(chain.filled)
 
     def note_finished(self, chain: Chain) -> None:
         """Called while the request still has its blocks."""
@@ -94,5 +104,5 @@ class Offloads:
                 break
             chain.offloaded += len(pages)
             keys = chain.keys[start : chain.offloaded]
-            self._operations.offload(chain.generation, keys, pages, slots[: len(pages)])
+            self._operations.offload(chain.generation, keys, pages, slots.start)
         return chain.offloaded > before

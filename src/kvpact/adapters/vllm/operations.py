@@ -8,6 +8,9 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from kvpact import ChainEnd
 from kvpact.adapters.vllm.line import SchedulerEnd
@@ -45,6 +48,14 @@ class _Open:
     late: bool = False  # on any rank
 
 
+class _Batch(NamedTuple):
+    """An offload that more blocks may join, until its step is planned."""
+
+    generation: Generation
+    first_slot: int
+    pages: dict[bytes, Page]  # by key
+
+
 class OpenOperations:
     """Nothing may be opened before every worker has greeted."""
 
@@ -63,7 +74,7 @@ class OpenOperations:
         self._next_id = 1
         self._open: dict[int, _Open] = {}  # oldest first
         self._reloads: list[Reload] = []  # for this step's plan
-        self._offloads: list[Offload] = []
+        self._batches: list[_Batch] = []
 
     def __len__(self) -> int:
         return len(self._open)
@@ -123,18 +134,20 @@ class OpenOperations:
         self._reloads.append(reload)
 
     def offload(
-        self, generation: Generation, keys: Sequence[bytes], pages: Sequence[Page], slots: range
+        self, generation: Generation, keys: Sequence[bytes], pages: Sequence[Page], first_slot: int
     ) -> None:
-        self._mark(slots, taken=True)
-        if self._offloads and self._may_join(self._offloads[-1], keys, slots):
-            first = self._offloads.pop()
-            keys, pages = [*first.keys, *keys], [*first.pages, *pages]
-            op_id, slots = first.op_id, range(first.slots.start, slots.stop)
-        else:
-            op_id = self._take_ids(1)
-        offload = Offload(op_id, generation, keys, pages, slots)
-        self._add(offload, len(keys), None)
-        self._offloads.append(offload)
+        """Decoding requests fill a block each. Together they cost a worker one copy and submit."""
+        self._taken[first_slot : first_slot + len(keys)] = b"\1" * len(keys)
+        batch = self._batches[-1] if self._batches else None
+        if (
+            batch is None
+            or batch.first_slot + len(batch.pages) != first_slot
+            or len(batch.pages) + len(keys) > self._piece_blocks
+            or not batch.pages.keys().isdisjoint(keys)
+        ):
+            batch = _Batch(generation, first_slot, {})
+            self._batches.append(batch)
+        batch.pages.update(zip(keys, pages, strict=True))
 
     def end_step(self, plan: Plan) -> None:
         """Put the step's new operations in its plan."""
@@ -146,9 +159,14 @@ class OpenOperations:
             and self.step - oldest.step > STALL_STEPS
             and time.monotonic() - oldest.started_at > STALL_S
         )
+        for generation, first_slot, pages in self._batches:
+            slots = range(first_slot, first_slot + len(pages))
+            offload = Offload(self._take_ids(1), generation, [*pages], [*pages.values()], slots)
+            self._add(offload, len(pages), None)
+            plan.offloads.append(offload)
+        self._batches.clear()
         self.step += 1
         plan.reloads, self._reloads = self._reloads, []
-        plan.offloads, self._offloads = self._offloads, []
 
     def collect(self, timeout_s: float = 0) -> None:
         """Take in the workers' outcomes, after waiting up to `timeout_s` for the first."""
@@ -170,15 +188,17 @@ class OpenOperations:
             self._release(self._open.pop(outcome.op_id))
         if entry.on_answer and (outcome.decisive or not entry.ranks_left):
             on_answer, entry.on_answer = entry.on_answer, None
-            on_answer(outcome._replace(blocks=entry.blocks, late=entry.late))
+            on_answer(replace(outcome, blocks=entry.blocks, late=entry.late))
 
     def _release(self, entry: _Open) -> None:
         operation = entry.operation
         if isinstance(operation, Match):
             self.match_room += len(operation.hashes)
         elif isinstance(operation, Offload):
-            self._mark(operation.slots, taken=False)
-            self._counts.update(offloaded=entry.blocks, dropped=len(operation.keys) - entry.blocks)
+            slots = operation.slots
+            self._taken[slots.start : slots.stop] = bytes(len(slots))
+            self._counts["offloaded"] += entry.blocks
+            self._counts["dropped"] += len(slots) - entry.blocks
 
     def _take_ids(self, count: int) -> int:
         self._next_id += count
@@ -190,14 +210,3 @@ class OpenOperations:
         self._open[operation.op_id] = _Open(
             operation, on_answer, self._ranks, self.step, time.monotonic(), blocks
         )
-
-    def _may_join(self, first: Offload, keys: Sequence[bytes], slots: range) -> bool:
-        """Decoding requests fill a block each. Together they cost a worker one copy and submit."""
-        return (
-            first.slots.stop == slots.start
-            and len(first.slots) + len(slots) <= self._piece_blocks
-            and set(keys).isdisjoint(first.keys)
-        )
-
-    def _mark(self, slots: range, *, taken: bool) -> None:
-        self._taken[slots.start : slots.stop] = bytes([taken]) * len(slots)

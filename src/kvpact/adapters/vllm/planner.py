@@ -23,6 +23,7 @@ from kvpact.adapters.vllm.messages import DROPPED, Outcome, Page, Plan, Report
 from kvpact.adapters.vllm.offloads import Offloads
 from kvpact.adapters.vllm.operations import OpenOperations
 from kvpact.adapters.vllm.pace import Pace
+from kvpact.adapters.vllm.resting import Resting
 from kvpact.adapters.vllm.settings import Settings
 from kvpact.adapters.vllm.weights import Weights
 
@@ -64,6 +65,8 @@ class Planner:
         self._operations = OpenOperations(weights.ranks, self.counts, weights.doubt)
         self._chains = Chains(layout, weights, self._operations, self._pace)
         self._offloads = Offloads(layout, self._chains, self._operations, self.counts)
+        self._resting = Resting(tokens_a_step=1 + config.num_speculative_tokens)
+        self._planned_version = weights.version
         self._reloads: dict[str, _Awaited] = {}
         # When vLLM first tried to admit a request in this step. If it has, it is not asleep.
         self._asked_at: float | None = None
@@ -106,6 +109,7 @@ class Planner:
 
     def admit(self, request: Request, reload_tokens: int) -> None:
         """vLLM has given the request blocks, and waits for `reload_tokens` to arrive in them."""
+        self._resting.wake(request.request_id)  # it may have been preempted
         if self._foreign is not None:
             self._foreign.note_admission(request, reload_tokens)
         chain = self._chains.get(request.request_id)
@@ -134,7 +138,6 @@ class Planner:
         )
         self._asked_at = None
         self._pace.note_plan(plan.step, sum(scheduled_tokens.values()))
-        self._operations.collect()
         self._chains.send_matches()
         if self._foreign is not None:
             self._foreign.end_step()
@@ -168,6 +171,7 @@ class Planner:
         return arrived
 
     def finish(self, request_id: str) -> None:
+        self._resting.wake(request_id)
         if self._foreign is not None:
             self._foreign.forget(request_id)
         if (chain := self._chains.pop(request_id)) is not None:
@@ -198,10 +202,21 @@ class Planner:
         return chain.matching and time.monotonic() < due_at
 
     def _plan_offloads(self, scheduled_tokens: dict[str, int]) -> None:
-        for request_id, tokens in scheduled_tokens.items():
+        if self._planned_version != self._weights.version:
+            self._planned_version = self._weights.version
+            self._resting.wake_all()
+        # Beside other connectors, each step that reads a finished request's blocks waits for it.
+        gather = self._foreign is None and self._layout.keeps_free_blocks()
+        for request_id in self._resting.begin_step(scheduled_tokens):
             foreign = self._foreign is not None and request_id in self._foreign
-            if not foreign and (chain := self._chains.get(request_id)) is not None:
-                self._offloads.plan_running(chain, chain.request.num_computed_tokens + tokens)
+            if foreign or (chain := self._chains.get(request_id)) is None:
+                continue
+            request = chain.request
+            computed = request.num_computed_tokens + scheduled_tokens[request_id]
+            decoding = request.num_output_tokens > 0 and computed >= request.num_tokens
+            due = self._offloads.plan_running(chain, computed, gather=gather and decoding)
+            if decoding:  # tokens that were guessed may be taken back, which only delays it
+                self._resting.rest(request_id, due - computed)
 
     def _is_trusted(self, awaited: _Awaited) -> bool:
         """Whether its blocks are of the weights that the request will run on."""

@@ -171,7 +171,7 @@ class Transfers:
         assert done.op_id is not None
         outcome = Outcome(done.op_id, retry_after_s=done.retry_after_s)
         if done.kind is Kind.OFFLOAD:
-            outcome = outcome._replace(blocks=sum(done.ok))
+            outcome.blocks = sum(done.ok)
         elif done.end.placed and self._executor.rank == 0:
             outcome = Outcome(done.op_id, done.leading_hits, keys=done.keys, end=done.end)
         elif done.end.placed:
