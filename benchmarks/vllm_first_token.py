@@ -58,7 +58,7 @@ def main():
     options += ["--kv-cache-memory-bytes", str(1 << 30)]
     with Cluster() as cluster, tempfile.TemporaryDirectory() as logs:
         settings = {"store": cluster.node("4GiB").address, "generation": "first"}
-        transfer = transfer_config(settings | {"deadline_margin_s": None})
+        transfer = transfer_config({}, kv_connector_extra_config=settings)  # the defaults
         servers = [
             Server(cluster, args.model, config, Path(logs, str(number)), *options)
             for number, config in enumerate((None, transfer, transfer))
