@@ -115,6 +115,12 @@ refused. Keys can be pickled, so the difference has to be in their bytes, and be
 | The rank that walks puts its count into the plan | A restarted walker's keys are refused until it learns better. Dropped on paper |
 | **The highest count of any rank, passed around with the tokens** | A restarted rank has it before its epoch forms. Keys are unchanged until the first return |
 
+That count at first rose only on a rank that had left the name in its present visit, and was taken from any peer. A rank
+that was late with a switch then took the new number while still under the old name. At the next return it counted one
+more than its peers, and the first match failed as `peer_mismatch`. The count now rises at every switch with
+`same_weights=True`, and is taken only from peers under the same name. If ranks differ in that flag, as a restarted one may,
+a match can still fail until one message has passed between them.
+
 We first refused a call that mixed keys of two visits. The simulation's last reload mixes keys from several replicas,
 and failed in 147 of 150 seeds. The oldest visit in a call now counts.
 

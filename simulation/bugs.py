@@ -162,7 +162,7 @@ def return_forgets_the_visit():
 
 
 def restarted_rank_keeps_its_own_visit():
-    return _edit(Generations, "use", "self._offered().visit", "0")
+    return _edit(Generations, "use", "self._peers_visit()", "0")
 
 
 def submit_sleeps():

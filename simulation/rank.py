@@ -172,7 +172,7 @@ class Rank:
         self.rosters, self.in_epoch = [], False  # the epochs that its executors have been in
         self.slots = Slots(self._checks, setup.slots, setup.slice_sizes[self.shard], setup.split)
         self._weights = self._latest_weights
-        self._names_held = {self._generation_name()}
+        self.names_held = {self._generation_name()}
         self._blocked = self._poll_due = self._polling = False
         self._calls_before_switch = 0
         self._system = System(self, self._world.network, self._checks)
@@ -271,14 +271,14 @@ class Rank:
         name = self._generation_name()
         while system.alive:
             try:
-                completions = api.switch_generation(name, same_weights=name in self._names_held)
+                completions = api.switch_generation(name, same_weights=name in self.names_held)
             except TimeoutError:
                 continue
             if system.alive:
                 self._take(completions)
                 self._checks.require(not self.calls, "no old weights", "a switch left calls open")
                 self._weights = self._latest_weights
-                self._names_held.add(name)
+                self.names_held.add(name)
             return
 
     def _close(self, system, api, down_s):

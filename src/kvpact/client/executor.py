@@ -294,7 +294,7 @@ class Executor:
                 )
             with calls.lock:
                 self._require_open()
-                generations.switch(name)
+                generations.switch(name, same_weights)
             # Once the last rank's switch has returned, every rank then knows the private name.
             calls.wait(
                 lambda: generations.announced or calls.state() < records.UNHEALTHY,

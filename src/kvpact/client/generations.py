@@ -5,8 +5,10 @@ switched. Once any rank has made a call under a name, its tokens are spent and m
 So the next name forms only after every rank has switched or opened again, and nothing is counted.
 
 A replica may return to a name that it has left. The keys that it matched before must stay refused,
-so placed keys carry the number of the replica's *visit*, which rises at every return. It is the
-highest that any rank knows, so a restarted rank learns it from its peers.
+so placed keys carry the number of the replica's *visit*, which rises at every switch that may be a
+return. Ranks that make the same switches thus have the same number, without a word between them.
+A restarted rank learns it from its peers, but only from those under its own name: a peer that is
+a switch ahead has counted one that this rank has yet to count.
 """
 
 from collections.abc import Callable
@@ -95,14 +97,15 @@ class Generations:
         name = self.name
         if name and name != self.in_use:
             self._enter(name, structs.replace(self._token, spent=self._offer.tokens))
-        if (visit := self._offered().visit) > self.visit:
+        if (visit := self._peers_visit()) > self.visit:
             self._enter(self.in_use, structs.replace(self._token, visit=visit))
         return name
 
-    def switch(self, name: str | None) -> None:
+    def switch(self, name: str | None, may_return: bool = False) -> None:
+        visit = max(self.visit, self._peers_visit())
         if self.in_use is not None:
-            self._left_in[self.in_use] = self.visit
-        visit = self.visit + self.has_left(name or "", self.visit)
+            self._left_in[self.in_use] = visit
+        visit += may_return and name is not None
         self._channel.words[GENERATION_PRIVATE] = name is None
         self._channel.words[GENERATION_RETIRED] = 0
         own = b"" if name else self._random_bytes(ID_BYTES)
@@ -111,9 +114,15 @@ class Generations:
     def _enter(self, name: str | None, token: Token) -> None:
         self.in_use, self.id = name, generation_id(name or "")
         token.name = (name or "")[:200].encode(errors="replace").decode()
+        token.visited = b"" if token.own else self.id
         self._token = token
         self._channel.token.put(msgpack.encode(token))
         self._changed()
+
+    def _peers_visit(self) -> int:
+        self._offered()
+        visits = self._offer.visits
+        return visits.get(self._token.visited, 0) if visits else 0
 
     def _offered(self) -> PrivateName:
         data = self._channel.private_name.get()

@@ -120,6 +120,7 @@ class Token(Struct, array_like=True):
     own: bytes = b""  # random, and new at each switch to a private generation; else empty
     spent: tuple[bytes, ...] = ()  # every rank's token, in the private name that was last used
     visit: int = 0  # see `client/generations.py`
+    visited: bytes = b""  # the id of the name that the visit is to; empty for a private one
 
 
 class PrivateName(Struct, array_like=True):
@@ -129,4 +130,4 @@ class PrivateName(Struct, array_like=True):
     known: bool = False  # every rank has it, and this rank has theirs
     tokens: tuple[bytes, ...] = ()  # every rank's, if they make a name
     awaited: tuple[int, ...] = ()  # or else the ranks that have yet to switch
-    visit: int = 0  # the highest of any peer, under public names too
+    visits: dict[bytes, int] = {}  # by `Token.visited`, the highest of any peer, unless that is 0

@@ -58,7 +58,9 @@ class PrivateNames:
 
     def _update(self) -> None:
         own, name = self.token.own, PrivateName(self.token.own)
-        name.visit = max((news.token.visit for news in self._news.values()), default=0)
+        for token in [news.token for news in self._news.values()]:
+            if token.visit > name.visits.get(token.visited, 0):
+                name.visits[token.visited] = token.visit
         if own and len(self._news) == self._size - 1:
             name.known = all(news.seen == own for news in self._news.values())
             ranks = [
