@@ -11,10 +11,11 @@ from msgspec import msgpack
 from kvpact import codes
 from kvpact.chains import hash_of
 from kvpact.identity import ID_BYTES
-from kvpact.wire.store_messages import PURPOSE, Answer, Put, Settle, Shed
+from kvpact.wire.store_messages import PURPOSE, Answer, Claim, Hold, Put, Settle, Shed
 
 PUT_TAG, SETTLE_TAG, ANSWER_TAG = (kind.__struct_config__.tag for kind in (Put, Settle, Answer))
 SHED_TAG = Shed.__struct_config__.tag
+KEEPING_TAGS = {kind.__struct_config__.tag for kind in (Put, Claim, Hold)}
 PLACE_BYTES = 4  # the rest of a block's id is the same at every place
 
 
@@ -50,7 +51,7 @@ class Whole:
 
 class Deliveries:
     def __init__(self, clock):
-        self.last_put_s = 0.0  # when any node last read slices
+        self.last_word_s = 0.0  # when any node last read a message that keeps a write alive
         self.too_late_s = defaultdict(list)  # by replica: when a node said that time would not do
         self._clock = clock
         self._shipments = {}  # by tag
@@ -79,9 +80,11 @@ class Deliveries:
     def read(self, link, frame):
         if link.purpose != PURPOSE:
             return
+        if frame.tag in KEEPING_TAGS:
+            self.last_word_s = self._clock.now
         if frame.sums and frame.tag == PUT_TAG:
             put = msgpack.decode(frame.message, type=Put)
-            self._unanswered[link, put.id, put.start], self.last_put_s = put, self._clock.now
+            self._unanswered[link, put.id, put.start] = put
             delivery = self._delivery(link.process, put.offload.tag)
             delivery.began_s = min(delivery.began_s, self._clock.now)
             for position in _positions(put):

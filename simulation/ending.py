@@ -90,9 +90,9 @@ def _check_at_rest(world):
     for rank in world.ranks:
         rank.restart(None)
     world.wait(lambda: not any(rank.up for rank in world.ranks), clock.now + 5, "close", "it hangs")
-    # TCP may deliver a dead rank's slices even now, and their expiry counts from then.
+    # TCP may deliver a dead rank's slices or holds even now, and expiry counts from then.
     closed_s, deliveries = clock.now, world.history.deliveries
-    while clock.now < (rest_s := max(closed_s, deliveries.last_put_s) + EXPIRY_S + SWEEP_S):
+    while clock.now < (rest_s := max(closed_s, deliveries.last_word_s) + EXPIRY_S + SWEEP_S):
         clock.run(rest_s)
     for node in world.nodes:
         stats = node.stats()
