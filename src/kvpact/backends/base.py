@@ -92,7 +92,7 @@ class Task(Struct, eq=False, gc=False):
     moved_s: float = 0.0  # when it, or a rival that it waits for, last got any further
     answered_s: float = 0.0  # when a node last answered, if only to say that it must wait
     told_s: float = 0.0  # `moved_s`, as last passed on out of turn
-    stalled: bool = False  # it has stood still for QUIET_S, now or before
+    troubled: bool = False  # it, or a rival ahead of it, has lost blocks or stood still for QUIET_S
     if_absent: bool = False  # its slices follow a claim
     patient: bool = True  # still willing to wait for rivals' verdicts
     stopped: int = 0  # why it was stopped early, as a code
@@ -107,8 +107,9 @@ class Task(Struct, eq=False, gc=False):
     @property
     def patient_until_s(self) -> float:
         """Until when it waits for rivals. Those that move may take as long as they like. But waits
-        in series add up, so once it has met a fault, no progress gives it more time."""
-        return max(self.taken_s + STILL_S, 0.0 if self.stalled else self.moved_s + QUIET_S)
+        in series add up, so once it has met a fault, no progress gives it more time. A node is told
+        OVERDUE_S more, which is only for rivals that move."""
+        return max(self.taken_s + STILL_S, 0.0 if self.troubled else self.moved_s + QUIET_S)
 
     @property
     def blocks(self) -> list[bytes]:

@@ -26,7 +26,7 @@ from kvpact.backends.base import (
 from kvpact.chains import PLACES
 from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEYS
-from kvpact.timing import HEARTBEAT_S
+from kvpact.timing import HEARTBEAT_S, OVERDUE_S
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
     FIXED_LIST,
@@ -212,9 +212,9 @@ class NativeClient:
         elif task.offload is None:
             self._tell(Lookup(request_id, tenure, blocks, task.patient))
         else:
-            patience_s = max(task.patient_until_s - self._network.loop.now, 0.0)
+            patience_s = max(task.patient_until_s + OVERDUE_S - self._network.loop.now, 0.0)
             where = task.offload, _packed(positions), blocks
-            self._tell(Claim(request_id, tenure, *where, patience_s))
+            self._tell(Claim(request_id, tenure, *where, patience_s, task.troubled))
 
     def abandon(self, batch: Batch) -> bool:
         """The kernel may still read slices that it was lent. That is harmless: this rank will not
@@ -247,6 +247,7 @@ class NativeClient:
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         tags, held = [task.offload.tag for task in tasks if task.offload], list[bool]()
         still_s = [max(self._network.loop.now - task.moved_s, 0.0) for task in tasks]
+        troubled = bytes([task.troubled for task in tasks])
 
         def answered(asked: int, answer: Answer) -> None:  # in the order of the requests
             if len(answer.codes) != asked:
@@ -258,7 +259,7 @@ class NativeClient:
         for start in range(0, len(tags), MAX_HOLD_TAGS):
             some = slice(start, start + MAX_HOLD_TAGS)
             request_id = self._expect(partial(answered, len(tags[some])))
-            self._tell(Hold(request_id, tags[some], still_s[some]))
+            self._tell(Hold(request_id, tags[some], still_s[some], troubled[some]))
 
     def confirm(self, done: Callable[[], None]) -> None:
         self._tell(Ping(self._expect(lambda _: done())))
@@ -423,6 +424,7 @@ class NativeClient:
             return self._on_slices(batch, answer, sums)
         else:
             batch.final, batch.rival_still_s = answer.final, answer.rival_still_s
+            batch.task.troubled |= answer.troubled
             self._finish(batch, answer)
         return None
 

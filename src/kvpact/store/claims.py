@@ -10,6 +10,10 @@ So a wait runs out only after a fault. A rival whose write is not complete is th
 A complete write may have been reported `stored`, so those behind it fail. An overtaken writer may
 go on sending, so a write is judged again when all its slices have come, and the first to get that
 far wins.
+
+A line that moves may be as long as it likes, unless a fault is what makes it long. So an offload
+that has met one is *troubled*, and so are all that wait for it. Their ranks are told, and limit
+their patience. If the first in line finds no room, the others get that answer without trying.
 """
 
 from collections.abc import Mapping
@@ -18,7 +22,7 @@ from itertools import repeat
 from kvpact import codes
 from kvpact.store.published import Published
 from kvpact.store.staging import NOT_SERVED, Staging, Writes
-from kvpact.timing import ORPHANED_S, PEER_TIMEOUT_S, QUIET_S, STILL_S
+from kvpact.timing import ORPHANED_S, OVERDUE_S, PEER_TIMEOUT_S, QUIET_S, STILL_S
 
 _WAIT = 0  # no answer yet
 
@@ -59,6 +63,19 @@ class Claims:
                 del lines[block]
             elif staging in line:
                 lines[block] = _without(line, staging)
+
+    def failed(self, staging: Staging, clock_s: float) -> None:
+        """Call it before the release. Those that have been in line with it for a while have waited
+        in vain, and the next writer may fail in the same way."""
+        for line in set(map(self._lines.get, staging.claimed)):
+            for other in line if line and staging in line else ():
+                other.troubled |= clock_s - other.origin.written_s > OVERDUE_S
+
+    def found_no_room(self, staging: Staging, blocks: list[bytes]) -> None:
+        for block in blocks:
+            for other in _without(self._lines.get(block, ()), staging):
+                other.without_room.add(block)
+        self.release(staging, blocks)
 
     def must_wait(self, staging: Staging, block: bytes, now: float) -> bool:
         return self._judge(staging, block, self._stamps([block])[0] > 0, now) == _WAIT
@@ -129,10 +146,12 @@ class Claims:
     def _judge(self, staging: Staging, block: bytes, present: bool, now: float) -> int:
         if (code := self._objection(staging, block, present, now)) != codes.STAGED:
             return code
+        if block in staging.without_room:
+            return codes.STORE_FULL
         for rival in self._lines.get(block, ()):
             if rival is staging:
                 break
-            if now < staging.patient_until_s and _keeps_its_place(rival, now):
+            if _has_time_for(rival, staging, now) and _keeps_its_place(rival, now):
                 return _WAIT
         return codes.STAGED
 
@@ -164,4 +183,11 @@ def _keeps_its_place(rival: Staging, now: float) -> bool:
 
 
 def _is_worth_waiting_for(rival: Staging, staging: Staging, now: float) -> bool:
-    return now < staging.patient_until_s and now - rival.progress_s < STILL_S
+    return _has_time_for(rival, staging, now) and now - rival.progress_s < STILL_S
+
+
+def _has_time_for(rival: Staging, staging: Staging, now: float) -> bool:
+    """The last of an offload's patience is kept for rivals that move. Otherwise one that is stuck
+    would use it all up, and the offload would then fail on the next, which is about to end."""
+    kept_s = OVERDUE_S if now - rival.progress_s > OVERDUE_S else 0
+    return now < staging.patient_until_s - kept_s

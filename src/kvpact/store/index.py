@@ -138,12 +138,15 @@ class Index:
         self._stagings.move_to_end(tag)
         return codes.ABSENT if staging.any_evicted else codes.STAGED
 
-    def progressed(self, tag: bytes, now: float, still_s: float = 0.0) -> int:
+    def progressed(
+        self, tag: bytes, now: float, still_s: float = 0.0, troubled: int = False
+    ) -> int:
         """As `hold`. The offload got further `still_s` ago, here or elsewhere, so its rivals should
         go on waiting for it."""
         if (code := self.hold(tag, now)) == codes.STAGED:
             staging = self._stagings[tag]
             staging.progress_s = max(staging.progress_s, now - still_s)
+            staging.troubled |= bool(troubled)
         return code
 
     def must_wait(self, staging: Staging, block: bytes, now: float) -> bool:
@@ -151,8 +154,10 @@ class Index:
         return self._claims.must_wait(staging, block, now)
 
     def rival_progress_s(self, staging: Staging, blocks: list[bytes]) -> float:
-        """When another offload that is writing any of these blocks last got further."""
+        """When another offload that is writing any of these blocks last got further. The trouble
+        of any of them becomes this one's."""
         rivals = self._claims.writers(blocks) - {staging}
+        staging.troubled |= any(rival.troubled for rival in rivals)
         return max((rival.progress_s for rival in rivals), default=-inf)
 
     def claim(
@@ -215,7 +220,7 @@ class Index:
                 outcome[at:stop] = bytes([codes.STORE_FULL]) * (stop - at)
                 self._open_positions += len({*batch[0]} - staging.answers.keys())
                 staging.answer(batch[0], codes.STORE_FULL)
-                self._claims.release(staging, batch[1])
+                self._claims.found_no_room(staging, batch[1])
             at = outcome.find(codes.STAGED, at)
         return arrival
 
@@ -274,6 +279,8 @@ class Index:
             self._bury(tag, max(verdict))
         if (staging := self._stagings.get(tag)) is None:
             return
+        if max(verdict) > codes.HIT:
+            self._claims.failed(staging, self.clock_s)
         verdict = verdict.ljust(staging.offload.count, _ABSENT)
         all_stored = not verdict.strip(_STORED)
         stored, uncovered = [], []

@@ -76,10 +76,10 @@ class Offloads:
             self.withdraw(request_id)
 
     def hold(self, hold: Hold) -> None:
-        if len(hold.still_s) != len(hold.tags):
+        if not len(hold.still_s) == len(hold.troubled) == len(hold.tags):
             raise ProtocolError("a hold that does not add up")
         now = [self._node.loop.now] * len(hold.tags)
-        held = bytes(map(self._index.progressed, hold.tags, now, hold.still_s))
+        held = bytes(map(self._index.progressed, hold.tags, now, hold.still_s, hold.troubled))
         self._session.answer(Answer(hold.id, held))
 
     def report_progress(self) -> None:
@@ -163,6 +163,7 @@ class Offloads:
                 rivals_s = self._index.rival_progress_s(staging, awaited)
                 staging.progress_s = max(staging.progress_s, rivals_s)
                 answer.rival_still_s = min(now - rivals_s, answer.rival_still_s)
+            answer.troubled = staging.troubled = staging.troubled or claim.troubled
         self._session.answer(answer)
         return True
 
@@ -215,7 +216,8 @@ class Offloads:
 
     def _judge_again(self, answer: Answer, arrival: Arrival, may_wait: bool) -> bool:
         """For a put whose slices have all come, but whose claim was overtaken."""
-        self._index.judge_again(arrival, self._node.loop.now, may_wait)
+        now = self._node.loop.now
+        self._index.judge_again(arrival, now, may_wait and now < arrival.staging.patient_until_s)
         if not arrival.held_back:
             answer.codes = bytes(arrival.outcome)
             self._session.answer(answer)

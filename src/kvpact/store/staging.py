@@ -51,6 +51,8 @@ class Staging(Struct, eq=False, gc=False):
     answers: dict[int, int] = field(default_factory=dict)
     stamps: dict[int, int] = field(default_factory=dict)  # of the blocks that were a HIT
     waits: bool = False  # its last claim here left it in line behind a rival
+    troubled: bool = False  # it has met a fault, or has waited for a rival that has
+    without_room: set[bytes] = field(default_factory=set)  # blocks that one ahead found none for
     declines: bool = False  # some answer is not STAGED
     claimed: list[bytes] = field(default_factory=list)  # the blocks that it has lined up for
     any_complete: bool = False  # so the verdict may be `stored`

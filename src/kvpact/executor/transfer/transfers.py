@@ -174,6 +174,7 @@ class Transfers:
         if task.offload:
             task.nodes = task.nodes | groups
         if step is CLAIM:
+            task.troubled = sum(map(len, groups.values())) < len(task.codes)
             for node in sorted(groups):
                 task.unclaimed += self._batches(task, node, step, groups[node])
             self._claim_next(task)
@@ -225,7 +226,7 @@ class Transfers:
         if (step is PUT or step is OFFER) and min(block_codes) <= codes.STORED:
             self._holds.staged(task, batch.node, now)
         contested = codes.RIVAL_WRITE in block_codes
-        task.stalled |= batch.final or now - task.moved_s > QUIET_S
+        task.troubled |= batch.final or now - task.moved_s > QUIET_S
         task.moved_s = max(task.moved_s, now - batch.rival_still_s if contested else now)
         task.answered_s, claims = now, step is CLAIM or step is OFFER
         if claims and contested:
@@ -255,6 +256,7 @@ class Transfers:
         """A reload keeps what has come. An offload's answers may come in any order, and a node must
         be sure that none of a batch counts before all of it has arrived."""
         batch.task.fail(batch.positions[batch.answered if batch.step is GET else 0 :], code)
+        batch.task.troubled = True
         self._end(batch)
 
     def _end(self, batch: Batch) -> None:
@@ -352,7 +354,10 @@ class Transfers:
         """A match has just found placed blocks absent, so unless replicas are racing for them,
         their claim is won. It can then go with the slices, which saves a round trip."""
         expected = batch.task.placed and self._claims_won >= WINS_BEFORE_OFFERS
-        fresh = batch.task.codes[batch.positions[0]] != codes.RIVAL_WRITE
+        # Only a claim tells the node of trouble, and of how little patience is left.
+        fresh = (
+            batch.task.codes[batch.positions[0]] != codes.RIVAL_WRITE and not batch.task.troubled
+        )
         return expected and fresh and self.nodes.takes_offer(batch)
 
     def _after_claim(self, batch: Batch) -> None:
@@ -369,7 +374,9 @@ class Transfers:
             won = not contested and codes.HIT not in block_codes
             self._claims_won = self._claims_won + 1 if won else 0
         # An offer overtakes nobody, so even an offload that is out of time makes one claim.
-        was_last = batch.final or (batch.step is CLAIM and batch.queued_s > task.patient_until_s)
+        out_of_time = batch.step is CLAIM and batch.queued_s > task.patient_until_s
+        # A node that keeps lines knows how long the offload can wait, and says when that is over.
+        was_last = batch.final or (out_of_time and not self.backend.grants_turns)
         if contested and not (was_last or task.stopped):
             again = _with_code(positions, block_codes, codes.RIVAL_WRITE)
             task.unclaimed.appendleft(Batch(task, node, CLAIM, again))
@@ -389,6 +396,7 @@ class Transfers:
                 task.claim, batch.step = batch, OFFER if self._worth_offering(batch) else CLAIM
                 return self._submit(batch)
             task.fail(batch.positions, codes.NODE_UNHEALTHY)
+            task.troubled = True
 
 
 def _with_code(positions: Sequence[int], block_codes: bytes, code: int) -> Sequence[int]:
