@@ -146,9 +146,9 @@ def ids_repeat_across_epochs():
 def private_names_are_counted():
     """Each rank names its private generation by the count of its own switches."""
 
-    def count(switch, generations, name):
+    def count(switch, generations, name, may_return=False):
         generations.switches = getattr(generations, "switches", 0) + 1
-        switch(generations, name or f"private-{generations.switches}")
+        switch(generations, name or f"private-{generations.switches}", may_return)
 
     return _wrap(Generations, "switch", count)
 
