@@ -111,6 +111,19 @@ nodes that were serving: one stopped node then cost the others a minute. So each
 process has served, and one such answer ends that wait. With two real nodes and a 7 s pause, the first
 block is stored 7 s after etcd returns (one run, on a busy machine).
 
+A silent member used to be awaited for its 10 s after any break, so plain keys came back 12.0 to 12.7 s after an
+outage. That wait is for promise 2: if all nodes are cut off in turn, each for under 10 s, no block may be lost.
+
+| Option | Verdict |
+|---|---|
+| A shorter wait in every roll call | Loses blocks to short breaks alone: the planted bug `roll_call_empties_the_store_during_a_break` |
+| Nodes probe each other during the outage, and count the silence from then | Keeps promise 2 whole, but costs a dial for each member twice a second, and misses the target if the member falls silent as etcd returns |
+| **Wait 8 s if some node knows that it was more than a short break** | Chosen |
+
+A node knows that if it was out of touch for over 12 s, or if its key outlasted a lease, which only happens when
+etcd stands still. So plain keys are now lost if a member is also cut off for the whole 8 s after an outage. If
+every node restarted during the outage, none knows, and the wait is as before.
+
 Versions alone miss a fork, where the restored etcd has moved on to the same number. So each version has
 a random stamp, and the map keeps the last 256. Retirements are counted too, and a machine that takes
 over an address makes a new version, so that a backup from before either is noticed.

@@ -48,11 +48,32 @@ The model holds for four maps and three writes, in 1.5 million states. Five maps
   blocks, moved or not, as the test of a join shows when the wait is taken out. So it holds the operation
   for up to 1 s, and asks one node after another.
 - `retire` cannot wait for leases to end. It needs each node's word.
-- A process serves nothing until it has had one lease. Serving from a saved map would keep a node that
-  restarts during an outage in use, but it could bring back a generation that was retired meanwhile.
 
 With all three members of etcd killed for 20 s under `kvpact bench` (2 replicas of 2 ranks, 3 nodes), and
 a node joining afterwards, 99.96% of blocks were stored and no promise was broken. One run, on a busy machine.
+
+## A restart during an outage
+
+At first a process served nothing until it had had one lease. An independent check saw a node resume 3,324
+blocks and then fail every operation for 14 s, against promises 6 and 7.
+
+| Option | Verdict |
+|---|---|
+| Take the map from a rank or another node | It would not know that the tenure is its own. The map would have to name each member's socket |
+| Read it from etcd without a quorum | No help if all members are down |
+| **Note the last map, with the socket that served by it** | Chosen |
+
+A node may go on with its last map for ever, so a successor that has its socket, its blocks and that map is just
+the same node. The note lies in the data directory, in the same file as the node's memory of etcd. A successor
+without the blocks may use any earlier note, since it has nothing to bring back, so a cache directory will do.
+It must not vouch for etcd by that note, and it begins a new tenure if etcd turns out to lack that map.
+`models/tenure.pml` breaks if an old note is used with the blocks, or by another machine.
+
+A reboot changes the socket's id. We did not try to tell a rebooted machine from a clone of it.
+
+The price falls on `retire`. It used to pass over an evicted node whose process was gone. That process can now
+return without etcd and serve the generation to a rank with an old map, so `retire` fails until the node is back
+or drained. And a node uses its note only after one failed call to etcd, so that it learns of retirements if it can.
 
 ## Ranks learn the map from the nodes
 

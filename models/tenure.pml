@@ -4,6 +4,7 @@
  * There are two addresses. Machines 0 and 2 may both answer at the first, and machine 1 at the
  * second. Maps are numbered as they are made, and a restore of etcd makes them a tree. A machine
  * may go on with its last map for ever, and an executor may hold any map. A key names any map.
+ * It may restart with its blocks and that map, or empty with any map that has had it.
  * Staging and agreement are in store.pml, so here a write is one step.
  *
  * Checked: a reload never gets a write older than the last that was stored under its key.
@@ -61,6 +62,12 @@ byte writes;
 bit has_served[MACHINES];
 byte renewed[MACHINES] = MAPS;  /* the tenure that a machine has drawn and not yet served in */
 
+#ifdef NOTE_OF_ANOTHER_MACHINE
+#define IS_OWN_NOTE(machine, note) true
+#else
+#define IS_OWN_NOTE(machine, note) ((machine) == 1 || map[note].seat == (machine))
+#endif
+
 inline next_map() {
   map[made].version = map[current].version + 1;
   map[made].ancestors = map[current].ancestors | 1 << made;
@@ -102,6 +109,19 @@ end:
 #endif
      }
   :: d_step { MAY_ADOPT(me) -> held[me] = current; has_served[me] = 1; renewed[me] = MAPS }
+  /* Restart without etcd, by a note that may be out of date. With the last note and the blocks,
+   * nothing here would change. */
+  :: atomic {
+       pick(view);
+       if
+       :: IS_OWN_NOTE(me, view) ->
+          held[me] = view; has_served[me] = 1; renewed[me] = MAPS;
+#ifndef OLD_NOTE_KEEPS_BLOCKS
+          for (key : 0 .. MAPS - 1) { blocks[me * MAPS + key] = 0 }
+#endif
+       :: else
+       fi;
+       view = 0; key = 0 }
   /* Evict. */
   :: d_step { has_served[me] && BLOCK(me) -> BLOCK(me) = 0 }
   /* An executor with the map `view` sends a key here. */

@@ -26,7 +26,8 @@ class DataDirectory:
 class Node:
     """It can be paused or killed at any call to etcd, and between a snapshot and its lease."""
 
-    def __init__(self, world, applicant: Applicant, directory=None):
+    def __init__(self, world, applicant: Applicant, directory=None, note=None):
+        """`note` is a `Memory` that a process without the blocks finds."""
         self.world, self.applicant, self.address = world, applicant, applicant.address
         self.directory = directory or DataDirectory()
         self.alive, self.paused_until_s, self.cut_until_s, self.slow_until_s = True, 0.0, 0.0, 0.0
@@ -36,7 +37,9 @@ class Node:
         self.cut_after_next_s = 0.0  # one more snapshot reaches it, as late as can be
         self._rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
         self.fence = Fence(self.directory, self.now)
-        self.keeper = LeaseKeeper(applicant, self.directory.memory, bool(directory), world.rng)
+        memory = note or self.directory.memory
+        self.keeper = LeaseKeeper(applicant, memory, bool(directory), world.rng)
+        self.directory.memory = self.keeper.memory
         self._thread = greenlet(self._run)
         self.soon(0, self._thread.switch)
 
@@ -84,6 +87,8 @@ class Node:
         self.alive = False
 
     def _enforce(self, snapshot):
+        if self.directory.memory != self.keeper.memory:
+            self.world.notes[self.address].append(self.keeper.memory)
         self.directory.memory = self.keeper.memory
         self._sleep(0.001)
         store_id = snapshot.map.store_id(NAME) if snapshot.map else b""

@@ -2,6 +2,7 @@
 
 from math import inf
 
+from kvpact.membership.client import TIMEOUT_S
 from kvpact.membership.fence import CLOSED
 from kvpact.membership.registry import DRAIN, Change
 from kvpact.membership.silences import LEASE_OVER_S
@@ -246,6 +247,36 @@ def blackout(world):
     _require_service(world, "plain keys did not come back after an outage")
 
 
+def restart_in_blackout(world):
+    """Nodes restart while etcd is away, with their blocks or without, and serve placed keys. What
+    they store then outlasts the outage. Plain keys return in time, though one node is silent."""
+    clock, rng, placed = world.clock, world.rng, world.placed
+    world.notes_are_current = True
+    clock.run(FORMED_S)
+    before = world.snapshot().map
+    world.restore(world.etcd.backup(), rng.choice([6, rng.uniform(6, 60)]))
+    placed.everywhere(before, before, write=True)
+    while clock.now < world.etcd.down_until_s - 3:
+        with_blocks = clock.chance(0.5)
+        world.restart(rng.choice(world.living()[1:]), rng.random(), with_blocks)
+        clock.run(clock.now + 1 + TIMEOUT_S + 0.1)
+        if not placed.everywhere(before, before, write=not with_blocks):
+            raise Violation("no etcd", "a node that restarted did not serve its placed keys")
+    silent = world.living()[-1]
+    clock.at(world.etcd.down_until_s - rng.choice([0, 2 * rng.random()]), silent.lose_power)
+    placed.blocks = [b for b in placed.blocks if world.address_of(before, b) != silent.address]
+    clock.run(world.etcd.down_until_s)
+    while not all(node.fence.leased for node in world.living()):
+        if clock.now > world.etcd.down_until_s + FAILOVER_S:
+            raise Violation("recovery", f"no plain keys {FAILOVER_S} s after an outage")
+        clock.run(clock.now + 0.05)
+    world.counts["ms until plain keys"] += int(1000 * (clock.now - world.etcd.down_until_s))
+    clock.run(clock.now + FAILOVER_S)
+    if not placed.everywhere(before, world.snapshot().map, write=False):
+        raise Violation("no etcd", "a placed key that was stored during an outage is lost")
+    _require_service(world, "plain keys did not come back after an outage")
+
+
 def breaks(world):
     """Nodes are cut off or paused for under 10 s, some or all, and lose nothing. Then one dies."""
     clock, rng = world.clock, world.rng
@@ -349,5 +380,8 @@ def _require_service(world, failure):
 
 STORIES = {
     story.__name__: story
-    for story in (storm, restore, undone, nuisance, breaks, comeback, straggler, blackout)
+    for story in (
+        *(storm, restore, undone, nuisance, breaks, comeback),
+        *(straggler, blackout, restart_in_blackout),
+    )
 }

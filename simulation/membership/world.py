@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from math import inf
+from random import Random
 from types import SimpleNamespace
 
 from kvpact.identity import generation_id
@@ -37,6 +38,8 @@ class World:
         self.rejects_until_s = 0.0  # a firewall refuses connections to living nodes too
         self.generation, self.retired_s = 0, {}
         self._history = defaultdict(list)
+        self.notes, self.notes_are_current = defaultdict(list), False  # memories, by address
+        self._note_rng = Random(f"notes {seed}")
         self.placed = PlacedKeys(self, seed)
         for _ in range(self.rng.randint(2, 5)):
             self.join()
@@ -59,13 +62,22 @@ class World:
     def join(self, address=None):
         """With an `address`, another machine claims it."""
         number, capacity = len(self.nodes), self.rng.choice([1, 1, 2])
-        self.nodes.append(Node(self, Applicant(address or f"n{number}", f"s{number}", capacity)))
+        applicant = Applicant(address or f"n{number}", f"s{number}", capacity)
+        self.nodes.append(Node(self, applicant, note=self._any_note(applicant.address)))
 
     def start(self, node, with_blocks):
         """Only the last process at a socket has a successor."""
         same = [other for other in self.nodes if other.applicant == node.applicant]
         if same[-1] is node and not node.alive:
-            self.nodes.append(Node(self, node.applicant, node.directory if with_blocks else None))
+            found = (node.directory, None) if with_blocks else (None, self._any_note(node.address))
+            self.nodes.append(Node(self, node.applicant, *found))
+
+    def _any_note(self, address):
+        """A cache directory may be shared, or out of date."""
+        notes = self.notes[address]
+        if notes and not self.notes_are_current and self._note_rng.random() < 0.5:
+            return self._note_rng.choice(notes)
+        return notes[-1] if notes else None
 
     def restart(self, node, down_s, with_blocks):
         node.alive = False

@@ -63,6 +63,15 @@ def test_replicas_share_blocks_and_retire_reaches_a_node_that_was_away(store, tm
 
 
 @pytest.mark.slow
+def test_retire_names_a_member_that_stays_paused(store, capsys):
+    paused, other = store.nodes(2)
+    paused.pause()
+    assert main(["retire", "g1", "--force", "--store", store.url]) == 1
+    errors = capsys.readouterr().err
+    assert f"not confirmed by {paused.address}" in errors and other.address not in errors
+
+
+@pytest.mark.slow
 def test_a_node_that_was_down_during_a_retire_never_serves_it_from_its_disk(store, tmp_path):
     node = store.node("--data-dir", tmp_path)
     old, new = store.replica(), store.replica(generation="g2")

@@ -1,5 +1,6 @@
 """Placed keys on real processes: without etcd, and while their ranges change owner."""
 
+import shutil
 import time
 from itertools import count
 
@@ -75,6 +76,54 @@ def test_placed_keys_work_through_an_outage_and_plain_keys_soon_after(
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("keeps_blocks", [True, False])
+@pytest.mark.parametrize(("fault", "heal"), [("kill", "start"), ("pause", "resume")])
+def test_a_node_that_restarts_during_an_outage_serves_placed_keys(
+    store_alone, tmp_path, keeps_blocks, fault, heal
+):
+    store, (etcd,) = store_alone, store_alone.members
+    node = store.node(*["--data-dir", tmp_path / "node"] * keeps_blocks)
+    replica, retired = store.replica(), store.replica(generation="g0")
+    early, _ = store_chain(replica, "early")
+    _, retired_keys = store_chain(retired, "retired")
+    assert main(["retire", "g0", "--force", "--store", store.url]) == 0
+    time.sleep(LEASE_S / 2)  # until it has read that in etcd too
+    getattr(etcd, fault)()
+    node.kill()
+    node.start()
+    eventually(lambda: all(write(replica, replica.run("match", new_chain()).keys, "a").ok), 10)
+    eventually(lambda: all(rank.stats().nodes[node.address] == 1 for rank in replica.ranks), 10)
+    during, _ = store_chain(replica, "during")
+    assert replica.run("match", early).leading_hits == len(early) * keeps_blocks
+    assert not any(write(retired, retired_keys, "retired").ok)
+    assert not any(replica.run("offload", KEYS, SLOTS).ok)
+
+    getattr(etcd, heal)()
+    eventually(lambda: all(replica.run("offload", KEYS, SLOTS).ok), 10)
+    assert_found(replica, during, "during")
+
+
+@pytest.mark.slow
+def test_wait_ready_says_that_a_node_with_no_map_holds_no_lease(store_alone, cache_home):
+    (node,), (etcd,) = store_alone.nodes(1), store_alone.members
+    replica = store_alone.replica()
+    etcd.kill()
+    node.kill()
+    shutil.rmtree(cache_home)
+    node.start()
+
+    def cause():
+        try:
+            replica.ranks[0].wait_ready(0.1)
+        except TimeoutError as error:
+            return str(error)
+        replica.run("lookup", KEYS)  # so that it notices the restart
+        return ""
+
+    eventually(lambda: "holds no lease: etcd at" in cause())
+
+
+@pytest.mark.slow
 def test_a_replica_on_a_new_machine_finds_the_store_in_an_etcd_without_a_quorum(store_on_three):
     store = store_on_three
     store.nodes(2)
@@ -128,6 +177,8 @@ def test_an_old_owner_and_its_client_serve_on_under_keys_that_nobody_else_stores
     assert main(["retire", "g1", "--force", "--store", store.url]) == 0
     assert not any(read(stale, keys, "old"))
     old_owner.kill()
+    assert main(["retire", "g2", "--force", "--store", store.url]) == 1  # it may start again
+    assert main(["drain", old_owner.address, "--store", store.url]) == 0
     assert main(["retire", "g2", "--force", "--store", store.url]) == 0
 
 

@@ -21,6 +21,7 @@ from simulation.membership.stories import (
     breaks,
     comeback,
     nuisance,
+    restart_in_blackout,
     restore,
     storm,
     straggler,
@@ -52,6 +53,29 @@ def test_a_node_that_restarts_during_an_outage_costs_no_block():
 
 def test_placed_keys_are_served_and_stored_through_an_outage():
     assert all(simulate(seed, story=blackout)["placed hit with no lease"] for seed in range(10))
+
+
+def test_nodes_that_restart_during_an_outage_serve_and_plain_keys_return_in_time():
+    runs = [simulate(seed, story=restart_in_blackout) for seed in range(10)]
+    assert all(run["placed hit with no lease"] for run in runs)
+
+
+def test_an_empty_node_begins_a_new_tenure_if_etcd_has_lost_the_map_that_it_inherited():
+    world = World(0)
+    try:
+        world.notes_are_current = True
+        world.clock.run(3)
+        node, backup, before = world.nodes[0], world.etcd.backup(), world.snapshot().map
+        world.join()
+        world.clock.run(8)
+        for each in world.living():
+            world.restart(each, 1, with_blocks=False)
+        world.restore(backup, 0)
+        world.clock.run(20)
+        assert world.snapshot().map.tenure_of[node.address] != before.tenure_of[node.address]
+    finally:
+        for node in world.nodes:
+            node.end()
 
 
 def test_a_node_whose_last_map_was_undone_brings_back_no_replaced_write():
@@ -356,6 +380,24 @@ def placed_keys_end_with_the_era():
     return patch.object(storemap, "forget_plain_keys", storemap.begin_era)
 
 
+def another_machines_note_is_believed():
+    def adopt(real, keeper, node, memory, *rest):
+        last = memory.last and structs.replace(memory.last, socket_id=node.socket_id)
+        return real(keeper, node, structs.replace(memory, last=last), *rest)
+
+    return around(lease.LeaseKeeper, "__init__", adopt)
+
+
+def restarted_node_waits_for_etcd():
+    return around(
+        history.Memory, "after", lambda real, *args: structs.replace(real(*args), last=None)
+    )
+
+
+def silent_member_is_awaited_after_an_outage():
+    return patch.object(history, "AFTER_OUTAGE_S", inf)
+
+
 def slow(*case):
     return pytest.param(*case, marks=pytest.mark.slow)
 
@@ -395,6 +437,9 @@ def slow(*case):
         slow(map_is_known_by_its_version, restore, "one placed write"),
         slow(undone_map_keeps_its_blocks, undone, "one placed write"),
         (placed_keys_end_with_the_era, blackout, "no etcd"),
+        slow(another_machines_note_is_believed, storm, "one placed write"),
+        (restarted_node_waits_for_etcd, restart_in_blackout, "no etcd"),
+        (silent_member_is_awaited_after_an_outage, restart_in_blackout, "recovery"),
     ],
 )
 def test_a_planted_bug_is_caught(bug, story, promise):

@@ -12,7 +12,6 @@ from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import Location
 from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, RETIRED, Change, Snapshot
 from kvpact.store.index import MAX_RETIRED
-from kvpact.wire.links import REFUSED
 from kvpact.wire.query import ask_nodes
 from kvpact.wire.store_messages import Retire
 
@@ -57,7 +56,7 @@ class Admin:
 
     def retire(self, generation: str) -> list[ConnectionError]:
         """Returns why some nodes have not confirmed. They may go on serving its placed keys until
-        they reach etcd. So may an evicted node, unless its process is gone."""
+        they reach etcd. So may an evicted node, even if its process must first start again."""
         retired, name = generation_id(generation), generation.encode(errors="replace")
         if len(self.existing().retired | {retired}) > MAX_RETIRED:
             raise ValueError(f"a store remembers up to {MAX_RETIRED} retired generations")
@@ -65,8 +64,7 @@ class Admin:
         snapshot = self.existing()
         nodes, greeting = [*snapshot.nodes, *snapshot.missing], self.store_id(snapshot)
         outcomes = ask_nodes(nodes, Retire(1, retired), None, PATIENCE_S, greeting)
-        gone = {f"{node}: {REFUSED.reason}" for node in snapshot.missing}
-        return [o for o in outcomes if isinstance(o, ConnectionError) and str(o) not in gone]
+        return [outcome for outcome in outcomes if isinstance(outcome, ConnectionError)]
 
     def start_drain(self, address: str) -> None:
         """The node stays out until `end_drain`. One that was evicted is no longer missed."""

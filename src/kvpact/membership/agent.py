@@ -20,6 +20,7 @@ from kvpact.membership.fence import Fence, Holding, Lease
 from kvpact.membership.history import Memory
 from kvpact.membership.lease import RESTART_S, Applicant, LeaseKeeper, keep_ranges
 from kvpact.membership.location import Location
+from kvpact.membership.notes import cache_path, write_note
 from kvpact.membership.probes import connect_over
 from kvpact.membership.registry import Snapshot
 from kvpact.membership.rounds import BUSY_GAP_S, Rounds
@@ -67,7 +68,10 @@ class Agent:
         """Make it before loading `data_dir`: the node keeps its ranges however long that takes."""
         self._location = location
         self._node = Applicant(_dialable(address), _socket_id(listener), capacity_bytes)
-        self._memory_path = data_dir / MEMORY_FILE if data_dir else None
+        self._keeps_blocks = data_dir is not None
+        cached = cache_path("node", str(location), self._node.address)
+        self._memory_path = data_dir / MEMORY_FILE if data_dir else cached
+        self._saved: Memory | None = None
         self._fence: Fence | None = None
         self._loaded, self._left = threading.Event(), False
         self._loading = threading.Thread(target=self._keep_while_loading, name="etcd", daemon=True)
@@ -76,8 +80,7 @@ class Agent:
     def start(self, node: Node, network: TcpNetwork, resumed: bool = False) -> None:
         """`resumed` says that the node has the blocks of the last process at its socket."""
         self._loaded.set()
-        self._saved = self._load_memory() if resumed else None
-        self._keeper = LeaseKeeper(self._node, self._saved or Memory(), resumed, SystemRandom())
+        self._keeper = LeaseKeeper(self._node, self._load_memory(), resumed, SystemRandom())
         etcd, address = self._open_etcd(), self._node.address
         connect = partial(connect_over, network)
         self._rounds = Rounds(etcd, self._keeper, address, lease_clock, self._enforce, connect)
@@ -92,7 +95,7 @@ class Agent:
         self._loaded.set()
         if self._fence:
             self._fence.lease, self._fence.holding = Lease(), Holding()
-        if self._memory_path and self._fence and not self._keeper.drained:
+        if self._keeps_blocks and self._fence and not self._keeper.drained:
             etcd, deadline_s = self._open_etcd(), lease_clock() + LEAVE_PATIENCE_S
             while not self._keep_ranges(etcd, RESTART_S):
                 if lease_clock() > deadline_s:
@@ -112,7 +115,7 @@ class Agent:
     def _keep_while_loading(self) -> None:
         """Not at once, or a node that fails at every start would keep its ranges for ever."""
         etcd = self._open_etcd()
-        while self._memory_path and not self._loaded.wait(LOADING_GAP_S):
+        while self._keeps_blocks and not self._loaded.wait(LOADING_GAP_S):
             self._keep_ranges(etcd, 0)
 
     def _obstacle(self) -> str:
@@ -151,24 +154,27 @@ class Agent:
             self._fence.apply(self._keeper.lease, self._keeper.holding, snapshot.retired, store_id)
             applied.set()
 
-    def _load_memory(self) -> Memory | None:
-        """A node without it cannot answer a roll call, and loses nothing else."""
-        with suppress(OSError, DecodeError, UnicodeError):
-            if self._memory_path:
-                stores = json.decode(self._memory_path.read_bytes(), type=dict[str, Memory])
-                return stores.get(self._location.name)
-        return None
+    def _load_memory(self) -> Memory:
+        """A node without it cannot answer a roll call, and waits for etcd to serve at all."""
+        with suppress(OSError, DecodeError, ValueError, KeyError):
+            stores = json.decode(self._memory_path.read_bytes(), type=dict[str, Memory])
+            memory = stores[self._location.name]
+            if memory.last:
+                memory.last.snapshot()  # which may be damaged
+            return memory
+        return Memory()
 
     def _save_memory(self, memory: Memory) -> None:
-        """Not synced: it is read only together with blocks, which no reboot leaves."""
-        if self._memory_path and memory != self._saved:
-            draft = self._memory_path.with_name(f"{MEMORY_FILE}.new")
+        """Not synced: after a reboot the blocks are gone, and the socket is another."""
+        if memory != self._saved:
             try:
-                draft.unlink(missing_ok=True)
-                with draft.open("xb") as file:
-                    file.write(json.encode({self._location.name: memory}))
-                draft.replace(self._memory_path)
+                write_note(self._memory_path, {self._location.name: memory})
             except OSError as error:
-                log.warning("cannot write %s: %s", self._memory_path, error.strerror)
-                self._memory_path.unlink(missing_ok=True)  # an old one would vouch wrongly
+                log.warning(
+                    "cannot write %s (%s), so this node could not restart while etcd is away",
+                    self._memory_path,
+                    error.strerror,
+                )
+                if self._keeps_blocks:  # an old one would vouch wrongly, and misname them
+                    self._memory_path.unlink(missing_ok=True)
             self._saved = memory

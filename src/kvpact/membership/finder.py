@@ -5,7 +5,6 @@ says whom to ask for the map.
 """
 
 import logging
-import os
 import random
 import time
 from collections.abc import Callable
@@ -14,14 +13,13 @@ from functools import partial
 from math import inf
 from pathlib import Path
 from queue import SimpleQueue
-from tempfile import NamedTemporaryFile
 
 from msgspec import DecodeError, Struct, json
 
-from kvpact.identity import digest
 from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import Location
+from kvpact.membership.notes import cache_path, write_note
 from kvpact.membership.storemap import StoreMap, unpack_map
 from kvpact.membership.threads import start_beside
 from kvpact.wire.address import parse_addresses
@@ -88,8 +86,7 @@ class Finder:
         self._loop.call_from_thread(report)
 
     def _path(self) -> Path:
-        cache = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
-        return Path(cache, "kvpact", f"nodes-{digest(str(self._location)).hex()}.json")
+        return cache_path("nodes", str(self._location))
 
     def _read_seeds(self) -> Seeds | None:
         with suppress(OSError, DecodeError, ValueError):
@@ -101,10 +98,7 @@ class Finder:
         path = self._path()
         try:
             if seeds != self._read_seeds():
-                path.parent.mkdir(0o700, parents=True, exist_ok=True)
-                with NamedTemporaryFile(dir=path.parent, delete=False) as draft:
-                    draft.write(json.encode(seeds))
-                os.replace(draft.name, path)
+                write_note(path, seeds)
         except OSError as error:
             log.warning(
                 "cannot write %s (%s), so this rank could not restart while etcd is away; "

@@ -13,17 +13,44 @@ that was away all along it looks like an etcd that was merely down, so only othe
 """
 
 from collections.abc import Collection
+from dataclasses import replace
 from random import Random
 
 from msgspec import Struct
 
 from kvpact.membership import storemap
-from kvpact.membership.registry import MAP, NODES, OPENED, RESTORED, WAITING, Change, Snapshot
+from kvpact.membership.registry import (
+    MAP,
+    NODES,
+    OPENED,
+    RESTORED,
+    WAITING,
+    Change,
+    Record,
+    Snapshot,
+    read_snapshot,
+)
 from kvpact.membership.silences import LEASE_OVER_S, Silences
 from kvpact.membership.storemap import StoreMap
 
 MAX_ERAS = 16
+AFTER_OUTAGE_S = 8.0
 UPGRADE_S = 60.0  # for the members of a map with no era, which could not announce their restart
+
+
+class LastServed(Struct, frozen=True):
+    """What the next process at this socket needs to serve placed keys before it has a lease."""
+
+    socket_id: str
+    address: str
+    contents_id: str
+    packed_map: bytes
+    retired: frozenset[bytes]
+
+    def snapshot(self) -> Snapshot:
+        """It has only the map and the retired generations. Raises ValueError."""
+        bare = read_snapshot({MAP: (self.packed_map, 0)}, whole=False, alive_count=0)
+        return replace(bare, retired=self.retired)
 
 
 class Memory(Struct, frozen=True):
@@ -31,13 +58,16 @@ class Memory(Struct, frozen=True):
     version: int = 0
     stamp: int = 0
     retired: int = 0  # how many generations
+    last: LastServed | None = None  # the only part that a process without the blocks inherits
 
-    def after(self, snapshot: Snapshot) -> "Memory":
+    def after(self, snapshot: Snapshot, address: str, record: Record) -> "Memory":
         current = snapshot.map
         if current is None or not current.era:
             return self
         eras = tuple(dict.fromkeys((*self.eras, current.era)))[-MAX_ERAS:]
-        return Memory(eras, current.version, current.stamps[-1], len(snapshot.retired))
+        who = record.socket_id, address, record.contents_id
+        last = LastServed(*who, snapshot.packed_map, snapshot.retired)
+        return Memory(eras, current.version, current.stamps[-1], len(snapshot.retired), last)
 
     def contradicts(self, snapshot: Snapshot) -> bool:
         """Whether etcd lacks something that the node has seen in it. An era that is new to the
@@ -51,10 +81,15 @@ class Memory(Struct, frozen=True):
         forked = 0 <= age < len(current.stamps) and current.stamps[-1 - age] != self.stamp
         return age < 0 or forked or len(snapshot.retired) < self.retired
 
-    def was_undone(self, current: StoreMap) -> bool:
+    def was_undone(self, current: StoreMap | None) -> bool:
         """Whether an era that kept its placed keys may have begun from before the node's last map.
         Blocks that the node has since replaced could then get their names back."""
-        return bool(current.kept_era) and not current.descends_from(self.version, self.stamp)
+        if self.last and not self.eras:  # nothing would contradict an etcd that lacks this map
+            inherited = storemap.unpack_map(self.last.packed_map)
+            return not (current and current.descends_from(*storemap.MAP_ID.unpack(inherited.id)))
+        if current is None or current.kept_era is None:
+            return False
+        return not current.descends_from(self.version, self.stamp)
 
 
 def close_roll_call(
@@ -89,7 +124,7 @@ def close_roll_call(
         return Change(expect, delete=delete)
     elif all_vouch:
         new, cause = storemap.begin_era(current, rng, keep_blocks=True), "the map is upgraded"
-    elif silences.awaited().intersection(absent) or waited_s <= _restart_s(snapshot, absent):
+    elif _awaits(snapshot, absent, silences, waited_s):
         return None
     else:
         new = storemap.forget_plain_keys(current, rng)
@@ -97,10 +132,17 @@ def close_roll_call(
     return Change(expect, {MAP: storemap.encode_map(new)}, delete, f"map {new.version}: {cause}")
 
 
-def _restart_s(snapshot: Snapshot, absent: Collection[str]) -> float:
-    """How long to wait for members that stopped for a planned restart. Not at all if the roll call
-    has interrupted a node's service: that would turn one node's restart into everyone's outage."""
-    if any(answer.interrupted for answer in snapshot.waiting.values()):
-        return -1
+def _awaits(
+    snapshot: Snapshot, absent: Collection[str], silences: Silences, waited_s: float
+) -> bool:
+    """Whether the absent members get more time than a lease."""
+    answers = snapshot.waiting.values()
+    # After an outage plain keys are due back, and short breaks alone cannot have caused this.
+    overdue = waited_s > AFTER_OUTAGE_S and any(answer.saw_outage for answer in answers)
+    if silences.awaited().intersection(absent) and not overdue:
+        return True
+    # Waiting for one node's planned restart must not become the outage of those that were serving.
+    if any(answer.interrupted for answer in answers):
+        return False
     records = [snapshot.records[node] for node in absent if node in snapshot.records]
-    return max((record.away_s for record in records), default=-1)
+    return any(waited_s <= record.away_s for record in records)

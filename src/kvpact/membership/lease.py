@@ -4,7 +4,7 @@ no clock.
 A node serves by the last snapshot that showed it alive and not waiting, for LEASE_S from when it
 asked for that snapshot. `editor` says why no other node serves its ranges meanwhile, and `history`
 why the snapshot can be believed. That is for plain keys. For placed keys it goes on by that
-snapshot until it has a lease by another.
+snapshot until it has a lease by another, and so does the next process at its socket.
 
     unregistered --registers--> waiting --is vouched for--> serving --is drained--> ended
          ^------- a lease's time without a snapshot, an eviction, or a restored etcd
@@ -33,7 +33,7 @@ from kvpact.membership.registry import (
     Snapshot,
     Waiting,
 )
-from kvpact.membership.silences import LEASE_S, Silences
+from kvpact.membership.silences import LEASE_S, LOST_TOUCH_S, PATIENCE_S, Silences
 
 RESTART_S = 60.0  # how long a node that stops for a planned restart keeps its ranges
 PROBATION_S = 5.0  # how long an evicted node must stay alive to be let back in
@@ -51,9 +51,16 @@ class Applicant(NamedTuple):
 class LeaseKeeper:
     def __init__(self, node: Applicant, memory: Memory, resumed: bool, rng: Random) -> None:
         """`resumed` says that the node has its predecessor's blocks, and `memory` is then that
-        process's last."""
+        process's last. Otherwise it may be any earlier one."""
+        last = memory.last
+        if last and (last.socket_id, last.address) != (node.socket_id, node.address):
+            last = None  # a tenure belongs to one socket, which no two processes have at once
+        self.remembered = last.snapshot() if last else None  # stands in until etcd has answered
         self.lease, self.holding = Lease(), Holding()
-        self.memory = memory  # must be saved before those are put into force
+        if last and self.remembered:
+            self.holding = holding_of(self.remembered, node.address, last.contents_id)
+        # It must be saved before the lease and the holding are put into force.
+        self.memory = structs.replace(memory if resumed else Memory(), last=last)
         self.obstacle = "it has not reached etcd"  # why the last snapshot gave no lease
         self.registered = False  # its key under ALIVE should be kept alive
         self.busy = False  # the next snapshot is wanted soon
@@ -65,7 +72,7 @@ class LeaseKeeper:
         self._silences = Silences()
         self._editor = MapEditor(self._silences, rng)
         self._incarnation = ""  # of a registration since which the node has stayed in touch
-        self._has_served = False
+        self._has_served = self._saw_outage = False
         self._asked_s = -inf
         self._restored_revision = 0
         self._salted: tuple[object, ...] = ()  # what the salts below were made from
@@ -91,7 +98,10 @@ class LeaseKeeper:
             or gone_back
         ):
             self._incarnation, self.lease = "", Lease()
-        self._asked_s, self._restored_revision = asked_s, restored_revision
+        # Only if etcd itself stands still does a node's key outlast a lease.
+        longest_break_s = LEASE_S if address in snapshot.alive else PATIENCE_S + LOST_TOUCH_S
+        self._saw_outage |= self._has_served and now - self._asked_s > longest_break_s
+        self._asked_s, self._restored_revision, self.remembered = asked_s, restored_revision, None
         self.registered = self.busy = False
         self.reads_all = address in snapshot.editors or address == min(snapshot.waiting, default="")
         if gone_back:
@@ -110,7 +120,8 @@ class LeaseKeeper:
 
     def _stay_out(self, snapshot: Snapshot, record: Record | None) -> Change | None:
         """Only the process that was drained ends, so that a supervisor's next one stays up."""
-        address, self.lease, self.holding = self._node.address, Lease(), Holding()
+        address, self.lease = self._node.address, Lease()
+        self._give_up_tenure()
         self.obstacle = f"it was drained; `kvpact drain --undo {address}` lets it join again"
         self.leaving = self._has_served
         self.drained = self.leaving and not (record and record.socket_id == self._node.socket_id)
@@ -124,7 +135,7 @@ class LeaseKeeper:
         takes_over = old is not None and old.socket_id != socket_id
         if takes_over and address not in self._silences.stopped():
             self.obstacle = f"a node on another machine or socket is registered as {address}"
-            self.holding = Holding()
+            self._give_up_tenure()
             return None
         starts_anew = takes_over or (old is not None and self._has_undone_blocks(snapshot))
         self.obstacle = "it is registering in etcd"
@@ -152,8 +163,11 @@ class LeaseKeeper:
         return Change(snapshot.unchanged(MAP, NODES + address), put)
 
     def _has_undone_blocks(self, snapshot: Snapshot) -> bool:
-        has_blocks = self._resumed or self._has_served
-        return has_blocks and snapshot.map is not None and self.memory.was_undone(snapshot.map)
+        has_blocks = self._resumed or self._has_served or self.memory.last is not None
+        return has_blocks and self.memory.was_undone(snapshot.map)
+
+    def _give_up_tenure(self) -> None:
+        self.holding, self.memory = Holding(), structs.replace(self.memory, last=None)
 
     def _wait(self, snapshot: Snapshot) -> Change | None:
         """The first waiting node calls the roll once nobody is left to vouch; the others answer."""
@@ -175,7 +189,7 @@ class LeaseKeeper:
     def _answer(self, caller: str, snapshot: Snapshot) -> Waiting:
         era = snapshot.map.era if snapshot.map else None
         remembers = self._resumed if era == "" else self.memory.eras[-1:] == (era,)
-        return Waiting(caller, remembers, self._has_served)
+        return Waiting(caller, remembers, self._has_served, self._saw_outage)
 
     def _serve(
         self, snapshot: Snapshot, record: Record, asked_s: float, now: float
@@ -187,7 +201,8 @@ class LeaseKeeper:
         if salted != self._salted:
             self._salted, self._salts = salted, salts_of(*salted)
             self._alert_until_s = now + 2 * STEP_GAP_S
-        self.lease, self.memory = Lease(asked_s + LEASE_S, self._salts), self.memory.after(snapshot)
+        self.lease, self._saw_outage = Lease(asked_s + LEASE_S, self._salts), False
+        self.memory = self.memory.after(snapshot, address, record)
         self.obstacle, self.registered, self._has_served, self.leaving = "", True, True, False
         self.busy = current is None or not snapshot.handed_over or now < self._alert_until_s
         if current and address in current.givers and record.applied < current.handover:

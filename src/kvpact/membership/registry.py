@@ -39,6 +39,7 @@ class Waiting(Struct, frozen=True):
     caller: str  # the incarnation whose roll call this answers, if any
     remembers: bool  # it has served in this era, and finds nothing missing from etcd
     interrupted: bool = False  # this process has served, so it is not just starting
+    saw_outage: bool = False  # it lost its lease to more than a short break of its own link
 
 
 @dataclass(frozen=True)

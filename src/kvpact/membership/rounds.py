@@ -44,6 +44,9 @@ class Rounds:
             gap_s, lost_s, self._retry_gap_s = self._round(), 0.0, BUSY_GAP_S
         except EtcdError as error:
             self.trouble = str(error)
+            # Not before a first try, or it would serve what was retired while it was down.
+            if self._keeper.remembered:
+                self._enforce(self._keeper.remembered)
             gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, IDLE_GAP_S)
             lost_s = self._clock() - began_s  # a timeout is gap enough, and the others are counting
         at_risk = self.trouble and self._clock() < self._keeper.lease.until_s

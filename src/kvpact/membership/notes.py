@@ -1,0 +1,27 @@
+"""Small files that let a process start while etcd is away."""
+
+import os
+from pathlib import Path
+from tempfile import NamedTemporaryFile
+
+from msgspec import json
+
+from kvpact.identity import digest
+
+
+def cache_path(kind: str, *about: str) -> Path:
+    cache = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+    return Path(cache, "kvpact", f"{kind}-{digest(*about).hex()}.json")
+
+
+def write_note(path: Path, content: object) -> None:
+    """Whole or not at all, but not synced. Raises OSError."""
+    path.parent.mkdir(0o700, parents=True, exist_ok=True)
+    with NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as draft:
+        try:
+            draft.write(json.encode(content))
+            draft.flush()
+            os.replace(draft.name, path)
+        except OSError:
+            os.unlink(draft.name)
+            raise
