@@ -6,10 +6,8 @@ are recorded in stretches, so an operation costs a few rows however long it is.
 """
 
 import enum
-import itertools
 import os
 import struct
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -102,12 +100,6 @@ class Recorder:
     def add(self, table: Table, *values: int) -> None:
         """Columns that are left out at the end are 0."""
         self._unwritten += _ROW.pack(table, *values, *_ZEROS[len(values) + 1 :])
-
-    def add_keys(self, op: int, keys: Sequence[int]) -> None:
-        numbers = np.array(keys, np.int64)
-        edges = [0, *(np.flatnonzero(numbers[1:] != numbers[:-1] + 1) + 1).tolist(), len(keys)]
-        for start, stop in itertools.pairwise(edges):
-            self.add(Table.KEYS, op, keys[start], stop - start)
 
     def flush(self) -> None:
         while self._unwritten:

@@ -1,12 +1,13 @@
 """One rank's scheduler: plays the workload open loop, through the public API only."""
 
 import bisect
+import math
 import select
 from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from kvpact import Completion, Executor, Submission
+from kvpact import Completion, Executor, Pressure, Stats, Submission
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.tables import Recorder, Table
 from kvpact.harness.load.due import DueOperations, Operation
@@ -17,6 +18,9 @@ from kvpact.harness.plan import Plan
 
 TICK_S = 0.25
 TICKS_A_SAMPLE = 4
+# On full cores a wake-up costs several times what a refused request does. So while requests are
+# turned away, the rank looks for new ones once a step, as an engine does.
+STEP_S = 0.05
 SWITCH_TIMEOUT_S = 0.25  # short, and tried again, so that the rank keeps polling
 DRAIN_TIMEOUT_S = 10.0
 LINGER_S = 1.0  # a rank that closed at once would fail its peers' last operations
@@ -55,9 +59,10 @@ class Driver:
         self._unverified: deque[tuple[Operation, int]] = deque()  # with the first position left
         self._switch_times = plan.switch_times(replica)
         self._generation = generation_number(executor.generation or "")
+        self._stepping_until_s = 0.0
         self.blocks = self._recording.blocks
 
-    def run(self, on_tick: Callable[[], None]) -> None:
+    def run(self, on_tick: Callable[[Stats], None]) -> None:
         ticks, close_s = 0, self._plan.seconds + DRAIN_TIMEOUT_S
         tick_s = self._clock.now_s()
         while (now_s := self._clock.now_s()) < close_s:
@@ -65,13 +70,20 @@ class Driver:
                 self._meter.watch(stats := self._executor.stats())
                 if ticks % TICKS_A_SAMPLE == 0:
                     self._meter.sample(stats)
-                on_tick()
+                on_tick(stats)
+                self._poll()  # which also notices a dead executor
                 ticks, tick_s = ticks + 1, now_s + TICK_S
             self._step(now_s)
             if self._due.finished and not self._open and now_s >= self._plan.seconds:
                 close_s = min(close_s, now_s + LINGER_S)
-            self._wait(min(tick_s, self._due.next_due_s))
+            until_s = min(tick_s, self._due.next_due_s)
+            self._wait(self._step_after(until_s) if now_s < self._stepping_until_s else until_s)
         self._close()
+
+    def _step_after(self, at_s: float) -> float:
+        """A replica's ranks step together, and replicas do not."""
+        phase = self._replica / self._plan.replicas
+        return (math.ceil(at_s / STEP_S - phase) + phase) * STEP_S
 
     def _step(self, now_s: float) -> None:
         wanted = bisect.bisect(self._switch_times, now_s)
@@ -87,11 +99,14 @@ class Driver:
     def _wait(self, until_s: float) -> None:
         busy = self._unverified or self._can_submit(t.RELOAD) or self._can_submit(t.OFFLOAD)
         timeout_s = 0.0 if busy else max(0.0, until_s - self._clock.now_s())
-        if select.select([self._executor], [], [], timeout_s)[0] or not busy:
-            self._meter.start()
-            completions = self._executor.poll()
-            self._meter.stop(t.POLL)
-            self._take(completions)
+        if select.select([self._executor], [], [], timeout_s)[0]:
+            self._poll()
+
+    def _poll(self) -> None:
+        self._meter.start()
+        completions = self._executor.poll()
+        self._meter.stop(t.POLL)
+        self._take(completions)
 
     def _close(self) -> None:
         self._meter.sample(self._executor.stats(), last=True)
@@ -165,9 +180,11 @@ class Driver:
         if submission.pressure is None:
             self._open[submission] = operation
             return
-        cause = f"refused_{submission.pressure.name.lower()}"
+        if submission.pressure is Pressure.OVERLOADED:
+            self._stepping_until_s = operation.submitted_us / 1e6 + TICK_S
+        cause = f"refused_{submission.pressure}"
         self._recording.refused(operation, cause, generation, submission.retry_after_s)
-        self._ended(operation, submission.result())
+        self._due.ended(operation, [False] * len(operation.blocks))
         self._release(operation.kind, operation.slots)
 
     def _call(self, operation: Operation, computed_under: str | None = None) -> Submission:
@@ -198,17 +215,14 @@ class Driver:
         for done in completions:
             operation = self._open.pop(done.submission)  # a second one ends the rank, and shows so
             self._recording.completed(operation, done, now_us)
-            self._ended(operation, done)
+            if operation.kind == t.MATCH and done.end.placed:
+                operation.completion, operation.keys = done, done.keys
+            self._due.ended(operation, done.ok)
             if operation.kind == t.RELOAD:
                 self._unverified.append((operation, 0))
             else:
                 self._release(operation.kind, operation.slots)
         self._recorder.flush()
-
-    def _ended(self, operation: Operation, done: Completion) -> None:
-        if operation.kind == t.MATCH and done.end.placed:
-            operation.completion, operation.keys = done, done.keys
-        self._due.ended(operation, done.ok)
 
     def _release(self, kind: int, slots: Sequence[int]) -> None:
         if slots:

@@ -68,7 +68,8 @@ class DueOperations:
     def advance(self, now_s: float) -> None:
         while self._next and self._next.due_s <= now_s:
             self._add_chain(self._next)
-            self._add_fixed(self._next)
+            if self._next.reload or self._next.offload:
+                self._add_fixed(self._next)
             self._fetch()
 
     def _add_chain(self, request: Request) -> None:
@@ -76,8 +77,8 @@ class DueOperations:
         earlier = None
         for part, position in enumerate(range(0, len(request.chain), self._part_blocks)):
             blocks = request.chain[position : position + self._part_blocks]
-            bounds = cached - position, len(request.chain) - request.fresh - position
-            first, last = (min(max(bound, 0), len(blocks)) for bound in bounds)
+            first = min(max(cached - position, 0), len(blocks))
+            last = min(max(len(request.chain) - request.fresh - position, 0), len(blocks))
             op_id = request.number * self._parts + part
             earlier = Operation(
                 self.asking_kind, op_id, request, blocks, position, (first, last), earlier
@@ -87,7 +88,8 @@ class DueOperations:
                 self._add_followers(earlier)
 
     def _add_followers(self, asked: Operation) -> None:
-        for kind in (RELOAD, OFFLOAD):
+        nothing_stored = asked.ok is not None and not asked.stored
+        for kind in (OFFLOAD,) if nothing_stored else (RELOAD, OFFLOAD):
             self._queues[kind].append(Operation(kind, asked.op_id, asked.request, after=asked))
 
     def _add_fixed(self, request: Request) -> None:

@@ -1,5 +1,6 @@
 """Times a rank's calls into the API, and samples what its processes use."""
 
+import os
 import resource
 import time
 from collections import Counter
@@ -99,7 +100,7 @@ class Meter:
     def sample(self, stats: Stats, last: bool = False) -> None:
         executor_pid = stats.executor_pid
         now_us, api_cpu_ms = self._clock.now_us(), self._api_cpu_ns // 10**6
-        rank, executor = usage_of(psutil.Process().pid), usage_of(executor_pid)
+        rank, executor = usage_of(os.getpid()), usage_of(executor_pid)
         self._recorder.add(
             Table.SAMPLES,
             *(now_us, self._submit_max_us, time.process_time_ns() // 10**6 - api_cpu_ms),

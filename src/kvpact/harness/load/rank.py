@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from kvpact import Executor, HostPool, Namespace, ReplicaError
+from kvpact import Executor, HostPool, Namespace, ReplicaError, Stats
 from kvpact.harness.history.tables import Recorder
 from kvpact.harness.load.driver import Driver, generation_name
 from kvpact.harness.load.meter import Clock, Meter
@@ -43,8 +43,7 @@ class Status(msgspec.Struct):
     blocks: dict[str, int] = {}
 
 
-def _announce(executor: Executor, blocks: Mapping[str, int]) -> None:
-    stats = executor.stats()
+def _announce(stats: Stats, blocks: Mapping[str, int]) -> None:
     status = Status(
         stats.ready, stats.executor_pid, stats.executor_restarts, stats.leader, dict(blocks)
     )
@@ -84,7 +83,7 @@ def main() -> None:
                 executor.wait_ready(READY_TIMEOUT_S)
             except (TimeoutError, ReplicaError) as error:
                 sys.exit(str(error))
-            _announce(executor, {})
+            _announce(executor.stats(), {})
             origin_ns = int(sys.stdin.buffer.readline())
         clock = Clock(origin_ns)
         from_s = 0.0 if config.origin_ns is None else clock.now_s()
@@ -93,7 +92,7 @@ def main() -> None:
         driver = Driver(
             plan, config.replica, config.rank, executor, slices, recorder, meter, clock, from_s
         )
-        driver.run(on_tick=lambda: _announce(executor, driver.blocks))
+        driver.run(on_tick=lambda stats: _announce(stats, driver.blocks))
 
 
 if __name__ == "__main__":

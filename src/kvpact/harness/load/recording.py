@@ -1,9 +1,10 @@
 """Writes a rank's operations and their results as rows of its record."""
 
 import itertools
+import operator
 import struct
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import xxhash
 
@@ -20,11 +21,21 @@ CAUSES += [f"refused_{pressure.name.lower()}" for pressure in Pressure]
 block_hash = struct.Struct("<q").pack  # a block's plain key, and its hash in a match
 
 _VERDICT_CODES = {name: code for code, name in enumerate(t.VERDICTS)}
+_CAUSE_CODES = {cause: code for code, cause in enumerate(CAUSES)}
 _REASON_CODES = {None: 0} | {reason: CAUSES.index(reason.name.lower()) for reason in Reason}
 
 
 def generation_number(name: str) -> int:
     return int(name.rpartition("-")[2])
+
+
+def _stretches(keys: Sequence[int]) -> Iterator[tuple[int, int]]:
+    """The first and the count of each stretch of keys that rise by one."""
+    start = 0
+    for _, same in itertools.groupby(map(operator.sub, keys, itertools.count())):
+        count = len(list(same))
+        yield keys[start], count
+        start += count
 
 
 class Recording:
@@ -34,7 +45,8 @@ class Recording:
 
     def submitting(self, operation: Operation, generation: int) -> None:
         op, request = op_number(operation.kind, operation.op_id), operation.request
-        self._recorder.add_keys(op, operation.blocks)
+        for first, count in _stretches(operation.blocks):
+            self._recorder.add(Table.KEYS, op, first, count)
         if operation.keys:
             self._add_places(op, operation.keys, operation.blocks)
         due_us, operation.submitted_us = int(request.due_s * 1e3) * 1000, self._clock.now_us()
@@ -61,7 +73,7 @@ class Recording:
     ) -> None:
         op, count = op_number(operation.kind, operation.op_id), len(operation.blocks)
         verdict = t.FAILED if operation.kind == t.OFFLOAD else t.MISS
-        self._recorder.add(Table.VERDICTS, op, count, verdict, CAUSES.index(cause))
+        self._recorder.add(Table.VERDICTS, op, count, verdict, _CAUSE_CODES[cause])
         self._recorder.add(Table.REPORTS, op, 0, True, generation, 0, round(retry_after_s * 1e6))
         if operation.kind in (t.OFFLOAD, t.RELOAD):
             self.blocks[t.VERDICTS[verdict] if cause == t.TOO_LATE else "refused"] += count

@@ -3,7 +3,6 @@
 import heapq
 import itertools
 from collections.abc import Iterator
-from typing import NamedTuple
 
 import msgspec
 
@@ -24,11 +23,9 @@ class Recorded(msgspec.Struct, frozen=True, array_like=True):
         return sum(count for _, count in self.stretches)
 
 
-class _Arrival(NamedTuple):
-    due_s: float
-    copy: int
-    place: int  # among the recorded requests
-    is_echo: bool = False
+# When it is due, its copy, its place among the recorded requests, and whether it is an echo. A
+# plain tuple, since each rank goes through the arrivals of all replicas.
+_Arrival = tuple[float, int, int, bool]
 
 
 class Trace(msgspec.Struct, frozen=True, tag=True):
@@ -72,9 +69,9 @@ class Trace(msgspec.Struct, frozen=True, tag=True):
                 yield request._replace(fresh=len(request.chain)) if is_echo else request
 
     def _echoes(self, copy: int) -> Iterator[_Arrival]:
-        for arrival in self._arrivals(copy):
-            if is_chosen(arrival.place, self.echo):
-                yield arrival._replace(due_s=arrival.due_s + ECHO_S, is_echo=True)
+        for due_s, of_copy, place, _ in self._arrivals(copy):
+            if is_chosen(place, self.echo):
+                yield due_s + ECHO_S, of_copy, place, True
 
     def _arrivals(self, copy: int) -> Iterator[_Arrival]:
         """What wraps around counts as a copy of its own."""
@@ -84,7 +81,7 @@ class Trace(msgspec.Struct, frozen=True, tag=True):
             for index, request in enumerate(self.recorded):
                 if (request.at_s < shift_s) == wrapped:
                     at_s = request.at_s - shift_s + wrapped * whole_s
-                    yield _Arrival(at_s / self.speed, 2 * copy + wrapped, index)
+                    yield at_s / self.speed, 2 * copy + wrapped, index, False
 
     def _request(self, number: int, due_s: float, copy: int, recorded: Recorded) -> Request:
         chain: list[int] = []
