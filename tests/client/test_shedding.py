@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from kvpact import Pressure
-from kvpact.client.shedding import RECENT_CHAINS, Conversations, lot
+from kvpact.client.shedding import RECENT_BLOCKS, Conversations, lot
 from kvpact.ipc.channel import SHARES, TURNED_AWAY
 
 
@@ -56,4 +56,20 @@ def test_a_conversation_keeps_its_lot_from_turn_to_turn_and_a_prompt_decides_non
             admitted[number] += lot(block) >= SHARES // 2
     assert set(admitted.values()) == {0, 4}
     assert 0.4 < admitted.total() / (4 * len(chats)) < 0.6
-    assert len(ranks[0]._counts) < 40 * RECENT_CHAINS
+    assert len(ranks[0]._recent) <= RECENT_BLOCKS
+
+
+def test_a_prompt_that_few_conversations_have_decides_none_either():
+    """At a share of a tenth, a prompt with a fiftieth of the requests would be a fifth of it."""
+    rng, conversations = Random(0), Conversations()
+    prompt = [rng.randbytes(8) for _ in range(4)]
+    chats = [prompt * (n % 50 == 0) + [rng.randbytes(8) for _ in range(20)] for n in range(2000)]
+    assert not set(prompt).intersection(list(map(conversations.identify, chats))[500:])
+
+
+def test_the_many_turns_of_one_agent_make_no_prompt():
+    rng, conversations, chain, blocks = Random(0), Conversations(), [], set()
+    for _ in range(100):
+        chain[-1:] = [rng.randbytes(8) for _ in range(5)]  # its last block was a partial one
+        blocks.add(conversations.identify(chain))
+    assert blocks == {chain[0]}

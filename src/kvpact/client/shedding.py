@@ -1,13 +1,12 @@
 """Which new requests are turned away under overload.
 
 A chat whose last turn was refused has nothing to reload, so whole conversations are turned away and
-the others are served whole. A conversation is known by an early block that few other requests have:
-it lies past any shared prompt, and is the same at every turn. All ranks see the same requests, and
-so choose alike. Where they do not, it costs that one request.
+the others are served whole. A conversation is known by an early block that few others have: it lies
+past any shared prompt, and is the same at every turn. All ranks see the same requests, and so
+choose alike. Where they do not, it costs that one request.
 """
 
-from bisect import bisect_left
-from collections import Counter, deque
+from collections import OrderedDict
 from collections.abc import Sequence
 
 from xxhash import xxh3_64_intdigest
@@ -15,8 +14,8 @@ from xxhash import xxh3_64_intdigest
 from kvpact.ipc.channel import SHARES
 from kvpact.sizes import MAX_KEYS
 
-RECENT_CHAINS = 256
-SHARED_BY = 16  # of those. Turning such a block away would shed too much of the load at once
+RECENT_BLOCKS = 4096
+SHARED_BY = 4  # conversations. Such a block is a prompt's, whose users must not all go at once
 # The positions that are looked at. Each is a quarter further on, so a long chain costs few more.
 POSITIONS = sorted({int(1.25**step) - 1 for step in range(64) if 1.25**step <= MAX_KEYS})
 
@@ -28,18 +27,26 @@ def lot(name: bytes) -> int:
 
 class Conversations:
     def __init__(self) -> None:
-        self._recent: deque[list[bytes]] = deque()
-        self._counts: Counter[bytes] = Counter()
+        # For each block: how many conversations had it, and the latest chain's length and last
+        # block but one. The very last may be a partial one, which the next turn replaces.
+        self._recent: OrderedDict[bytes, tuple[int, int, bytes]] = OrderedDict()
 
     def identify(self, hashes: Sequence[bytes]) -> bytes | None:
         """Note a chain, and return the block that its conversation is known by, if it has one."""
-        counts = self._counts
-        blocks = [hashes[at] for at in POSITIONS[: bisect_left(POSITIONS, len(hashes))]]
-        self._recent.append(blocks)
-        counts.update(blocks)
-        if len(self._recent) > RECENT_CHAINS:
-            for block in self._recent.popleft():
-                counts[block] -= 1
-                if not counts[block]:
-                    counts.pop(block)
-        return next((block for block in blocks if counts[block] < SHARED_BY), None)
+        recent, length, own = self._recent, len(hashes), None
+        mark = hashes[max(length - 2, 0)]
+        for at in POSITIONS:
+            if at >= length:
+                break
+            block = hashes[at]
+            users, last_length, last_mark = recent.pop(block, (0, length, b""))
+            goes_on = length > last_length and hashes[max(last_length - 2, 0)] == last_mark
+            users += not goes_on
+            recent[block] = users, length, mark
+            if own is None and users < SHARED_BY:
+                own = block
+            if not last_mark and not at:  # most chains are new, and those cost one entry
+                break
+        while len(recent) > RECENT_BLOCKS:
+            recent.popitem(last=False)
+        return own
