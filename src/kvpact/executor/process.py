@@ -61,6 +61,7 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
         service.starved = use.wanted > STARVED_SHARE
 
     cores.watch(loop, cores.loop_use, note)
+    service.core_use = cores.loop_use
     operations = service.operations
     watching = True  # a predecessor may have been
     while (sleep_s := service.turn()) is not None:

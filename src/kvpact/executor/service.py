@@ -40,7 +40,7 @@ from kvpact.executor.replica.health import SharedHealth
 from kvpact.executor.replica.peers import Greeting, Leaving, PeerMessage, Peers
 from kvpact.executor.replica.private_names import PrivateNames
 from kvpact.executor.replica.roll_call import Present, RollCall
-from kvpact.executor.replica.welcome import JAM_S, LoadNews
+from kvpact.executor.replica.welcome import LoadNews, LoopUse
 from kvpact.executor.scheduler import SchedulerLink
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.health.tracker import HealthMessage
@@ -95,6 +95,9 @@ class Service:
         self.scheduler = SchedulerLink(channel)
         self.observer: Observer | None = None
         self.starved = False  # set by the caller, while this process has to wait for a core
+        # Set by the caller: for how long the loop has run, and has waited for a core.
+        self.core_use: Callable[[], tuple[float, float]] = lambda: (0.0, 0.0)
+        self._turns = 0
         self._channel, self._words = channel, channel.words
         self._loop = network.loop
         self._now_ns = now_ns
@@ -161,6 +164,7 @@ class Service:
         """Act on all input so far. Returns how long the caller may wait for more, or None once
         the executor has ended."""
         now, operations = self._loop.now, self.operations
+        self._turns += 1
         for handle, request in self.scheduler.requests():
             self._on_request(handle, request)
         if now >= self._tick_s:
@@ -329,10 +333,8 @@ class Service:
                 self._read_token()
 
     def _review_load(self, now: float) -> None:
-        operations = self.operations.open
-        oldest_s = now - next(iter(operations.values())).taken_s if operations else 0.0
-        held_up = self.operations.count_held_up() if oldest_s > JAM_S else 0
-        news = self.operations.welcome.review(now, len(operations), oldest_s, self.starved, held_up)
+        use = LoopUse(*self.core_use(), self._turns)
+        news = self.operations.welcome.review(now, self.operations.queue(), use)
         if news != self._load_news:
             self._announce(news)
             self._peers.send(range(1, self.member.size), news)

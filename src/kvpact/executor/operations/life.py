@@ -42,7 +42,7 @@ from kvpact.executor.operations.layout import Layout
 from kvpact.executor.operations.offload_order import OffloadOrder
 from kvpact.executor.operations.tasks import Tasks, checksums
 from kvpact.executor.replica.roll_call import RollCall
-from kvpact.executor.replica.welcome import Welcome
+from kvpact.executor.replica.welcome import FLOOD_JAM_S, Queue, Welcome
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.ipc.records import (
     MATCH,
@@ -327,13 +327,20 @@ class Operations:
                 held_up = self._order.holds_up(operation.handle)
                 self._give_up(operation, codes.RIVAL_WRITE if held_up else codes.PEER_LATE)
 
-    def count_held_up(self) -> int:
-        """How many wait for something other than a link: a rival, a rank or a verdict."""
-        return sum(
-            operation.stage is not WORKING
-            or (operation.task is not None and codes.RIVAL_WRITE in operation.task.codes)
-            for operation in self.open.values()
-        )
+    def queue(self) -> Queue:
+        now = self._loop.now
+        oldest_s = now - next(iter(self.open.values())).taken_s if self.open else 0.0
+        if oldest_s <= FLOOD_JAM_S:  # the rest matters only in a jam
+            return Queue(len(self.open), oldest_s)
+        in_transit = [
+            op
+            for op in self.open.values()
+            if op.stage is WORKING and not (op.task and codes.RIVAL_WRITE in op.task.codes)
+        ]
+        overdue = (op.task for op in in_transit if op.task and now - op.taken_s > OVERDUE_S)
+        slow_nodes = {batch.node for task in overdue for batch in task.batches}
+        nodes = self._transfers.node_count
+        return Queue(len(self.open), oldest_s, len(in_transit), len(slow_nodes), nodes)
 
     def _announce_delay(self, operation: _Operation) -> None:
         if operation.id != _NO_ID and not operation.delayed:
