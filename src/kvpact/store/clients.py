@@ -59,7 +59,7 @@ class Clients:
         self._silent.pop(session, None)
 
     def charge(self, session: "Session") -> None:
-        """The session has asked for something, or been answered."""
+        """The session is in use, and its backlog may have grown."""
         if session in self._backlogs:
             self._backlogs.move_to_end(session)
             self._measure(session)

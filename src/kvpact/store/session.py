@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from math import inf
 from typing import TYPE_CHECKING
 
 from msgspec import Struct, msgpack
@@ -14,7 +15,7 @@ from kvpact.store.offloads import Offloads
 from kvpact.store.reloads import Reloads
 from kvpact.store.segment import shared_ids
 from kvpact.store.turns import Transfer, Turn, Turns
-from kvpact.timing import LONGEST_WAIT_S, RECOVERY_S, VERDICT_WAIT_S
+from kvpact.timing import LONGEST_WAIT_S, RECOVERY_S, SWEEP_S, VERDICT_WAIT_S
 from kvpact.wire.links import Link, ProtocolError
 from kvpact.wire.store_messages import (
     FIXED_LIST,
@@ -89,13 +90,18 @@ class Session:
         self._index = node.index
         self._echoes_s: dict[bool, float] = {}  # when each that is out was sent
         self._uncounted_bytes = 0
+        self._charged_s = -inf
         self._progress = -1
         self._progress_s = 0.0
 
     def on_frame(self, message: bytes, sums: Numbers, slice_bytes: int) -> Payload | None:
         request, node, index = _decode(message), self.node, self._index
         index.stats.requests += 1
-        index.clock_s, self.asked_s = node.clock(), node.loop.now
+        index.clock_s = node.clock()
+        now = self.asked_s = node.loop.now
+        if now - self._charged_s > SWEEP_S:  # often enough to tell the idlest client
+            self._charged_s = now
+            node.clients.charge(self)
         match request:
             case Put():
                 self._check_map(request)
@@ -194,6 +200,8 @@ class Session:
 
     def send(self, message: Struct, payload: Payload | None = None) -> None:
         self.link.send(_encode(message), payload)
+        if payload is None and not self.link.queued_bytes:
+            return  # its backlog has not grown
         if payload and payload.slice_bytes < ZERO_COPY_BYTES:
             self._uncounted_bytes += payload.slice_bytes * len(payload.sums)
             if self._uncounted_bytes > MAX_UNCOUNTED_BYTES:

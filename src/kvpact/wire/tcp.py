@@ -3,6 +3,7 @@
 import socket
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
 from random import Random
 
 from kvpact.wire.acceptor import Acceptor
@@ -23,9 +24,7 @@ class TcpNetwork:
         self.secrets = [secret, *other_secrets()]  # two sides need only one in common
         self.names = Names(loop)
         self.rng = Random()
-
-    def clock(self) -> float:
-        return time.clock_gettime(time.CLOCK_BOOTTIME)
+        self.clock = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 
     def dial(
         self,
