@@ -24,19 +24,12 @@ from kvpact.wire._pump import Framer, Transfer, gather, scatter
 from kvpact.wire.links import Handler, ProtocolError
 from kvpact.wire.loop import READ_BYTES, Loop
 from kvpact.wire.pump import Pump
-from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload, sending_bytes
+from kvpact.wire.transfer import Payload, sending_bytes
 
 MAX_QUEUED_BYTES = 32 << 20
 MAX_QUEUED_TRANSFERS = 1024
-WORKER_BYTES = 512 << 10
 
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
-
-
-def _for_worker(payload: Payload) -> bool:
-    """Batches of small slices are short, and moving one costs less than handing it over."""
-    slice_bytes = payload.slice_bytes
-    return slice_bytes >= ZERO_COPY_BYTES and slice_bytes * len(payload.sums) >= WORKER_BYTES
 
 
 class Connection(Framer):
@@ -101,7 +94,7 @@ class Connection(Framer):
         head = self._take_unsent()
         if not lent:
             return self._send_copy(head, payload, size)
-        transfer, for_worker = payload.lending(self._fd, head), _for_worker(payload)
+        transfer, for_worker = payload.lending(self._fd, head), self._pump.takes(payload)
         if sums_follow and not for_worker:
             # Reading the slices empties the caches, so it waits for the end of the turn.
             self._sending.append((transfer, len(head)))
@@ -237,7 +230,7 @@ class Connection(Framer):
         self._received -= len(data)
         transfer = payload.receiving(self._fd, sums_follow, len(data))
         self._receiving, self._takes_slices = (transfer, payload), True
-        if not _for_worker(payload):
+        if not self._pump.takes(payload):
             self._after_receiving(transfer.step())
             return
         # epoll reports a hang-up whatever the mask, and the loop then closes the connection.

@@ -13,10 +13,14 @@ from contextlib import suppress
 
 from kvpact.wire._pump import Transfer, Workers
 from kvpact.wire.loop import Loop
+from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload
 
 MAX_SOCKETS = 1 << 20
 NOTICES_READ_BYTES = 4096
 OFFLOAD_NICENESS = 5  # when cores are short, reloads and verdicts get them first
+# The least that is worth two wake-ups. An executor's loop serves one rank, and has time to copy.
+# A node's loop has all ranks' slices arrive at once, and would move them one after another.
+EXECUTOR_WORKER_BYTES, NODE_WORKER_BYTES = 2 << 20, 512 << 10
 
 
 class _Threads:
@@ -57,9 +61,15 @@ class Pump:
         self._notices_out, self._notices_in = os.pipe()
         self.sending = _Threads(self._notices_in, True, threads, sends_offloads)
         self.receiving = _Threads(self._notices_in, False, threads, not sends_offloads)
+        self._least_bytes = EXECUTOR_WORKER_BYTES if sends_offloads else NODE_WORKER_BYTES
         self.listeners: dict[int, Callable[[], None]] = {}
         """By socket: called when one of its transfers may have failed or been received."""
         loop.watch(self._notices_out, select.EPOLLIN, self._on_notices)
+
+    def takes(self, payload: Payload) -> bool:
+        """Whether a worker should move it, and not the loop. Batches of small slices are short."""
+        size = payload.slice_bytes
+        return size >= ZERO_COPY_BYTES and size * len(payload.sums) >= self._least_bytes
 
     def forget(self, fd: int) -> None:
         """Drop the socket's transfers. Once this returns no thread touches their memory."""
