@@ -69,11 +69,12 @@ class Traffic:
         stamp = first_stamp(writer.offload.tag)
         while writer.unsent and self.rng.random() < 0.9:
             rank, batch = writer.unsent.pop()
-            staging = index.begin(writer.offload, self.now)
-            if isinstance(staging, int):
-                continue
             blocks = [writer.blocks[at] if self.rng.random() < 0.99 else NOT_SERVED for at in batch]
-            arrival = index.stage(staging, batch, blocks, rank, self.now, writer.if_absent)
+            sent = batch, blocks, rank, self.now, writer.if_absent
+            if not (arrival := index.join(writer.offload, *sent)):
+                if isinstance(staging := index.begin(writer.offload, self.now), int):
+                    continue
+                arrival = index.stage(staging, *sent)
             for at, *answer in zip(
                 batch, arrival.outcome, array("Q", arrival.stamps), strict=False
             ):

@@ -173,6 +173,30 @@ class Index:
             return outcome, array("Q", map(staging.stamps.get, positions, repeat(0))).tobytes()
         return outcome, bytes(8 * len(positions))
 
+    def join(
+        self,
+        offload: Offload,
+        positions: list[int],
+        blocks: list[bytes],
+        rank: int,
+        now: float,
+        if_absent: bool = False,
+    ) -> Arrival | None:
+        """`begin` and `stage` in one step, if another rank has sent this very batch and so had
+        everything decided. That is so for all ranks but the first, most of the time."""
+        staging, bit, count = self._stagings.get(offload.tag), 1 << rank, len(positions)
+        if staging is None or (writes := staging.writes.get(positions[0])) is None:
+            return None
+        same = writes.ids == blocks and writes.positions == positions and staging.offload == offload
+        if writes.begun & bit or not same:
+            return None
+        staging.heard_s = staging.progress_s = now
+        self._stagings.move_to_end(offload.tag)
+        writes.begun |= bit
+        writes.arriving |= bit
+        outcome, stamps = bytearray(_STAGED * count), bytes(8 * count * if_absent)
+        return Arrival(staging, rank, positions, outcome, stamps, writes.starts)
+
     def stage(
         self,
         staging: Staging,
@@ -184,17 +208,10 @@ class Index:
     ) -> Arrival:
         """Find room for one rank's slices. It is held until `staged` or `broken_off`."""
         staging.progress_s, bit = now, 1 << rank
-        stamps = bytes(8 * len(positions) * if_absent)
-        writes = staging.writes.get(positions[0])
-        if writes and not writes.begun & bit and writes.is_batch(positions, blocks):
-            writes.begun |= bit  # as for all ranks but the first, most of the time
-            writes.arriving |= bit
-            outcome = bytearray(_STAGED * len(positions))
-            return Arrival(staging, rank, positions, outcome, stamps, writes.starts)
         if if_absent:
             wanted, stamps = self.claim(staging, positions, blocks, now)
         else:
-            wanted = staging.wanted(positions, blocks)
+            wanted, stamps = staging.wanted(positions, blocks), b""
         outcome = bytearray(wanted)
         arrival = Arrival(staging, rank, positions, outcome, stamps, array("Q"))
         at = outcome.find(codes.STAGED)

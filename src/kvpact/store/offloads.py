@@ -1,14 +1,14 @@
 """A client's offloads on a node: claims, turns, and the slices as they arrive."""
 
-from array import array
-from functools import lru_cache, partial
+from functools import partial
 from typing import TYPE_CHECKING
 
 from kvpact import codes, crashpoints
 from kvpact.store.arena import Numbers
+from kvpact.store.batches import unpack_batch
 from kvpact.store.extents import slice_extents
 from kvpact.store.index import Arrival
-from kvpact.store.segment import NO_IDENTITY, RECENT_BATCHES
+from kvpact.store.segment import NO_IDENTITY
 from kvpact.store.staging import NOT_SERVED, Staging
 from kvpact.store.turns import Rank, Transfer, Turn
 from kvpact.timing import HEARTBEAT_S
@@ -29,14 +29,6 @@ from kvpact.wire.transfer import DISCARD, Extents, Payload
 
 if TYPE_CHECKING:
     from kvpact.store.session import Session
-
-
-@lru_cache(RECENT_BATCHES)
-def _positions(packed: bytes, blocks: int, offload_blocks: int) -> list[int]:
-    """Every rank sends the same batch, so they share one list, which nothing may change."""
-    if len(packed) != 2 * blocks or max(positions := array("H", packed).tolist()) >= offload_blocks:
-        raise ProtocolError("positions that do not match their blocks")
-    return positions
 
 
 class Offloads:
@@ -95,7 +87,7 @@ class Offloads:
             self._node.slow_puts.pop(self, None)
 
     def put(self, put: Put, sums: Numbers, slice_bytes: int) -> Payload:
-        positions, blocks = self._batch(put)
+        positions, blocks = unpack_batch(put.positions, put.blocks, put.offload.count)
         node, index, part, count = self._node, self._index, put.part, len(blocks)
         transfer = self._transfers.get(put.id)
         if not (
@@ -106,16 +98,18 @@ class Offloads:
             and (transfer is None or (transfer.turns and transfer.turns[0].slices == count))
         ):
             raise ProtocolError("a put that does not match its frame or its turn")
-        staging, answer, arrival = self._begin(put), Answer(put.id, start=put.start), None
-        if isinstance(staging, int):
-            answer.codes, answer.stamps = bytes([staging]) * count, bytes(8 * count * put.if_absent)
-            extents: Extents = [(DISCARD, slice_bytes)] * count
-        else:
-            names, now = self._names(blocks, put.tenure), node.loop.now
-            arrival = index.stage(staging, positions, names, part.rank, now, put.if_absent)
+        names, now = self._names(blocks, put.tenure), node.loop.now
+        answer, batch = Answer(put.id, start=put.start), (positions, names, part.rank, now)
+        if arrival := index.join(put.offload, *batch, put.if_absent):
             answer.stamps = arrival.stamps
-            extents = self._targets(arrival, part)
-        node.receiving[self] = self._arriving_s = node.loop.now
+            extents = slice_extents(index.arena, arrival.starts, part)
+        elif isinstance(staging := self._begin(put), int):
+            answer.codes, answer.stamps = bytes([staging]) * count, bytes(8 * count * put.if_absent)
+            extents = [(DISCARD, slice_bytes)] * count
+        else:
+            arrival = index.stage(staging, *batch, put.if_absent)
+            answer.stamps, extents = arrival.stamps, self._targets(arrival, part)
+        node.receiving[self] = self._arriving_s = now
         self._arriving_tag = put.offload.tag
         arrived = partial(self._arrived, answer, arrival, sums, slice_bytes)
         return Payload(node.region, extents, slice_bytes, sums, False, arrived)
@@ -123,10 +117,6 @@ class Offloads:
     def _grant(self, request_id: int, turn: Turn) -> None:
         self._session.begin_turn(turn, inbound=True)
         self._session.send(Grant(request_id, turn.slices))
-
-    def _batch(self, request: Put | Claim) -> tuple[list[int], list[bytes]]:
-        blocks = self._session.ids(request.blocks)
-        return _positions(request.positions, len(blocks), request.offload.count), blocks
 
     def _begin(self, request: Put | Claim) -> Staging | int:
         offload, use, identity = request.offload, self._session.use, NO_IDENTITY
@@ -146,7 +136,7 @@ class Offloads:
         staging, now = self._begin(claim), self._node.loop.now
         if may_wait and awaited and self._waits_in_silence(staging, awaited[0]):
             return False
-        positions, blocks = self._batch(claim)
+        positions, blocks = unpack_batch(claim.positions, claim.blocks, claim.offload.count)
         answer = Answer(claim.id)
         if isinstance(staging, int):
             answer.codes, answer.stamps = bytes([staging]) * len(blocks), bytes(8 * len(blocks))

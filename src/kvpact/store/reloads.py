@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 from kvpact import codes
 from kvpact.identity import ID_BYTES
+from kvpact.store.batches import unpack_ids
 from kvpact.store.extents import slice_extents
 from kvpact.store.published import Loan, Stretch
 from kvpact.store.staging import NOT_SERVED
@@ -117,7 +118,7 @@ class Reloads:
         return now - oldest.checked_s > RECOVERY_S
 
     def _names(self, blocks: bytes, tenure: Tenure) -> list[bytes]:
-        return self._session.names(self._session.ids(blocks), tenure)
+        return self._session.names(unpack_ids(blocks), tenure)
 
     def _walk_again(self, walk: Walk, reach: Reach, order: int, may_wait: bool) -> bool:
         names = self._names(walk.blocks, walk.tenure)

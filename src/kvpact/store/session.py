@@ -8,12 +8,10 @@ from typing import TYPE_CHECKING
 from msgspec import Struct, msgpack
 
 from kvpact import crashpoints
-from kvpact.identity import ID_BYTES
 from kvpact.store.arena import Numbers
 from kvpact.store.identities import Use
 from kvpact.store.offloads import Offloads
 from kvpact.store.reloads import Reloads
-from kvpact.store.segment import shared_ids
 from kvpact.store.turns import Transfer, Turn, Turns
 from kvpact.timing import LONGEST_WAIT_S, RECOVERY_S, SWEEP_S, VERDICT_WAIT_S
 from kvpact.wire.links import Link, ProtocolError
@@ -156,11 +154,6 @@ class Session:
         self.reloads.close()
 
     # For its two halves.
-
-    def ids(self, packed: bytes) -> list[bytes]:
-        if len(packed) % ID_BYTES:
-            raise ProtocolError("a block's id is cut short")
-        return shared_ids(packed)
 
     def names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes]:
         """What the index calls each block, or NOT_SERVED."""

@@ -35,9 +35,6 @@ class Writes(Struct, eq=False, gc=False):
     # Ids that a later write has replaced, whatever the verdict on these will be.
     replaced: frozenset[bytes] = frozenset()
 
-    def is_batch(self, positions: list[int], ids: list[bytes]) -> bool:
-        return self.positions == positions and self.ids == ids
-
 
 class Staging(Struct, eq=False, gc=False):
     offload: Offload
