@@ -93,3 +93,11 @@ Known otherwise:
 - On links of 80 Mbit/s, 1 operation of about 30,000 ended `overloaded` without an overload. It seems that its claims waited
   behind its own rank's long reload.
 - On Valkey a transfer keeps its slots for as long as its bytes move, whatever its deadline.
+
+## Whose deadline
+
+Each rank first kept only its own. On real machines ranks submit up to 23 ms apart (p99), so a rank that had voted
+for part of a reload waited for the last submitter's deadline: 13 of 337 such reloads ended 20-29 ms late. Beside a rank
+with no deadline it waited until the node was taken for silent. Now a rank whose deadline comes says so in its report, and
+the leader tells all to vote. That costs one more message to each rank, and only when a deadline is reached. A late
+submitter loses the rest of its time. For a reload that costs few hits, since the verdict was already bounded by the first rank's prefix.

@@ -222,28 +222,10 @@ def test_the_seal_keeps_a_verdict_that_only_one_survivor_holds():
     assert replica.wait(0.1) == ["1: stored"]
 
 
-def test_three_of_eight_ranks_hear_of_an_entry_only_with_its_commit():
-    replica = all_voted(8, blocked=[(0, 5), (0, 6), (0, 7)])
-    assert replica.wait() == [f"{rank}: stored" for rank in range(5)]
-    assert [len(replica._queues[0, rank]) for rank in (5, 6, 7)] == [1, 1, 1]
-    replica.kill(0)
-    assert replica.wait(0.1) == [f"{rank}: stored" for rank in (5, 6, 7)]
-
-
 @pytest.mark.parametrize("deaf", [(1,), (2, 4), (1, 2, 3)])
-def test_the_others_stand_in_after_one_tick_for_ranks_that_do_not_answer(deaf):
+def test_a_verdict_waits_for_no_minority_that_does_not_answer(deaf):
     replica = all_voted(8, blocked=[(0, rank) for rank in deaf])
-    assert replica.wait() == []
-    assert replica.wait(0.025) == [f"{rank}: stored" for rank in range(8) if rank not in deaf]
-
-
-def test_a_failure_does_not_wait_for_a_rank_that_does_not_answer():
-    replica = Replica(8)
-    replica.blocked.add((0, 1))
-    replica.open(range(8), 1)
-    replica.vote([0, 2, 3, 4, 5, 6], 1)
-    replica.vote([7], 1, codes.DEADLINE)
-    assert replica.wait() == [f"{rank}: deadline" for rank in range(8) if rank != 1]
+    assert replica.wait() == [f"{rank}: stored" for rank in range(8) if rank not in deaf]
 
 
 def test_a_deadline_reaches_the_ranks_at_work_and_one_that_makes_the_call_later():

@@ -2,10 +2,6 @@
 
 An epoch has one leader, so every rank's log is a prefix of the leader's. An entry is committed
 when a majority holds it, and kept until every rank has applied it.
-
-A new entry goes first to just enough ranks for a majority. The others get it with its commit, which
-saves each a wake-up. That is safe to count on for a positive entry, since all ranks have just voted
-for it. A negative entry, and one that is still not committed at a tick, is put to all of them.
 """
 
 from collections import OrderedDict
@@ -17,10 +13,6 @@ from kvpact.agreement.pairing import Pairer
 from kvpact.agreement.tally import Tally
 
 LEADER = 0
-FEW_RANKS = 4  # so few are all asked at once: leaving one out would save too little
-
-News = list[tuple[tuple[int, ...], Append]]
-"""Messages, each with the ranks that are to get it."""
 
 
 def majority(size: int) -> int:
@@ -59,12 +51,8 @@ class Leader:
         self._pairer = Pairer(size, peer_timeout_s)
         self._accepted = [0] * size  # by rank: how many entries it holds
         self._applied = [0] * size  # by rank: how many it has acted on
-        self._size, self._majority = size, majority(size)
-        self._asked = size if size <= FEW_RANKS else self._majority
-        self._first = tuple(range(1, self._asked))  # are sent each entry at once
-        self._rest = tuple(range(self._asked, size))
-        self._sent = self._sent_to_rest = 0  # entries
-        self._asks_all = False
+        self._majority = majority(size)
+        self._sent = 0  # entries
         self._due: dict[Operation, None] = {}  # to be passed on
         self._commit = self._sent_commit = 0
         self._awaited = 0  # the length of log that every rank should have held since `_awaited_s`
@@ -111,7 +99,6 @@ class Leader:
         for entry in self._tally.close_hopeless(now):
             self._append(entry)
         self._pairer.expire(now)
-        self._asks_all = bool(self._rest) and self._commit < self._log.end
 
     def laggard(self, now: float, limit_s: float) -> int | None:
         """A rank that has left an entry unacknowledged for too long, though it may still talk."""
@@ -120,36 +107,25 @@ class Leader:
             self._awaited, self._awaited_s = self._sent, now
         return self._accepted.index(accepted) if now - self._awaited_s > limit_s else None
 
-    def news(self, heartbeat: bool, now: float) -> News:
-        """Everything that has become ready since the last call. Any one of the messages has all
-        that the leader itself must act on."""
-        log, commit, pairings = self._log, self._commit, self._pairer.pairings
-        to_all = heartbeat or self._asks_all or pairings or self._due or commit > self._sent_commit
-        if not to_all and log.end == self._sent:
-            return []
+    def news(self, heartbeat: bool, now: float) -> Append | None:
+        """Everything that has become ready since the last call, as one message."""
+        end, commit, pairings = self._log.end, self._commit, self._pairer.pairings
+        if not (
+            heartbeat or end > self._sent or commit > self._sent_commit or pairings or self._due
+        ):
+            return None
         assert commit >= self._sent_commit, "what is committed stays so"
-        asked = self._size if self._asks_all else self._asked
-        rest = pairings, commit, min(self._applied), asked, self._asks_all, now
-        first = Append(self._epoch, self._sent, log.between(self._sent, log.end), *rest)
-        news = [(self._first, first)]
-        if to_all and self._rest:
-            entries = log.between(self._sent_to_rest, log.end)
-            news.append((self._rest, Append(self._epoch, self._sent_to_rest, entries, *rest)))
-            self._sent_to_rest = log.end
-        if self._due:
-            for _, append in news:
-                append.due = tuple(self._due)
-            self._due.clear()
-        self._sent, self._sent_commit, self._asks_all = log.end, commit, False
-        self._pairer.pairings = []
-        return news
+        entries = self._log.between(self._sent, end)
+        append = Append(self._epoch, self._sent, entries, pairings, commit, min(self._applied), now)
+        append.due = tuple(self._due)
+        self._sent, self._sent_commit, self._pairer.pairings, self._due = end, commit, [], {}
+        return append
 
     def _append(self, entry: Entry) -> None:
         self._tally.open.pop(entry.operation, None)
         if codes.any_yes(entry.codes):
             assert entry.operation not in self._failed, "a positive entry comes first"
         else:
-            self._asks_all = bool(self._rest)
             self._failed[entry.operation] = (self._log.end, max(entry.codes))
             if len(self._failed) > MAX_CLOSED:
                 self._failed.popitem(last=False)

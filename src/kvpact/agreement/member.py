@@ -24,7 +24,7 @@ from random import Random
 from kvpact import codes
 from kvpact.agreement.calls import Calls
 from kvpact.agreement.lag import Contact
-from kvpact.agreement.log import LEADER, Leader, Log, News, majority
+from kvpact.agreement.log import LEADER, Leader, Log, majority
 from kvpact.agreement.messages import (
     NO_BALLOT,
     RUNNING,
@@ -243,8 +243,12 @@ class Member:
         elif self._asked:
             self._asked = False
             self.outbox.append(((LEADER,), Held(self.epoch, self._log.end, self.applied)))
-        if self._leader and (news := self._leader.news(heartbeat, now)):
-            self._announce(news, heartbeat, now)
+        if self._leader and (append := self._leader.news(heartbeat, now)):
+            append.starved = self.starved
+            if heartbeat:
+                append.echoes_s = tuple(contact.echo(now) for contact in self._contacts.values())
+            self.outbox.append((self._peers, append))
+            self._follow(append)
 
     def _between_epochs(self, now: float) -> None:
         if self.phase is SEALING:
@@ -266,14 +270,6 @@ class Member:
             report.sent_s, report.echo_s = now, self._contacts[LEADER].echo(now)
             report.starved = self.starved
             self.outbox.append(((LEADER,), report))
-
-    def _announce(self, news: News, heartbeat: bool, now: float) -> None:
-        for _, append in news:
-            append.starved = self.starved
-            if heartbeat:
-                append.echoes_s = tuple(contact.echo(now) for contact in self._contacts.values())
-        self.outbox += news
-        self._follow(append)
 
     def _on_report(self, leader: Leader, peer: int, report: Report | Held, now: float) -> None:
         if leader.contradicts(peer, report):
@@ -301,8 +297,7 @@ class Member:
     def _on_append(self, append: Append) -> None:
         if append.entries:
             self._log.extend(append.entries)
-        if append.commit < self._log.end and self.rank < append.asked:
-            self._asked |= bool(append.entries) or append.again
+            self._asked = True
         self._follow(append)
 
     def _follow(self, append: Append) -> None:

@@ -120,7 +120,7 @@ class Report(Tagged, tag=1):
 
 @final
 class Append(Tagged, tag=2):
-    """From the leader to the other ranks."""
+    """From the leader to every rank."""
 
     epoch: int
     start: int  # the index of the first of `entries`
@@ -128,8 +128,6 @@ class Append(Tagged, tag=2):
     pairings: list[Pairing]
     commit: int  # a majority holds this many entries, so their verdicts may be reported
     stable: int  # every rank has acted on this many, so they may be forgotten
-    asked: int  # the ranks below this one are to say that they hold the entries
-    again: bool  # also those of earlier messages
     sent_s: float = inf  # on the leader's clock
     echoes_s: tuple[float, ...] = ()  # in a heartbeat, for ranks 1 and up
     starved: bool = False

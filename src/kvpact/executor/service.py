@@ -194,8 +194,6 @@ class Service:
 
     def receive(self, peer: int, message: PeerMessage) -> None:
         if isinstance(message, Tagged):  # the agreement's, which nearly all are
-            if crashpoints.armed:
-                _reach_on_receipt(message, self.member.rank)
             try:
                 self.member.receive(peer, message, self._loop.now)
             except ContradictionError as error:
@@ -256,7 +254,7 @@ class Service:
             self.scheduler.flush()
             if crashpoints.armed:
                 for _, message in outbox:
-                    _reach_after_sending(message)
+                    _reach_crash_points(message)
             if member.events:
                 self._act()
             elif not (more and member.has_news):
@@ -358,13 +356,7 @@ class Service:
             self.observer.done(result.handle)
 
 
-def _reach_on_receipt(message: Message, rank: int) -> None:
-    """A rank that is not asked to acknowledge an entry has accepted it once it has come."""
-    if isinstance(message, Append) and message.entries and rank >= message.asked:
-        crashpoints.reach("accepted")
-
-
-def _reach_after_sending(sent: Message) -> None:
+def _reach_crash_points(sent: Message) -> None:
     if isinstance(sent, Report | Held):
         if isinstance(sent, Report) and any(codes.any_yes(vote.codes) for vote in sent.votes):
             crashpoints.reach("voted")
