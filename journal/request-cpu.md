@@ -36,12 +36,12 @@ So half the CPU means half the Python in every one of those steps. We got a thir
 
 On an idle machine, `python -m benchmarks.compare run kvpact --slice-bytes 4KiB`: one replica at `--rate 2000`, and two
 at `--depth 24`. Such a machine drifts by a quarter from minute to minute, so the table gives the executors' CPU over
-the schedulers', whose code did not change. Ranges cover three or four runs, made in turn.
+the schedulers', whose code is the same in the last three rows. The first is from another machine. Ranges cover three or four runs, made in turn.
 
 | | Bytecodes | 125 requests a second | Deep queues |
 |---|---|---|---|
 | d101ca9 | | 2.55-2.75 | 2.40-2.45 |
-| Framing and the loop in C (fa01777) | 122,000 | 2.33-2.48 | 2.39-2.51 |
+| Framing and the loop in C (fa01777) | | 2.33-2.48 | 2.39-2.51 |
 | **Also less work in each turn** | | 2.06-2.14 | 2.23-2.33 |
 | Also only a bare majority is asked to hold an entry (e5d713f) | 101,000 | 2.02-2.06 | 2.24-2.45 |
 

@@ -8,10 +8,10 @@ from msgspec import msgpack
 
 from kvpact import codes
 from kvpact.agreement.messages import Phase
-from kvpact.client.process import REVIVE_GAP_S
 from kvpact.executor.service import Service
 from kvpact.ipc.channel import Channel, channel_bytes
 from kvpact.ipc.records import OFFLOAD, Config
+from kvpact.timing import SUSPECT_S
 from simulation.network import Endpoint, Listener
 from simulation.process import Process, Region, new_region
 
@@ -111,11 +111,11 @@ class Keeper:
         self.channel.config.put(msgpack.encode(config))
         self.executor = ExecutorProcess(self, 0)
         self._gone = Bell()
-        self._revive_s = self._clock.now + REVIVE_GAP_S
+        self._revive_s = self._clock.now + SUSPECT_S
 
     def revive(self):
         if not self.alive and self.system.alive and self._clock.now >= self._revive_s:
-            self.alive, self._revive_s = True, self._clock.now + REVIVE_GAP_S
+            self.alive, self._revive_s = True, self._clock.now + SUSPECT_S
             self._gone.clear()
             self.lose_executor(self._clock.rng.random() * START_S)
 

@@ -4,6 +4,8 @@ from typing import Final
 
 # The promises, and the clocks.
 
+SUBMIT_S: Final = 0.001
+"""Promise 4: a submit takes less. An executor that is not rung looks for requests this often."""
 VERDICT_S: Final = 2.0
 """Promise 3: a majority that can talk has its completions this long after a fault."""
 RECOVERY_S: Final = 10.0
@@ -32,8 +34,9 @@ PROPOSER_STAGGER_S: Final = 0.01
 
 # On the scheduler's side.
 
-STARTING_NODES_S: Final = 5.0
-"""For this long after opening, `wait_ready` also waits for nodes that may be starting."""
+OPENING_S: Final = 5.0
+"""Processes that are started or closed together may be this far apart. `wait_ready` waits for such
+nodes, and the log does not report such ranks."""
 RETRY_AFTER_S: Final = 0.25
 """What a refusal advises where nothing says how long its cause will last."""
 

@@ -10,7 +10,7 @@ from functools import partial
 import pytest
 from cluster import eventually
 
-from kvpact.executor.replica.break_log import NOTICE_S
+from kvpact.timing import GOSSIP_S
 
 
 class Log:
@@ -44,7 +44,7 @@ def test_an_orderly_start_and_close_log_only_the_identity(cluster, log, order):
     replica = cluster.replica()
     assert all(replica.run("offload", [b"key"], [0]).ok)
     replica.ranks[order[0]].close()
-    time.sleep(2 * NOTICE_S)
+    time.sleep(2 * GOSSIP_S)
     for rank in order[1:]:
         replica.ranks[rank].close()
     cluster.nodes[0].process.terminate()

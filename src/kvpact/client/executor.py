@@ -55,7 +55,7 @@ from kvpact.ipc.records import (
 )
 from kvpact.sizes import MAX_KEYS, MAX_RANKS
 from kvpact.store_option.locator import normalize_store
-from kvpact.timing import GOSSIP_S, PEER_TIMEOUT_S, STARTING_NODES_S, SUSPECT_S, VERDICT_S
+from kvpact.timing import GOSSIP_S, OPENING_S, PEER_TIMEOUT_S, SUSPECT_S, VERDICT_S
 from kvpact.wire.address import resolve_secret
 
 # Matches hold no slots, so their limits are these multiples of `max_queued_blocks`.
@@ -145,7 +145,7 @@ class Executor:
         self._used_names = UsedNames()
         self._conversations = Conversations()
         self._last_readiness = Readiness()
-        self._patient_until_ns = system.now_ns() + STARTING_NODES_S * 1e9
+        self._patient_until_ns = system.now_ns() + OPENING_S * 1e9
         _open_executors.add(self)
 
     @property

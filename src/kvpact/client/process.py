@@ -22,9 +22,9 @@ from kvpact.ipc.channel import MAX_RECORD_BYTES, RINGS_AT, Channel, channel_byte
 from kvpact.ipc.failure import report_exit, report_failure
 from kvpact.ipc.records import Config
 from kvpact.linux import memfd_create
+from kvpact.timing import SUSPECT_S
 from kvpact.wire.address import listen_for_scrapes
 
-REVIVE_GAP_S = 1.0
 # Unlike `-m`, this also catches an import that fails. The rank reads the keeper's stdout.
 _RUN_KEEPER = """try: from kvpact.executor.__main__ import main; main()
 except Exception as error: print(type(error).__name__ + ":", *str(error).split()); raise"""
@@ -81,7 +81,7 @@ class ExecutorProcess:
             self._start_keeper()
             self._held = held.pop_all()
         self._reviver: threading.Thread | None = None
-        self._revive_s = time.monotonic() + REVIVE_GAP_S
+        self._revive_s = time.monotonic() + SUSPECT_S
         self.channel.touch_pages()
         # Once glibc has freed a mapping this large it keeps such memory, so that the longest
         # record is not built in fresh pages, at a fault each.
@@ -94,7 +94,7 @@ class ExecutorProcess:
         if time.monotonic() < self._revive_s or (self._reviver and self._reviver.is_alive()):
             return
         if self._keeper.gone(0):
-            self._revive_s = time.monotonic() + REVIVE_GAP_S
+            self._revive_s = time.monotonic() + SUSPECT_S
             self._reviver = threading.Thread(target=self._replace_keeper, name="kvpact-revive")
             self._reviver.start()
 

@@ -21,11 +21,8 @@ from kvpact.ipc.bells import EventBell, wait_readable
 from kvpact.ipc.channel import HEARTBEAT_NS, STATE, Channel
 from kvpact.ipc.failure import report_exit
 from kvpact.logs import log_to_stderr
+from kvpact.timing import HEARTBEAT_S, SUSPECT_S, SWEEP_S
 from kvpact.wire.loop import spare_the_collector
-
-RESTART_GAP_S = 0.2
-RANK_CHECK_S = 1.0
-STARTING_NS = 10**9  # an executor that served for less than this has failed to start
 
 log = logging.getLogger(__name__)
 
@@ -46,7 +43,7 @@ def keep(
         if not child:
             os._exit(run_executor(channel, config, fds, rank_fd, held))
         os.close(held)
-        while not wait_readable((rank_fd, child_fd), RANK_CHECK_S) and rank_lives():
+        while not wait_readable((rank_fd, child_fd), SWEEP_S) and rank_lives():
             pass
         os.kill(child, signal.SIGKILL)
         status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
@@ -56,9 +53,9 @@ def keep(
             channel.words[STATE] = records.DOWN
             return
         channel.note_executor_death()
-        if channel.words[HEARTBEAT_NS] < started_ns + STARTING_NS:
+        if channel.words[HEARTBEAT_NS] < started_ns + SUSPECT_S * 1e9:  # it has failed to start
             report_exit(channel, 1 if last_words else status, last_words)
-        if wait_readable((rank_fd,), (started_ns - time.monotonic_ns()) / 1e9 + RESTART_GAP_S):
+        if wait_readable((rank_fd,), (started_ns - time.monotonic_ns()) / 1e9 + HEARTBEAT_S):
             return
         log.warning("the executor process ended with status %d; starting another", status)
 

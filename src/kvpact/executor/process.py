@@ -11,6 +11,7 @@ from kvpact.executor.service import Service
 from kvpact.ipc.channel import EXECUTOR_PID, WATCHING_NS, Channel
 from kvpact.ipc.records import Config
 from kvpact.memory import Region
+from kvpact.timing import SUBMIT_S, TICK_S
 from kvpact.wire import cores
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
@@ -18,10 +19,9 @@ from kvpact.wire.tcp import TcpNetwork
 
 WORKER_THREADS = 2
 # Waking an idle core can stall the scheduler for a millisecond on a virtual machine. So after a
-# call that is slow anyway, the executor looks for requests by itself, and submits need not ring.
+# call that is slow anyway, the executor looks for requests by itself for one tick, and submits
+# need not ring.
 WATCH_BYTES = 1 << 20
-WATCH_NS = 20_000_000
-WATCH_STEP_S = 0.001
 # The loop is starved if it has wanted a core, running or waiting for one, this much of the time.
 STARVED_SHARE = 0.5
 
@@ -66,7 +66,7 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
     watching = True  # a predecessor may have been
     while (sleep_s := service.turn()) is not None:
         if operations.longest_bytes >= WATCH_BYTES:
-            words[WATCHING_NS], watching = time.monotonic_ns() + WATCH_NS, True
+            words[WATCHING_NS], watching = time.monotonic_ns() + int(TICK_S * 1e9), True
             operations.longest_bytes = 0
         if watching:
             watching = _watch(loop, service, words, loop.now + sleep_s)
@@ -80,7 +80,7 @@ def _watch(loop: Loop, service: Service, words: memoryview, until_s: float) -> b
     while True:
         watching = time.monotonic_ns() < words[WATCHING_NS]
         sleep_s = 0 if service.scheduler.has_requests else until_s - loop.now
-        if loop.run_once(min(sleep_s, WATCH_STEP_S) if watching else sleep_s):
+        if loop.run_once(min(sleep_s, SUBMIT_S) if watching else sleep_s):
             return watching
-        if not watching or sleep_s <= WATCH_STEP_S:
+        if not watching or sleep_s <= SUBMIT_S:
             return watching

@@ -9,10 +9,7 @@ from collections.abc import Sequence
 from math import inf
 
 from kvpact.executor.replica.peers import Peers
-
-NOTICE_S = 0.6  # in which every living rank has spoken since the break
-HEARD_S = 0.5
-CLOSING_S = 5.0
+from kvpact.timing import GOSSIP_S, HEARTBEAT_S, OPENING_S
 
 log = logging.getLogger(__name__)
 
@@ -35,9 +32,10 @@ class BreakLog:
 
     def tick(self) -> None:
         now = self._peers.loop.now
-        if now - self._broken_s < (CLOSING_S if self._closed else NOTICE_S):
+        if now - self._broken_s < (OPENING_S if self._closed else GOSSIP_S):
             return
-        heard = {p for p, link in self._peers.links.items() if now - link.heard_s < HEARD_S}
+        since_s = now - GOSSIP_S + HEARTBEAT_S  # a last word from before the break does not count
+        heard = {peer for peer, link in self._peers.links.items() if link.heard_s > since_s}
         if all(peer > self._rank for peer in heard):
             away = sorted(set(range(self._peers.size)) - heard - {self._rank})
             waiting = f"; waiting for rank {', '.join(map(str, away))}" if away else ""

@@ -13,12 +13,11 @@ from kvpact.executor.replica.roll_call import Present
 from kvpact.executor.replica.validation import is_valid
 from kvpact.executor.replica.welcome import LoadNews
 from kvpact.health.tracker import Healed, Trouble, View
+from kvpact.timing import HEARTBEAT_S, SUSPECT_S, TICK_S
 from kvpact.wire.links import Attempt, Link, Network, ProtocolError, Refusal
 
 PURPOSE = "rank"
 MAX_MESSAGE_BYTES = 32 << 20
-DIAL_TIMEOUT_S = 1.0  # for each round trip, so that a slow link that was closed can open again
-REDIAL_GAP_S = (0.03, 0.15)
 MAX_CHECKED = 256
 
 
@@ -111,7 +110,8 @@ class Peers:
             return
         now = self.loop.now
         for peer, dial in list(self._dials.items()):
-            if now - dial.heard_s > DIAL_TIMEOUT_S:
+            # For each round trip, so that a slow link that was closed can open again.
+            if now - dial.heard_s > SUSPECT_S:
                 dial.abandon()
                 self._failed(peer, Refusal("no answer", final=False))
         for peer, redial_s in enumerate(self._redial_s):
@@ -140,7 +140,7 @@ class Peers:
         self._dials.pop(peer, None)
         if peer < self._own.rank:
             self.troubles[peer] = refusal
-            self._redial_s[peer] = self.loop.now + self._rng.uniform(*REDIAL_GAP_S)
+            self._redial_s[peer] = self.loop.now + self._rng.uniform(TICK_S, HEARTBEAT_S)
 
     def _link(self, greeting: Greeting, connection: Link) -> None:
         if old := self.links.get(greeting.rank):
