@@ -52,6 +52,9 @@ class Process:
         self.doom = None  # where to die (a crash point or a count of calls), and who kills
         self.frame_cost_s = 0.0  # of its one core, to read a frame
         self.frames_read = 0
+        self.ran_s = self.waited_s = 0.0  # on a core and for one, while it was starved
+        self._turn_s, self._share = 0.0, 1.0
+        self._has_core = False
         self._inbox = deque()
         self._woke_s = clock.now
         self._due_s = self._timer_s = inf
@@ -81,6 +84,10 @@ class Process:
     def pause(self, seconds):
         self.paused_until_s = max(self.paused_until_s, self.clock.now + seconds)
 
+    def starve(self, turn_s, share):
+        """Each turn takes about so much CPU time, and the process gets that share of a core."""
+        self._turn_s, self._share = turn_s, share
+
     def kill(self, silent_s=0.0):
         """Peers notice after `silent_s`. What is still on its way may be lost."""
         self.alive, self.died_s = False, min(self.died_s, self.clock.now)
@@ -109,6 +116,10 @@ class Process:
         if clock.now < self.paused_until_s:
             clock.at(self.paused_until_s, self._wake)
             return
+        if self._share < 1 and not self._has_core:
+            self._wait_for_a_core()
+            return
+        self._has_core = False
         self.now += min(clock.now - self._woke_s, MAX_STEP_S)
         self._woke_s = self.turned_s = clock.now
         sleep_s = self._run_doomed() if self.doom else self._run()
@@ -117,6 +128,13 @@ class Process:
             assert self._sleepless < MAX_TURNS_WITHOUT_SLEEP, f"{self.host} spins"
             self._due_s = clock.now + max(sleep_s, MIN_SLEEP_S)
             self._set_timer()
+
+    def _wait_for_a_core(self):
+        cpu_s = self._turn_s * self.clock.rng.uniform(0.5, 1.5)
+        self.ran_s += cpu_s
+        self.waited_s += cpu_s / self._share - cpu_s
+        self._has_core = True
+        self.clock.after(cpu_s / self._share, self._wake)
 
     def _run(self):
         batch, self._inbox, self.frames_read = self._inbox, deque(), 0

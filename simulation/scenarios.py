@@ -13,6 +13,7 @@ from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import Faults
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
+from simulation.starved import starved
 from simulation.workload import Traffic
 from simulation.world import RECOVERY_BOUND_S, Setup, running
 
@@ -127,7 +128,8 @@ def stragglers(clock, ranks):
 
 # In percent of the seeds. Those with none run only by name.
 SCENARIOS = {
-    race: 65.8,
+    race: 64.8,
+    starved: 1,
     rollbacks: 1,
     deadlines: 2,
     stuck_replica: 2,

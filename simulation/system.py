@@ -188,6 +188,11 @@ class ExecutorProcess(Process):
                 return self._knowers(operation), call
         raise AssertionError("slices are sent for an offload that is over")
 
+    def starve(self, turn_s, share):
+        super().starve(turn_s, share)
+        self._service.starved = share < 1
+        self._service.core_use = lambda: (self.ran_s, self.waited_s)
+
     def turn(self):
         sleep_s, member, rank = self._service.turn(), self._member, self.rank
         # A leader may end one epoch and form the next in a single turn.

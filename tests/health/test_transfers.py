@@ -10,7 +10,7 @@ from health.stand_in import Client, Rank
 
 from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, OFFER, PUT
-from kvpact.timing import IDLE_LINK_S, LONGEST_WAIT_S, NODE_SILENCE_S, STILL_S
+from kvpact.timing import IDLE_LINK_S, LONGEST_WAIT_S, NODE_SILENCE_S, STILL_S, TICK_S
 
 MB = 1 << 20
 both_kinds = pytest.mark.parametrize("grants_turns", [True, False])
@@ -305,9 +305,11 @@ def test_a_large_store_is_sampled_unless_most_of_it_is_down(down, least, most):
 @pytest.mark.parametrize(("pause_s", "sick"), [(1.2, False), (2.1, True)])
 def test_a_node_that_is_slow_while_all_wait_for_cores_is_not_sick_unless_it_stays_so(pause_s, sick):
     rank = Rank(1)
-    rank.transfers.nodes.short_of_cores = rank.nodes["n0"].paused = True
+    rank.nodes["n0"].paused = True
     task = rank.start(GET, (0, 1))
-    rank.run(pause_s)
+    for _ in range(round(pause_s / (2 * TICK_S))):  # each tick comes a tick late
+        rank.loop.now += TICK_S
+        rank.run(TICK_S)
     rank.nodes["n0"].paused = False
     rank.run(0.1)
     assert bool(rank.reports) == sick and rank.succeeded(task) != sick

@@ -338,7 +338,7 @@ class Service:
             self._peers.send(range(1, self.member.size), news)
 
     def _announce(self, news: LoadNews) -> None:
-        self._load_news, self._nodes.short_of_cores = news, news.short_of_cores
+        self._load_news = news
         # Waking for timers costs as much as the work does, when every wake-up finds cold caches.
         # But the leader has to watch the load.
         self._spares_cores = news.short_of_cores and self.member.rank != LEADER

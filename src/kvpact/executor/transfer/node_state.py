@@ -65,6 +65,8 @@ class NodeState:
     keep_until_s: float = 0.0  # its link may be closed after this
     heard_s: float = -inf  # the last sign of life
     awaited_s: float = 0.0  # since when it has owed an answer
+    silent_s: float = 0.0  # for how long this rank has listened to it in vain
+    looked_s: float = -inf  # when that was last counted
     pinged_s: float = -inf
     withdrawn_s: float = -inf  # the latest of its lines'
 

@@ -1,8 +1,8 @@
 """The store nodes that an executor is using: whether each is there, and what is open on it.
 
 A node says itself when it is busy, so the only sickness is silence: it owes an answer, and nothing
-at all has come from it for NODE_SILENCE_S, not even for a ping, or for VERDICT_S while the replica
-is short of cores. Its batches then fail at once.
+at all has come from it for NODE_SILENCE_S, not even for a ping. Only time in which this rank was
+listening counts. Its batches then fail at once.
 Nothing is retried but verdicts, and what was sent on a link that is replaced with no blame.
 
 A node that is not in use has no record, no link and no timer here, and is taken to be well.
@@ -30,7 +30,6 @@ from kvpact.timing import (
     QUIET_S,
     SWEEP_S,
     TICK_S,
-    VERDICT_S,
 )
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import MAX_OPEN_REQUESTS, STARTING, Reach
@@ -79,7 +78,6 @@ class Nodes:
         self.shares: dict[str, tuple[int, int]] = {}  # of reads and of offloads, where not full
         self.changed = True  # `troubles` or `members` has, since somebody last cleared this
         self._watched: dict[str, NodeState] = {}  # all in use but the idle and well
-        self.short_of_cores = False  # set by the owner: so much that requests are turned away
         self._rank = rank
         self._loop, self._rng = network.loop, network.rng
         self._owner = owner
@@ -378,16 +376,19 @@ class Nodes:
         if not node.linked and node.client.looking_up:
             return self._wait_for_name(node, now)
         for line in node.lines:
-            if node.owes(line) and now - line.moved_s > TICK_S / 2:
+            opening = line is node.questions and not node.linked  # its greeting is a word too
+            if (opening or node.owes(line)) and now - line.moved_s > TICK_S / 2:
                 progress = node.client.progress(line is node.offloads)
                 if line.progress not in (None, progress):
                     node.heard_s = line.moved_s = now
                 line.progress = progress
         quiet_s = now - max(node.heard_s, node.awaited_s)
-        # Where all wait for cores, so may the node. Operations still end by their own deadline.
-        silence_s = VERDICT_S if self.short_of_cores else NODE_SILENCE_S
-        if quiet_s > silence_s:
-            return self.failed(node.address, f"no answer for {silence_s:g} s", final=False)
+        # Each look counts for one tick, however late it comes. A rank that waits for a core is
+        # slow to ask and to hear, and a node that shares its cores is slower by as much.
+        earlier_s = node.silent_s if quiet_s >= now - node.looked_s else 0.0
+        node.silent_s, node.looked_s = min(earlier_s + TICK_S, quiet_s), now
+        if node.silent_s > NODE_SILENCE_S:
+            return self.failed(node.address, f"no answer for {NODE_SILENCE_S:g} s", final=False)
         if node.keeps_slots_too_long(now) or self._is_clogged(node, now):
             self._dial_again(node)
         elif min(quiet_s, now - node.pinged_s) > HEARTBEAT_S and node.contact.connected:
