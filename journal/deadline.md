@@ -33,6 +33,31 @@ before that age, after 1 s. Otherwise its whole line runs out of time at once, a
 | Write a second copy in place of waiting | No chains at all, but a placed key is written once, and `if_absent` must not replace a stored write. On paper |
 | A roll call before every claim, so that no late rank holds a block | Two more hops for every offload with an id. On paper |
 
+### Lines that a fault makes long
+
+At 4b10905, 19 of 100,000 seeds failed. In 18, and in every aimed run below, an offload or a reload met one of these.
+
+| Cause | Rule |
+|---|---|
+| On a path with jitter, a node's window shrank to two turns on an empty link | The window covers the upper quartile of round trips: see [links](links.md) |
+| Each writer in a line failed in turn, since its node was full or one of its ranks had lost the node. Each step took an agreement and none took 0.7 s, so the line counted as moving | An offload that has lost blocks or stood still is *troubled*, and so is one that has waited for a troubled or failed rival. Claims and holds carry that from node to node. A troubled offload's patience ends at a fixed age |
+| The same on a full node | Those in line get the first one's `store_full` |
+| A rank that lost one node went on to the next before its peers. That breaks the order of claims, so two offloads waited for each other | The same news reaches both |
+| An offload used all its patience on a stuck rival, and then failed on a healthy one | The last 0.3 s are only for rivals that move |
+
+The aimed runs are `conversations` with two ranks, a path of 20 ms, small turns, and three clusters of faults on links to nodes.
+
+| Rules, each with the window's | Late completions | Longest wait of the others |
+|---|---|---|
+| None | 4 of 400 | 1.99 s |
+| The node tells a waiter when a rival failed; `store_full` for the line; the last 0.3 s | 3 of 400 | 2.00 s |
+| **Trouble is passed on in place of the first of those** | 0 of 500 | 1.74 s |
+
+The second row failed because most rivals had not failed yet: they waited for each other, and moved a little every half second.
+We also thought of counting only time on a link as progress. That bounds every wait, but fails a long line of small and healthy
+offloads, which promise 7 forbids. The price of the chosen rule is that an offload behind a troubled rival gives up at 1.6 s, even if
+a slow but healthy transfer is ahead of it by then.
+
 ## A replica's own offloads of one key
 
 8 of 2,500 seeds of `race` failed here, and then 1 of 1,500, and then none of 700.
@@ -89,7 +114,7 @@ Known otherwise:
 
 - A reader waits only 0.25 s for a verdict. On a full link with starved cores, one reload missed right after `stored`.
 - An `if_absent` write that a plain one passes waits as briefly for that one's verdict, and then fails.
-- An offload that has waited out one stuck rival gives up on the next, even a healthy one. Promise 3 wins over promise 7.
+- An offload that has waited out a stuck rival has only 0.3 s for all the healthy ones after it. Promise 3 wins over promise 7.
 - On links of 80 Mbit/s, 1 operation of about 30,000 ended `overloaded` without an overload. It seems that its claims waited
   behind its own rank's long reload.
 - On Valkey a transfer keeps its slots for as long as its bytes move, whatever its deadline.

@@ -106,3 +106,29 @@ A restarted node has its blocks, and reloads cannot exceed their usual rate, sin
 retried. So their share rises four times as fast as that of offloads, and is whole after 0.6 s.
 `kvpact drill rolling-restart` kept 96.6% of prefix hits on 8 nodes. `kvpact drill flapping` peaked
 at 1.05 times the usual load.
+
+## Silence while cores are short
+
+With 130 processes on four cores, healthy nodes were silent for over 0.8 s. A first cure gave a node 2 s
+while its replica turned requests away. That was one more timeout, it began only once the leader had
+noticed the flood, and the simulation never reached it.
+
+We logged each silence in `python -m benchmarks.links cores`, on a busy machine. A node's turn took 10 ms of
+CPU and up to 0.3 s on the clock, and an answer took two such turns. The rank that waited was itself without a
+core for about half of that time. The longest of 2,244 silences over 0.2 s was 0.72 s.
+
+| Rule | |
+|---|---|
+| Allow a multiple of the node's longest recent silence | It also covers a node that is starved alone. But a flood comes at once: in the log a silence was up to 3.6 times that rank's last. Not built |
+| Leave out the time for which the kernel says that the rank waited | In the log, 0.72 s became 0.47 s. It needs a file read at each tick, misses a hypervisor's steal, and has no bound. Not built |
+| Let the loop's whole clock run slow | Callers' deadlines and heartbeats would be late too. On paper |
+| **Count one tick for each look, however late it comes** | No constant and no news from the leader. A tick counts on the loop's clock for at most 0.25 s, so a stopped node is always found |
+
+With the last rule and three cores, silences of up to 1.07 s counted for at most 0.63 s, and no node was taken for sick (one
+run). Followers tick a third as often while requests are turned away, so they then wait three times as long. The leader does not.
+
+The scenario `starved` gives each process a fifth to a fortieth of a core. With the 2 s rule, 10 of 40 seeds took a node for
+sick. With this one, 1 of 40 did: a new link's greeting did not count as a word from the node. Now 0 of 150 do at a fortieth.
+
+Left as it is: a node that is starved on a machine of its own gets no more time. And an operation that stands still
+for 1.3 s on starved cores ends as `node_unhealthy`, although no node is blamed for it.

@@ -35,8 +35,7 @@ where the row above lost 352 and 384. The fewer wake-ups and the 2 s were not me
 was only 19-30%, against 63% in one whole run that aimed at 0.3 s, on another machine. The likely cause,
 not isolated: the refused requests alone make operations wait nearly 0.2 s, as with the aim of 0.1 s above.
 
-The 2 s are a longer limit, if only while the leader turns requests away. We found no sign by which a
-rank can tell a node that waits for a core from one that is paused. Operations keep their own deadline.
+The 2 s were a longer limit, and have since been replaced: see [health](health.md#silence-while-cores-are-short).
 
 What stands in the way of the targets:
 
