@@ -224,7 +224,7 @@ def stuck_replica_holds_its_writes():
 
 
 def silent_node_goes_unnoticed():
-    return _edit(Nodes, "_check", "quiet_s > silence_s", "False")
+    return _edit(Nodes, "_check", "node.silent_s > NODE_SILENCE_S", "False")
 
 
 def walk_ignores_forks():
