@@ -16,7 +16,7 @@ have restarted, A is in the state of a history with no B. That gave the nodes no
 |---|---|
 | Drop plain keys once no executor that could have seen a move is left | Breaks promise 2 with no fault, whenever the last replica closes. And an executor whose link to A stays open sees nothing |
 | A dials the address, and drops its plain keys when it finds another node | Not enough: A may be paused, down or cut off for the whole visit |
-| **The same, but only a dial renews a 2 s term, and a newcomer waits out a term** | Chosen for names, proxies and NATs |
+| **The same, but only a dial renews a term, and a newcomer waits out a term** | Chosen for names, proxies and NATs |
 | A term for the node's own IP address too | Every node would wait at its start, and lose its plain keys at each restart |
 | **Ask the kernel when that address was added** | Chosen for those. It knows through any pause or restart |
 
@@ -29,7 +29,14 @@ term of over 10 s. Every newcomer, and every node back from a longer cut, would 
 term is short, and a dial that gets through to the address and finds nobody also renews it, for up to 10 s.
 A break between a proxy and the node then loses nothing. A cut between the node and the proxy loses its plain keys.
 
-Two rules came from that exception. A dial that connects and then hears nothing counts only if the three after
+The term was first 2 s. It is now 3.5 s, the least that outlasts a pause of 3 s and a gap between dials. A newcomer then
+takes plain writes after 3.9 s, and `wait_ready`, which must cover that, waits 6 s for starting nodes in place of 5. A data
+directory keeps each term's end, so a restart within it loses nothing. The file needs no sync: an old copy has run out.
+
+A directory of release 0.2 has plain keys under their bare ids. The first term after the upgrade takes those over, unless
+a dial has found another node by then. They are as safe as that release left them.
+
+Two rules came from the dial that finds nobody. A dial that connects and then hears nothing counts only if the three after
 it connected too, since the node may have been cut off just then. And a newcomer begins its wait again after
 any 0.6 s in which it did not answer itself.
 

@@ -65,15 +65,18 @@ class _Dial:
 
 
 class _Node:
-    """It is its own `Network`."""
+    """It is its own `Network`, and the `Keeper` of its terms."""
 
-    def __init__(self, world, blocks):
-        self.world, self.blocks = world, blocks
+    predates_terms = False
+
+    def __init__(self, world, earlier=None):
+        self.world = world
+        self.blocks, self.terms = (earlier.blocks, earlier.terms) if earlier else ({}, {})
         self.rng, self.greeting = Random(world.rng.random()), world.rng.randbytes(16)
         self.alive, self.paused_until_s, self.cut_until_s = True, 0.0, 0.0
         self.on_connect = None  # an aimed fault
-        self._rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
-        self._terms = Terms(self, self.greeting, lambda _: None)
+        self._rate = earlier._rate if earlier else 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
+        self._terms = Terms(self, self.greeting, lambda _: None, self)
         self._terms.called_at(ADDRESS)
         self._tick()
 
@@ -82,6 +85,9 @@ class _Node:
 
     def dial(self, address, purpose, greeting, opened, failed):
         return _Dial(self, opened, failed)
+
+    def save_terms(self, terms):
+        self.terms = terms
 
     def connected(self):
         if action := self.on_connect:
@@ -102,7 +108,7 @@ class _Node:
 def simulate_moves(seed, trace=None):
     clock = Clock(seed, trace)
     world = SimpleNamespace(clock=clock, rng=clock.rng, counts=Counter(), latest=0)
-    world.nodes = [_Node(world, {}) for _ in range(clock.rng.randint(2, 3))]
+    world.nodes = [_Node(world) for _ in range(clock.rng.randint(2, 3))]
     world.target = world.home = world.nodes[0]
     _traffic(world)
     while clock.now < STORM_S:
@@ -115,12 +121,14 @@ def simulate_moves(seed, trace=None):
     clock.run(clock.now + 2.5 * TERM_S)
     if not (name := node.name()):
         raise Violation("recovery", "the node at the address does not serve plain keys")
+    node.paused_until_s = clock.now + 3
+    clock.run(clock.now + 4)
     world.target = clock.rng.choice(OUTAGES)
     clock.run(clock.now + RECOVERY_S - 0.001)
     world.target = node
     clock.run(clock.now + TERM_S)
     if node.name() != name:
-        raise Violation("saved means readable", "a break of under 10 s ended a term")
+        raise Violation("saved means readable", "a short pause or break ended a term")
     return world.counts
 
 
@@ -147,9 +155,10 @@ def _strike(world):
         node.on_connect = lambda: setattr(node, "cut_until_s", clock.now + seconds)
         clock.run(node.cut_until_s + seconds)
         node.on_connect, world.target = None, home
-    elif kind == "restart":  # with its data directory
-        node.alive = False
-        successor = world.nodes[world.nodes.index(node)] = _Node(world, node.blocks)
+    elif kind == "restart":  # with its data directory, and the address may move meanwhile
+        node.alive, world.target = False, rng.choice(world.nodes)
+        clock.run(clock.now + seconds)
+        successor = world.nodes[world.nodes.index(node)] = _Node(world, node)
         world.target = world.home = successor if node is home else home
     else:
         world.target = rng.choice(OUTAGES)

@@ -34,7 +34,7 @@ PROPOSER_STAGGER_S: Final = 0.01
 
 # On the scheduler's side.
 
-OPENING_S: Final = 5.0
+OPENING_S: Final = 6.0
 """Processes that are started or closed together may be this far apart. `wait_ready` waits for such
 nodes, and the log does not report such ranks."""
 RETRY_AFTER_S: Final = 0.25
@@ -50,14 +50,14 @@ PROBE_GAP_S: Final = 0.6
 """The longest gap between attempts to reach a node that is away. It never grows."""
 RAMP_S: Final = 3.0
 """A node that is back gets its whole share again over this time."""
-FORMING_S: Final = 3.0
-"""`wait_ready` waits this long for a node that says it is starting."""
 IDLE_LINK_S: Final = 120.0
 """An unused link in a large store is then closed. At the peak a rank uses each within 20 s."""
 FRESH_GREETING_S: Final = 0.05
 """No node restarts this fast, so a greeting that took less is from the server that is there."""
-TERM_S: Final = 2.0
+TERM_S: Final = 3.5
 """Behind a name or a proxy, a node serves plain keys for this long after it last checked it."""
+TERM_CHECK_S: Final = 0.2
+"""It checks this often."""
 
 # A node's link.
 
@@ -94,8 +94,7 @@ assert STILL_S + 2 * OVERDUE_S < VERDICT_S, "there is time left for the slots an
 assert OVERDUE_S + 2 * HEARTBEAT_S < QUIET_S < PEER_TIMEOUT_S, "an offload that moves is not quiet"
 assert PEER_TIMEOUT_S + HEARTBEAT_S < STILL_S, "a rival's late rank is waited for"
 assert DOUBT_S + RECOVERY_S + PROBE_GAP_S < EXPIRY_S, "a broken link loses no agreed write"
-assert 2 * NODE_SILENCE_S < TERM_S < FORMING_S, (
-    "a busy node keeps its term; a new one is waited for"
-)
+assert 3 + 2 * TERM_CHECK_S < TERM_S, "a node's pause of 3 s ends no term"
+assert TERM_S + 2 * PROBE_GAP_S + SUSPECT_S < OPENING_S, "`wait_ready` waits for a first one"
 assert VERDICT_S + ORPHANED_S < RECOVERY_S, "a stuck replica keeps no other out for longer"
 assert NODE_SILENCE_S + 4 * PROBE_GAP_S + RAMP_S < RECOVERY_S, "a node is in full use in time"

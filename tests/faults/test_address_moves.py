@@ -1,5 +1,6 @@
 """An address of a fixed list leads to server A, then B, then A again. A has missed B's writes."""
 
+import json
 import os
 import signal
 import socket
@@ -10,13 +11,15 @@ from pathlib import Path
 
 import pytest
 from cluster import Cluster, eventually
-from durable import durable_node, retired_copy_of, witness_of
+from durable import durable_node, restart, retired_copy_of, witness_of
 from msgspec import msgpack
 from proxy import Proxy
 from raw import RawClient, block_id
 
 from kvpact import Reason, codes
-from kvpact.timing import TERM_S
+from kvpact.identity import digest
+from kvpact.store.witness import TOKEN_BYTES
+from kvpact.timing import SUSPECT_S, TERM_S
 from kvpact.wire.store_messages import LISTED, ListedCaller
 
 KEYS = [b"%d" % n for n in range(24)]
@@ -94,6 +97,7 @@ def visit(cluster, address, label=None):
     return found
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("meanwhile", ["runs", "is paused", "is down"])
 def test_a_node_notices_a_move_that_nobody_is_left_to_tell_of(cluster, tmp_path, meanwhile):
     a, b = durable_node(cluster, tmp_path), cluster.node()
@@ -109,6 +113,42 @@ def test_a_node_notices_a_move_that_nobody_is_left_to_tell_of(cluster, tmp_path,
     come_back()
     assert visit(cluster, proxy.address) is None
     assert visit(cluster, proxy.address, "new") == visit(cluster, proxy.address) == "new"
+
+
+@pytest.mark.slow
+def test_a_short_pause_or_restart_behind_a_proxy_loses_no_plain_key(cluster, tmp_path):
+    node = durable_node(cluster, tmp_path)
+    proxy = cluster.enter_context(Proxy(node.address))
+    assert visit(cluster, proxy.address, "old") == "old"
+    node.pause()
+    time.sleep(TERM_S / 2)
+    node.resume()
+    time.sleep(SUSPECT_S)
+    restart(node)
+    assert visit(cluster, proxy.address) == "old"
+
+
+@pytest.mark.slow
+def test_plain_keys_from_before_terms_are_kept_by_the_first_term_only(cluster, tmp_path):
+    """With --fixed-address a node names its plain keys as release 0.2 did."""
+    node = cluster.node("1MiB", "--data-dir", tmp_path, "--fixed-address")
+    for path in (witness_of(node.address), retired_copy_of(node.address)):
+        cluster.callback(path.unlink, missing_ok=True)
+    proxy = cluster.enter_context(Proxy(node.address))
+    assert visit(cluster, proxy.address, "old") == "old"
+    node.kill()
+    header = json.loads((tmp_path / "kvpact.json").read_text()) | {"kvpact_data_version": 2}
+    del header["first_stamps"], header["fixed_address"]
+    (tmp_path / "kvpact.json").write_bytes(text := json.dumps(header).encode())
+    witness = witness_of(node.address)
+    witness.write_bytes(digest(text) + witness.read_bytes()[TOKEN_BYTES:])
+    node.command.remove("--fixed-address")
+    node.start()
+    assert visit(cluster, proxy.address) == "old"
+    node.pause()
+    time.sleep(TERM_S)
+    node.resume()
+    assert visit(cluster, proxy.address) is None
 
 
 def test_a_link_that_outlives_a_move_gets_no_replaced_write(cluster):

@@ -97,7 +97,7 @@ def run(arguments: argparse.Namespace) -> None:
         from kvpact.membership.agent import Agent
 
         agent = Agent(location, listener, arguments.advertise or name, capacity_bytes, data_dir)
-    server, resumed = None, False
+    directory, server, resumed = None, None, False
     if data_dir:
         directory = DataDirectory(data_dir, capacity_bytes, listener, arguments.fixed_address)
         region, index = directory.region, directory.index
@@ -119,7 +119,7 @@ def run(arguments: argparse.Namespace) -> None:
     # loss after a pause. It is off because only the operator can know that the address never
     # moves. See journal/address-moves.md.
     own = (lambda _: NO_SALT) if arguments.fixed_address else OwnAddresses(listener, stamps).salt
-    node = Node(network, listener, region, index, network.clock, addresses, server, own)
+    node = Node(network, listener, region, index, network.clock, addresses, server, own, directory)
     index.stats.started_s = time.time()
     if agent:
         agent.start(node, network, resumed)

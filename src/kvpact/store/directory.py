@@ -8,6 +8,7 @@ are the last that served this address, unchanged since.
     kvpact.blocks     the arena
     kvpact.ledger     as ledger.py describes
     kvpact.retired    16-byte generation ids, padded with zeros to 1 MiB; synced at each change
+    kvpact.terms      JSON, then spaces: a `SavedTerm` by address. Only behind a name or a proxy
 
 The witness, /dev/shm/kvpact-witness-PORT-IP, is a 16-byte token and then the ledger digest twice,
 as u64. The two differ only during a change. The token is a digest of the header's file, digested
@@ -36,6 +37,7 @@ from kvpact.store.ledger import Ledger, Unproven, digest_retired, ledger_bytes
 from kvpact.store.own_addresses import first_stamps
 from kvpact.store.retired import RETIRED_BYTES, RetiredCopy, parse_retired
 from kvpact.store.segment import Saved
+from kvpact.store.terms import SavedTerm
 from kvpact.store.witness import (
     TOKEN_BYTES,
     create_witness,
@@ -54,7 +56,9 @@ HEADER, BLOCKS, LEDGER, RETIRED = FILES = (
     "kvpact.ledger",
     "kvpact.retired",
 )
+TERMS = "kvpact.terms"  # most directories lack it
 MAX_HEADER_BYTES = 4096
+TERMS_BYTES = 8192
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 log = logging.getLogger(__name__)
@@ -93,6 +97,8 @@ class DataDirectory(ExitStack):
         self._listener = listener
         self._fixed_address = fixed_address
         self.first_stamps = first_stamps(listener)
+        self.terms: dict[str, SavedTerm] = {}
+        self.predates_terms = False
         self._sizes = {BLOCKS: capacity_bytes, LEDGER: ledger_bytes(capacity_bytes)}
         self._fd = _lock(path)
         with ExitStack() as lock:
@@ -104,6 +110,11 @@ class DataDirectory(ExitStack):
                     error.filename = str(path / error.filename)
                 raise
             self.enter_context(lock.pop_all())
+
+    def save_terms(self, terms: dict[str, SavedTerm]) -> None:
+        """A failure only lets the saved ones run out."""
+        with suppress(OSError), open(self._open(TERMS, os.O_CREAT), "r+b") as file:
+            file.write(msgspec.json.encode(terms).ljust(TERMS_BYTES))
 
     def _load(self) -> None:
         self._check_names()
@@ -150,6 +161,10 @@ class DataDirectory(ExitStack):
         saved = ledger.load(self._retired)
         revoke_witnesses(self._listener, keep_own=True)
         self.server, self.first_stamps = bytes.fromhex(header.nonce), header.first_stamps
+        self.predates_terms = header.kvpact_data_version < 3
+        with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            saved_terms = b"{}" if self.predates_terms else self._read(TERMS, TERMS_BYTES)
+            self.terms = msgspec.json.decode(saved_terms, type=dict[str, SavedTerm])
         if header.kvpact_data_version < FORMAT_VERSION:
             header.kvpact_data_version = FORMAT_VERSION
             replace_token(self._listener, self._write_header(header))
@@ -240,7 +255,7 @@ class DataDirectory(ExitStack):
         return not any(map(self._status, FILES))
 
     def _check_names(self) -> None:
-        for name in FILES:
+        for name in (*FILES, TERMS):
             status = self._status(name)
             if status and not (stat.S_ISREG(status.st_mode) and status.st_uid == os.geteuid()):
                 raise ValueError(
@@ -295,7 +310,7 @@ class DataDirectory(ExitStack):
         region.close()
 
     def _remove_data(self) -> None:
-        for name in (*self._sizes, "kvpact.new"):
+        for name in (*self._sizes, TERMS, "kvpact.new"):
             with suppress(FileNotFoundError):
                 os.unlink(name, dir_fd=self._fd)
 

@@ -19,7 +19,7 @@ from kvpact.store.offloads import Offloads
 from kvpact.store.session import Session, Waiter
 from kvpact.store.sightings import SightingLog
 from kvpact.store.stalls import Stalls
-from kvpact.store.terms import NO_SALT, OwnSalt, Terms
+from kvpact.store.terms import NO_SALT, Keeper, OwnSalt, Terms
 from kvpact.store.turns import Turns
 from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
 from kvpact.wire.address import split_address
@@ -88,6 +88,7 @@ class Node:
         addresses: Sequence[str] = (),
         server: bytes | None = None,
         own_salt: OwnSalt = lambda _: NO_SALT,
+        keeper: Keeper | None = None,
     ) -> None:
         """`clock` goes on through pauses and restarts of the process, unlike the loop's.
         `server` names blocks that outlive the process, and is the same at each start if they do."""
@@ -115,7 +116,7 @@ class Node:
         self._started_s = clock()
         process = network.rng.randbytes(ID_BYTES)
         self._greeting = msgpack.encode(NodeGreeting(server or process, process))
-        self.terms = Terms(network, self._greeting, own_salt)
+        self.terms = Terms(network, self._greeting, own_salt, keeper)
         network.accept(listener, PURPOSE, self._admit, self._opened, addresses)
 
     @property

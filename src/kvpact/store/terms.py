@@ -9,6 +9,7 @@ called, and serves plain keys there only during a *term*.
 - A term begins once the node has found itself there for longer than TERM_S without a gap. So any
   other node's term has ended by then.
 - The index knows a plain key by a name that depends on the term, so each term starts empty.
+- A process that resumes from a data directory goes on in the terms that have not run out.
 
 A dial that gets through to the address and finds nobody behind it also keeps the term. Otherwise a
 short break between a proxy and the node would lose its blocks, against promise 2.
@@ -22,15 +23,15 @@ from collections import OrderedDict, deque
 from collections.abc import Callable
 from math import inf
 from random import Random
+from typing import NamedTuple, Protocol
 
 from kvpact.identity import ID_BYTES
 from kvpact.store.segment import salted
 from kvpact.store.staging import NOT_SERVED
-from kvpact.timing import RECOVERY_S, TERM_S
+from kvpact.timing import RECOVERY_S, SUSPECT_S, TERM_CHECK_S, TERM_S
 from kvpact.wire.links import REFUSED, Link, Network, Refusal
 from kvpact.wire.store_messages import CLOCK_TOLERANCE, PURPOSE
 
-DIALS_A_TERM = 10
 OPEN_DIALS = 4  # the oldest is given up when another begins
 MAX_ADDRESSES = 16  # a node is called by one in each list that names it
 NO_SALT = b""
@@ -41,35 +42,54 @@ OwnSalt = Callable[[str], bytes | None]
 log = logging.getLogger(__name__)
 
 
+class SavedTerm(NamedTuple):
+    salt: bytes
+    until_s: float
+
+
+class Keeper(Protocol):
+    """Keeps terms beside the blocks. One that it gives back late or stale has simply run out."""
+
+    terms: dict[str, SavedTerm]  # of the last process, by address
+    predates_terms: bool  # the blocks were written by a release that had none
+
+    def save_terms(self, terms: dict[str, SavedTerm]) -> None: ...
+
+
 class Term:
     """What the dials of one address have shown. Times are on a clock that counts pauses."""
 
-    def __init__(self, rng: Random) -> None:
+    def __init__(self, rng: Random, saved: SavedTerm | None, keeps_old_keys: bool) -> None:
         self._rng = rng
-        self._salt = NO_SALT
-        self._until_s = -inf
+        self._salt, self._until_s = saved or (NO_SALT, -inf)
+        self._keeps_old_keys = keeps_old_keys  # the first term takes over the unsalted names
         self._first_s = inf  # since when the node has found itself without a gap
-        self._last_s = -inf  # when it began the latest dial that did
+        self._last_s = self._until_s - TERM_S  # when it began the latest dial that did
         self._other_s = -inf  # when it last found another node
+
+    @property
+    def saved(self) -> SavedTerm:
+        return SavedTerm(self._salt, max(self._until_s, 0))
 
     def salt(self, now: float) -> bytes | None:
         return self._salt if now < self._until_s else None
 
     def is_coming(self, now: float) -> bool:
         """Whether the node is finding itself, and only waits for another's term to end."""
-        return now >= self._until_s and now - self._last_s < TERM_S / 2
+        return now >= self._until_s and now - self._last_s < SUSPECT_S
 
     def found_itself(self, dialled_s: float, now: float) -> None:
         if dialled_s <= self._other_s:
             return
         # Another node may have taken a longer gap for an address with nobody behind it.
-        if now - self._last_s > (OPEN_DIALS - 1) * TERM_S / DIALS_A_TERM:
+        if now - self._last_s > (OPEN_DIALS - 1) * TERM_CHECK_S:
             self._first_s = now
         self._last_s = max(self._last_s, dialled_s)
         if now >= self._until_s:
             if dialled_s - self._first_s < TERM_S * CLOCK_TOLERANCE:
                 return
-            self._salt = self._rng.randbytes(ID_BYTES)
+            self._salt = NO_SALT if self._keeps_old_keys else self._rng.randbytes(ID_BYTES)
+            self._keeps_old_keys = False
         self._until_s = self._last_s + TERM_S
 
     def found_nobody(self, dialled_s: float, now: float) -> None:
@@ -78,6 +98,7 @@ class Term:
 
     def found_another(self, now: float) -> None:
         self._until_s, self._last_s, self._other_s = -inf, -inf, now
+        self._keeps_old_keys = False
 
 
 class _Dial:
@@ -117,27 +138,24 @@ class _Dial:
 
 
 class _Address:
-    def __init__(self, network: Network, address: str, own_greeting: bytes) -> None:
-        self.term = Term(network.rng)
+    def __init__(self, network: Network, address: str, own_greeting: bytes, term: Term) -> None:
+        self.term = term
         self._network, self._address, self._own_greeting = network, address, own_greeting
         self._dials: deque[_Dial] = deque()
         self._known_s = network.clock()
-        self._due_s = -inf
         self._served: bool | None = None  # as last logged
 
     @property
     def is_starting(self) -> bool:
         now = self._network.clock()
-        return self.term.is_coming(now) or now - self._known_s < TERM_S / 2
+        is_new = self.term.salt(now) is None and now - self._known_s < SUSPECT_S
+        return is_new or self.term.is_coming(now)
 
-    def tick(self) -> None:
-        if (now := self._network.clock()) < self._due_s:
-            return
-        self._due_s = now + TERM_S / DIALS_A_TERM
+    def dial(self) -> None:
         if len(self._dials) == OPEN_DIALS:
             self._dials.popleft().give_up(all(dial.got_through for dial in self._dials))
         self._dials.append(_Dial(self._network, self._address, self._own_greeting, self.term))
-        self._log(self.term.salt(now) is not None)
+        self._log(self.term.salt(self._network.clock()) is not None)
 
     def close(self) -> None:
         for dial in self._dials:
@@ -148,7 +166,7 @@ class _Address:
             return
         self._served = serves
         if serves:
-            log.info("serving plain keys at %s, starting empty", self._address)
+            log.info("serving plain keys at %s", self._address)
         else:
             log.warning(
                 "serving only placed keys at %s, until dialling it shows that it leads here. If "
@@ -158,24 +176,40 @@ class _Address:
 
 
 class Terms:
-    def __init__(self, network: Network, own_greeting: bytes, own_salt: OwnSalt) -> None:
+    def __init__(
+        self, network: Network, own_greeting: bytes, own_salt: OwnSalt, keeper: Keeper | None
+    ) -> None:
         self._network, self._own_greeting, self._own_salt = network, own_greeting, own_salt
         self._addresses: OrderedDict[str, _Address] = OrderedDict()  # the last one called is last
+        self._keeper = keeper
+        self._called: set[str] = set()  # the first MAX_ADDRESSES
+        self._due_s = -inf
+        for address, saved in keeper.terms.items() if keeper else ():
+            if network.clock() < saved.until_s:
+                self._watch(address, Term(network.rng, saved, keeps_old_keys=False))
 
     def called_at(self, address: str) -> bool:
         """A caller has dialled this address. True if a term there is about to begin."""
+        if is_first := address not in self._called and len(self._called) < MAX_ADDRESSES:
+            self._called.add(address)
         if self._own_salt(address) is not None:
             return False
         if address not in self._addresses:
-            self._addresses[address] = _Address(self._network, address, self._own_greeting)
+            keeps_old_keys = is_first and self._keeper is not None and self._keeper.predates_terms
+            self._watch(address, Term(self._network.rng, None, keeps_old_keys))
         self._addresses.move_to_end(address)
         if len(self._addresses) > MAX_ADDRESSES:
             self._addresses.popitem(last=False)[1].close()
         return self._addresses[address].is_starting
 
     def tick(self) -> None:
+        if not self._addresses or (now := self._network.clock()) < self._due_s:
+            return
+        self._due_s = now + TERM_CHECK_S
         for address in self._addresses.values():
-            address.tick()
+            address.dial()
+        if self._keeper:
+            self._keeper.save_terms({name: at.term.saved for name, at in self._addresses.items()})
 
     def names(self, address: str, blocks: list[bytes]) -> list[bytes]:
         """What the index calls these plain keys, or NOT_SERVED."""
@@ -185,3 +219,6 @@ class Terms:
         if salt is None:
             return [NOT_SERVED] * len(blocks)
         return salted(b"".join(blocks), salt * len(blocks)) if salt else blocks
+
+    def _watch(self, address: str, term: Term) -> None:
+        self._addresses[address] = _Address(self._network, address, self._own_greeting, term)

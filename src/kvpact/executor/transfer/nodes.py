@@ -22,11 +22,11 @@ from kvpact.health.contact import Contact
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.timing import (
     EXPIRY_S,
-    FORMING_S,
     HEARTBEAT_S,
     IDLE_LINK_S,
     LONGEST_WAIT_S,
     NODE_SILENCE_S,
+    OPENING_S,
     QUIET_S,
     SWEEP_S,
     TICK_S,
@@ -262,7 +262,7 @@ class Nodes:
                 # A machine that loses power closes no link, so an idle one may be found dead long
                 # after the node is back. Only a new link can tell.
                 return self._dial_again(node)
-        if not (starting and node.greeting and now - node.greeted_s < FORMING_S):
+        if not (starting and node.greeting and now - node.greeted_s < OPENING_S):
             if node.greeting:
                 self._greet_sample(2)
             node.cause, node.turned_away, node.greeting = cause, final, False
