@@ -11,7 +11,7 @@ import struct
 import time
 from collections.abc import Collection, Iterator
 from functools import lru_cache
-from ipaddress import IPv4Address, IPv6Address, ip_address
+from ipaddress import ip_address
 from math import inf
 
 from kvpact.identity import digest
@@ -27,7 +27,7 @@ _RTM_NEWADDR, _RTM_GETADDR, _DUMP_REQUEST, _IFADDRMSG_BYTES = 20, 22, 0x301, 8
 _IFA_ADDRESS, _IFA_LOCAL, _IFA_CACHEINFO = 1, 2, 6
 _CSTAMP = struct.Struct("=8xI4x")  # in an ifa_cacheinfo
 
-Ip = IPv4Address | IPv6Address
+_LOOPBACK = b""  # stands for any address that cannot leave the machine
 
 
 def first_stamps(listener: socket.socket) -> list[int]:
@@ -40,35 +40,37 @@ def first_stamps(listener: socket.socket) -> list[int]:
 class OwnAddresses:
     def __init__(self, listener: socket.socket, first: Collection[int]) -> None:
         host, self._port = listener.getsockname()[:2]
-        self._bound, self._first = ip_address(host), first
+        self._host, self._first = host, first
         self._stamps: dict[bytes, int] = {}
         self._read_s = -inf
 
     def salt(self, address: str) -> bytes | None:
         """An `OwnSalt`."""
-        if (ip := _listened_on(address, self._bound, self._port)) is None:
+        if (ip := _listened_on(address, self._host, self._port)) is None:
             return None
-        if ip.is_loopback or ip.is_unspecified:
+        if ip == _LOOPBACK:
             return NO_SALT
         # No address goes to another machine, takes a write there and returns within a tick.
         if (now := time.clock_gettime(time.CLOCK_BOOTTIME)) > self._read_s + TICK_S:
             self._stamps, self._read_s = _read_stamps(), now
-        if (stamp := self._stamps.get(ip.packed)) is None:
+        if (stamp := self._stamps.get(ip)) is None:
             return None
         return NO_SALT if stamp in self._first else digest("address added", stamp)
 
 
 @lru_cache(64)
-def _listened_on(address: str, bound: Ip, bound_port: int) -> Ip | None:
-    """The IP address in `address`, if the socket would take its connections."""
-    host, port = split_address(address)
+def _listened_on(address: str, bound_host: str, bound_port: int) -> bytes | None:
+    """The packed IP address in `address`, if the socket would take its connections."""
+    (host, port), bound = split_address(address), ip_address(bound_host)
     if host == "localhost":
         host = "127.0.0.1" if bound.version == 4 else "::1"
     try:
         ip = ip_address(host)
     except ValueError:  # a name, which can be given to another machine at any time
         return None
-    return ip if port == bound_port and (bound.is_unspecified or ip == bound) else None
+    if port != bound_port or not (bound.is_unspecified or ip == bound):
+        return None
+    return _LOOPBACK if ip.is_loopback or ip.is_unspecified else ip.packed
 
 
 def _read_stamps() -> dict[bytes, int]:

@@ -32,8 +32,10 @@ def shared_ids(packed: bytes) -> list[bytes]:
     return split_ids(packed)
 
 
+@lru_cache(RECENT_BATCHES)
 def salted(ids: bytes, salts: bytes) -> list[bytes]:
-    """What the index calls these blocks, given a salt for each. Both lie end to end."""
+    """What the index calls these blocks, given a salt for each. Both lie end to end.
+    As with `shared_ids`, nothing may change the list."""
     return split_ids((int.from_bytes(ids) ^ int.from_bytes(salts)).to_bytes(len(ids)))
 
 
