@@ -35,7 +35,8 @@ before that age, after 1 s. Otherwise its whole line runs out of time at once, a
 
 ### Lines that a fault makes long
 
-At 4b10905, 19 of 100,000 seeds failed. In 18, and in every aimed run below, an offload or a reload met one of these.
+At 4b10905, 19 of 100,000 seeds failed. One was the check at rest, which timed a write's expiry from its last slice, although a dead
+rank's hold came later. The other 18 all had small turns, and 17 a path of 20 ms. We read six of them, and aimed runs at each cause.
 
 | Cause | Rule |
 |---|---|
@@ -108,7 +109,9 @@ of `busy` was not run again.
 
 - 16 are completions of 2.0 s or more. Two of the three that we read wait for turns of a few bytes on a path of 20 ms.
 - 6 are work that failed without a fault of its own.
-- 1 (215050) is a link that was found dead 4 s after a cut had healed.
+- 1 (215050) is a link that was found dead 4 s after a cut had healed. News of a neighbour went into it as the cut began. The
+  link's first probe was still open, so no other was sent, and that one then ended without a round trip. TCP's next retry was 11 s
+  after the healing. A probe now lasts until such news is answered. A reload's receipt can still go unnoticed in the same way.
 
 Known otherwise:
 

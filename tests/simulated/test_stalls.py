@@ -174,3 +174,21 @@ def test_a_match_ends_within_2_s_with_what_it_has_however_many_nodes_are_silent(
         for node in [node for node in world.nodes if node.name != first][:silent]:
             node.process.pause(5)
         assert world.match(replica, chain).first.completion.leading_hits
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_link_that_was_cut_as_it_opened_is_replaced_before_it_is_needed(seed):
+    """News of the next node goes into it while its own first probe is still open."""
+    clock = Clock(seed, given={"seal_ambushes": 0})
+    with running(clock, Setup(ranks=1, nodes=2, backs_off=True)) as world:
+        world.wait_healthy()
+        [replica], [rank], (node, neighbour) = world.replicas, world.ranks, world.nodes
+        keys = world.keys_on(node, 1)
+        world.network.slow(neighbour.name, 1, 0.005)
+        Faults(world).crash_executor_now(rank, 0)
+        while node.name not in rank.executor.heard_s:
+            clock.step()
+        world.network.cut(rank.name, node.name, 7)  # TCP next retries after 12.6 s
+        clock.run(clock.now + 7)
+        world.wait_healthy()
+        assert world.store_plain(replica, keys).ok

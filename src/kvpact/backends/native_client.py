@@ -118,6 +118,7 @@ class NativeClient:
         fit = min(frame_bytes // size, MAX_FRAME_EXTENTS // len(self._pool.spans), MAX_BATCH_BLOCKS)
         self._most_slices = max(1, fit)  # in a frame
         self._reports: list[tuple[str, bytes, float]] = []  # for `report_server`, until it is open
+        self._open_reports = 0  # that it has been sent, and has yet to answer
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
         self._identity: Identify | None = None  # the last one sent
@@ -267,6 +268,7 @@ class NativeClient:
     def report_server(self, address: str, server: bytes, met_s: float) -> None:
         """Tell this node who answered at its neighbour's address."""
         if self._link:
+            self._open_reports += 1
             self._tell(Seen(SEEN_ID, address, server, self._network.clock() - met_s, self._age_s))
         else:
             self._reports.append((address, server, met_s))
@@ -349,6 +351,9 @@ class NativeClient:
             answer.servers = [(server, age_s + late_s) for server, age_s in answer.servers]
             if self._guard:
                 self._guard.sighted(self, answer)
+            if answer.id and self._link:
+                self._open_reports -= 1
+                self._pinged()
         elif isinstance(answer, Working) or (batch := self._batches.get(answer.id)) is None:
             pass
         elif isinstance(answer, Grant) and self._grant_fits(batch, answer):
@@ -388,7 +393,9 @@ class NativeClient:
             self.approve()
 
     def _pinged(self) -> None:
-        if self._probing and self._approved:
+        """A probe lasts until the reports are answered too. Nothing else awaits those, so one that
+        went into a cut link would leave TCP retrying it ever more slowly, and nobody would know."""
+        if self._probing and self._approved and not self._open_reports:
             self._probing = False
             self._listener.answered(self.node)
 
