@@ -6,7 +6,8 @@ table of owners. A *placed key* is a block's hash with its place and its generat
 A *run* is a stretch of one chain that is kept on one group of nodes. It is dealt out to them in
 *pieces* of 16 blocks, so that a reload uses all their links at once. With four nodes, the run's
 blocks 0-15 are on the first, 16-31 on the second, and 64-79 on the first again. What one node gets
-is a *lane*. The hash of a run's first block, its *head*, names two groups, the run's *homes*.
+is a *lane*. The hash of a run's first block, its *head*, names two groups, the run's *homes*. Any
+piece may be in its lane at either home, and a walk finds it at both.
 
 Every writer starts a run at each multiple of the run length, counted from the chain's first block.
 Such a position is a *boundary*. A walk can begin at one, and needs nothing that comes before it.
@@ -80,25 +81,24 @@ class Tail(Struct, array_like=True, gc=False):
     overhang: int = 0
     away: tuple[int, ...] = ()  # entries of the table whose nodes take no offloads
     map_id: bytes = NO_MAP  # that the chain's keys name
+    # If the run goes on over both its homes: the place of each piece in turn, from LANE_BLOCKS on.
+    later: tuple[int, ...] = ()
 
     def grow(self, hashes: Sequence[bytes]) -> "tuple[list[Piece], Tail]":
         """The pieces of the blocks that follow, and the tail after those."""
         groups, lanes, in_run = self.groups, self.lanes, self.in_run
-        offset, overhang = self.offset, self.overhang
+        offset, overhang, later = self.offset, self.overhang, self.later
         pieces: list[Piece] = []
         at = 0
         while at < len(hashes):
             if not lanes:
                 lanes, in_run = self._new_lanes(hashes[at]), 0
             count = min(groups.run_blocks - offset, len(hashes) - at)
-            pieces += [
-                (lanes[lane], stop - start)
-                for lane, start, stop in deal(in_run, in_run + count, groups.width)
-            ]
+            pieces += lay_out(lanes, later, in_run, in_run + count)
             at, in_run, offset = at + count, in_run + count, offset + count
             if offset == groups.run_blocks:
-                lanes, in_run, offset, overhang = (), 0, 0, 0
-        return pieces, Tail(groups, lanes, in_run, offset, overhang, self.away, self.map_id)
+                lanes, later, in_run, offset, overhang = (), (), 0, 0, 0
+        return pieces, Tail(groups, lanes, in_run, offset, overhang, self.away, self.map_id, later)
 
     def _new_lanes(self, head: bytes) -> tuple[int, ...]:
         """At the run's first home, but for a lane whose node is away."""
@@ -147,6 +147,13 @@ def deal(start: int, stop: int, width: int) -> list[tuple[int, int, int]]:
         (at // PIECE_BLOCKS % width, max(at, start), min(at + PIECE_BLOCKS, stop))
         for at in range(start - start % PIECE_BLOCKS, stop, PIECE_BLOCKS)
     ]
+
+
+def lay_out(lanes: Sequence[int], later: Sequence[int], start: int, stop: int) -> list[Piece]:
+    """The pieces between two positions, counted from the head of a run with these places."""
+    turn = min(max(start, LANE_BLOCKS), stop) if later else stop
+    pieces = [(lanes[lane], end - at) for lane, at, end in deal(start, turn, len(lanes))]
+    return pieces + [(later[n], end - at) for n, at, end in deal(turn, stop, len(later))]
 
 
 def owner(owners: Sequence[_Node], place: int) -> _Node:

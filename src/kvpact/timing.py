@@ -68,7 +68,7 @@ LINK_MEMORY_S: Final = 0.5
 SHORT_WAIT_S: Final = 0.5
 """A longer wait for a turn is shed under overload, and avoided where there is a choice."""
 ALIKE_WAITS_S: Final = SHORT_WAIT_S / 10
-"""Nodes that hold the same blocks share the reads evenly while their waits differ by less."""
+"""Waits that differ by less count as equal, when a match chooses its nodes."""
 LONGEST_WAIT_S: Final = 4.0
 """A longer one is always shed. Chance makes no such queue on a link that is 90% used."""
 

@@ -140,13 +140,30 @@ def places_of(pieces):
     return [place for place, count in pieces for _ in range(count)]
 
 
-@pytest.mark.parametrize("count", NODE_COUNTS)
+@pytest.mark.parametrize("count", [1, 2, 3, 4, 8, 48])
 def test_a_run_is_dealt_in_pieces_over_one_group(count):
     nodes = Nodes(count)
     width = nodes.groups.width
     used = [nodes.node(place) for place in nodes.serve(nodes.names(width * LANE_BLOCKS)).places]
     assert len(set(used)) == width
     assert used == [node for node in used[::PIECE_BLOCKS][:width] for _ in range(16)] * 16
+
+
+@pytest.mark.parametrize("count", [5, 6, 7])
+def test_in_a_small_store_a_long_run_lies_on_the_nodes_of_both_its_homes(count):
+    nodes = Nodes(count)
+    for _ in range(20):
+        hashes = nodes.names(RUN_BLOCKS)
+        places = nodes.match(hashes).places
+        both = [p for home in homes(hashes[0], nodes.owners) for p in nodes.groups.lanes(home)]
+        blocks = Counter(map(nodes.node, places))
+        assert blocks.keys() == set(map(nodes.node, both))
+        assert max(blocks.values()) < RUN_BLOCKS / len(blocks) + WIDTH * PIECE_BLOCKS
+        assert len(set(places[:LANE_BLOCKS])) == WIDTH
+        pieces, _ = nodes.match(hashes[:100]).end.tail.grow(hashes[100:])
+        assert places_of(pieces) == places[100:]
+    nodes.waits_s = Counter(dict.fromkeys(nodes.owners, SHORT_WAIT_S))
+    assert len(set(nodes.match(hashes).places)) == WIDTH
 
 
 def test_the_groups_of_48_nodes_are_twelve_and_get_even_shares():

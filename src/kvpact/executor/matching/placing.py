@@ -1,17 +1,20 @@
 """From a walk's answers to a plan: where each block is read or stored, and what is copied."""
 
+from collections import Counter
+from collections.abc import Sequence
 from math import inf
 
 from msgspec import Struct, msgpack
 
 from kvpact import codes
-from kvpact.chains import LANE_BLOCKS, Piece, Plan, Tail, candidates, deal
+from kvpact.chains import LANE_BLOCKS, Piece, Plan, Tail, candidates, deal, lay_out, owner
 from kvpact.executor.matching.answers import NOT_HELD, Answers, Question
 from kvpact.timing import ALIKE_WAITS_S, LINK_QUEUE_S, SHORT_WAIT_S
 from kvpact.wire.store_messages import HELD
 
 MAX_COPIES = 1024  # that one match asks for
 SECOND_HOME_HANDICAP = 1.5  # times its wait
+SPREAD_TURNS = 3  # of a group; after so many, the later pieces' places repeat
 
 _Source = tuple[Question, int, int]
 """A node that is read, with the start and the stop of the blocks that it gives."""
@@ -120,16 +123,20 @@ def _lacking(answers: Answers, target: Question, end: int) -> list[int]:
 def _place_rest(answers: Answers) -> tuple[list[Piece], Tail]:
     groups, length = answers.groups, len(answers.hashes)
     pieces: list[Piece] = []
-    head, at, lanes = _head_to_join(answers), answers.hits, tuple[int, ...]()
+    head, at = _head_to_join(answers), answers.hits
+    lanes = later = tuple[int, ...]()
     while head < length:
-        boundary, lanes = answers.boundary_after(head), _choose_lanes(answers, head)
-        dealt = deal(at - head, min(boundary, length) - head, groups.width)
-        pieces += [(lanes[lane], stop - start) for lane, start, stop in dealt]
+        boundary, homes = answers.boundary_after(head), _rate_homes(answers, head)
+        lanes = _choose_lanes(homes)
+        later = _spread(answers.store.owners, homes, lanes) if _is_small(answers) else ()
+        pieces += lay_out(lanes, later, at - head, min(boundary, length) - head)
         if boundary > length:
             break
         head = at = boundary
     offset = (length - answers.first_boundary) % groups.run_blocks
-    tail = Tail(groups, lanes if head < length else (), length - head, offset)
+    if head >= length:
+        lanes = later = ()
+    tail = Tail(groups, lanes, length - head, offset, later=later)
     tail.overhang, tail.away = _overhang(answers, length - offset), answers.store.away
     return pieces, tail
 
@@ -157,24 +164,65 @@ def _overhang(answers: Answers, boundary: int) -> int:
     return max([boundary - head for head in crossing if boundary - head < LANE_BLOCKS], default=0)
 
 
-def _choose_lanes(answers: Answers, head: int) -> tuple[int, ...]:
+def _rate_homes(answers: Answers, head: int) -> "list[list[_Lane]]":
+    asked = {q.place: q for q in answers.questions if q.head == head and not q.spare}
+    usable = answers.store.usable
+    # Where later pieces lie at both homes, they do not show which one the run has chosen.
+    end = head + LANE_BLOCKS if _is_small(answers) else len(answers.hashes)
+    return [
+        [_rate(asked.get(place), place, usable(place), end) for place in places]
+        for places in answers.homes(head)
+    ]
+
+
+def _rate(question: Question | None, place: int, usable: bool, end: int) -> "_Lane":
+    if question is None or (reach := question.reach) is None:
+        return _Lane(place, usable and question is None)
+    held = question.holdings[:end]
+    blocks = len(held) - held.count(0) + bool(reach.arriving)
+    return _Lane(place, usable, blocks, reach.remembered, reach.offload_wait_s)
+
+
+def _choose_lanes(homes: "list[list[_Lane]]") -> tuple[int, ...]:
     """A place for each lane of the run: at its better home, unless the lane's node is out of use
     there, or the lane has already had to go to the other."""
-    asked = {q.place: q for q in answers.questions if q.head == head and not q.spare}
-    usable, choices = answers.store.usable, []
-    for places in answers.homes(head):
-        choices.append([_rate(asked.get(place), place, usable(place)) for place in places])
-    best, other = choices[0], choices[-1]
+    best, other = homes[0], homes[-1]
     if _standing(other, second=True) < _standing(best, second=False):
         best, other = other, best
     return tuple(map(_better_place, best, other))
 
 
-def _rate(question: Question | None, place: int, usable: bool) -> "_Lane":
-    if question is None or (reach := question.reach) is None:
-        return _Lane(place, usable and question is None)
-    blocks = len(reach.held) - reach.held.count(0) + bool(reach.arriving)
-    return _Lane(place, usable, blocks, reach.remembered, reach.offload_wait_s)
+def _is_small(answers: Answers) -> bool:
+    """Whether the store has more nodes than one group, and too few for two."""
+    width = answers.groups.width
+    return width < answers.store.node_count < 2 * width
+
+
+def _spread(
+    owners: Sequence[str], homes: "list[list[_Lane]]", lanes: tuple[int, ...]
+) -> tuple[int, ...]:
+    """As `Tail.later`. In a small store a few long chains would crowd the nodes that their groups
+    share. So each later piece goes to whichever of its lane's two nodes has less of the run.
+
+    Not while offloads queue on all of them: a run with two homes has two tickets, and under
+    overload that wastes a tenth of the links."""
+    if min(lane.wait_s for home in homes for lane in home) > ALIKE_WAITS_S:
+        return ()
+    node_at = {lane.place: owner(owners, lane.place) for home in homes for lane in home}
+    choices = []
+    for pair in zip(homes[0], homes[-1], strict=True):
+        longest_s = min(pair[0].wait_s, pair[1].wait_s) + SHORT_WAIT_S
+        choices.append([lane.place for lane in pair if lane.usable and lane.wait_s <= longest_s])
+    later = list(lanes * SPREAD_TURNS)
+    # A run's first LANE_BLOCKS count for one turn more.
+    shares = Counter(map(node_at.__getitem__, [*lanes, *later]))
+    for piece in list(range(len(later))) * 2:  # a move can make room for one that was passed over
+        for place in choices[piece % len(lanes)]:
+            if shares[node_at[place]] + 1 < shares[node_at[later[piece]]]:
+                shares[node_at[later[piece]]] -= 1
+                shares[node_at[place]] += 1
+                later[piece] = place
+    return tuple(later)
 
 
 class _Lane(Struct, gc=False):
