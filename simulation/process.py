@@ -11,7 +11,7 @@ from unittest.mock import patch
 
 import kvpact
 from kvpact import crashpoints
-from kvpact.wire.loop import MAX_STEP_S
+from kvpact.timing import MAX_STEP_S
 
 WAKE_S = 0.0005  # input that comes within this time may share a turn
 MAX_TURN_S = 0.005  # of work, where reading costs time

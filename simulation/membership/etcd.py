@@ -13,7 +13,7 @@ from kvpact.membership.client import (
     Result,
     Transacted,
 )
-from kvpact.membership.etcd import ALIVE_TTL_S
+from kvpact.membership.timing import ALIVE_TTL_S
 
 
 class Server:

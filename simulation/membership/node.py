@@ -2,13 +2,13 @@
 
 from greenlet import greenlet
 
-from kvpact.membership.client import TIMEOUT_S, EtcdError
+from kvpact.membership.client import EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.fence import Fence
 from kvpact.membership.history import Memory
-from kvpact.membership.lease import RESTART_S, Applicant, LeaseKeeper, keep_ranges
-from kvpact.membership.probes import PROBE_TIMEOUT_S
+from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges
 from kvpact.membership.rounds import Rounds
+from kvpact.membership.timing import CALL_TIMEOUT_S, RESTART_S
 
 CLOCK_DRIFT = 0.02
 NAME = "store"
@@ -96,7 +96,7 @@ class Node:
 
     def _connect(self, address, done):
         refused = self.world.refuses(address)
-        slowest_s = PROBE_TIMEOUT_S if not refused or self.world.clock.chance(0.1) else 0.003
+        slowest_s = CALL_TIMEOUT_S if not refused or self.world.clock.chance(0.1) else 0.003
         self.world.counts["probe"] += 1
         self.soon(self.world.rng.uniform(0, slowest_s), done, refused)
 
@@ -106,20 +106,20 @@ class Node:
         world.counts["calls to etcd"] += 1
         there_s, back_s = rng.uniform(0, 0.003), rng.uniform(0, 0.003)
         if clock.now < self.cut_until_s and self.cut_kind != "held":
-            self._sleep(TIMEOUT_S if self.cut_kind == "lost" else there_s)
+            self._sleep(CALL_TIMEOUT_S if self.cut_kind == "lost" else there_s)
             raise EtcdError("no answer")
         if clock.now < self.slow_until_s:
             there_s, back_s = 4 * rng.random() ** 8, rng.random() ** 4
         if self.cut_after_next_s and "compare" not in request and path == "kv/txn":
             clock.after(0.01, world.etcd.end_leases, self.address)
             clock.after(0.01, setattr, self, "cut_until_s", clock.now + self.cut_after_next_s)
-            back_s, self.cut_after_next_s = 0.98 * TIMEOUT_S, 0.0
+            back_s, self.cut_after_next_s = 0.98 * CALL_TIMEOUT_S, 0.0
         away_until_s = max(self.cut_until_s, world.etcd.down_until_s)
         there_s += max(world.race(request), away_until_s - clock.now)
         stale = self.stale if clock.now < self.stale_until_s else None
-        if there_s < TIMEOUT_S or clock.chance(0.3):
+        if there_s < CALL_TIMEOUT_S or clock.chance(0.3):
             clock.after(there_s, lambda: replies.append(world.etcd.call(path, request, stale)))
-        self._sleep(min(there_s + back_s, TIMEOUT_S))
-        if replies[-1] is None or there_s + back_s >= TIMEOUT_S:
+        self._sleep(min(there_s + back_s, CALL_TIMEOUT_S))
+        if replies[-1] is None or there_s + back_s >= CALL_TIMEOUT_S:
             raise EtcdError("no answer")
         return replies[-1]

@@ -2,11 +2,10 @@
 
 from math import inf
 
-from kvpact.membership.client import TIMEOUT_S
 from kvpact.membership.fence import CLOSED
 from kvpact.membership.registry import DRAIN, Change
-from kvpact.membership.silences import LEASE_OVER_S
 from kvpact.membership.storemap import is_even
+from kvpact.membership.timing import CALL_TIMEOUT_S, LEASE_OVER_S
 from simulation.checks import Violation
 from simulation.membership.world import World
 
@@ -259,7 +258,7 @@ def restart_in_blackout(world):
     while clock.now < world.etcd.down_until_s - 3:
         with_blocks = clock.chance(0.5)
         world.restart(rng.choice(world.living()[1:]), rng.random(), with_blocks)
-        clock.run(clock.now + 1 + TIMEOUT_S + 0.1)
+        clock.run(clock.now + 1 + CALL_TIMEOUT_S + 0.1)
         if not placed.everywhere(before, before, write=not with_blocks):
             raise Violation("no etcd", "a node that restarted did not serve its placed keys")
     silent = world.living()[-1]

@@ -10,7 +10,7 @@ from kvpact.identity import generation_id
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.lease import Applicant
 from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, RETIRED, Change
-from kvpact.membership.silences import LEASE_OVER_S
+from kvpact.membership.timing import LEASE_OVER_S
 from simulation.checks import Violation
 from simulation.clock import Clock
 from simulation.membership.etcd import Server

@@ -14,6 +14,8 @@ TICK_S: Final = 0.025
 """A busy process looks at its timers this often."""
 SWEEP_S: Final = 1.0
 """Any process looks this often for what it should forget."""
+MAX_STEP_S: Final = 0.25
+"""A loop's clock moves no further in one turn, so a process's own pause times nothing out."""
 
 # Among a replica's ranks.
 
@@ -85,6 +87,7 @@ ORPHANED_S: Final = 7.0
 EXPIRY_S: Final = 15.0
 """After this long it is dropped."""
 
+assert HEARTBEAT_S < MAX_STEP_S < OVERDUE_S, "a sleep counts in full, and a pause as no lateness"
 assert OVERDUE_S < GOSSIP_S < SUSPECT_S, "one late heartbeat makes no rank stale or suspect"
 assert SUSPECT_S + 64 * PROPOSER_STAGGER_S + OVERDUE_S < VERDICT_S, "any rank can seal in time"
 assert 10 * HEARTBEAT_S < VERDICT_S, "a named offload's ten hops fit, over links that barely lag"

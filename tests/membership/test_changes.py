@@ -14,9 +14,9 @@ from kvpact import Reason
 from kvpact.cli import main
 from kvpact.membership.client import Client
 from kvpact.membership.location import parse_location
-from kvpact.membership.silences import LEASE_S
 from kvpact.membership.storemap import MIN_RANGES as RANGES
 from kvpact.membership.storemap import RAMP_STEPS
+from kvpact.membership.timing import LEASE_S
 
 
 class Wire:

@@ -183,7 +183,7 @@ def test_a_frozen_member_behind_a_name_is_left_for_another(shared_etcd, monkeypa
         return [found for each in hosts for found in real(each, *args, **named)]
 
     monkeypatch.setattr(socket, "getaddrinfo", look_up)
-    monkeypatch.setattr("kvpact.membership.client.TIMEOUT_S", 0.5)
+    monkeypatch.setattr("kvpact.membership.client.CALL_TIMEOUT_S", 0.5)
     monkeypatch.setattr("random.getrandbits", lambda _: 1)
     with socket.create_server(("127.0.0.2", port)):  # the kernel accepts, and nobody answers
         client = Client(parse_location(f"etcd://etcd.test:{port}/any"))

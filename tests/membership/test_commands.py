@@ -75,7 +75,7 @@ def test_commands_fail_on_a_wrong_name_or_without_etcd(store, cluster, capsys, m
     assert main(["retire", "g1", "--store", store.url]) == 2
     assert "is its name right" in capsys.readouterr().err
     assert not store.admin.snapshot().retired
-    monkeypatch.setattr(admin, "PATIENCE_S", 0)
+    monkeypatch.setattr(admin, "LEASE_S", 0)
     assert main(["retire", "g1", "--store", f"etcd://{cluster.address()}/n"]) == 2
     assert "Connection refused" in capsys.readouterr().err
 

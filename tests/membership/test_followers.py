@@ -2,7 +2,8 @@
 
 from types import SimpleNamespace
 
-from kvpact.store.followers import ANSWER_GAP_S, Followers
+from kvpact.store.followers import Followers
+from kvpact.timing import NODE_SILENCE_S
 
 
 class Asker(list):
@@ -15,14 +16,14 @@ def test_a_question_waits_for_a_new_map_but_not_for_long():
     followers.turn(0)
     for _ in range(2):
         followers.ask(asker, b"")
-    followers.turn(ANSWER_GAP_S / 2)
+    followers.turn(NODE_SILENCE_S / 8)
     assert asker == [b"1"]
-    followers.turn(ANSWER_GAP_S)
+    followers.turn(NODE_SILENCE_S / 4)
     assert asker == [b"1"] * 2
 
     followers.ask(asker, b"1")
     source.map_id = b"2"
-    followers.turn(ANSWER_GAP_S)
+    followers.turn(NODE_SILENCE_S / 4)
     assert asker[2:] == [b"2"]
     followers.ask(asker, b"2")
     followers.forget(asker)

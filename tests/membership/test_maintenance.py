@@ -10,9 +10,8 @@ from membership.blocks import KEYS, hits, settled_hits, store_all
 
 from kvpact.cli import main
 from kvpact.membership.agent import Agent
-from kvpact.membership.etcd import ALIVE_TTL_S
 from kvpact.membership.location import parse_location
-from kvpact.membership.silences import LEASE_OVER_S
+from kvpact.membership.timing import ALIVE_TTL_S, LEASE_OVER_S
 from kvpact.wire.address import listen, resolve_secret
 
 pytestmark = [pytest.mark.etcd, pytest.mark.slow]

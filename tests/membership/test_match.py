@@ -6,7 +6,7 @@ import pytest
 from cluster import eventually
 
 from kvpact import Reason
-from kvpact.membership.silences import LEASE_OVER_S
+from kvpact.membership.timing import LEASE_OVER_S
 
 pytestmark = [pytest.mark.etcd, pytest.mark.slow]
 

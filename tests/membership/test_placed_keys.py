@@ -12,7 +12,7 @@ from proxy import DOWN, UP, Proxy
 from kvpact import Reason
 from kvpact.chains import MARK, NO_MAP
 from kvpact.cli import main
-from kvpact.membership.silences import LEASE_S
+from kvpact.membership.timing import LEASE_S
 
 pytestmark = pytest.mark.etcd
 

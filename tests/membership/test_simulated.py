@@ -308,7 +308,7 @@ def any_answer_vouches():
 
 
 def steps_are_a_second_apart():
-    return patch.object(editor, "STEP_GAP_S", 1.0)
+    return patch.object(editor, "ROUND_S", 1.0)
 
 
 def there_is_no_probation():
@@ -327,7 +327,7 @@ def silent_node_is_not_awaited():
 
 
 def patience_leaves_no_time_to_reach_etcd():
-    return patch.object(silences, "PATIENCE_S", 8.5)
+    return patch.object(silences, "RECOVERY_S", 8.5)
 
 
 def roll_call_empties_the_store_during_a_break():

@@ -17,7 +17,7 @@ from kvpact.membership.client import Client
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import parse_location
 from kvpact.membership.registry import LAST_RETIRED, RETIRED, Change
-from kvpact.membership.silences import LEASE_OVER_S
+from kvpact.membership.timing import LEASE_OVER_S
 from kvpact.wire.query import ask_nodes
 from kvpact.wire.store_messages import NEEDS_LEASE, Lookup
 

@@ -9,7 +9,7 @@ from indexes import BLOCKS, complete, held, run_of, store
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
 from kvpact.store.index import Index
-from kvpact.store.room import CROWDED_EXPIRY_S
+from kvpact.timing import VERDICT_S
 from kvpact.wire.store_messages import Offload
 
 
@@ -21,7 +21,7 @@ def half_written(index, now=0.0):
 
 def test_a_silent_incomplete_write_gives_way_when_its_space_is_needed():
     index = Index(GRAIN_BYTES)
-    tag, later_s = half_written(index), CROWDED_EXPIRY_S + 0.1
+    tag, later_s = half_written(index), VERDICT_S + 0.1
     assert index.hold(tag, 1) == codes.STAGED
     assert complete(index, BLOCKS[1:2], now=later_s)[1] == bytes([codes.STORE_FULL])
     assert complete(index, BLOCKS[1:2], now=1 + later_s)[1] == bytes([codes.STORED])

@@ -11,12 +11,10 @@ from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import Location
 from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, RETIRED, Change, Snapshot
+from kvpact.membership.timing import LEASE_S, ROUND_S
 from kvpact.store.index import MAX_RETIRED
 from kvpact.wire.query import ask_nodes
 from kvpact.wire.store_messages import Retire
-
-POLL_GAP_S = 0.1
-PATIENCE_S = 5.0  # for etcd, which may be electing a leader, and for a node
 
 T = TypeVar("T")
 
@@ -52,7 +50,7 @@ class Admin:
             return now.handed_over and storemap.is_even(now.map, now.capacities(sorted(now.alive)))
 
         self._wait(even, timeout_s, f"the store does not have {count} nodes with fair shares")
-        time.sleep(2 * POLL_GAP_S)  # for the nodes to read what this process has
+        time.sleep(ROUND_S / 2)  # for the nodes to read what this process has
 
     def retire(self, generation: str) -> list[ConnectionError]:
         """Returns why some nodes have not confirmed. They may go on serving its placed keys until
@@ -63,7 +61,7 @@ class Admin:
         self._commit(Change(put={RETIRED + retired.hex(): name, LAST_RETIRED: b""}))
         snapshot = self.existing()
         nodes, greeting = [*snapshot.nodes, *snapshot.missing], self.store_id(snapshot)
-        outcomes = ask_nodes(nodes, Retire(1, retired), None, PATIENCE_S, greeting)
+        outcomes = ask_nodes(nodes, Retire(1, retired), None, LEASE_S, greeting)
         return [outcome for outcome in outcomes if isinstance(outcome, ConnectionError)]
 
     def start_drain(self, address: str) -> None:
@@ -94,15 +92,16 @@ class Admin:
         while not done(self.snapshot()):
             if time.monotonic() > deadline_s:
                 raise TimeoutError(f"after {timeout_s:g} s, {failure}")
-            time.sleep(POLL_GAP_S)
+            time.sleep(ROUND_S / 4)
 
 
 def _patiently(call: Callable[[], T]) -> T:
-    deadline_s = time.monotonic() + PATIENCE_S
+    """etcd may be electing a leader."""
+    deadline_s = time.monotonic() + LEASE_S
     while True:
         try:
             return call()
         except EtcdError:
             if time.monotonic() > deadline_s:
                 raise
-            time.sleep(POLL_GAP_S)
+            time.sleep(ROUND_S / 4)

@@ -18,21 +18,19 @@ from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.fence import Fence, Holding, Lease
 from kvpact.membership.history import Memory
-from kvpact.membership.lease import RESTART_S, Applicant, LeaseKeeper, keep_ranges
+from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges
 from kvpact.membership.location import Location
 from kvpact.membership.notes import cache_path, write_note
 from kvpact.membership.probes import connect_over
 from kvpact.membership.registry import Snapshot
-from kvpact.membership.rounds import BUSY_GAP_S, Rounds
+from kvpact.membership.rounds import Rounds
 from kvpact.membership.threads import start_beside
+from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, HURRIED_ROUND_S, RESTART_S
 from kvpact.store.node import Node
 from kvpact.wire.address import join_address, split_address
 from kvpact.wire.tcp import TcpNetwork
 
 MEMORY_FILE = "kvpact.map"
-QUIET_START_S = 2.0  # registering takes a moment, which is worth no warning
-LOADING_GAP_S = 1.0
-LEAVE_PATIENCE_S = 2.0
 
 log = logging.getLogger(__name__)
 
@@ -96,12 +94,12 @@ class Agent:
         if self._fence:
             self._fence.lease, self._fence.holding = Lease(), Holding()
         if self._keeps_blocks and self._fence and not self._keeper.drained:
-            etcd, deadline_s = self._open_etcd(), lease_clock() + LEAVE_PATIENCE_S
+            etcd, deadline_s = self._open_etcd(), lease_clock() + 2 * CALL_TIMEOUT_S
             while not self._keep_ranges(etcd, RESTART_S):
                 if lease_clock() > deadline_s:
                     log.warning("etcd did not answer, so this counts as a crash, not a restart")
                     return
-                time.sleep(BUSY_GAP_S)
+                time.sleep(HURRIED_ROUND_S)
 
     def _open_etcd(self) -> Etcd:
         return Etcd(Client(self._location), self._location.name, lease_clock)
@@ -115,7 +113,7 @@ class Agent:
     def _keep_while_loading(self) -> None:
         """Not at once, or a node that fails at every start would keep its ranges for ever."""
         etcd = self._open_etcd()
-        while self._keeps_blocks and not self._loaded.wait(LOADING_GAP_S):
+        while self._keeps_blocks and not self._loaded.wait(ALIVE_TTL_S / 2):
             self._keep_ranges(etcd, 0)
 
     def _obstacle(self) -> str:
@@ -125,7 +123,8 @@ class Agent:
 
     def _run(self) -> None:
         self._loading.join()
-        warn_s, serving = lease_clock() + QUIET_START_S, None
+        # Registering takes a moment, which is worth no warning.
+        warn_s, serving = lease_clock() + 2 * CALL_TIMEOUT_S, None
         while not (self._keeper.drained or self._left):
             gap_s, obstacle = self._rounds.run_one(), self._obstacle()
             if not obstacle and not serving:

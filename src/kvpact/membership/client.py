@@ -15,11 +15,9 @@ from typing import Any, Protocol, TypeVar
 from msgspec import DecodeError, Struct, json
 
 from kvpact.membership.location import Location, login, tls_files
+from kvpact.membership.timing import CALL_TIMEOUT_S, HURRIED_ROUND_S, LEASE_S
 from kvpact.wire.address import split_address
 
-TIMEOUT_S = 1.0
-LOGIN_TIMEOUT_S = 5.0  # etcd hashes the password slowly, and a fleet may log in at once
-LOOK_UP_S = 0.05  # then a name is taken to lead where it last did
 MAX_REPLY_BYTES = 64 << 20
 MAX_CAUSE_CHARACTERS = 400
 
@@ -113,7 +111,8 @@ class _Endpoint:
         context = _tls_context()
         self._start_look_up()
         if self._thread:
-            self._thread.join(LOOK_UP_S if self._found else None)
+            # If the look-up takes longer, the name is taken to lead where it last did.
+            self._thread.join(HURRIED_ROUND_S if self._found else None)
         connection, sock = http.client.HTTPConnection(self._host, self._port), self._open_socket()
         connection.sock = context.wrap_socket(sock, server_hostname=self._host) if context else sock
         return connection
@@ -170,9 +169,10 @@ class Client:
     def _post_as_user(self, path: str, request: Request) -> http.client.HTTPResponse:
         if self._login and not self._token:
             user = {"name": self._login[0], "password": self._login[1]}
-            reply = self._post("auth/authenticate", user, LOGIN_TIMEOUT_S).read(MAX_REPLY_BYTES)
+            # etcd hashes the password slowly, and a fleet may log in at once.
+            reply = self._post("auth/authenticate", user, LEASE_S).read(MAX_REPLY_BYTES)
             self._token = json.decode(reply, type=_LoggedIn).token
-        return self._post(path, request, TIMEOUT_S)
+        return self._post(path, request, CALL_TIMEOUT_S)
 
     def _post(self, path: str, request: Request, timeout_s: float) -> http.client.HTTPResponse:
         if not (self._connection and self._connection.sock):
@@ -216,7 +216,7 @@ class Client:
 
 
 def _open_socket(host: str, port: int) -> socket.socket:
-    sock = socket.create_connection((host, port), TIMEOUT_S)
+    sock = socket.create_connection((host, port), CALL_TIMEOUT_S)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return sock
 

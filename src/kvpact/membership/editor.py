@@ -16,10 +16,8 @@ from kvpact.membership import storemap
 from kvpact.membership.registry import MAP, NODES, OPENED, Change, Snapshot
 from kvpact.membership.silences import Silences
 from kvpact.membership.storemap import StoreMap
+from kvpact.membership.timing import CALL_TIMEOUT_S, ROUND_S
 
-GATHER_S = 1.0  # without a further node, before the first map
-# A handover fails offloads, so a probation and all steps after it must fit in promise 6's 10 s.
-STEP_GAP_S = 0.4
 MAX_VICTIMS = 100  # etcd allows 128 operations in a transaction
 MAX_NAMED = 8  # nodes in one line of the log
 
@@ -36,7 +34,8 @@ class MapEditor:
         """For a node that holds a lease by this whole snapshot."""
         current = snapshot.map
         if (start := current.version if current else snapshot.alive) != self._stepped_from:
-            self._stepped_from, self._step_s = start, now + (STEP_GAP_S if current else GATHER_S)
+            # Before the first map, each new node may be followed by others that started with it.
+            self._stepped_from, self._step_s = start, now + (ROUND_S if current else CALL_TIMEOUT_S)
         self.busy = True
         if current is None:
             return self._create(snapshot) if now >= self._step_s else None

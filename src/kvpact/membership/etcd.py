@@ -22,9 +22,8 @@ from kvpact.membership.client import (
     Transacted,
 )
 from kvpact.membership.registry import ALIVE, MAP, RETIRED, WAITING, Change, Entries, Snapshot
+from kvpact.membership.timing import ALIVE_TTL_S
 
-ALIVE_TTL_S = 2  # the least that etcd grants with its default election timeout
-CACHE_S = 2.0  # after a longer gap, the same revision may be another etcd's
 NEVER = "never"
 
 
@@ -43,7 +42,7 @@ class Etcd:
         last, bulk = self._last, self._bulk
         self._last, self._bulk = None, {}  # a failure may hide a new etcd
         current = self._current_revision()
-        if self._clock() - self._heard_s > CACHE_S:
+        if self._clock() - self._heard_s > ALIVE_TTL_S:  # the same revision may be another etcd's
             last, bulk = None, {}
         if not (last and last[:2] == (current, node)):
             header, snapshot, bulk = self._read(node, bulk)

@@ -22,11 +22,12 @@ from kvpact.membership.location import Location
 from kvpact.membership.notes import cache_path, write_note
 from kvpact.membership.storemap import StoreMap, unpack_map
 from kvpact.membership.threads import start_beside
+from kvpact.membership.timing import LEASE_S, ROUND_S
 from kvpact.wire.address import parse_addresses
 from kvpact.wire.links import EventLoop
 
 # Between two looks. Only the first gaps are short, since every rank of a fleet may be looking.
-FIRST_GAP_S, GAP_GROWTH, MAX_GAP_S = 0.1, 1.3, 2.5
+GAP_GROWTH = 1.3
 
 log = logging.getLogger(__name__)
 
@@ -50,7 +51,7 @@ class Finder:
         self._jobs = SimpleQueue[Callable[[], None]]()
         self._client = Client(location)
         self._look_s = inf  # when etcd may be asked again
-        self._gap_s = FIRST_GAP_S
+        self._gap_s = ROUND_S / 4
         self._jobs.put(self._look)
         start_beside(loop, self._work)
 
@@ -69,11 +70,11 @@ class Finder:
 
     def _look(self) -> None:
         report: Callable[[], None]
-        self._gap_s = min(GAP_GROWTH * self._gap_s, MAX_GAP_S)
+        self._gap_s = min(GAP_GROWTH * self._gap_s, LEASE_S / 2)
         try:
             if packed := Etcd(self._client, self._location.name, time.monotonic).recent_map():
                 report = partial(self._found, unpack_map(packed))
-                self._gap_s = MAX_GAP_S
+                self._gap_s = LEASE_S / 2
             else:
                 report = partial(self._not_found, f"no node has joined {self._location}", None)
         except EtcdError as error:

@@ -16,15 +16,12 @@ from msgspec import msgpack
 
 from kvpact.membership.finder import Finder, Seeds
 from kvpact.membership.location import Location
-from kvpact.membership.silences import LEASE_OVER_S
 from kvpact.membership.storemap import MAP_ID, StoreMap, unpack_map
+from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, LEASE_OVER_S, ROUND_S
 from kvpact.timing import NODE_SILENCE_S
 from kvpact.wire.links import Link, Network, ProtocolError, Refusal
 from kvpact.wire.store_messages import OF_ANOTHER_STORE, PURPOSE, AskMap, MapNews
 
-GAP_AFTER_FAILURE_S = (0.1, 0.4)
-GAP_WITHOUT_LEASE_S = (1.0, 2.0)
-HURRY_S = 1.0  # in search of a map that a key names; every node reads etcd within this time
 MAX_FAILURES = 20  # nodes in a row that do not answer, before etcd is asked
 MAX_WANTED = 64
 MAX_NEWS_BYTES = 2 << 20  # more than etcd lets a map have
@@ -66,7 +63,7 @@ class Follower:
         if self._map is None or version <= self._map.version:
             return False
         if version not in self._wanted and len(self._wanted) < MAX_WANTED:
-            self._wanted[version] = now + HURRY_S
+            self._wanted[version] = now + CALL_TIMEOUT_S  # every node has read it by then
             self._move_on(0)
             self.tick()
         return now < self._wanted.get(version, -inf)
@@ -102,7 +99,7 @@ class Follower:
             self._source.ask(self.id)
         else:
             self._unconfirmed += 1
-            self._move_on(self._network.rng.uniform(*GAP_WITHOUT_LEASE_S))
+            self._move_on(self._network.rng.uniform(ALIVE_TTL_S / 2, ALIVE_TTL_S))
 
     def _consider(self, offered: StoreMap, confirmed: bool) -> None:
         """A node with a lease may be a moment behind. If it stays behind, etcd was restored."""
@@ -120,7 +117,7 @@ class Follower:
         if cause == OF_ANOTHER_STORE:  # as all are after a restore of etcd
             self._finder.look()
         self._failures, self._unconfirmed = self._failures + 1, self._unconfirmed + 1
-        self._move_on(self._network.rng.uniform(*GAP_AFTER_FAILURE_S))
+        self._move_on(self._network.rng.uniform(ROUND_S / 4, ROUND_S))
 
     def _move_on(self, gap_s: float) -> None:
         if self._source:

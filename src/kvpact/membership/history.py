@@ -30,12 +30,11 @@ from kvpact.membership.registry import (
     Snapshot,
     read_snapshot,
 )
-from kvpact.membership.silences import LEASE_OVER_S, Silences
+from kvpact.membership.silences import Silences
 from kvpact.membership.storemap import StoreMap
+from kvpact.membership.timing import AFTER_OUTAGE_S, LEASE_OVER_S, RESTART_S
 
 MAX_ERAS = 16
-AFTER_OUTAGE_S = 8.0
-UPGRADE_S = 60.0  # for the members of a map with no era, which could not announce their restart
 
 
 class LastServed(Struct, frozen=True):
@@ -106,7 +105,8 @@ def close_roll_call(
     answers = {node: answer for node, answer in snapshot.waiting.items() if answer.caller == call}
     members = current.nodes if current else ()
     absent = [node for node in members if node not in answers]
-    patience_s = UPGRADE_S if current and not current.era else LEASE_OVER_S
+    # The members of a map with no era could not announce their restart.
+    patience_s = RESTART_S if current and not current.era else LEASE_OVER_S
     if not answers.keys() >= snapshot.alive:
         return None
     if (absent or snapshot.restored) and waited_s <= patience_s:

@@ -18,7 +18,7 @@ from typing import NamedTuple
 from msgspec import json, structs
 
 from kvpact.membership import storemap
-from kvpact.membership.editor import STEP_GAP_S, MapEditor
+from kvpact.membership.editor import MapEditor
 from kvpact.membership.fence import Holding, Lease, holding_of, salts_of
 from kvpact.membership.history import Memory, close_roll_call
 from kvpact.membership.registry import (
@@ -33,10 +33,10 @@ from kvpact.membership.registry import (
     Snapshot,
     Waiting,
 )
-from kvpact.membership.silences import LEASE_S, LOST_TOUCH_S, PATIENCE_S, Silences
+from kvpact.membership.silences import Silences
+from kvpact.membership.timing import ALIVE_TTL_S, LEASE_S, PROBATION_S, ROUND_S
+from kvpact.timing import RECOVERY_S
 
-RESTART_S = 60.0  # how long a node that stops for a planned restart keeps its ranges
-PROBATION_S = 5.0  # how long an evicted node must stay alive to be let back in
 MAX_HURRIED = 4  # while more nodes wait to be vouched for, they ask etcd at their usual pace
 
 
@@ -99,7 +99,7 @@ class LeaseKeeper:
         ):
             self._incarnation, self.lease = "", Lease()
         # Only if etcd itself stands still does a node's key outlast a lease.
-        longest_break_s = LEASE_S if address in snapshot.alive else PATIENCE_S + LOST_TOUCH_S
+        longest_break_s = LEASE_S if address in snapshot.alive else RECOVERY_S + ALIVE_TTL_S
         self._saw_outage |= self._has_served and now - self._asked_s > longest_break_s
         self._asked_s, self._restored_revision, self.remembered = asked_s, restored_revision, None
         self.registered = self.busy = False
@@ -200,7 +200,7 @@ class LeaseKeeper:
             self.holding = holding_of(snapshot, address, record.contents_id)
         if salted != self._salted:
             self._salted, self._salts = salted, salts_of(*salted)
-            self._alert_until_s = now + 2 * STEP_GAP_S
+            self._alert_until_s = now + 2 * ROUND_S
         self.lease, self._saw_outage = Lease(asked_s + LEASE_S, self._salts), False
         self.memory = self.memory.after(snapshot, address, record)
         self.obstacle, self.registered, self._has_served, self.leaving = "", True, True, False

@@ -9,11 +9,10 @@ from dataclasses import dataclass
 from functools import partial
 from math import inf
 
+from kvpact.membership.timing import CALL_TIMEOUT_S, ROUND_S
 from kvpact.wire.links import REFUSED, Link, Refusal
 from kvpact.wire.tcp import TcpNetwork
 
-PROBE_GAP_S = 0.5
-PROBE_TIMEOUT_S = 1.0
 PURPOSE = "probe"  # which nothing serves, so a living node turns the caller away
 
 Connect = Callable[[str, Callable[[bool], None]], None]
@@ -40,7 +39,7 @@ class Probes:
         self._probes = {node: self._probes.get(node) or _Probe() for node in nodes}
         for node, probe in self._probes.items():
             if not probe.under_way and now >= probe.due_s:
-                probe.under_way, probe.due_s = True, now + PROBE_GAP_S
+                probe.under_way, probe.due_s = True, now + ROUND_S
                 self._connect(node, probe.finish)
 
     def refusing(self) -> set[str]:
@@ -65,4 +64,4 @@ def _dial(network: TcpNetwork, address: str, done: Callable[[bool], None]) -> No
     except ValueError:  # a key in etcd that is no address
         done(False)
     else:
-        network.loop.call_later(PROBE_TIMEOUT_S, finish)
+        network.loop.call_later(CALL_TIMEOUT_S, finish)

@@ -9,10 +9,8 @@ from kvpact.membership.etcd import Etcd
 from kvpact.membership.lease import LeaseKeeper
 from kvpact.membership.probes import Connect, Probes
 from kvpact.membership.registry import Snapshot
+from kvpact.membership.timing import HURRIED_ROUND_S, LONGEST_ROUND_S, ROUND_S
 
-IDLE_GAP_S = 0.4
-BUSY_GAP_S = 0.05
-MAX_GAP_S = 0.8  # well within the time for which etcd keeps a silent node's key
 ROUNDS_A_SECOND = 1250  # of all nodes together; a larger store has longer gaps
 
 log = logging.getLogger(__name__)
@@ -35,23 +33,23 @@ class Rounds:
         self._probes = Probes(connect)
         self._kept_s = -inf
         self._crowd_gap_s = 0.0
-        self._retry_gap_s = BUSY_GAP_S  # doubles with each failure in a row
+        self._retry_gap_s = HURRIED_ROUND_S  # doubles with each failure in a row
 
     def run_one(self) -> float:
         """Returns how long to wait until the next."""
         began_s = self._clock()
         try:
-            gap_s, lost_s, self._retry_gap_s = self._round(), 0.0, BUSY_GAP_S
+            gap_s, lost_s, self._retry_gap_s = self._round(), 0.0, HURRIED_ROUND_S
         except EtcdError as error:
             self.trouble = str(error)
             # Not before a first try, or it would serve what was retired while it was down.
             if self._keeper.remembered:
                 self._enforce(self._keeper.remembered)
-            gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, IDLE_GAP_S)
+            gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, ROUND_S)
             lost_s = self._clock() - began_s  # a timeout is gap enough, and the others are counting
         at_risk = self.trouble and self._clock() < self._keeper.lease.until_s
         hurry = 4 if at_risk or self._keeper.reads_all else 1
-        gap_s = max(max(gap_s, self._crowd_gap_s / hurry) - lost_s, min(gap_s, BUSY_GAP_S))
+        gap_s = max(max(gap_s, self._crowd_gap_s / hurry) - lost_s, min(gap_s, HURRIED_ROUND_S))
         due_s = self._keeper.probation_ends_s - self._clock()
         return due_s if 0 < due_s < gap_s else gap_s
 
@@ -63,9 +61,9 @@ class Rounds:
         self._probes.aim_at(keeper.suspects, self._clock())
         self.trouble = keeper.obstacle
         self._enforce(snapshot)
-        self._crowd_gap_s = min(snapshot.alive_count / ROUNDS_A_SECOND, MAX_GAP_S)
-        # Busy rounds may skip it, but it is never more than MAX_GAP_S behind (see `silences`).
-        due_after_s = min(IDLE_GAP_S, MAX_GAP_S - self._crowd_gap_s)
+        self._crowd_gap_s = min(snapshot.alive_count / ROUNDS_A_SECOND, LONGEST_ROUND_S)
+        # Busy rounds may skip it, but never by more than LONGEST_ROUND_S (see `silences`).
+        due_after_s = min(ROUND_S, LONGEST_ROUND_S - self._crowd_gap_s)
         if keeper.registered and asked_s - self._kept_s >= due_after_s:
             self._etcd.keep_alive()
             self._kept_s = asked_s
@@ -73,4 +71,4 @@ class Rounds:
             if change.cause:
                 log.info("%s", change.cause)
             return 0.0  # its effect is the next thing to act on
-        return BUSY_GAP_S if change or keeper.busy else IDLE_GAP_S
+        return HURRIED_ROUND_S if change or keeper.busy else ROUND_S

@@ -6,21 +6,17 @@ record throughout, has stopped serving. etcd's own leases only start that count:
 early or late costs time, and nothing else.
 
 Promise 2 asks for more patience than safety does: a link broken for under 10 s loses no block. So a
-silent node is awaited for PATIENCE_S, unless its address refuses connections (see `probes`).
+silent node is awaited for RECOVERY_S, unless its address refuses connections (see `probes`).
+That count starts at least 1.2 s into the break, when the node's key ends, which covers a call that
+is lost at the break's very end.
 """
 
 from collections.abc import Container
 from math import inf
 
 from kvpact.membership.registry import ALIVE, NODES, Snapshot
-
-LEASE_S = 5.0
-LEASE_OVER_S = LEASE_S * 1.05  # as another node's clock measures it
-# The count starts at least 1.2 s into a break: etcd keeps a key for 2 s, and a node renews it every
-# 0.8 s or sooner. That covers the 1 s that a call lost at the break's very end takes to time out.
-PATIENCE_S = 10.0
-SUSPECT_S = 3.0  # probes start early enough for a slow name look-up to delay no eviction
-LOST_TOUCH_S = 2.0  # between two snapshots
+from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, LEASE_OVER_S, LEASE_S
+from kvpact.timing import RECOVERY_S
 
 
 class Silences:
@@ -31,7 +27,7 @@ class Silences:
 
     def note(self, snapshot: Snapshot, refusing: Container[str], now: float) -> None:
         """`refusing` are the `suspects` whose addresses refuse connections."""
-        if now - self._now > LOST_TOUCH_S:
+        if now - self._now > ALIVE_TTL_S:
             self.forget()
         members = snapshot.map.nodes if snapshot.map and snapshot.whole else ()
         states = {}
@@ -57,11 +53,12 @@ class Silences:
     def awaited(self) -> set[str]:
         """The silent nodes that may be behind a link that breaks for under 10 s."""
         silent_s = self._silent_s()
-        return {n for n in silent_s if silent_s[n] <= PATIENCE_S and n not in self._refusing}
+        return {n for n in silent_s if silent_s[n] <= RECOVERY_S and n not in self._refusing}
 
     def suspects(self) -> list[str]:
         """The nodes for which a refusal would shorten the wait."""
-        return [node for node, s in self._silent_s().items() if SUSPECT_S < s <= PATIENCE_S]
+        early_s = LEASE_S - 2 * CALL_TIMEOUT_S  # so that a slow name look-up delays no eviction
+        return [node for node, s in self._silent_s().items() if early_s < s <= RECOVERY_S]
 
     def _silent_s(self) -> dict[str, float]:
         states = self._states.items()

@@ -6,13 +6,13 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 from kvpact.linux import descriptor_limit
+from kvpact.timing import IDLE_LINK_S
 
 if TYPE_CHECKING:
     from kvpact.store.session import Session
 
 MAX_SESSIONS = 1 << 16
 OWN_DESCRIPTORS = 32  # and a quarter of all are for callers that have yet to prove the secret
-IDLE_S = 30.0  # executors close a link that they do not use sooner than this
 MAX_BACKLOG_BYTES = 256 << 20
 
 log = logging.getLogger(__name__)
@@ -45,7 +45,8 @@ class Clients:
                 session.link.close("has asked for nothing")
                 return True
         idlest = next(iter(self._backlogs), None)
-        if idlest is None or now - (idlest.asked_s or 0) < IDLE_S:
+        # An executor closes a link that has carried no work sooner than this.
+        if idlest is None or now - (idlest.asked_s or 0) < IDLE_LINK_S / 4:
             return False
         idlest.link.close("idle the longest")
         return True

@@ -11,8 +11,6 @@ from msgspec import Struct
 from kvpact.timing import NODE_SILENCE_S
 from kvpact.wire.store_messages import MapNews
 
-ANSWER_GAP_S = NODE_SILENCE_S / 4
-
 
 class Source(Protocol):
     @property
@@ -44,7 +42,7 @@ class Followers:
 
     def turn(self, now: float) -> None:
         if now >= self._answer_s or self._source.map_id != self._map_id:
-            self._map_id, self._answer_s = self._source.map_id, now + ANSWER_GAP_S
+            self._map_id, self._answer_s = self._source.map_id, now + NODE_SILENCE_S / 4
             while self._held:
                 self._answer(*self._held.popitem())
 

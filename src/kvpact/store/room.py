@@ -13,9 +13,7 @@ from kvpact.store.arena import Arena, footprint
 from kvpact.store.orphans import evictable
 from kvpact.store.published import Published
 from kvpact.store.staging import Staging, Writes
-
-CROWDED_EXPIRY_S = 2.0  # for an offload with no complete write, when its space is needed
-CROWDED_SCAN_GAP_S = 0.1  # after a search for room that found none
+from kvpact.timing import TICK_S, VERDICT_S
 
 
 class Room:
@@ -81,10 +79,10 @@ class Room:
 
     def _clear_silent(self, asking: Staging, wanted_bytes: int, now: float) -> bool:
         """Nothing published can make room, so take it from silent offloads. True if any came."""
-        if now - self._scanned_s < CROWDED_SCAN_GAP_S:
+        if now - self._scanned_s < 4 * TICK_S:  # since a search that found none
             return False
         arena, stagings, before = self._arena, self._stagings, self._arena.free_bytes
-        for staging in list(takewhile(lambda s: now - s.heard_s >= CROWDED_EXPIRY_S, stagings)):
+        for staging in list(takewhile(lambda s: now - s.heard_s >= VERDICT_S, stagings)):
             if not staging.any_complete:
                 self._abandon(staging)
         for staging, writes, count in evictable(stagings, asking, wanted_bytes, arena, now):

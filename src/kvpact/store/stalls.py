@@ -8,8 +8,6 @@ from math import exp
 
 from kvpact.timing import RECOVERY_S, TICK_S
 
-LEAST_GAP_S = 2 * TICK_S  # a shorter one is a sleep and an ordinary batch of work
-
 
 class Stalls:
     def __init__(self, clock_s: float) -> None:
@@ -22,7 +20,7 @@ class Stalls:
         gap_s, self._looked_s = clock_s - self._looked_s, clock_s
         kept = exp(-gap_s / RECOVERY_S)
         self.share *= kept
-        if gap_s > LEAST_GAP_S:
+        if gap_s > 2 * TICK_S:  # a shorter one is a sleep and an ordinary batch of work
             stalled_s = gap_s - TICK_S
             self.total_s += stalled_s
             self.share += (1 - kept) * stalled_s / gap_s

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from msgspec import msgpack
 
 from kvpact.linux import descriptor_limit
+from kvpact.timing import SWEEP_S
 from kvpact.wire import proofs
 from kvpact.wire.address import is_local, numeric_address, split_address
 from kvpact.wire.connection import Connection
@@ -22,7 +23,6 @@ if TYPE_CHECKING:
 
 MAX_UNPROVEN = 4096
 PROOF_TIMEOUT_S = 5.0
-SWEEP_S = 0.25
 ACCEPTS_A_TURN = 64
 COMPLAINT_GAP_S = 60.0
 
@@ -99,7 +99,7 @@ class Acceptor:
     def _sweep_soon(self) -> None:
         if not self._sweep_due:
             self._sweep_due = True
-            self.network.loop.call_later(SWEEP_S, self._sweep)
+            self.network.loop.call_later(SWEEP_S / 4, self._sweep)
 
     def _sweep(self) -> None:
         loop, self._sweep_due = self.network.loop, False

@@ -11,9 +11,9 @@ from collections.abc import Callable
 from itertools import count
 from math import inf
 
+from kvpact.timing import MAX_STEP_S
 from kvpact.wire._pump import Poller
 
-MAX_STEP_S = 0.25
 READ_BYTES = 120 << 10
 
 

@@ -17,12 +17,10 @@ from kvpact.backends.valkey.keys import block_keys, retirement, write_key
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Slices
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
+from kvpact.timing import NODE_SILENCE_S
 from kvpact.wire.store_messages import HELD, Reach, first_stamp
 
 PATIENCE_S = 0.2  # of a writer, for a rival's verdict
-# A verdict passes through a link's thread after `stored` has been reported, so on busy cores it can
-# be late. A reader waits longer, but not until its lane would count as stalled.
-READER_PATIENCE_S = 0.8
 MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way
 GIVE_UP = 255  # the library's code for a rival that is not worth waiting for
 ANSWER_BYTES = 17  # a code, and a stamp in hex
@@ -131,7 +129,9 @@ class BatchJob(Job):
 class _Read(BatchJob):
     def _patience_s(self, queued_for_s: float) -> float:
         """Readers that wait fill their lane, so those behind them must not wait all over again."""
-        return READER_PATIENCE_S - queued_for_s
+        # A verdict passes through a link's thread after `stored` has been reported, so on busy
+        # cores it can be late. A reader waits longer, but not until its lane counts as stalled.
+        return NODE_SILENCE_S - queued_for_s
 
     def _done_waiting(self) -> bool:
         done = super()._done_waiting()

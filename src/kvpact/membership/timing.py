@@ -1,0 +1,36 @@
+"""The times of a store in etcd, each with its reason. Their relations are asserted at the end."""
+
+from typing import Final
+
+from kvpact.timing import RECOVERY_S
+from kvpact.wire.store_messages import CLOCK_TOLERANCE
+
+ROUND_S: Final = 0.4
+"""A node reads etcd this often, so the map changes no faster either."""
+HURRIED_ROUND_S: Final = 0.05
+"""This often while something is about to change."""
+LONGEST_ROUND_S: Final = 2 * ROUND_S
+"""In the largest stores, where etcd could not bear more."""
+CALL_TIMEOUT_S: Final = 1.0
+"""A member of etcd, or a probed node, that has not answered by then is given up on."""
+ALIVE_TTL_S: Final = 2
+"""etcd keeps a silent node's key this long, the least that it grants by default. A node that has
+been out of touch for as long trusts nothing that it saw before."""
+LEASE_S: Final = 5.0
+"""A node serves plain keys for this long from asking etcd. That rides out an election."""
+LEASE_OVER_S: Final = LEASE_S * CLOCK_TOLERANCE
+"""A lease has then ended, whichever node's clock measures it."""
+PROBATION_S: Final = 5.0
+"""An evicted node must stay alive this long to be let back in, so one that flaps stays out."""
+AFTER_OUTAGE_S: Final = 8.0
+"""Once etcd is back, plain keys wait this long for a silent member, and then start empty."""
+RESTART_S: Final = 60.0
+"""A node that stops for a planned restart keeps its ranges this much longer."""
+
+assert LONGEST_ROUND_S < CALL_TIMEOUT_S, "every node has read a new map within a call's time"
+assert CALL_TIMEOUT_S < ALIVE_TTL_S - LONGEST_ROUND_S, "a call lost as a break ends evicts no node"
+assert LONGEST_ROUND_S + 3 * CALL_TIMEOUT_S < LEASE_S, "two silent members of etcd cost no lease"
+assert ALIVE_TTL_S + LEASE_OVER_S + 2 * LONGEST_ROUND_S < RECOVERY_S, "heirs serve in time"
+assert PROBATION_S + 4 * (ROUND_S + LONGEST_ROUND_S) < RECOVERY_S, "one that is back gets its share"
+assert LEASE_OVER_S < AFTER_OUTAGE_S, "every lease from a lost etcd ends before a roll call does"
+assert AFTER_OUTAGE_S + CALL_TIMEOUT_S + 2 * ROUND_S < RECOVERY_S, "plain keys are back in time"
