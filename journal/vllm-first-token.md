@@ -79,15 +79,64 @@ cores. Median and range in ms:
 | From its own cache | 110 (97 to 123) |
 | From its own cache, without the connector | 96 (86 to 110) |
 
-The ranges of the first two overlap, and this machine cannot tell whether a miss costs anything.
+The ranges of the first two overlap, and this machine cannot tell whether a miss costs anything. A later run,
+on ten busy cores, gave 5,398, 5,641, 143, 114 and 109, with the same overlap.
+
+## A paused node
+
+The real scheduler on two ranks, with default settings and a model that sleeps by the token. The wait is from the
+request's arrival, or its match's answer, to its first step. Single runs, in ms:
+
+| Recomputing takes | Paused before the match | Paused before the reload |
+|---|---|---|
+| 26 | 70 | 94 |
+| 102 | 83 | 183 |
+| 256 | 125 | 323 |
+| 2,048 | 573 | 817, when the executor gave up on the node |
+
+Under SGLang, a prefetch of 4,800 tokens from a paused node ended after 91 ms where recomputing was said to take
+94, and after 356 where it was said to take 1,172.
 
 ## The cost
 
 `benchmarks/vllm_adapter.py`, timed by the thread's CPU, with 256 requests decoding and a new one in each step.
-Medians of a step: the connector's part of the scheduler's 10 ms rose from 1.0 to 1.7 ms, and its part of the
+With the line, the connector's part of the scheduler's 10 ms at first rose from 1.0 to 1.7 ms, and its part of the
 model's thread fell from 1.7 to 1.0 ms. Without asynchronous scheduling, the wait for a new request's match
 adds to its step too.
 
-Throughput against the bare API is about what [it was](vllm.md#against-the-bare-api). In one run, offload and
-reload: 0.80 and 0.84 at 2 MiB, 0.73 and 0.86 at 512 KiB, 0.65 and 0.66 at 64 KiB, and 0.81 and 0.70 for
-eight prefixes at once.
+A profile showed where it went: 0.7 ms for the 16 requests that filled a block, 0.2 ms for looking at the other
+240, and 0.25 ms each for sending a match and for reading the line. Medians of a step, under a load average of
+40 to 75. Runs differ by about 0.15 ms:
+
+| Version | In the scheduler, ms |
+|---|---|
+| With the line, as first built | 2.1 |
+| Fewer calls and objects for each block | 1.9 |
+| Also: an answer is offloaded 128 tokens at a time, and a decoding request is passed over between blocks | 1.5 |
+| Also: the line is read once a step, not twice | 1.23, 1.39, 1.26 |
+| Release 0.2, in turn with that | 1.33, 1.24, 1.11 |
+
+The model's thread spent 1.3 to 1.4 ms in those runs, against 2.0 to 2.2. It is mostly the copy, which a GPU would
+make by itself. A step with nothing to move costs the scheduler 0.09 ms with one request running and 0.16 ms with
+256 (0.30 before they were passed over), and a worker 0.04 ms.
+
+A wrong guess: that the Python calls for each block were the cost. Cutting them gained a tenth. A step touches each
+request once, so its objects are probably out of the CPU's cache, and only touching fewer requests helped.
+
+Gathering has a price. The last blocks of an answer are read a step after its request has ended, and a full cache
+could reuse them first. So blocks are gathered only while a tenth of vLLM's cache is free. They are not gathered
+under sliding windows, which let go of blocks, or beside other connectors, where such a read holds up the step.
+
+## Against the bare API
+
+Throughput is about what [it was](vllm.md#against-the-bare-api). In one run, offload and reload: 0.82 and 0.81 at
+2 MiB, 0.78 and 0.84 at 512 KiB, 0.64 and 0.58 at 64 KiB, and 0.86 and 0.81 for eight such prefixes at once.
+
+One prefix of 64 KiB slices is only 64 MiB, which the bare API moves in 28 ms. A trace of a 51 ms reload through the
+connector showed 31 ms for the transfer. Before it came 9 ms for the match and two of vLLM's steps, and after it 4 ms
+for the last piece's copy and 6 ms for vLLM to take the blocks in and finish. Smaller pieces shorten that copy, and
+cost as much in operations:
+
+| Blocks in a piece | 256 (kept) | 128 | 64 | 32 |
+|---|---|---|---|---|
+| Offload; reload, ms | 44; 48 | 44; 46 | 46; 48 | 47; 49 |
