@@ -24,6 +24,7 @@ import numpy as np
 from kvpact.cli.check import add_history_arguments, read_history
 from kvpact.harness.checks import check_history
 from kvpact.harness.checks.footprints import overlaps
+from kvpact.harness.checks.liveness import COMPLETION_LIMIT_S, during, known_faults
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History
 from kvpact.harness.history.outcomes import Array, Outcomes
@@ -159,6 +160,31 @@ def judge_incidents(history: History, outcomes: Outcomes) -> bool:
     return passed
 
 
+def print_long_waits(history: History, outcomes: Outcomes) -> None:
+    """Tells a queue on a healthy node from a wait for a fault, which promise 3 counts alike."""
+    operations = outcomes.operations
+    begin_us, end_us = operations["first_submit_us"], operations["last_report_us"]
+    long = np.flatnonzero(end_us - begin_us > COMPLETION_LIMIT_S * 1e6)
+    touched = 0
+    for operation in operations[long]:
+        nodes = outcomes.blocks["node"][operation["start"] :][: operation["size"]]
+        held = during(
+            known_faults(history),
+            operation["first_submit_us"] / 1e6 - COMPLETION_LIMIT_S,
+            operation["last_report_us"] / 1e6,
+        )
+        touched += any(
+            fault.index in nodes or t.NO_NODE in nodes
+            if fault.target == "node"
+            else fault.target != "etcd" and fault.index == operation["replica"]
+            for fault in held
+        )
+    print(
+        f"{len(long):,} operations took over {COMPLETION_LIMIT_S:.0f} s, "
+        f"{len(long) - touched:,} of them with no fault on their own ranks or nodes"
+    )
+
+
 def cores(rows: Rows, column: str, history: History) -> float:
     """What one process used, on average, after the warm-up."""
     at_s = rows["at_us"] / 1e6
@@ -211,6 +237,7 @@ def main() -> int:
     goodput_per_s = report.stored_per_s + report.hit_per_s
     print(f"goodput a node: {goodput_per_s / history.plan.store_nodes:,.0f} blocks/s")
     print_usage(history, outcomes)
+    print_long_waits(history, outcomes)
     passed = judge_incidents(history, outcomes)
     figures = msgspec.structs.asdict(report)
     del figures["series"], figures["checks"]

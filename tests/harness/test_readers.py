@@ -154,9 +154,7 @@ def test_a_drawn_schedule_repeats_from_its_seed_and_holds_every_kind(plan):
     faults = read_schedule("random:7", plan)
     assert faults == read_schedule("random", plan, seed=7) != read_schedule("random:8", plan)
     assert len(faults) > 500
-    assert {fault.action for fault in faults} == set(ACTIONS) - {
-        "join",
-        "stop",
-    }  # others do as much
+    # Others do as much as the first two. The last must wait for replicas that a storm holds up.
+    assert {fault.action for fault in faults} == set(ACTIONS) - {"join", "stop", "retire"}
     assert {f.target for f in faults} == {t for action in ACTIONS.values() for t in action.targets}
     assert len(read_schedule(";".join(f"{f.at_s} {f}" for f in faults), plan)) == len(faults)
