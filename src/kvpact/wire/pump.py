@@ -46,12 +46,11 @@ class _Threads:
         self._epoll.close()
 
     def _work(self) -> None:
-        if self._for_offloads:
-            # Both calls act on this thread alone. A batch thread that is woken lets the loop that
-            # woke it finish its turn, while the loop's caches are still warm.
-            with suppress(OSError):  # a sandbox may forbid them
-                os.nice(OFFLOAD_NICENESS)
-                os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        # Both calls act on this thread alone. A batch thread that is woken lets the loop that woke
+        # it finish its turn, while the loop's caches are still warm.
+        with suppress(OSError):  # a sandbox may forbid them
+            os.nice(OFFLOAD_NICENESS if self._for_offloads else 0)
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
         self.workers.work()
 
 
