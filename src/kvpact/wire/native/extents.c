@@ -5,7 +5,8 @@
 #include <string.h>
 
 #define CACHE_LINE_BYTES 64
-#define PREFETCH_BYTES 4096
+#define PREFETCH_BYTES (6 << 10) /* ahead of the hash */
+#define STEP_BYTES 2048          /* hashed between two rounds of prefetching; a short slice is one step */
 #define UNLOCKED_BYTES (256 << 10) /* from here on, hashing lets other Python threads run */
 
 static int fail(const char *message) {
@@ -122,17 +123,20 @@ void mixer_close(Mixer *mixer) {
     free(mixer->partial);
 }
 
-/* The processor prefetches only within a page, so a short extent or slice would wait for memory. */
-static void prefetch(const Extents *extents, const Cursor *next) {
-    if (next->index >= extents->count) return;
-    Extent extent = extents->items[next->index];
-    int64_t end = Py_MIN(extent.length, next->within + PREFETCH_BYTES);
-    for (int64_t at = next->within; at < end; at += CACHE_LINE_BYTES)
-        __builtin_prefetch((char *)extents->memory.buf + extent.offset + at, 0, 2);
+/* The processor prefetches only within a page, so each page or extent would begin with a wait for
+ * memory. Asking a little at a time, between steps of the hash, lets the two overlap. */
+static void prefetch_up_to(Cursor *ahead, const Extents *extents, int64_t end) {
+    while (ahead->passed < end && ahead->index < extents->count) {
+        Extent extent = extents->items[ahead->index];
+        char *data = (char *)extents->memory.buf + extent.offset + ahead->within;
+        int64_t count = Py_MIN(extent.length - ahead->within, end - ahead->passed);
+        for (int64_t at = 0; at < count; at += CACHE_LINE_BYTES) __builtin_prefetch(data + at);
+        cursor_advance(ahead, extents, count);
+    }
 }
 
 /* No extent may be one that discards. */
-void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end) {
+void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end, int in_cache) {
     Cursor *cursor = &mixer->cursor;
     int64_t slice_bytes = mixer->slice_bytes;
     while (cursor->passed < end) {
@@ -142,8 +146,9 @@ void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end) {
         int64_t rest_of_slice = slice_bytes - cursor->passed % slice_bytes;
         int64_t count = Py_MIN(extent.length - cursor->within, end - cursor->passed);
         count = Py_MIN(count, rest_of_slice);
+        if (!in_cache && slice_bytes > PREFETCH_BYTES) count = Py_MIN(count, STEP_BYTES);
         cursor_advance(cursor, extents, count);
-        prefetch(extents, cursor);
+        if (!in_cache) prefetch_up_to(&mixer->ahead, extents, cursor->passed + PREFETCH_BYTES);
         if (count < slice_bytes) checksum_add(mixer->partial, data, count);
         if (count == rest_of_slice) {
             uint64_t sum;
@@ -199,7 +204,7 @@ static PyObject *mix_checksums(PyObject *module, PyObject *args) {
     int failed = extents_open(&extents, description, 0) || mixer_open(&mixer, &extents);
     if (!failed) {
         PyThreadState *thread = extents.size < UNLOCKED_BYTES ? NULL : PyEval_SaveThread();
-        mix_up_to(&mixer, &extents, extents.size);
+        mix_up_to(&mixer, &extents, extents.size, 0);
         if (thread) PyEval_RestoreThread(thread);
     }
     extents_close(&extents);

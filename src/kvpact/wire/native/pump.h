@@ -43,7 +43,7 @@ typedef struct {
     Py_buffer sums;      /* 8 bytes a slice; each slice's checksum is XORed into its own */
     int64_t slice_bytes; /* 0 if no checksum is taken */
     Checksum *partial;   /* of the slice that `cursor` is in */
-    Cursor cursor;
+    Cursor cursor, ahead; /* how much has been hashed, and how much prefetched */
 } Mixer;
 
 /* `memory` and `sums` are filled in by the caller. Both `_open`s return -1 with an exception set,
@@ -55,7 +55,7 @@ int extents_copy(const Extents *extents, char *data, Py_ssize_t size, int inward
 void cursor_advance(Cursor *cursor, const Extents *extents, int64_t count);
 int mixer_open(Mixer *mixer, const Extents *extents);
 void mixer_close(Mixer *mixer);
-void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end);
+void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end, int in_cache);
 extern PyMethodDef extent_functions[];
 
 /* transfer.c: one payload on its way through one socket */

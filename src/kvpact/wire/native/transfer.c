@@ -82,12 +82,12 @@ static void cork(Transfer *t, int on) {
 int transfer_step(Transfer *t) {
     int mixes = t->mixer.slice_bytes > 0;
     while (1) {
-        if (mixes && !is_sending(t)) mix_up_to(&t->mixer, &t->body, t->cursor.passed);
+        if (mixes && !is_sending(t)) mix_up_to(&t->mixer, &t->body, t->cursor.passed, 1);
         if (!bytes_left(t)) break;
         int64_t end = t->body.size;
         if (mixes && !(end <= UNCUT_BYTES && lends_pages(t, t->cursor.index)))
             end = Py_MIN(t->cursor.passed + CHUNK_BYTES, end);
-        if (mixes && is_sending(t)) mix_up_to(&t->mixer, &t->body, end);
+        if (mixes && is_sending(t)) mix_up_to(&t->mixer, &t->body, end, 0);
         if (lends_pages(t, t->cursor.index) && (mixes || t->body.count > 1)) cork(t, 1);
         ssize_t count = move_once(t, end);
         if (count > 0) advance(t, count);
