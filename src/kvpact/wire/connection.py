@@ -105,8 +105,10 @@ class Connection(Framer):
 
     def _catch_up(self) -> None:
         """Start the transfers that were put off, and forget those that have ended."""
-        sending = self._sending
-        put_off, self._put_off = [sending.pop() for _ in range(self._put_off)], 0
+        put_off = []
+        while self._put_off:
+            self._put_off -= 1
+            put_off.append(self._sending.pop())
         self._reap()
         while put_off:
             self._start_sending(*put_off.pop(), False)
@@ -128,7 +130,10 @@ class Connection(Framer):
         self._start_sending(sending_bytes(self._fd, memoryview(data)[start:]), len(data), False)
 
     def _flush_behind(self) -> None:
+        had_transfers = bool(self._sending)
         self._catch_up()
+        if had_transfers and not self._sending:
+            return self.flush()
         if data := self._take_unsent():
             self._send_rest(data, 0)
         if self._sending:
