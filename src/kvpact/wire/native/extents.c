@@ -7,6 +7,7 @@
 #define CACHE_LINE_BYTES 64
 #define PREFETCH_BYTES (6 << 10) /* ahead of the hash */
 #define STEP_BYTES 2048          /* hashed between two rounds of prefetching; a short slice is one step */
+#define LONG_EXTENT_BYTES (32 << 10) /* is hashed faster in one step */
 #define UNLOCKED_BYTES (256 << 10) /* from here on, hashing lets other Python threads run */
 
 static int fail(const char *message) {
@@ -123,9 +124,11 @@ void mixer_close(Mixer *mixer) {
     free(mixer->partial);
 }
 
-/* The processor prefetches only within a page, so each page or extent would begin with a wait for
+/* The processor prefetches only within a page, so a short extent or slice would wait for
  * memory. Asking a little at a time, between steps of the hash, lets the two overlap. */
-static void prefetch_up_to(Cursor *ahead, const Extents *extents, int64_t end) {
+static void prefetch(Cursor *ahead, const Extents *extents, const Cursor *next) {
+    int64_t end = next->passed + PREFETCH_BYTES;
+    if (ahead->passed < next->passed) *ahead = *next;
     while (ahead->passed < end && ahead->index < extents->count) {
         Extent extent = extents->items[ahead->index];
         char *data = (char *)extents->memory.buf + extent.offset + ahead->within;
@@ -146,9 +149,10 @@ void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end, int in_cache) 
         int64_t rest_of_slice = slice_bytes - cursor->passed % slice_bytes;
         int64_t count = Py_MIN(extent.length - cursor->within, end - cursor->passed);
         count = Py_MIN(count, rest_of_slice);
-        if (!in_cache && slice_bytes > PREFETCH_BYTES) count = Py_MIN(count, STEP_BYTES);
+        if (!in_cache && extent.length < LONG_EXTENT_BYTES && slice_bytes > PREFETCH_BYTES)
+            count = Py_MIN(count, STEP_BYTES);
         cursor_advance(cursor, extents, count);
-        if (!in_cache) prefetch_up_to(&mixer->ahead, extents, cursor->passed + PREFETCH_BYTES);
+        if (!in_cache) prefetch(&mixer->ahead, extents, cursor);
         if (count < slice_bytes) checksum_add(mixer->partial, data, count);
         if (count == rest_of_slice) {
             uint64_t sum;
