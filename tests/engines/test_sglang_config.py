@@ -12,6 +12,8 @@ import requests
 import torch
 from engines.sglang_rig import Rank, RankError, Replica, store_node
 
+from kvpact.cli import main
+
 
 @pytest.fixture(scope="module")
 def store():
@@ -133,6 +135,23 @@ class VectorizedRank(Rank):
             mock.patch.dict(os.environ, SGLANG_AITER_KV_CACHE_LAYOUT="vectorized_5d"),
         ):
             return super().make_cache_params(model)
+
+
+@pytest.mark.parametrize(
+    ("change", "named"),
+    [
+        ({"environment": {"SGLANG_ZONE": "west"}}, "environment.SGLANG_ZONE"),
+        ({"enable_tf32_matmul": True}, "arguments.enable_tf32_matmul"),
+        ({"hicache_mem_layout": "layer_first"}, "pool.layout"),
+    ],
+)
+def test_status_names_the_setting_that_keeps_two_servers_apart(capsys, change, named):
+    with store_node() as node:
+        for settings in ({}, change):
+            with Replica(node.address, ranks=1, **settings) as replica:
+                assert replica.backup([1], 2, "a") == [[2]]
+        assert main(["status", "--identities", "--store", node.address]) == 0
+    assert f"  setting {named}: " in capsys.readouterr().out
 
 
 class QuarkRank(Rank):

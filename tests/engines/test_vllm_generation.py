@@ -23,6 +23,9 @@ from engines.vllm_server import BLOCK, Server
 from huggingface_hub import hf_hub_download
 from safetensors.torch import load_file, save_file
 
+from kvpact.cli import main
+from kvpact.wire.proofs import PROTOCOL_VERSION
+
 pytestmark = pytest.mark.timeout(900)
 
 ADAPTABLE_MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"  # vLLM has no adapters for MODEL
@@ -411,3 +414,42 @@ def test_a_wrong_secret_ends_the_server_with_its_cause(cluster, tmp_path, monkey
     server = Server(cluster, MODEL, transfer_config(settings), tmp_path / "log", "-tp", ranks)
     assert server.process.wait(300) != 0
     assert "wrong secret" in server.log
+
+
+@pytest.mark.parametrize("ranks", ["1", "2"])
+def test_another_protocol_version_ends_the_server_with_its_cause(cluster, tmp_path, ranks):
+    (tmp_path / "sitecustomize.py").write_text(
+        "from kvpact.wire import proofs\nproofs.PROTOCOL_VERSION += 1\n"
+    )
+    newer = cluster.node(env={"PYTHONPATH": str(tmp_path)})
+    settings = {"store": newer.address, "generation": "first", "pool_size": "64MiB"}
+    server = Server(cluster, MODEL, transfer_config(settings), tmp_path / "log", "-tp", ranks)
+    assert server.process.wait(300) != 0
+    cause = f"wrong protocol version: it speaks {PROTOCOL_VERSION + 1}, and you {PROTOCOL_VERSION}"
+    assert cause in server.log
+
+
+def test_status_names_the_settings_that_keep_two_servers_apart(
+    cluster, tmp_path, monkeypatch, capsys
+):
+    settings = {"store": cluster.node().address, "generation": "first", "pool_size": "64MiB"}
+    servers = []
+    for zone, seed, tokens in (("east", "1", "1024"), ("west", "2", "512")):
+        monkeypatch.setenv("VLLM_IMAGE_TAG", zone)  # harmless
+        monkeypatch.setenv("PYTHONHASHSEED", seed)
+        options = ["-tp", "2", "--additional-config", json.dumps({"zone": zone})]
+        options += ["--max-model-len", tokens]
+        servers.append(Server(cluster, MODEL, transfer_config(settings), tmp_path / zone, *options))
+    for server, prompts in zip(servers, (1, 2), strict=True):
+        server.wait_ready()
+        for _ in range(prompts):
+            offload(server, new_prompt())
+    assert main(["status", "--identities", "--store", cluster.store]) == 0
+    output = capsys.readouterr().out
+    assert sorted(re.findall(r"setting (\S+):", output)) == [
+        "additional_config.zone",
+        "environment.PYTHONHASHSEED",
+        "model_config.max_model_len",
+    ]
+    assert "max_model_len: 1024, against 512" in output
+    assert "east" not in output  # text may be a secret

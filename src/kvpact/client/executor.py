@@ -53,6 +53,7 @@ from kvpact.ipc.records import (
     Submit,
     keys_digest,
 )
+from kvpact.layout_parts import pack
 from kvpact.sizes import MAX_KEYS, MAX_RANKS
 from kvpact.store_option.locator import normalize_store
 from kvpact.timing import GOSSIP_S, OPENING_S, PEER_TIMEOUT_S, SUSPECT_S, VERDICT_S
@@ -130,6 +131,7 @@ class Executor:
             scheduler=int.from_bytes(system.random_bytes(7)),
             max_queued_blocks=self._limit,
             shard=self.rank if shard is None else operator.index(shard),
+            layout_parts=b"" if self.rank else pack(namespace.layout_parts),
         )
         options = Options(ranks, exchange, listen, checked_cpus(cpus), metrics)
         process = system.start(config, pool, options)

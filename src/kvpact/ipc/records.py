@@ -102,6 +102,7 @@ class Config(Struct):
     scheduler: int  # a random name, new each time that the rank opens
     max_queued_blocks: int
     shard: int
+    layout_parts: bytes = b""  # packed; only rank 0 tells the nodes
 
 
 class Readiness(Struct):

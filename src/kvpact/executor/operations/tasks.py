@@ -99,7 +99,7 @@ class Tasks:
                 f"{layout!r:.200}, generation {self._generation_name()!r:.200}, {self.layout}"
             )
             self._scopes = {key: scope}
-            self._transfers.identify(scope, generation, parts)
+            self._transfers.identify(scope, generation, parts, self._config.layout_parts)
             if not self.layout.rank:
                 log.info("blocks have identity %s: %s, store %.300s", scope.hex(), parts, key[1])
         return self._scopes[key]

@@ -101,9 +101,10 @@ class Transfers:
             self.moved_s(task)
         self.nodes.hold(node, tasks, partial(self._holds.answered, node, tasks, self._loop.now))
 
-    def identify(self, identity: bytes, generation: bytes, description: str) -> None:
+    def identify(self, identity: bytes, generation: bytes, description: str, parts: bytes) -> None:
         """What the nodes are told of the tasks and walks that start from now on."""
-        self._identity = Identify(identity, generation, description[:MAX_DESCRIPTION_CHARACTERS])
+        description = description[:MAX_DESCRIPTION_CHARACTERS]
+        self._identity = Identify(identity, generation, description, parts)
 
     # The store as a walk sees it.
 
