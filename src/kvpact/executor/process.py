@@ -20,7 +20,7 @@ from kvpact.wire.tcp import TcpNetwork
 WORKER_THREADS = 2
 # Waking an idle core can stall the scheduler for a millisecond on a virtual machine. So after a
 # call that is slow anyway, the executor looks for requests by itself for one tick, and submits
-# need not ring.
+# need not ring. A starved executor does not: its core is not idle, and each look costs a wake-up.
 WATCH_BYTES = 1 << 20
 # The loop is starved if it has wanted a core, running or waiting for one, this much of the time.
 STARVED_SHARE = 0.5
@@ -65,9 +65,9 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
     operations = service.operations
     watching = True  # a predecessor may have been
     while (sleep_s := service.turn()) is not None:
-        if operations.longest_bytes >= WATCH_BYTES:
+        if operations.longest_bytes >= WATCH_BYTES and not service.starved:
             words[WATCHING_NS], watching = time.monotonic_ns() + int(TICK_S * 1e9), True
-            operations.longest_bytes = 0
+        operations.longest_bytes = 0
         if watching:
             watching = _watch(loop, service, words, loop.now + sleep_s)
         else:
