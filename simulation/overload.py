@@ -206,6 +206,25 @@ def slow_node(ranks, factor, seed=0):
     }
 
 
+def reloads_behind_offloads(seed=0):
+    """Blocks reloaded for each block offloaded, while both always wait for the same slow link."""
+    setup = Setup(ranks=1, slice_sizes=(16 << 10,), slots=2100, capacity_blocks=3000)
+    with running(Clock(seed), setup) as world:
+        [replica], keys = world.replicas, world.fresh_keys(64)
+        world.wait_healthy()
+        world.finish(world.run(replica, Kind.OFFLOAD, keys))
+        world.network.throttle([world.nodes[0].name], 10e6, duplex=False)
+        world.checks.throttled_until_s = world.clock.now + 60
+        offload = world.start(replica, Kind.OFFLOAD, world.fresh_keys(1900))
+        reloads = [world.start(replica, Kind.RELOAD, keys)]
+        while not offload.first:
+            reloads.append(world.start(replica, Kind.RELOAD, keys))
+            world.finish(reloads[-2])
+        world.finish(reloads[-1])
+        assert offload.ok and all(reload.ok for reload in reloads)
+        return len(reloads) * len(keys) / len(offload.keys)
+
+
 def _ms(seconds):
     return f"{1000 * seconds:.0f} ms"
 

@@ -8,7 +8,7 @@ from collections import deque
 from math import inf
 from statistics import median_low
 
-from kvpact.timing import LINK_MEMORY_S, LINK_QUEUE_S, SHORT_WAIT_S, TICK_S
+from kvpact.timing import LINK_MEMORY_S, LINK_QUEUE_S, LONGEST_QUEUE_S, SHORT_WAIT_S, TICK_S
 
 # A turn ends only with its last byte, so large ones need a larger window to keep the link busy.
 TURNS_A_WINDOW = 8
@@ -32,6 +32,35 @@ OUTLIER = 4  # a sample counts as no more than this many times the usual, since 
 LAPSE = 2  # a turn that takes this many times as long as usual is not waited for
 OVERLOAD = 1.5  # times what the link can move is offered ...
 OVERLOAD_PERIODS = 3  # ... in so many periods in a row. Chance alone seldom does that.
+CEILING_TURNS = 8  # if so many in a row are slow, they have met a queue and not a late rank
+CREEP = 1e-4  # seconds a second, by which the least round trip is forgotten
+SECOND_TURN_GAIN = 1 / 25  # of the link's time, below which it is not worth a longer queue
+
+
+class Ceiling:
+    """The most that may be in flight, whatever the rate and the round trip seem to be.
+
+    Both can be far too high: a shaper lets bursts through, and an echo waits behind others'
+    slices. Such a window overflows the switch, and TCP then stalls for as long as a dead node
+    would. So no more is let in than has lately been seen to arrive within LONGEST_QUEUE_S.
+    """
+
+    def __init__(self) -> None:
+        self.bytes = 2.0 * LEAST_TURN_BYTES
+        self.least_round_trip_s = inf
+        self._echoed_s = 0.0
+        self._fits_bytes = deque([self.bytes], maxlen=CEILING_TURNS)
+
+    def echoed(self, took_s: float, now: float) -> None:
+        older_s = self.least_round_trip_s + CREEP * (now - self._echoed_s)
+        self.least_round_trip_s, self._echoed_s = min(took_s, older_s), now
+
+    def arrived(self, flying_bytes: int, took_s: float, queue_s: float) -> None:
+        """A turn has ended that was granted with so much in flight, itself included."""
+        limit_s = min(self.least_round_trip_s, took_s) + max(LONGEST_QUEUE_S, 2 * queue_s)
+        fits_bytes = flying_bytes * limit_s / max(took_s, limit_s / 2)
+        self._fits_bytes.append(fits_bytes if took_s > limit_s else max(fits_bytes, self.bytes))
+        self.bytes = max(self._fits_bytes)
 
 
 class Path:
@@ -42,13 +71,13 @@ class Path:
         self.widening = 1  # times LINK_QUEUE_S; the caller raises it while cores are the limit
         self.window_bytes = self.turn_bytes = 0
         self.job_bytes = 0.0  # a job with this much in flight lets the next one go first
+        self.ceiling = Ceiling()
         self.busy_s = 0.0  # in all: the time with a turn in flight
         # To a rank and back, with no slice of this direction in the way.
         self._round_trips_s = deque([0.0], maxlen=ROUND_TRIP_SAMPLES)
         self._round_trip_s = 0.0  # the usual one
         self._empty_s = self._timed_s = -inf  # when the link last was, and was last timed
         self._turn_s = LINK_QUEUE_S  # of any turn
-        self._last_turn_s = 0.0
         self._busy_from_s: float | None = None  # up to when `busy_s` is counted, while it grows
         # The sample that is being taken, and the best ones of this period and the last.
         self._sample_bytes, self._sample_from_s = 0, 0.0
@@ -59,6 +88,11 @@ class Path:
     @property
     def lapse_s(self) -> float:
         return LAPSE * self._turn_s + LINK_QUEUE_S
+
+    @property
+    def needs_two_turns(self) -> bool:
+        """One on the link while the next is asked for, even if that is more than the ceiling."""
+        return self.ceiling.least_round_trip_s > SECOND_TURN_GAIN * self._turn_s
 
     def begin(self, now: float) -> None:
         self._busy_from_s = self._empty_s = now
@@ -71,8 +105,9 @@ class Path:
         self._count_time(now)
         self._busy_from_s = None
 
-    def arrived(self, size_bytes: int, took_s: float, lapsed: bool) -> None:
-        usual_s, self._last_turn_s = self._turn_s, took_s
+    def arrived(self, size_bytes: int, flying_bytes: int, took_s: float, lapsed: bool) -> None:
+        self.ceiling.arrived(flying_bytes, took_s, LINK_QUEUE_S * self.widening)
+        usual_s = self._turn_s
         self._turn_s += (min(took_s, OUTLIER * (usual_s + LINK_QUEUE_S)) - usual_s) * SMOOTHING
         if not lapsed:
             self._sample_bytes += size_bytes
@@ -84,11 +119,12 @@ class Path:
         return wanted
 
     def echoed(self, took_s: float) -> None:
+        self.ceiling.echoed(took_s, self._timed_s)
         self._round_trips_s.append(took_s)
         self._round_trip_s = median_low(self._round_trips_s)
 
-    def resize(self, wait_s: float, demand: "Demand") -> None:
-        """`wait_s` is how long the queue is."""
+    def resize(self, wait_s: float, demand: "Demand", least_bytes: int = 0) -> None:
+        """`wait_s` is how long the queue is, and `least_bytes` the smallest window."""
         queue_s = LINK_QUEUE_S * self.widening
         flight_s = ROUND_TRIP_MARGIN * self._round_trip_s + queue_s  # the tight window
         # A stalled rank spoils some samples, and a window that shrank with them would stay small.
@@ -97,12 +133,12 @@ class Path:
             wait_s = max(wait_s, 2 * SHORT_WAIT_S)
         long_s = max(wait_s - LONG_QUEUE * SHORT_WAIT_S, 0) if demand.full_rate else 0
         slack_s = min(SLACK * long_s, max(MOST_SLACK * flight_s, TICK_S))
-        self.window_bytes = int(self.rate * (flight_s + slack_s))
-        self.job_bytes = self.rate * flight_s * JOB_SHARE
+        window_bytes, ceiling_bytes = self.rate * (flight_s + slack_s), self.ceiling.bytes
+        self.window_bytes = int(min(max(window_bytes, least_bytes), ceiling_bytes))
+        self.job_bytes = min(self.rate * flight_s, ceiling_bytes) * JOB_SHARE
         turn_s = max(flight_s / TURNS_A_WINDOW, SHORTEST_TURN * LINK_QUEUE_S)
         turn_s = max(turn_s, queue_s / TURNS_A_WIDE_WINDOW)
-        # Turns that lapse say nothing of the rate, so on a slow link it may be far too high.
-        most_bytes = self.turn_bytes if self._last_turn_s > LINK_MEMORY_S / 8 else inf
+        most_bytes = ceiling_bytes / 2
         self.turn_bytes = max(int(min(self.rate * turn_s, most_bytes)), LEAST_TURN_BYTES)
 
     def look(self, now: float) -> None:

@@ -105,7 +105,8 @@ class Node:
         self.slow_puts: dict[Offloads, float] = {}  # those of them that move, and since when
         self.settled = False  # a verdict came, so a waiter may be free to go
         self.stopping = False  # so it takes no more writes
-        self.inbound, self.outbound = Turns(OFFLOAD_STRETCH), Turns(RELOAD_STRETCH)
+        self.inbound = Turns(OFFLOAD_STRETCH)
+        self.outbound = Turns(RELOAD_STRETCH, leads=self.inbound)
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
         self._sightings = SightingLog()
         self._obstacle: Callable[[], str] = lambda: ""

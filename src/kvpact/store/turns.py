@@ -81,18 +81,21 @@ class Turn:
     start: int  # its first slice among the transfer's
     slices: int
     size_bytes: int
+    flying_bytes: int  # on the link when it was granted, its own included
     granted_s: float
     timed: bool  # the link is empty, so a round trip is to be timed before its slices go
     lapsed: bool = False  # it is so late that the link has been given to others
 
 
 class Turns:
-    def __init__(self, stretch: float) -> None:
-        """A job is due `stretch` times its own time on the link after it came."""
+    def __init__(self, stretch: float, leads: "Turns | None" = None) -> None:
+        """A job is due `stretch` times its own time on the link after it came. `leads` is the
+        link's other direction, if this one is to go first where they are in each other's way."""
         self.path = Path()
         self.shed_jobs = 0
         self.jobs: dict[bytes, _Job] = {}  # by name, until their last transfer ends
         self._stretch = stretch
+        self._leads = leads
         self._demand = Demand()
         self._queue: list[_Job] = []  # those with a transfer that wants a turn, by `due_s`
         self._queued_bytes = 0
@@ -143,7 +146,7 @@ class Turns:
             return
         if moved:
             self._demand.moved(turn.size_bytes)
-            self.path.arrived(turn.size_bytes, now - turn.granted_s, turn.lapsed)
+            self.path.arrived(turn.size_bytes, turn.flying_bytes, now - turn.granted_s, turn.lapsed)
         transfer.turns.remove(turn)
         self._forget(turn, job, now)
         if not transfer.turns and transfer.granted == transfer.slices:
@@ -170,14 +173,16 @@ class Turns:
             self._demand.look(False, path.rate, now)
             return inf
         path.look(now)
-        path.resize(self.wait_s, self._demand)
+        # A turn waits in the queues of both directions, so each gets a share like its window's.
+        rival_bytes = self._leads._flying_bytes if self._leads else 0
+        path.resize(self.wait_s, self._demand, rival_bytes and rival_bytes + path.turn_bytes)
         while flying and now - (turn := next(iter(flying))).granted_s >= path.lapse_s:
             assert turn.transfer.job
             self._forget(turn, turn.transfer.job, now)
             turn.lapsed = True
             turn.transfer.job.lapsed += 1
             turn.transfer.rank.lapsed += 1
-        while (chosen := self._choose()) and self._has_room(now):
+        while (chosen := self._choose()) and self._has_room(chosen[0], now):
             self._grant(*chosen, now)
         if self._demand.look(chosen is not None, path.rate, now):
             self._thin_out()
@@ -215,11 +220,14 @@ class Turns:
         if len(self._shed) > MAX_SHED_NAMES:
             self._shed.popitem(last=False)
 
-    def _has_room(self, now: float) -> bool:
-        if self.path.should_drain(now):
+    def _has_room(self, job: _Job, now: float) -> bool:
+        path, turns = self.path, len(self._flying)
+        if path.should_drain(now):
             return False
-        # Two turns at least, so that one is on the link while the next is being asked for.
-        return self._flying_bytes < self.path.window_bytes or len(self._flying) < 2
+        if turns != 1:
+            return self._flying_bytes < path.window_bytes or not turns
+        # A new job's turn shows whether the link is slow, or only the ranks that it has served.
+        return 2 * self._flying_bytes <= path.ceiling.bytes or path.needs_two_turns or not job.cuts
 
     def _choose(self) -> tuple[_Job, Transfer] | None:
         first, share_bytes = None, self.path.job_bytes
@@ -240,7 +248,8 @@ class Turns:
         slices = min(job.cuts[transfer.rounds], transfer.most_slices, left)
         size_bytes = slices * transfer.slice_bytes
         timed = not self._flying and self.path.wants_round_trip(now)
-        turn = Turn(transfer, transfer.granted, slices, size_bytes, now, timed)
+        self._flying_bytes += size_bytes
+        turn = Turn(transfer, transfer.granted, slices, size_bytes, self._flying_bytes, now, timed)
         transfer.granted += slices
         transfer.rounds += 1
         transfer.turns.append(turn)
@@ -255,7 +264,6 @@ class Turns:
         if not self._flying:
             self.path.begin(now)
         self._flying[turn] = None
-        self._flying_bytes += turn.size_bytes
         job.flying_bytes += turn.size_bytes
         transfer.on_turn(turn)
 
