@@ -31,7 +31,7 @@ from kvpact.wire.store_messages import (
 GENERATION = b"g" * 16
 PREFIX = struct.Struct("<III")  # of a frame: bytes of message, slices, bytes a slice
 
-_ECHOES = [msgpack.encode(Echo(inbound)) for inbound in (False, True)]
+_ECHO = msgpack.encode(Echo())
 
 
 def block_id(name):
@@ -79,7 +79,9 @@ class RawLink:
     def receive(self, kind):
         message_bytes, slices, slice_bytes = PREFIX.unpack(self.read(PREFIX.size))
         message = self.read(message_bytes)
-        if message in _ECHOES:  # a node times its link, and manages without the reply
+        if (
+            message == _ECHO and kind is not Echo
+        ):  # a node times its link, and manages without the reply
             return self.receive(kind)
         self.last = msgpack.decode(message, type=kind)
         self.read(8 * slices)

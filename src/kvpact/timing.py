@@ -66,7 +66,7 @@ TERM_CHECK_S: Final = 0.2
 LINK_QUEUE_S: Final = 0.0012
 """Slices in flight beyond a round trip take this long on the link. Questions wait for them."""
 LONGEST_QUEUE_S: Final = 0.0125
-"""If all turns take this much longer than a round trip, fewer are granted. Switches hold no more."""
+"""If all turns take this much longer than a round trip, fewer are granted, or packets are lost."""
 LINK_MEMORY_S: Final = 0.5
 """Its speed and its load are measured over this time."""
 SHORT_WAIT_S: Final = 0.5
@@ -79,7 +79,7 @@ LONGEST_WAIT_S: Final = 4.0
 # Writes on a node.
 
 VERDICT_WAIT_S: Final = 0.25
-"""A request waits this long for the verdict on a write that is in its way."""
+"""A write's ranks send its verdict within this of reporting it. A request waits for that."""
 QUIET_S: Final = 0.7
 """An offload that gets further on any node tells all its nodes so within this time."""
 DOUBT_S: Final = 3.0
@@ -98,6 +98,7 @@ assert 4 * HEARTBEAT_S < NODE_SILENCE_S < STILL_S, "a silent node is named befor
 assert STILL_S + 2 * OVERDUE_S < VERDICT_S, "there is time left for the slots and the verdict"
 assert OVERDUE_S + 2 * HEARTBEAT_S < QUIET_S < PEER_TIMEOUT_S, "an offload that moves is not quiet"
 assert PEER_TIMEOUT_S + HEARTBEAT_S < STILL_S, "a rival's late rank is waited for"
+assert VERDICT_WAIT_S + QUIET_S + OVERDUE_S < STILL_S, "a read outlasts its wait for a verdict"
 assert DOUBT_S + RECOVERY_S + PROBE_GAP_S < EXPIRY_S, "a broken link loses no agreed write"
 assert 3 + 2 * TERM_CHECK_S < TERM_S, "a node's pause of 3 s ends no term"
 assert TERM_S + 2 * PROBE_GAP_S + SUSPECT_S < OPENING_S, "`wait_ready` waits for a first one"

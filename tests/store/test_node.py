@@ -7,12 +7,15 @@ import pytest
 from raw import GENERATION, RawClient, block_id, encode_frame
 
 from kvpact import codes
+from kvpact.timing import NODE_SILENCE_S
 from kvpact.wire.store_messages import (
     Answer,
     AskIdentities,
     Displaced,
+    Echo,
     Identify,
     Identities,
+    Lookup,
     Offload,
     Part,
     Ping,
@@ -109,3 +112,28 @@ def test_the_last_slice_of_an_overtaken_write_waits_for_its_rivals_verdict(
         while client.receive(Answer).id != last.id:
             pass
         assert client.last.codes == bytes([answer])
+
+
+@pytest.mark.parametrize(
+    ("writer_sends", "answer"),
+    [
+        (lambda tag: [Settle(tag, bytes([codes.STORED])), Echo()], codes.HIT),
+        (lambda tag: [Echo()], codes.RIVAL_WRITE),
+        (lambda tag: [], codes.RIVAL_WRITE),
+    ],
+    ids=["held up", "undecided", "paused"],
+)
+def test_a_read_waits_for_a_verdict_that_is_held_up_on_its_writers_link(
+    cluster, writer_sends, answer
+):
+    node = cluster.node("1MiB")
+    with RawClient(node.address) as writer, RawClient(node.address) as reader:
+        tag = writer.put(A, b"x")
+        reader.send(Lookup(1, 0, A, patient=True))
+        writer.receive(Echo)  # the usual wait is over
+        for message in writer_sends(tag):
+            writer.send(message)
+        reader.sock.settimeout(NODE_SILENCE_S)
+        while isinstance(reader.receive(Answer | Working), Working):
+            pass
+        assert reader.last.codes == bytes([answer])

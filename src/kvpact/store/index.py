@@ -349,10 +349,11 @@ class Index:
             outcome[at : at + stop - start] = _HIT * (stop - start)
         return bytes(outcome), stretches
 
-    def awaited(self, blocks: list[bytes], order: int) -> bool:
-        """Whether a write without a verdict hides any of them from that reader."""
+    def awaited(self, blocks: list[bytes], order: int) -> list[Staging]:
+        """The offloads without a verdict whose writes hide any of them from that reader."""
         in_doubt = self._in_doubt
-        return any(in_doubt[block][0].order <= order for block in in_doubt.keys() & blocks)
+        hiding = (writes for block in in_doubt.keys() & blocks for writes in in_doubt[block])
+        return [self._stagings[tag] for tag in sorted({w.tag for w in hiding if w.order <= order})]
 
     def holdings(
         self, blocks: list[bytes], order: int, arriving: Container[bytes]

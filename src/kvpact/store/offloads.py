@@ -109,13 +109,16 @@ class Offloads:
         else:
             arrival = index.stage(staging, *batch, put.if_absent)
             answer.stamps, extents = arrival.stamps, self._targets(arrival, part)
+        if arrival:
+            arrival.staging.senders[part.rank] = self._session
         node.receiving[self] = self._arriving_s = now
         self._arriving_tag = put.offload.tag
         arrived = partial(self._arrived, answer, arrival, sums, slice_bytes)
         return Payload(node.region, extents, slice_bytes, sums, False, arrived)
 
     def _grant(self, request_id: int, turn: Turn) -> None:
-        self._session.begin_turn(turn, inbound=True)
+        if turn.timed:
+            self._session.time_round_trip(self._node.inbound)
         self._session.send(Grant(request_id, turn.slices))
 
     def _begin(self, request: Put | Claim) -> Staging | int:

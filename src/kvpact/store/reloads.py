@@ -13,7 +13,8 @@ from kvpact.store.extents import slice_extents
 from kvpact.store.published import Loan, Stretch
 from kvpact.store.staging import NOT_SERVED
 from kvpact.store.turns import Rank, Transfer, Turn
-from kvpact.timing import RECOVERY_S
+from kvpact.store.verdict_wait import VerdictWait
+from kvpact.timing import RECOVERY_S, SUSPECT_S
 from kvpact.wire.links import ProtocolError
 from kvpact.wire.store_messages import (
     MAX_OPEN_REQUESTS,
@@ -30,7 +31,7 @@ from kvpact.wire.store_messages import (
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload
 
 if TYPE_CHECKING:
-    from kvpact.store.session import Session
+    from kvpact.store.session import Attempt, Session
 
 MIN_PROGRESS_BYTES = 1 << 20  # in RECOVERY_S, while one answer keeps blocks from being evicted
 EXTENT_COST_BYTES = 128  # of the node's own memory, for each extent of an unreleased answer
@@ -79,16 +80,20 @@ class Reloads:
         reach.pending = sorted(tags - node.inbound.jobs.keys()) if PENDING in held else []
         self._session.send(reach)
         if reach.pending:
-            self._session.attempt(partial(self._walk_again, walk, reach, order))
+            self._await_verdicts(walk, order, partial(self._walk_again, walk, reach, order))
 
     def lookup(self, lookup: Lookup) -> None:
-        self._session.attempt(partial(self._look_up, lookup, self._index.order), lookup.patient)
+        order = self._index.order
+        if not self._look_up(lookup, order, lookup.patient):
+            self._await_verdicts(lookup, order, partial(self._look_up, lookup, order))
 
     def get(self, get: Get) -> None:
         unfinished = len(self._transfers) + len(self._unreleased)
         if unfinished >= MAX_OPEN_REQUESTS or get.id in self._transfers:
             raise ProtocolError("too many unfinished requests")
-        self._session.attempt(partial(self._begin, get, self._index.order), get.patient)
+        order = self._index.order
+        if not self._begin(get, order, get.patient):
+            self._await_verdicts(get, order, partial(self._begin, get, order))
 
     def release(self, receipt: int) -> None:
         if (unreleased := self._unreleased.pop(receipt, None)) is None:
@@ -119,6 +124,14 @@ class Reloads:
 
     def _names(self, blocks: bytes, tenure: Tenure) -> list[bytes]:
         return self._session.names(unpack_ids(blocks), tenure)
+
+    def _await_verdicts(self, read: Walk | Lookup | Get, order: int, attempt: "Attempt") -> None:
+        def writers() -> "list[Session]":
+            hiding = self._index.awaited(self._names(read.blocks, read.tenure), order)
+            alive = [each for each in hiding if self._node.loop.now - each.heard_s < SUSPECT_S]
+            return [sender for staging in alive for sender in staging.senders.values()]
+
+        self._session.attempt(VerdictWait(self._session, attempt, writers))
 
     def _walk_again(self, walk: Walk, reach: Reach, order: int, may_wait: bool) -> bool:
         names = self._names(walk.blocks, walk.tenure)
@@ -158,7 +171,8 @@ class Reloads:
         return True
 
     def _take_turn(self, get: Get, order: int, turn: Turn) -> None:
-        self._session.begin_turn(turn, inbound=False)
+        if turn.timed:
+            self._session.time_round_trip(self._node.outbound)
         blocks = get.blocks[turn.start * ID_BYTES : (turn.start + turn.slices) * ID_BYTES]
         if not self._answer(get, order, self._names(blocks, get.tenure), turn):
             self._end_turn(get, turn, moved=False)

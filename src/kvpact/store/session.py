@@ -1,5 +1,6 @@
 """One client's link to a node. `offloads.py` and `reloads.py` serve its requests about blocks."""
 
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
@@ -12,7 +13,7 @@ from kvpact.store.arena import Numbers
 from kvpact.store.identities import Use
 from kvpact.store.offloads import Offloads
 from kvpact.store.reloads import Reloads
-from kvpact.store.turns import Transfer, Turn, Turns
+from kvpact.store.turns import Transfer, Turns
 from kvpact.timing import LONGEST_WAIT_S, RECOVERY_S, SWEEP_S, VERDICT_WAIT_S
 from kvpact.wire.links import Link, ProtocolError
 from kvpact.wire.store_messages import (
@@ -86,7 +87,7 @@ class Session:
         self._address = address
         self._opened_s = node.clock()
         self._index = node.index
-        self._echoes_s: dict[bool, float] = {}  # when each that is out was sent
+        self._echoes: deque[tuple[float, Callable[[], None]]] = deque()  # that are out, since when
         self._uncounted_bytes = 0
         self._charged_s = -inf
         self._progress = -1
@@ -135,9 +136,8 @@ class Session:
             case Ping():
                 self.answer(Answer(request.id))
             case Echo():
-                if (sent_s := self._echoes_s.pop(request.inbound, None)) is not None:
-                    turns = node.inbound if request.inbound else node.outbound
-                    turns.path.echoed(node.loop.now - sent_s)
+                if self._echoes:
+                    self._echoes.popleft()[1]()
             case Withdraw():
                 self._withdraw(request.id)
             case Drop():
@@ -163,9 +163,9 @@ class Session:
             return self.node.terms.names(self._address, blocks)
         return blocks
 
-    def attempt(self, attempt: Attempt, patient: bool = True) -> None:
+    def attempt(self, attempt: Attempt) -> None:
         """Now, and if need be again after each verdict, for a short while."""
-        if not attempt(patient and self.waiting < MAX_OPEN_REQUESTS):
+        if not attempt(self.waiting < MAX_OPEN_REQUESTS):
             self.waiting += 1
             deadline_s = self.node.loop.now + VERDICT_WAIT_S
             self.node.waiters.append(Waiter(self, attempt, deadline_s))
@@ -181,11 +181,21 @@ class Session:
         self._withdraw(request_id)
         self.send(Shed(request_id, for_deadline))
 
-    def begin_turn(self, turn: Turn, inbound: bool) -> None:
-        if turn.timed and inbound not in self._echoes_s:
-            self._echoes_s[inbound] = turn.granted_s
-            self.send(Echo(inbound))
-            self.link.flush()  # or it would share a packet with slices, and wait for them
+    def time_round_trip(self, turns: Turns) -> None:
+        loop = self.node.loop
+        if not self._echoes:
+            sent_s = loop.now
+            self.echo(lambda: turns.path.echoed(loop.now - sent_s))
+
+    def echo(self, came_back: Callable[[], None]) -> None:
+        self._echoes.append((self.node.loop.now, came_back))
+        self.send(Echo())
+        self.link.flush()  # or it would share a packet with slices, and wait for them
+
+    @property
+    def unechoed_s(self) -> float:
+        """For how long its oldest echo has been out."""
+        return self.node.loop.now - self._echoes[0][0] if self._echoes else 0.0
 
     def answer(self, answer: Answer, payload: Payload | None = None) -> None:
         answer.unasked_bytes = self.node.inbound.unasked_bytes

@@ -3,6 +3,7 @@
 from array import array
 from itertools import compress
 from math import inf
+from typing import Any
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -54,6 +55,7 @@ class Staging(Struct, eq=False, gc=False):
     claimed: list[bytes] = field(default_factory=list)  # the blocks that it has lined up for
     any_complete: bool = False  # so the verdict may be `stored`
     any_evicted: bool = False
+    senders: dict[int, Any] = field(default_factory=dict)  # each rank's link, for the node's use
     closed: bool = False
 
     def answer(self, positions: list[int], code: int) -> None:

@@ -137,9 +137,8 @@ class Shed(Tagged, tag=24):
 
 
 class Echo(Tagged, tag=27):
-    """From a node that is timing a round trip. The executor sends it back at once."""
-
-    inbound: bool  # the direction of its link that is empty
+    """From a node, to time a round trip or to learn that it has read all that was sent before.
+    The executor sends it back at once."""
 
 
 class Withdraw(Tagged, tag=25):
@@ -259,7 +258,8 @@ class Reach(Tagged, tag=13):
 
 
 class Working(Tagged, tag=14):
-    """Sent unasked while a frame arrives slowly, so that a slow path is not taken for a pause."""
+    """Sent unasked while a frame arrives slowly, or a verdict does, so that a slow path is not
+    taken for a pause."""
 
     received: int  # bytes, on this link
 

@@ -1,0 +1,43 @@
+"""A read that waits for the verdict on a write which hides its blocks.
+
+The write may have been reported `stored` already, and the read must then hit. Its ranks send the
+verdict within VERDICT_WAIT_S, but on a full link it may wait behind their slices for longer. So the
+node then sends each an echo. A link keeps its order: once the echo is back, a verdict that had been
+sent is here. A rank whose echo stays away for QUIET_S has a fault, and is not waited for.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from typing import TYPE_CHECKING
+
+from kvpact.timing import HEARTBEAT_S, QUIET_S
+from kvpact.wire.store_messages import Working
+
+if TYPE_CHECKING:
+    from kvpact.store.session import Attempt, Session
+
+
+class VerdictWait:
+    def __init__(
+        self, session: "Session", attempt: "Attempt", writers: Callable[[], "list[Session]"]
+    ) -> None:
+        self._session, self._attempt, self._writers = session, attempt, writers
+        self._unheard: list[Session] | None = None  # once the echoes have been sent
+        self._began_s = self._told_s = session.node.loop.now
+
+    def __call__(self, may_wait: bool) -> bool:
+        """An `Attempt`, which goes on for longer than the node first allows it."""
+        now = self._session.node.loop.now
+        if not may_wait and self._unheard is None and now > self._began_s:  # it has waited
+            self._unheard = list(dict.fromkeys(filter(self._answers, self._writers())))
+            for writer in self._unheard:
+                writer.echo(partial(self._unheard.remove, writer))
+        if self._unheard is not None:
+            may_wait = any(map(self._answers, self._unheard))
+            if may_wait and now - self._told_s >= HEARTBEAT_S:  # or the node would seem silent
+                self._told_s = now
+                self._session.send(Working(self._session.link.received))
+        return self._attempt(may_wait)
+
+    def _answers(self, writer: "Session") -> bool:
+        return not writer.link.closed and writer.unechoed_s < QUIET_S
