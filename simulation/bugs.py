@@ -36,6 +36,7 @@ from kvpact.ipc.records import Cancel, Inherited, Named
 from kvpact.store import eviction
 from kvpact.store.claims import Claims
 from kvpact.store.index import Index
+from kvpact.store.turns import Turns
 from kvpact.wire.store_messages import PENDING
 
 
@@ -221,6 +222,10 @@ def sender_does_not_wait_for_its_twins():
 
 def stuck_replica_holds_its_writes():
     return _edit(Transfers, "tick", "if verdicts_can_come:", "if True:")
+
+
+def reloads_have_no_priority():
+    return _edit(Turns, "_least_window_bytes", "max(flying_bytes, 2 * self.path.turn_bytes)", "0")
 
 
 def silent_node_goes_unnoticed():

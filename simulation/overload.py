@@ -225,6 +225,24 @@ def reloads_behind_offloads(seed=0):
         return len(reloads) * len(keys) / len(offload.keys)
 
 
+def reload_beside_offloads(seed=0):
+    """The share of a node's outbound link that a reload gets, while the inbound one is full."""
+    rate, size, blocks = 100e6, 16 << 10, 250
+    shape = {"slice_sizes": (size,), "slots": 5000, "capacity_blocks": 5000}
+    with running(Clock(seed), Setup(ranks=4, node_bytes_per_s=rate, **shape)) as world:
+        [replica], keys = world.replicas, world.fresh_keys(blocks)
+        world.wait_healthy()
+        world.checks.throttled_until_s = inf
+        world.finish(world.run(replica, Kind.OFFLOAD, keys))
+        world.finish(world.run(replica, Kind.RELOAD, keys))
+        for _ in range(12):
+            world.start(replica, Kind.OFFLOAD, world.fresh_keys(blocks))
+        world.clock.run(world.clock.now + 0.8)
+        began_s = world.clock.now
+        assert world.finish(world.run(replica, Kind.RELOAD, keys)).ok
+        return 4 * blocks * size / rate / (world.clock.now - began_s)
+
+
 def _ms(seconds):
     return f"{1000 * seconds:.0f} ms"
 

@@ -65,7 +65,7 @@ TERM_CHECK_S: Final = 0.2
 
 LINK_QUEUE_S: Final = 0.0012
 """Slices in flight beyond a round trip take this long on the link. Questions wait for them."""
-LONGEST_QUEUE_S: Final = 0.0125
+LONGEST_QUEUE_S: Final = 0.01
 """If all turns take this much longer than a round trip, fewer are granted, or packets are lost."""
 LINK_MEMORY_S: Final = 0.5
 """Its speed and its load are measured over this time."""

@@ -38,15 +38,10 @@ def test_shed_work_is_timed_apart_from_admitted_work(story):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=False, raises=TimeoutError, reason="in about one run in four, a node is taken for silent"
-)
 def test_a_full_link_holds_ten_times_its_load_back_and_breaks_no_promise(own_network):
     words = "drill full-link --replicas 2 --ranks 2 --slice-bytes 64KiB --link-rate 20MB"
     command = [sys.executable, "-m", "kvpact", *words.split()]
     output = subprocess.run(command, capture_output=True, text=True, timeout=110).stdout
     assert 0 < int(re.search(r"10x: goodput +(\d+)%", output)[1]) <= 110
     broken = re.search(r"violations of the promises +(\d+.*?) +0 +(met|MISSED)", output)[1]
-    if re.fullmatch(r"\d+ taken_for_sick", broken):
-        raise TimeoutError(broken)
     assert broken == "0"

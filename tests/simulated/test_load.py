@@ -4,12 +4,14 @@ from statistics import median
 
 import pytest
 
+from simulation import bugs
 from simulation.flapping import MAX_LOAD, MAX_RESUME_S, flap
-from simulation.overload import full_link, slow_node
-
-# Here all nodes share one link, which none of them can schedule as its own. The replicas keep the
-# goodput and the hits, but miss these targets for waits, fair shares and the end of an overload.
-KNOWN_MISSES = ("reload p99", "turned down", "poorest replica", "after the load falls")
+from simulation.overload import (
+    full_link,
+    reload_beside_offloads,
+    reloads_behind_offloads,
+    slow_node,
+)
 
 
 def missed(targets):
@@ -34,13 +36,20 @@ def test_naive_retries_storm_a_flapping_node():
 @pytest.mark.slow
 @pytest.mark.parametrize(("ranks", "factor"), [(1, 10), (8, 3)])
 def test_a_full_link_sheds_load_and_keeps_its_goodput(ranks, factor):
-    lines = missed(full_link(ranks, factor))
-    assert not [line for line in lines if not any(words in line for words in KNOWN_MISSES)]
-    if lines:
-        pytest.xfail("; ".join(lines))
+    assert not missed(full_link(ranks, factor))
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("ranks", "factor"), [(1, 3), (8, 10), (16, 10)])
 def test_a_slow_node_costs_no_more_than_a_stopped_one(ranks, factor):
     assert not missed(slow_node(ranks, factor))
+
+
+def test_reloads_get_most_of_a_link_that_offloads_would_fill():
+    assert reloads_behind_offloads() > 1.2
+
+
+def test_a_reload_beside_a_queue_of_offloads_has_the_whole_of_its_own_direction():
+    assert reload_beside_offloads() > 0.8
+    with bugs.reloads_have_no_priority():
+        assert reload_beside_offloads() < 0.6

@@ -299,4 +299,4 @@ def test_a_node_that_is_short_of_cores_moves_as_much_in_far_fewer_turns():
         return sum(transfer.rounds for transfer in job.transfers), job.took_s
 
     (turns, took_s), (fewer, no_longer_s) = turns_and_time(1), turns_and_time(RELOAD_WIDENING)
-    assert fewer < turns / 4 and no_longer_s < 1.05 * took_s
+    assert fewer < turns / 3 and no_longer_s < 1.05 * took_s

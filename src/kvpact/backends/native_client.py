@@ -215,7 +215,7 @@ class NativeClient:
         else:
             patience_s = max(task.patient_until_s + OVERDUE_S - self._network.loop.now, 0.0)
             where = task.offload, _packed(positions), blocks
-            self._tell(Claim(request_id, tenure, *where, patience_s, task.troubled))
+            self._tell(Claim(request_id, tenure, *where, patience_s, task.troubled, _ticket(batch)))
 
     def abandon(self, batch: Batch) -> bool:
         """The kernel may still read slices that it was lent. That is harmless: this rank will not
@@ -296,10 +296,9 @@ class NativeClient:
     def _job(self, batch: Batch) -> Job:
         task = batch.task
         patience_s = min(max(task.deadline_s - self._network.loop.now, 0.0), 1e12)
-        # An id begins with its place, whose high bits are the same for all of a run.
-        place = int.from_bytes(task.packed_ids[-ID_BYTES:][:4], "little")
-        ticket = place * TICKETS // PLACES + 1
-        return Job(task.job, len(batch.positions) * task.moved_bytes, patience_s, ticket)
+        blocks = len(batch.positions)
+        width = len(task.codes) / blocks
+        return Job(task.job, blocks * task.moved_bytes, patience_s, _ticket(batch), width)
 
     def _send_slices(self, request_id: int, batch: Batch) -> None:
         slices = len(batch.positions)
@@ -359,7 +358,7 @@ class NativeClient:
         elif isinstance(answer, Grant) and self._grant_fits(batch, answer):
             self._put(answer.id, batch, self._sent_slices[answer.id], answer.slices)
             self._sent_slices[answer.id] += answer.slices
-        elif isinstance(answer, Shed) and batch.step in (GET, PUT, OFFER):
+        elif isinstance(answer, Shed) and batch.step in (GET, PUT, OFFER, CLAIM):
             self._forget(batch)
             self._listener.shed(batch, codes.DEADLINE if answer.for_deadline else codes.OVERLOADED)
         elif isinstance(answer, Reach) and _reach_fits(batch, answer):
@@ -498,6 +497,13 @@ _ALLOWED = {
     GET: _NEGATIVE + bytes((codes.HIT,)),
     LOOKUP: _NEGATIVE + bytes((codes.HIT,)),
 }
+
+
+def _ticket(batch: Batch) -> int:
+    """An id begins with its place, whose high bits are the same for all of a run. But a reload
+    that is shed breaks no conversation, so each draws anew."""
+    lot = batch.task.job if batch.step is GET else batch.task.packed_ids[-ID_BYTES:]
+    return int.from_bytes(lot[:4], "little") * TICKETS // PLACES + 1
 
 
 def _packed(positions: Sequence[int]) -> bytes:

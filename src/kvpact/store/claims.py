@@ -48,7 +48,7 @@ class Claims:
         if NOT_SERVED not in blocks:
             if 0 not in outcome:
                 return outcome, []
-            if outcome.count(0) == len(outcome) and self._all_unknown(blocks):
+            if outcome.count(0) == len(outcome) and self.all_unknown(blocks):
                 self._lines.update(dict.fromkeys(blocks, (staging,)))
                 staging.claimed += blocks
                 _grant(staging, positions, now)
@@ -99,7 +99,7 @@ class Claims:
             for block, stamp in zip(blocks, self._stamps(blocks), strict=True)
         )
 
-    def _all_unknown(self, blocks: list[bytes]) -> bool:
+    def all_unknown(self, blocks: list[bytes]) -> bool:
         return self._lines.keys().isdisjoint(blocks) and self.none_written(blocks)
 
     def _stamps(self, blocks: list[bytes]) -> list[int]:

@@ -7,12 +7,25 @@ same on 200 Gb/s as on a thousandth of that.
 from collections import deque
 from math import inf
 from statistics import median_low
+from typing import NamedTuple
 
-from kvpact.timing import LINK_MEMORY_S, LINK_QUEUE_S, LONGEST_QUEUE_S, SHORT_WAIT_S, TICK_S
+from kvpact.timing import (
+    LINK_MEMORY_S,
+    LINK_QUEUE_S,
+    LONGEST_QUEUE_S,
+    LONGEST_WAIT_S,
+    SHORT_WAIT_S,
+    TICK_S,
+)
 
-# A turn ends only with its last byte, so large ones need a larger window to keep the link busy.
+# A turn costs CPU on both sides whatever its size. But it ends only with its last byte, so large
+# ones need a larger window to keep the link busy.
 TURNS_A_WINDOW = 8
-SHORTEST_TURN = 0.75  # of LINK_QUEUE_S, which bounds the turns a second on a link of any speed
+SHORTEST_TURN = 1.5  # of LINK_QUEUE_S, which bounds the turns a second on a link of any speed
+LONGEST_TURN = 2  # of LINK_QUEUE_S, on its own connection, where the rank's other requests wait
+LEAST_TURN_BYTES = 64 << 10  # a turn costs about as much CPU as copying this
+WIDE_TURN = 1 / 3  # of a queue that has been widened
+WIDE_CORE_WAITS, WIDEST_S = 3, 4 * TICK_S
 JOB_SHARE = 0.5  # of the tight window; with more in flight, a job lets the next one go first
 # A tight window leaves the link idle if ranks are late with their turns, or if their own links are
 # the limit. The queue then grows, and the window gets slack in step with it, which also has more
@@ -20,8 +33,6 @@ JOB_SHARE = 0.5  # of the tight window; with more in flight, a job lets the next
 LONG_QUEUE = 0.4  # of SHORT_WAIT_S
 SLACK = 1 / 30  # of the wait beyond that
 MOST_SLACK = 4  # tight windows, or TICK_S if that is more
-LEAST_TURN_BYTES = 64 << 10  # a turn costs about as much CPU as copying this
-TURNS_A_WIDE_WINDOW = 3
 ROUND_TRIP_MARGIN = 1.25
 ROUND_TRIP_SAMPLES = 16
 # A round trip shows only on an empty link. One that is never empty is let run dry after so many
@@ -30,11 +41,15 @@ TURNS_BEFORE_DRAINING = 8
 SMOOTHING = 1 / 8  # the weight of a new sample in a mean
 OUTLIER = 4  # a sample counts as no more than this many times the usual, since a rank may pause
 LAPSE = 2  # a turn that takes this many times as long as usual is not waited for
-OVERLOAD = 1.5  # times what the link can move is offered ...
-OVERLOAD_PERIODS = 3  # ... in so many periods in a row. Chance alone seldom does that.
-CEILING_TURNS = 8  # if so many in a row are slow, they have met a queue and not a late rank
+LAST_TURNS = 8  # if so many in a row are slow, that is no late rank
+UNEVEN_PATH = 3  # times the least round trip may pass with no queue at all
 CREEP = 1e-4  # seconds a second, by which the least round trip is forgotten
 SECOND_TURN_GAIN = 1 / 25  # of the link's time, below which it is not worth a longer queue
+OVERLOAD = 1.5  # times what the link can move is offered ...
+OVERLOAD_PERIODS = (
+    3  # ... in so many periods in a row. Or twice that in two. Chance seldom does so.
+)
+JAM = 7 / 8  # of LONGEST_WAIT_S; a longer queue is an overload, however slowly it has grown
 
 
 class Ceiling:
@@ -46,21 +61,27 @@ class Ceiling:
     """
 
     def __init__(self) -> None:
-        self.bytes = 2.0 * LEAST_TURN_BYTES
+        self.size_bytes = 2.0 * LEAST_TURN_BYTES
         self.least_round_trip_s = inf
         self._echoed_s = 0.0
-        self._fits_bytes = deque([self.bytes], maxlen=CEILING_TURNS)
+        self._fits_bytes = deque([self.size_bytes], maxlen=LAST_TURNS)
+
+    @property
+    def limit_s(self) -> float:
+        return UNEVEN_PATH * self.least_round_trip_s + LONGEST_QUEUE_S
 
     def echoed(self, took_s: float, now: float) -> None:
-        older_s = self.least_round_trip_s + CREEP * (now - self._echoed_s)
+        older_s = self.least_round_trip_s + CREEP * abs(now - self._echoed_s)
         self.least_round_trip_s, self._echoed_s = min(took_s, older_s), now
 
     def arrived(self, flying_bytes: int, took_s: float, queue_s: float) -> None:
         """A turn has ended that was granted with so much in flight, itself included."""
-        limit_s = min(self.least_round_trip_s, took_s) + max(LONGEST_QUEUE_S, 2 * queue_s)
-        fits_bytes = flying_bytes * limit_s / max(took_s, limit_s / 2)
-        self._fits_bytes.append(fits_bytes if took_s > limit_s else max(fits_bytes, self.bytes))
-        self.bytes = max(self._fits_bytes)
+        limit_s = max(self.limit_s, 2 * queue_s)
+        fits_bytes = flying_bytes / max(took_s / limit_s, 1 / 2)
+        self._fits_bytes.append(
+            fits_bytes if took_s > limit_s else max(fits_bytes, self.size_bytes)
+        )
+        self.size_bytes = max(self._fits_bytes)
 
 
 class Path:
@@ -70,12 +91,16 @@ class Path:
         self.rate = 2 * LEAST_TURN_BYTES / LINK_QUEUE_S  # bytes a second, at its best
         self.widening = 1  # times LINK_QUEUE_S; the caller raises it while cores are the limit
         self.window_bytes = self.turn_bytes = 0
+        self._queue_s = LINK_QUEUE_S
         self.job_bytes = 0.0  # a job with this much in flight lets the next one go first
         self.ceiling = Ceiling()
         self.busy_s = 0.0  # in all: the time with a turn in flight
         # To a rank and back, with no slice of this direction in the way.
         self._round_trips_s = deque([0.0], maxlen=ROUND_TRIP_SAMPLES)
         self._round_trip_s = 0.0  # the usual one
+        # Seconds a byte on one connection, of turns that found the link empty; and the least.
+        self._paces = deque[float](maxlen=LAST_TURNS)
+        self._pace = 0.0
         self._empty_s = self._timed_s = -inf  # when the link last was, and was last timed
         self._turn_s = LINK_QUEUE_S  # of any turn
         self._busy_from_s: float | None = None  # up to when `busy_s` is counted, while it grows
@@ -106,9 +131,12 @@ class Path:
         self._busy_from_s = None
 
     def arrived(self, size_bytes: int, flying_bytes: int, took_s: float, lapsed: bool) -> None:
-        self.ceiling.arrived(flying_bytes, took_s, LINK_QUEUE_S * self.widening)
+        self.ceiling.arrived(flying_bytes, took_s, self._queue_s)
         usual_s = self._turn_s
         self._turn_s += (min(took_s, OUTLIER * (usual_s + LINK_QUEUE_S)) - usual_s) * SMOOTHING
+        if flying_bytes == size_bytes >= self.turn_bytes / 2:
+            self._paces.append((took_s - self._round_trip_s) / size_bytes)
+            self._pace = max(min(self._paces), 0.0)
         if not lapsed:
             self._sample_bytes += size_bytes
 
@@ -123,23 +151,30 @@ class Path:
         self._round_trips_s.append(took_s)
         self._round_trip_s = median_low(self._round_trips_s)
 
-    def resize(self, wait_s: float, demand: "Demand", least_bytes: int = 0) -> None:
+    def resize(self, wait_s: float, demand: "Demand", least_bytes: float = 0) -> None:
         """`wait_s` is how long the queue is, and `least_bytes` the smallest window."""
-        queue_s = LINK_QUEUE_S * self.widening
-        flight_s = ROUND_TRIP_MARGIN * self._round_trip_s + queue_s  # the tight window
+        queue_s, ceiling_bytes = LINK_QUEUE_S * self.widening, self.ceiling.size_bytes
+        if self.widening > 1:  # ranks then wait for cores too, and each turn must be worth that
+            core_wait_s = self._round_trip_s - 2 * LINK_QUEUE_S
+            queue_s = max(queue_s, min(WIDE_CORE_WAITS * core_wait_s, WIDEST_S))
+        self._queue_s, round_trip_s = queue_s, min(self._round_trip_s, self.ceiling.limit_s)
+        flight_s = ROUND_TRIP_MARGIN * round_trip_s + queue_s  # the tight window
         # A stalled rank spoils some samples, and a window that shrank with them would stay small.
-        self.rate = max(*self._best, demand.full_rate)
+        self.rate = rate = max(*self._best, demand.full_rate)
+        turn_s = max(flight_s / TURNS_A_WINDOW, SHORTEST_TURN * LINK_QUEUE_S, WIDE_TURN * queue_s)
+        most_bytes = max(LONGEST_TURN * LINK_QUEUE_S, queue_s) / self._pace if self._pace else inf
+        turn_bytes = min(rate * turn_s, most_bytes, ceiling_bytes / 2)
+        self.turn_bytes = max(int(turn_bytes), LEAST_TURN_BYTES)
+        # One connection may be far slower than the link, which then needs several turns at once.
+        flight_s += ROUND_TRIP_MARGIN * self.turn_bytes * max(self._pace - 1 / rate, 0)
         if demand.overloaded:  # shedding keeps the queue short, however idle the link is
             wait_s = max(wait_s, 2 * SHORT_WAIT_S)
         long_s = max(wait_s - LONG_QUEUE * SHORT_WAIT_S, 0) if demand.full_rate else 0
         slack_s = min(SLACK * long_s, max(MOST_SLACK * flight_s, TICK_S))
-        window_bytes, ceiling_bytes = self.rate * (flight_s + slack_s), self.ceiling.bytes
-        self.window_bytes = int(min(max(window_bytes, least_bytes), ceiling_bytes))
-        self.job_bytes = min(self.rate * flight_s, ceiling_bytes) * JOB_SHARE
-        turn_s = max(flight_s / TURNS_A_WINDOW, SHORTEST_TURN * LINK_QUEUE_S)
-        turn_s = max(turn_s, queue_s / TURNS_A_WIDE_WINDOW)
-        most_bytes = ceiling_bytes / 2
-        self.turn_bytes = max(int(min(self.rate * turn_s, most_bytes)), LEAST_TURN_BYTES)
+        # The last turn that is granted goes beyond the window.
+        window_bytes = min(rate * (flight_s + slack_s), ceiling_bytes - self.turn_bytes)
+        self.window_bytes = int(max(window_bytes, least_bytes, self.turn_bytes))
+        self.job_bytes = min(rate * flight_s, ceiling_bytes) * JOB_SHARE
 
     def look(self, now: float) -> None:
         """Call it between batches of input. Arrivals bunch up while the node is busy, so a sample
@@ -161,42 +196,74 @@ class Path:
             self._busy_from_s = now
 
 
+class _Period(NamedTuple):
+    offered_bytes: int
+    largest_bytes: int  # of the jobs among those
+    moved_bytes: int
+    busy_s: float
+    took_s: float
+
+
 class Demand:
-    """Whether the link is full, and whether far more is offered than it moves."""
+    """Whether the link is full, and whether more is offered than it can ever move."""
 
     def __init__(self) -> None:
-        self.full_rate = 0.0  # bytes a second, if it was full for all of the last period
+        self.full_rate = 0.0  # bytes a second, if it has been full, or overloaded, for a period
         self.overloaded = False
-        self._periods: deque[tuple[int, int]] = deque(maxlen=OVERLOAD_PERIODS)  # offered, moved
-        self._offered_bytes = self._moved_bytes = 0
-        self._period_from_s = 0.0
+        self._flooded = False  # at some time in this overload
+        self._periods: deque[_Period] = deque(maxlen=OVERLOAD_PERIODS)
+        self._offered_bytes = self._largest_bytes = self._moved_bytes = 0
+        self._period_from_s = self._busy_from_s = 0.0
         self._had_room = False  # when it was last looked at
 
     def offered(self, size_bytes: int) -> None:
         self._offered_bytes += size_bytes
+        self._largest_bytes = max(self._largest_bytes, size_bytes)
 
     def moved(self, size_bytes: int) -> None:
         self._moved_bytes += size_bytes
 
-    def look(self, full: bool, best_rate: float, now: float) -> bool:
-        """Whether a period has just ended, and a flood has lasted for all the latest ones."""
-        flooded = False
-        if not full or self._had_room:
-            # A period counts only if somebody waited all through it.
-            self._had_room, self.full_rate, self.overloaded = not full, 0.0, False
+    def look(self, full: bool, queued_bytes: int, busy_s: float, now: float) -> bool:
+        """Whether a flood has just been recognised. `busy_s` is that of the `Path`."""
+        was_flooded = self._flooded
+        self.overloaded |= queued_bytes > JAM * LONGEST_WAIT_S * self.full_rate > 0
+        if (not full or self._had_room) and not self.overloaded:
+            # A period counts only if somebody waited all through it, or shedding saw to that.
+            self._had_room, self.full_rate = not full, 0.0
             self._periods.clear()
         elif (took_s := now - self._period_from_s) >= LINK_MEMORY_S:
-            periods = self._periods
-            periods.append((self._offered_bytes, self._moved_bytes))
-            # A period in which the node stood still says nothing of its link.
-            self.full_rate = max(moved for _, moved in periods) / took_s
-            flood_bytes = OVERLOAD * max(best_rate, self.full_rate) * took_s
-            floods = sum(offered > flood_bytes and moved > 0 for offered, moved in periods)
-            flooded = floods == OVERLOAD_PERIODS
-            growing = sum(offered - moved for offered, moved in periods) > 0
-            self.overloaded = flooded or (self.overloaded and growing)
+            sizes = self._offered_bytes, self._largest_bytes, self._moved_bytes
+            self._periods.append(_Period(*sizes, busy_s - self._busy_from_s, took_s))
+            self._review(queued_bytes)
         else:
             return False
-        self._offered_bytes = self._moved_bytes = 0
-        self._period_from_s = now
-        return flooded
+        self._offered_bytes = self._largest_bytes = self._moved_bytes = 0
+        self._period_from_s, self._busy_from_s = now, busy_s
+        return self._flooded and not was_flooded
+
+    def _review(self, queued_bytes: int) -> None:
+        # A period in which the node stood still, or its link was idle, says nothing of the link.
+        busy = [each for each in self._periods if each.busy_s > each.took_s / 2]
+        self.full_rate = max([each.moved_bytes / each.busy_s for each in busy], default=0.0)
+        if not self.full_rate:
+            self.overloaded = self._flooded = False
+            return
+        wait_s, flooded = queued_bytes / self.full_rate, self._is_flooded()
+        goes_on = self.overloaded and (wait_s > SHORT_WAIT_S or self._is_too_much())
+        self.overloaded = flooded or goes_on
+        self._flooded = flooded or (self._flooded and self.overloaded)
+
+    def _is_flooded(self) -> bool:
+        """One long job makes no flood, nor does one burst."""
+        loads = [
+            (each.offered_bytes - each.largest_bytes) / (self.full_rate * each.took_s)
+            for each in self._periods
+            if each.moved_bytes
+        ]
+        lasting = len(loads) == OVERLOAD_PERIODS and min(loads) > OVERLOAD
+        return lasting or (len(loads) >= 2 and min(loads[-2:]) > 2 * OVERLOAD)
+
+    def _is_too_much(self) -> bool:
+        latest = list(self._periods)[-2:]
+        offered_bytes, _, moved_bytes, busy_s, took_s = map(sum, zip(*latest, strict=True))
+        return bool(offered_bytes * busy_s > moved_bytes * took_s)

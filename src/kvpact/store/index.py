@@ -149,6 +149,10 @@ class Index:
             staging.troubled |= bool(troubled)
         return code
 
+    def knows(self, tag: bytes, blocks: list[bytes]) -> bool:
+        """Whether the offload has begun, or any of these blocks is here or on its way."""
+        return tag in self._stagings or not self._claims.all_unknown(blocks)
+
     def must_wait(self, staging: Staging, block: bytes, now: float) -> bool:
         """Whether a claim of the block would get no answer yet."""
         return self._claims.must_wait(staging, block, now)

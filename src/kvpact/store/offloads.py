@@ -1,17 +1,18 @@
 """A client's offloads on a node: claims, turns, and the slices as they arrive."""
 
 from functools import partial
+from math import inf
 from typing import TYPE_CHECKING
 
 from kvpact import codes, crashpoints
 from kvpact.store.arena import Numbers
-from kvpact.store.batches import unpack_batch
+from kvpact.store.batches import unpack_batch, unpack_ids
 from kvpact.store.extents import slice_extents
 from kvpact.store.index import Arrival
 from kvpact.store.segment import NO_IDENTITY
 from kvpact.store.staging import NOT_SERVED, Staging
 from kvpact.store.turns import Rank, Transfer, Turn
-from kvpact.timing import HEARTBEAT_S
+from kvpact.timing import HEARTBEAT_S, LONGEST_QUEUE_S
 from kvpact.wire.links import ProtocolError
 from kvpact.wire.store_messages import (
     MAX_OPEN_REQUESTS,
@@ -20,6 +21,7 @@ from kvpact.wire.store_messages import (
     Claim,
     Grant,
     Hold,
+    Job,
     Part,
     Put,
     Tenure,
@@ -46,6 +48,8 @@ class Offloads:
         return any(transfer.turns for transfer in self._transfers.values())
 
     def claim(self, claim: Claim) -> None:
+        if self._node.inbound.overloaded and self._would_be_shed(claim):
+            return self._session.shed(claim.id)
         patient_until_s = self._node.loop.now + claim.patience_s
         self._session.attempt(partial(self._claim, claim, patient_until_s, []))
 
@@ -132,6 +136,15 @@ class Offloads:
             return [NOT_SERVED] * len(blocks)
         return self._session.names(blocks, tenure)
 
+    def _would_be_shed(self, claim: Claim) -> bool:
+        """Saying so now spares it a round trip, and its rivals a wait. An offload that has begun
+        here is left alone, and so is one that may have less to send."""
+        offload, names = claim.offload, self._names(unpack_ids(claim.blocks), claim.tenure)
+        if self._index.knows(offload.tag, names):
+            return False
+        job = Job(offload.tag, len(names) * offload.block_bytes, inf, claim.ticket)
+        return self._node.inbound.sheds(job)
+
     def _claim(
         self, claim: Claim, patient_until_s: float, awaited: list[bytes], may_wait: bool
     ) -> bool:
@@ -192,6 +205,9 @@ class Offloads:
             if arrival:
                 index.broken_off(arrival)
             return
+        if node.loop.now - self._arriving_s > LONGEST_QUEUE_S:
+            node.inbound.crowded(node.loop.now)
+            node.outbound.crowded(node.loop.now)
         if transfer := self._transfers.get(answer.id):
             node.inbound.ended(transfer.turns[0], node.loop.now)
             if transfer.job is None:

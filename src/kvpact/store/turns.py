@@ -20,7 +20,7 @@ from math import inf, log2
 from operator import attrgetter
 
 from kvpact.store.gauges import Demand, Path
-from kvpact.timing import LONGEST_WAIT_S, SHORT_WAIT_S
+from kvpact.timing import LINK_MEMORY_S, LONGEST_QUEUE_S, LONGEST_WAIT_S, SHORT_WAIT_S
 from kvpact.wire.store_messages import TICKETS, Job
 
 # A chat whose last turn was shed has nothing to reload, so overload sheds conversations and not
@@ -28,9 +28,13 @@ from kvpact.wire.store_messages import TICKETS, Job
 # lets in just as many tickets as the link can serve. These two are shares of SHORT_WAIT_S.
 LAST_WAIT = 0.2  # for the highest ticket
 WAIT_A_HALVING = 0.4  # more for a ticket that is half as high
-MAX_SHED_NAMES = 4096  # remembered for the ranks that have yet to ask
+# Somebody waits for a reload, so under overload it queues for only this share of its own time. One
+# that needs room on several nodes at once would then seldom find it, and so may wait far longer.
+RELOAD_WAIT = 0.2
+FOLLOWER_SHARE = 0.75  # below 1, or neither direction could shrink while the other is as large
+MAX_JUDGED = 4096  # jobs that are remembered for the ranks that have yet to ask
 
-_due = attrgetter("due_s")
+_due = attrgetter("due_bytes")
 
 
 def _fair_wait_s(ticket: int) -> float:
@@ -41,7 +45,7 @@ def _fair_wait_s(ticket: int) -> float:
 @dataclass(slots=True, eq=False)
 class _Job:
     name: bytes
-    due_s: float
+    due_bytes: float  # when `_granted_bytes` reaches this; no guess at the rate upsets the order
     ticket: int
     queued_bytes: int  # not yet granted, those of ranks that have yet to ask included
     flying_bytes: int = 0
@@ -95,13 +99,17 @@ class Turns:
         self.shed_jobs = 0
         self.jobs: dict[bytes, _Job] = {}  # by name, until their last transfer ends
         self._stretch = stretch
-        self._leads = leads
+        self._leads = self._opposite = leads
+        if leads:
+            leads._opposite = self
         self._demand = Demand()
-        self._queue: list[_Job] = []  # those with a transfer that wants a turn, by `due_s`
-        self._queued_bytes = 0
+        self._queue: list[_Job] = []  # those with a transfer that wants a turn, by `due_bytes`
+        self._queued_bytes = self._granted_bytes = 0
+        self._crowded_s: float | None = None  # when it last was, if lately
         self._flying: OrderedDict[Turn, None] = OrderedDict()  # not lapsed; the oldest first
         self._flying_bytes = 0
-        self._shed: OrderedDict[bytes, None] = OrderedDict()
+        self._arrived_from_s = -inf  # when the latest turn to arrive in time was granted
+        self._judged: OrderedDict[bytes, bool] = OrderedDict()  # by name: whether it was shed
 
     @property
     def wait_s(self) -> float:
@@ -109,9 +117,18 @@ class Turns:
         return self._queued_bytes / (self._demand.full_rate or self.path.rate)
 
     @property
+    def overloaded(self) -> bool:
+        return self._demand.overloaded
+
+    @property
     def unasked_bytes(self) -> int:
         """How much one rank may have in flight without a turn, which saves it a round trip."""
-        return 0 if self._queue else self.path.turn_bytes
+        return 0 if self._queue or self._crowded_s is not None else self.path.turn_bytes
+
+    def crowded(self, now: float) -> None:
+        """Slices have met a queue. Those that need no turn may have made it, and nothing measures
+        them, so for a while all need one."""
+        self._crowded_s = now
 
     def is_moving(self, name: bytes) -> bool:
         """Whether the job waits for nothing but the link."""
@@ -119,21 +136,26 @@ class Turns:
             return False
         return not any(transfer.rank.lapsed for transfer in job.waiting)
 
+    def sheds(self, asked: Job) -> bool:
+        """Whether a new job would wait longer than the node or the caller allows. If so, it is
+        shed for all its ranks."""
+        if self._judged.get(asked.name):
+            return True
+        if hopeless := self._is_hopeless(asked):
+            self._demand.offered(asked.size_bytes)
+        if hopeless or self.overloaded:
+            self._note(asked.name, hopeless)
+        return hopeless
+
     def add(self, transfer: Transfer, asked: Job, now: float) -> bool:
-        """False if the job is shed, because it would wait longer than the node or the caller
-        allows. What is decided when its first rank asks holds for the others."""
-        name, job_bytes = asked.name, asked.size_bytes
-        if name in self._shed:
-            return False
-        if (job := self.jobs.get(name)) is None:
-            due_s = now + self._stretch * job_bytes / self.path.rate
-            job = _Job(name, due_s, asked.ticket, job_bytes)
-            self._demand.offered(job_bytes)
-            if self._is_hopeless(job, asked):
-                self._note_shed(name)
+        """False if the job is shed. What is decided when its first rank asks holds for all."""
+        if (job := self.jobs.get(asked.name)) is None or self._judged.get(asked.name):
+            if self.sheds(asked):
                 return False
-            self.jobs[name] = job
-            self._queued_bytes += job_bytes
+            job = _Job(asked.name, self._due_bytes(asked), asked.ticket, asked.size_bytes)
+            self.jobs[job.name] = job
+            self._demand.offered(asked.size_bytes)
+            self._queued_bytes += asked.size_bytes
         transfer.job = job
         job.transfers += 1
         self._line_up(transfer, job)
@@ -146,7 +168,12 @@ class Turns:
             return
         if moved:
             self._demand.moved(turn.size_bytes)
-            self.path.arrived(turn.size_bytes, turn.flying_bytes, now - turn.granted_s, turn.lapsed)
+            # One that lapsed while later ones passed it says something of its rank alone.
+            if not turn.lapsed or turn.granted_s >= self._arrived_from_s:
+                took_s, flying_bytes = now - turn.granted_s, turn.flying_bytes
+                self.path.arrived(turn.size_bytes, flying_bytes, took_s, turn.lapsed)
+            if not turn.lapsed:
+                self._arrived_from_s = max(self._arrived_from_s, turn.granted_s)
         transfer.turns.remove(turn)
         self._forget(turn, job, now)
         if not transfer.turns and transfer.granted == transfer.slices:
@@ -169,13 +196,13 @@ class Turns:
     def advance(self, now: float) -> float:
         """Grant what fits. Call it after each batch of input, and again within the time given."""
         path, flying = self.path, self._flying
+        if self._crowded_s is not None and now - self._crowded_s > LINK_MEMORY_S:
+            self._crowded_s = None
         if not (self.jobs or self._demand.full_rate):
-            self._demand.look(False, path.rate, now)
+            self._demand.look(False, 0, path.busy_s, now)
             return inf
         path.look(now)
-        # A turn waits in the queues of both directions, so each gets a share like its window's.
-        rival_bytes = self._leads._flying_bytes if self._leads else 0
-        path.resize(self.wait_s, self._demand, rival_bytes and rival_bytes + path.turn_bytes)
+        path.resize(self.wait_s, self._demand, self._least_window_bytes())
         while flying and now - (turn := next(iter(flying))).granted_s >= path.lapse_s:
             assert turn.transfer.job
             self._forget(turn, turn.transfer.job, now)
@@ -184,23 +211,37 @@ class Turns:
             turn.transfer.rank.lapsed += 1
         while (chosen := self._choose()) and self._has_room(chosen[0], now):
             self._grant(*chosen, now)
-        if self._demand.look(chosen is not None, path.rate, now):
+        if self._demand.look(chosen is not None, self._queued_bytes, path.busy_s, now):
             self._thin_out()
             return 0
         return max(next(iter(flying)).granted_s + path.lapse_s - now, 0) if chosen else inf
 
-    def _is_hopeless(self, job: _Job, asked: Job) -> bool:
-        # Only a link that has been full for a while has shown how fast it is.
-        if not (rate := self._demand.full_rate):
+    def _least_window_bytes(self) -> float:
+        """A turn waits in the queues of both directions, so their rates are as their windows."""
+        if not (self._opposite and (flying_bytes := self._opposite._flying_bytes)):
+            return 0
+        if self._leads:  # where both share one limit, the other falls to one turn
+            return max(flying_bytes, 2 * self.path.turn_bytes)
+        return FOLLOWER_SHARE * (flying_bytes - self._opposite.path.turn_bytes)
+
+    def _due_bytes(self, asked: Job) -> float:
+        return self._granted_bytes + self._stretch * asked.size_bytes
+
+    def _is_hopeless(self, asked: Job) -> bool:
+        rate, leads = self._demand.full_rate, self._leads
+        hurried = leads is not None and leads.overloaded and len(leads.jobs) > 1
+        if not (rate or hurried):  # only a link that has been full has shown how fast it is
             return False
-        behind = self._queue[bisect(self._queue, job.due_s, key=_due) :]
+        behind = self._queue[bisect(self._queue, self._due_bytes(asked), key=_due) :]
         ahead_bytes = self._queued_bytes - sum([other.queued_bytes for other in behind])
-        wait_s, longest_s = ahead_bytes / rate, LONGEST_WAIT_S
-        if wait_s > longest_s:
-            self._demand.overloaded = True
-        elif self._demand.overloaded:
-            longest_s = _fair_wait_s(job.ticket)
-        return wait_s > min(longest_s, asked.patience_s)
+        wait_s = ahead_bytes / (rate or self.path.rate)
+        if self._leads and (hurried or self.overloaded) and wait_s > LONGEST_QUEUE_S:
+            most_bytes = RELOAD_WAIT * asked.size_bytes * asked.width**2
+            if ahead_bytes > most_bytes:
+                return True
+        by_ticket = self.overloaded and asked.name not in self._judged
+        longest_s = _fair_wait_s(asked.ticket) if by_ticket else LONGEST_WAIT_S
+        return bool(rate) and wait_s > min(longest_s, asked.patience_s)
 
     def _thin_out(self) -> None:
         """A flood fills the queue before it is known for one. Those jobs are judged again, or they
@@ -210,24 +251,28 @@ class Turns:
             if job.cuts or ahead_bytes / self._demand.full_rate <= _fair_wait_s(job.ticket):
                 ahead_bytes += job.queued_bytes
             else:
-                self._note_shed(job.name)
+                self._note(job.name, shed=True)
                 for transfer in list(job.waiting):
                     transfer.on_shed()
 
-    def _note_shed(self, name: bytes) -> None:
-        self.shed_jobs += 1
-        self._shed[name] = None
-        if len(self._shed) > MAX_SHED_NAMES:
-            self._shed.popitem(last=False)
+    def _note(self, name: bytes, shed: bool) -> None:
+        self.shed_jobs += shed
+        self._judged[name] = shed
+        if len(self._judged) > MAX_JUDGED:
+            self._judged.popitem(last=False)
 
     def _has_room(self, job: _Job, now: float) -> bool:
         path, turns = self.path, len(self._flying)
         if path.should_drain(now):
             return False
-        if turns != 1:
-            return self._flying_bytes < path.window_bytes or not turns
+        if self._flying_bytes < path.window_bytes or turns != 1:
+            return self._flying_bytes < path.window_bytes
         # A new job's turn shows whether the link is slow, or only the ranks that it has served.
-        return 2 * self._flying_bytes <= path.ceiling.bytes or path.needs_two_turns or not job.cuts
+        return (
+            2 * self._flying_bytes <= path.ceiling.size_bytes
+            or path.needs_two_turns
+            or not job.cuts
+        )
 
     def _choose(self) -> tuple[_Job, Transfer] | None:
         first, share_bytes = None, self.path.job_bytes
@@ -249,6 +294,7 @@ class Turns:
         size_bytes = slices * transfer.slice_bytes
         timed = not self._flying and self.path.wants_round_trip(now)
         self._flying_bytes += size_bytes
+        self._granted_bytes += size_bytes
         turn = Turn(transfer, transfer.granted, slices, size_bytes, self._flying_bytes, now, timed)
         transfer.granted += slices
         transfer.rounds += 1
@@ -269,7 +315,7 @@ class Turns:
 
     def _line_up(self, transfer: Transfer, job: _Job) -> None:
         if not job.waiting:
-            self._queue.insert(bisect(self._queue, job.due_s, key=_due), job)
+            self._queue.insert(bisect(self._queue, job.due_bytes, key=_due), job)
         job.waiting.appendleft(transfer)  # the others are ahead of it
 
     def _leave_line(self, transfer: Transfer, job: _Job) -> None:

@@ -32,6 +32,8 @@ Stamps = bytes  # array("Q")
 # For placed keys in a store in etcd, that of the node which is meant. Otherwise one of these.
 Tenure = int
 FIXED_LIST, NEEDS_LEASE, PLACED_IN_LIST = 0, -1, -2  # the first two are for plain keys
+# Under overload the highest are shed first. A conversation's offloads all have the same.
+Ticket = Annotated[int, Meta(ge=1, le=TICKETS)]
 Address = Annotated[str, Meta(max_length=300)]
 Age = Annotated[float, Meta(ge=0, le=1e12)]  # seconds; no two machines' clocks are compared
 
@@ -64,8 +66,8 @@ class Job(Plain):
     name: Id
     size_bytes: Annotated[int, Meta(ge=1, le=MAX_KEYS * MAX_RANKS * MAX_SLICE_BYTES)]
     patience_s: Age  # it is of no use if it cannot begin by then
-    # Under overload the highest are shed first. A conversation keeps its ticket from turn to turn.
-    ticket: Annotated[int, Meta(ge=1, le=TICKETS)] = TICKETS
+    ticket: Ticket = TICKETS
+    width: Annotated[float, Meta(ge=1, le=MAX_KEYS)] = 1.0  # the whole operation, over this part
 
 
 def first_stamp(tag: bytes) -> int:
@@ -148,7 +150,8 @@ class Withdraw(Tagged, tag=25):
 
 
 class Claim(Tagged, tag=1):
-    """Before an `if_absent` offload: HIT, STAGED (send it) or RIVAL_WRITE (ask again)."""
+    """Before an `if_absent` offload: HIT, STAGED (send it) or RIVAL_WRITE (ask again).
+    An overloaded node may say `Shed` instead."""
 
     id: int
     tenure: Tenure
@@ -157,6 +160,7 @@ class Claim(Tagged, tag=1):
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
     patience_s: Age  # it waits for no rival for longer, nor for all this time if that stands still
     troubled: bool = False  # it has met a fault
+    ticket: Ticket = TICKETS
 
 
 class Lookup(Tagged, tag=26):
