@@ -40,7 +40,8 @@ from kvpact.executor.replica.health import SharedHealth
 from kvpact.executor.replica.peers import Greeting, Leaving, PeerMessage, Peers
 from kvpact.executor.replica.private_names import PrivateNames
 from kvpact.executor.replica.roll_call import Present, RollCall
-from kvpact.executor.replica.welcome import LoadNews, LoopUse
+from kvpact.executor.replica.shortage import LoopUse
+from kvpact.executor.replica.welcome import LoadNews
 from kvpact.executor.scheduler import SchedulerLink
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.health.tracker import HealthMessage

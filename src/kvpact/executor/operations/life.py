@@ -42,7 +42,8 @@ from kvpact.executor.operations.layout import Layout
 from kvpact.executor.operations.offload_order import OffloadOrder
 from kvpact.executor.operations.tasks import Tasks, checksums
 from kvpact.executor.replica.roll_call import RollCall
-from kvpact.executor.replica.welcome import FLOOD_JAM_S, Queue, Welcome
+from kvpact.executor.replica.shortage import Queue
+from kvpact.executor.replica.welcome import Welcome
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.ipc.records import (
     MATCH,
@@ -55,7 +56,7 @@ from kvpact.ipc.records import (
     Result,
     Submit,
 )
-from kvpact.timing import HEARTBEAT_S, OVERDUE_S, STILL_S, VERDICT_S
+from kvpact.timing import GOSSIP_S, HEARTBEAT_S, OVERDUE_S, STILL_S, VERDICT_S
 from kvpact.wire.links import EventLoop
 
 _encode = msgpack.Encoder().encode
@@ -330,7 +331,7 @@ class Operations:
     def queue(self) -> Queue:
         now = self._loop.now
         oldest_s = now - next(iter(self.open.values())).taken_s if self.open else 0.0
-        if oldest_s <= FLOOD_JAM_S:  # the rest matters only in a jam
+        if oldest_s <= GOSSIP_S:  # the rest matters only in a jam
             return Queue(len(self.open), oldest_s)
         in_transit = [
             op

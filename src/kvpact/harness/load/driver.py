@@ -20,7 +20,7 @@ TICK_S = 0.25
 TICKS_A_SAMPLE = 4
 # On full cores a wake-up costs several times what a refused request does. So while requests are
 # turned away, the rank looks for new ones once a step, as an engine does.
-STEP_S = 0.05
+STEP_S = 0.1
 SWITCH_TIMEOUT_S = 0.25  # short, and tried again, so that the rank keeps polling
 DRAIN_TIMEOUT_S = 10.0
 LINGER_S = 1.0  # a rank that closed at once would fail its peers' last operations
