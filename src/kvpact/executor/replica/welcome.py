@@ -92,7 +92,7 @@ class Welcome:
         flooded = rate > FLOOD * self._carried
         begun = self._lookout.look(now, queue, wait_s, flooded)
         self._shortage = self._shortage or begun
-        self._judge_queue(queue, wait_s, took_s)
+        self._judge_queue(queue, wait_s, flooded, took_s)
         if self._shortage:
             self._choose_share(rate)
         overloaded = self._share < 1 or self._shed
@@ -102,13 +102,14 @@ class Welcome:
             return LoadNews(1 - self._share, 1.0, OVERDUE_S, self._shortage is Shortage.CORES)
         return LoadNews(pressure=round(min(wait_s, 0.9), 1) * (queue.length >= QUEUE_OPERATIONS))
 
-    def _judge_queue(self, queue: Queue, wait_s: float, took_s: float) -> None:
+    def _judge_queue(self, queue: Queue, wait_s: float, flooded: bool, took_s: float) -> None:
         if self._shortage is not Shortage.LINK:
             wait_s = min(wait_s, self._lookout.cores.wait_s)
-        elif queue.oldest_s > GOSSIP_S and not queue.is_wide:
-            wait_s = 0.0  # it is a few nodes that are slow now, and not the link
         ended_per_s = (self._ended.total + 1) / OVERDUE_S
         level = min(wait_s / HEARTBEAT_S, wait_s * ended_per_s / AIM_OPERATIONS)
+        if self._shortage is Shortage.LINK and queue.oldest_s > GOSSIP_S and not queue.is_wide:
+            # Perhaps a node is slow now, and not the link. That can only keep a flood's limit on.
+            level = min(level, 1) if flooded else 0
         memory_s = min(STEADY_OPERATIONS / ended_per_s, SWEEP_S)
         self._level = _towards(self._level, level, took_s / memory_s)
         self._calm_s = self._calm_s + took_s if self._shortage and level < 1 / 2 else 0.0
