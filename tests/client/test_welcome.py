@@ -175,7 +175,7 @@ def test_requests_that_come_in_late_batches_do_not_move_the_share():
     rng, welcome, due, shares = Random(0), Welcome(), 0, []
     for review in range(1, 600):
         due += 4
-        if review % 2 == 0 and rng.random() < 0.8 or due > 16:
+        if (review % 2 == 0 and rng.random() < 0.8) or due > 16:
             for _ in range(due):
                 welcome.offered()
             due = 0

@@ -32,7 +32,7 @@ from kvpact import codes, crashpoints
 from kvpact.agreement import messages
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, RUNNING, Decided, Offer, Operation, Started, Vote
-from kvpact.backends.base import Slots, Step, Task
+from kvpact.backends.base import GET, OFFER, PUT, Slots, Step, Task
 from kvpact.chains import NO_MAP
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
@@ -338,8 +338,12 @@ class Operations:
             for op in self.open.values()
             if op.stage is WORKING and not (op.task and codes.RIVAL_WRITE in op.task.codes)
         ]
-        overdue = (op.task for op in in_transit if op.task and now - op.taken_s > OVERDUE_S)
-        slow_nodes = {batch.node for task in overdue for batch in task.batches}
+        slow_nodes = {  # by slices alone, since a node also holds claims back for rivals
+            batch.node
+            for op in in_transit
+            for batch in (op.task.batches if op.task else ())
+            if batch.step in (GET, PUT, OFFER) and now - batch.queued_s > OVERDUE_S
+        }
         nodes = self._transfers.node_count
         return Queue(len(self.open), oldest_s, len(in_transit), len(slow_nodes), nodes)
 

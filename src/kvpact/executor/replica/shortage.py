@@ -38,7 +38,7 @@ class Queue(NamedTuple):
     length: int = 0
     oldest_s: float = 0.0  # an age
     in_transit: int = 0  # those that wait for nodes, and not for a rival, a rank or a verdict
-    slow_nodes: int = 0  # that hold an overdue one up
+    slow_nodes: int = 0  # to or from which some slices are overdue
     nodes: int = 0
 
     @property
