@@ -14,6 +14,7 @@ from kvpact.chains import LANE_BLOCKS, PIECE_BLOCKS, WIDTH, Cursor, Groups, home
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import NARROW_CUTS, Walk
 from kvpact.identity import split_ids
+from kvpact.store.arena import footprint
 from kvpact.store.index import Index
 from kvpact.timing import SHORT_WAIT_S, TICK_S
 
@@ -164,6 +165,17 @@ def test_in_a_small_store_a_long_run_lies_on_the_nodes_of_both_its_homes(count):
         assert places_of(pieces) == places[100:]
     nodes.waits_s = Counter(dict.fromkeys(nodes.owners, SHORT_WAIT_S))
     assert len(set(nodes.match(hashes).places)) == WIDTH
+
+
+@pytest.mark.parametrize(("capacity_blocks", "used"), [(1000, 2 * WIDTH), (4000, WIDTH)])
+def test_a_long_run_lies_on_both_its_homes_if_nodes_are_small(capacity_blocks, used):
+    nodes = Nodes(48)
+    nodes.indexes = [Index(capacity_blocks * footprint(1)) for _ in nodes.owners]
+    for node in nodes.owners:
+        nodes.save(nodes.names(1), [node])
+    hashes = nodes.names(RUN_BLOCKS)
+    assert len(set(nodes.serve(hashes).places)) == used
+    assert nodes.hits_in_parts(hashes) == RUN_BLOCKS
 
 
 def test_the_groups_of_48_nodes_are_twelve_and_get_even_shares():

@@ -182,6 +182,8 @@ class Published:
             reach.hot = self._walks.is_hot(used[0].tier, now)
             self.policy.touch(used)
             self._trim_listing(clock_s)
+        if held_bytes := self.policy.held_bytes:
+            reach.capacity_blocks = self._arena.capacity_bytes * len(self.segments) // held_bytes
         reach.remembered = last < len(blocks) and self.policy.remembers(blocks[last])
         return reach
 

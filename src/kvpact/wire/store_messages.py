@@ -259,6 +259,7 @@ class Reach(Tagged, tag=13):
     arriving: list[bytes] = []  # of offloads of these blocks that cannot have been agreed yet
     restored: bool = False  # some were stored before the node started, perhaps by an older release
     hot: bool = False  # they are read again and again, and this walker may copy them
+    capacity_blocks: int = 0  # of the sizes that the node holds; 0 if it cannot tell
 
 
 class Working(Tagged, tag=14):

@@ -14,6 +14,7 @@ from kvpact.wire.store_messages import HELD
 
 MAX_COPIES = 1024  # that one match asks for
 SECOND_HOME_HANDICAP = 1.5  # times its wait
+SMALL_NODE_LANES = 8  # a node that has room for fewer whole lanes is small
 SPREAD_TURNS = 3  # of a group; after so many, the later pieces' places repeat
 
 _Source = tuple[Question, int, int]
@@ -125,10 +126,11 @@ def _place_rest(answers: Answers) -> tuple[list[Piece], Tail]:
     pieces: list[Piece] = []
     head, at = _head_to_join(answers), answers.hits
     lanes = later = tuple[int, ...]()
+    small = _is_small(answers)
     while head < length:
-        boundary, homes = answers.boundary_after(head), _rate_homes(answers, head)
+        boundary, homes = answers.boundary_after(head), _rate_homes(answers, head, small)
         lanes = _choose_lanes(homes)
-        later = _spread(answers.store.owners, homes, lanes) if _is_small(answers) else ()
+        later = _spread(answers.store.owners, homes, lanes) if small else ()
         pieces += lay_out(lanes, later, at - head, min(boundary, length) - head)
         if boundary > length:
             break
@@ -164,11 +166,11 @@ def _overhang(answers: Answers, boundary: int) -> int:
     return max([boundary - head for head in crossing if boundary - head < LANE_BLOCKS], default=0)
 
 
-def _rate_homes(answers: Answers, head: int) -> "list[list[_Lane]]":
+def _rate_homes(answers: Answers, head: int, small: bool) -> "list[list[_Lane]]":
     asked = {q.place: q for q in answers.questions if q.head == head and not q.spare}
     usable = answers.store.usable
     # Where later pieces lie at both homes, they do not show which one the run has chosen.
-    end = head + LANE_BLOCKS if _is_small(answers) else len(answers.hashes)
+    end = head + LANE_BLOCKS if small else len(answers.hashes)
     return [
         [_rate(asked.get(place), place, usable(place), end) for place in places]
         for places in answers.homes(head)
@@ -193,16 +195,19 @@ def _choose_lanes(homes: "list[list[_Lane]]") -> tuple[int, ...]:
 
 
 def _is_small(answers: Answers) -> bool:
-    """Whether the store has more nodes than one group, and too few for two."""
-    width = answers.groups.width
-    return width < answers.store.node_count < 2 * width
+    """Whether one long run would be too much for a group. In a store with too few nodes for two
+    groups, a few such runs overload the nodes that their groups share. And on a small node, one
+    pushes out much that was worth keeping."""
+    width, nodes = answers.groups.width, answers.store.node_count
+    capacities = [q.reach.capacity_blocks for q in answers.questions if q.reach]
+    small_nodes = 0 < max(capacities, default=0) < SMALL_NODE_LANES * LANE_BLOCKS
+    return width < nodes and (nodes < 2 * width or small_nodes)
 
 
 def _spread(
     owners: Sequence[str], homes: "list[list[_Lane]]", lanes: tuple[int, ...]
 ) -> tuple[int, ...]:
-    """As `Tail.later`. In a small store a few long chains would crowd the nodes that their groups
-    share. So each later piece goes to whichever of its lane's two nodes has less of the run.
+    """As `Tail.later`. Each piece goes to whichever of its lane's two nodes has less of the run.
 
     Not while offloads queue on all of them: a run with two homes has two tickets, and under
     overload that wastes a tenth of the links."""
