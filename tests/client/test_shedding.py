@@ -23,8 +23,7 @@ def submit(executor, share, kind, *call, **options):
 def test_the_share_holds_whatever_the_gaps_between_ids(cluster, kind, stride):
     [executor] = cluster.replica(1).ranks
     slots = [[0]] * (kind == "offload")
-    share = 0.25 if slots else 0.5  # a match of a well-known chain has two draws
-    made = [submit(executor, share, kind, n * stride, [b"same"], *slots) for n in range(200)]
+    made = [submit(executor, 0.25, kind, n * stride, [b"same"], *slots) for n in range(200)]
     assert 25 < sum(submission.pressure is Pressure.OVERLOADED for submission in made) < 75
 
 

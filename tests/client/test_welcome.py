@@ -6,16 +6,16 @@ from statistics import mean, quantiles
 
 import pytest
 
-from kvpact.executor.replica.shortage import LoopUse, Queue
+from kvpact.executor.replica.shortage import LoopUse
 from kvpact.executor.replica.welcome import LoadNews, Welcome
 
 SERVICE_S, STEP_S = 0.01, 0.001
-POOL_OPERATIONS, NODES = 64, 8
+POOL_OPERATIONS = 64
 HOPS = 18  # as measured: an operation takes as long as this many waits for a core
 
 
 class Model:
-    """Cores serve the requests of all replicas in order. With `link`, a shared link does."""
+    """Cores serve the requests of all replicas in order. With `link`, a link does."""
 
     def __init__(self, seed=0, link=False, replicas=1):
         self.rng, self.link, self.now = Random(seed), link, 0.0
@@ -55,10 +55,9 @@ class Model:
             for n, (welcome, queue) in enumerate(zip(self.welcomes, self.queues, strict=True)):
                 while queue and queue[0][1] <= self.now:
                     waits_s.append(self.now - queue.popleft()[0])
-                    welcome.moved(waits_s[-1], self.now)
                 if welcome.due(self.now):
                     use = LoopUse(self.ran_s, self.waited_s, int(self.turns))
-                    self.news[n] = welcome.review(self.now, self._queue(queue), use)
+                    self.news[n] = welcome.review(self.now, *self._open(queue), use)
         return refused, waits_s
 
     def _use_cores(self, hop_s, running):
@@ -70,25 +69,19 @@ class Model:
         self.waited_s += turns * hop_s
         self.ran_s += turns * 0.003 * running
 
-    def _queue(self, queue):
-        length = len(queue) + len(self.at_slow_node)
-        oldest_s = self.now - min(
-            (q[0][0] for q in (queue, self.at_slow_node) if q), default=self.now
-        )
-        overdue = self.link and queue and self.now - queue[0][0] > 0.3
-        return Queue(length, oldest_s, length, NODES if overdue else bool(self.at_slow_node), NODES)
+    def _open(self, queue):
+        first_s = min((each[0][0] for each in (queue, self.at_slow_node) if each), default=self.now)
+        return len(queue) + len(self.at_slow_node), self.now - first_s
 
 
-@pytest.mark.parametrize("link", [False, True])
 @pytest.mark.parametrize("seed", range(5))
-def test_a_load_that_is_carried_turns_nobody_away(seed, link):
-    assert Model(seed, link).run(0.89, 20)[0] == 0
+def test_a_load_that_is_carried_turns_nobody_away(seed):
+    assert Model(seed).run(0.89, 20)[0] == 0
 
 
-@pytest.mark.parametrize("link", [False, True])
 @pytest.mark.parametrize("operations", [POOL_OPERATIONS, 4 * POOL_OPERATIONS])
-def test_a_burst_that_fills_the_pool_is_served_whole_among_other_work(operations, link):
-    model = Model(link=link)
+def test_a_burst_that_fills_the_pool_is_served_whole_among_other_work(operations):
+    model = Model()
     model.run(0.3, 1)
     assert all(model.offer() for _ in range(operations))
     refused, waits_s = model.run(0.3, 5)
@@ -119,6 +112,10 @@ def test_a_slow_node_costs_an_overloaded_replica_little():
     assert len(model.run(3, 8, slow_share=0.2)[1]) > 0.8 * 8 / SERVICE_S
 
 
+def test_a_full_link_is_left_to_the_nodes():
+    assert Model(link=True).run(3, 6)[0] == 0
+
+
 def test_a_loop_that_never_rests_is_short_of_cores_though_it_never_waits():
     model = Model(link=True)
     model.run(3, 4, running=1)
@@ -132,8 +129,8 @@ def test_requests_are_turned_away_only_while_cores_are_short():
             welcome.offered()
             welcome.arrived()
         length, waited_s = min(5 * review, 70), min(review, 100) * 0.04
-        queue, use = Queue(length, length / 100), LoopUse(0, waited_s, 2 * review)
-        news.append(welcome.review(review / 20, queue, use))
+        use = LoopUse(0, waited_s, 2 * review)
+        news.append(welcome.review(review / 20, length, length / 100, use))
     assert news[99].short_of_cores and news[99].turned_away
     assert not any(each.turned_away for each in news[170:])
 
@@ -141,20 +138,19 @@ def test_requests_are_turned_away_only_while_cores_are_short():
 def test_what_nodes_shed_is_pressure_and_turns_nobody_away():
     welcome = Welcome()
     welcome.shed()
-    news = welcome.review(1.0, Queue(), LoopUse())
+    news = welcome.review(1.0, 0, 0, LoopUse())
     assert (news.turned_away, news.pressure) == (0, 1) and news.retry_after_s > 0
-    assert welcome.review(2.0, Queue(), LoopUse()) == LoadNews()
+    assert welcome.review(2.0, 0, 0, LoopUse()) == LoadNews()
 
 
-@pytest.mark.parametrize("link", [False, True])
 @pytest.mark.parametrize("load", [3, 10])
 @pytest.mark.parametrize("seed", range(3))
-def test_overload_keeps_the_store_busy_and_waits_short_and_then_ends(seed, load, link):
-    model = Model(seed, link)
+def test_overload_keeps_the_store_busy_and_waits_short_and_then_ends(seed, load):
+    model = Model(seed)
     model.run(0.8, 2)
-    model.run(load, 1 + load * (1.5 if link else 0.7))  # until what came before the limit is done
+    model.run(load, 1 + load * 0.7)  # until what came before the limit is done
     _, waits_s = model.run(load, 8)
-    assert model.news[0].pressure == 1 and model.news[0].short_of_cores != link
+    assert model.news[0].pressure == 1 and model.news[0].short_of_cores
     assert len(waits_s) > 0.9 * 8 / SERVICE_S and mean(waits_s) < 0.2 and max(waits_s) < 0.5
     model.run(0.8, 2)
     assert model.run(0.8, 2)[0] == 0
@@ -180,15 +176,14 @@ def test_requests_that_come_in_late_batches_do_not_move_the_share():
                 welcome.offered()
             due = 0
         welcome.arrived()
-        queue = Queue(min(review, 12) if review < 30 else 3, 1.0)
-        news = welcome.review(review / 20, queue, LoopUse(0, review / 20, review))
+        operations = min(review, 12) if review < 30 else 3
+        news = welcome.review(review / 20, operations, 1.0, LoopUse(0, review / 20, review))
         shares.append(1 - news.turned_away)
     assert max(shares[200:]) < 1.5 * min(shares[200:])
 
 
-@pytest.mark.parametrize("link", [False, True])
-def test_a_slow_node_does_not_prolong_an_overload(link):
-    model = Model(link=link)
+def test_a_slow_node_does_not_prolong_an_overload():
+    model = Model()
     model.run(3, 6)
     model.run(0.8, 2, slow_share=0.5)
     assert model.run(0.8, 2, slow_share=0.5)[0] == 0

@@ -60,6 +60,6 @@ def test_offloads_and_reloads_are_both_served_under_overload(starved):
         world.checks.throttled_until_s = float("inf")
         load.run(3, 4)
         during = load.measure(*load.run(3, 4))
-        assert turned_away(world) > 0
+        assert (turned_away(world) > 0) == starved
     assert 0.1 < 1 - during.prefix_hits / during.goodput < 0.85
     assert during.goodput > 0.8 * CAPACITY_BLOCKS_PER_S

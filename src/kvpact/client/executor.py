@@ -361,9 +361,8 @@ class Executor:
                 pressure = self._objection(placed_under, computed_under)
             # Under overload new requests are turned away, so that those begun are served whole.
             if words[TURNED_AWAY] and kind in (MATCH, OFFLOAD) and placed_under is None:
-                own = name or b"%d" % (op_id or 0)
-                drawn = self._conversations.lot(keys, own) if kind == MATCH else lot(own)
-                if drawn < words[TURNED_AWAY]:
+                block = self._conversations.identify(keys) if kind == MATCH else None
+                if lot(block or name or b"%d" % (op_id or 0)) < words[TURNED_AWAY]:
                     pressure = pressure or Pressure.OVERLOADED
             if pressure is None and self._has_room(kind, len(keys)):
                 call = (generations.id, lengths, joined, runs, packed, if_absent, after)

@@ -31,13 +31,6 @@ class Conversations:
         # block but one. The very last may be a partial one, which the next turn replaces.
         self._recent: OrderedDict[bytes, tuple[int, int, bytes]] = OrderedDict()
 
-    def lot(self, hashes: Sequence[bytes], name: bytes) -> int:
-        """Note a match, and return its lot. `name` is its own, and the same on every rank."""
-        if block := self.identify(hashes):
-            return lot(block)
-        # Others have had all of its chain, so it is likely to hit. That earns it a second draw.
-        return max(lot(name), lot(name + b"again"))
-
     def identify(self, hashes: Sequence[bytes]) -> bytes | None:
         """Note a chain, and return the block that its conversation is known by, if it has one."""
         recent, length, own = self._recent, len(hashes), None

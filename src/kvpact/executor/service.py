@@ -333,7 +333,9 @@ class Service:
 
     def _review_load(self, now: float) -> None:
         use = LoopUse(*self.core_use(), self._turns)
-        news = self.operations.welcome.review(now, self.operations.queue(), use)
+        operations = self.operations.open
+        oldest_s = now - next(iter(operations.values())).taken_s if operations else 0.0
+        news = self.operations.welcome.review(now, len(operations), oldest_s, use)
         if news != self._load_news:
             self._announce(news)
             self._peers.send(range(1, self.member.size), news)

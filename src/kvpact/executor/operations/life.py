@@ -32,7 +32,7 @@ from kvpact import codes, crashpoints
 from kvpact.agreement import messages
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, RUNNING, Decided, Offer, Operation, Started, Vote
-from kvpact.backends.base import GET, OFFER, PUT, Slots, Step, Task
+from kvpact.backends.base import Slots, Step, Task
 from kvpact.chains import NO_MAP
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
@@ -42,7 +42,6 @@ from kvpact.executor.operations.layout import Layout
 from kvpact.executor.operations.offload_order import OffloadOrder
 from kvpact.executor.operations.tasks import Tasks, checksums
 from kvpact.executor.replica.roll_call import RollCall
-from kvpact.executor.replica.shortage import Queue
 from kvpact.executor.replica.welcome import Welcome
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.ipc.records import (
@@ -56,7 +55,7 @@ from kvpact.ipc.records import (
     Result,
     Submit,
 )
-from kvpact.timing import GOSSIP_S, HEARTBEAT_S, OVERDUE_S, STILL_S, VERDICT_S
+from kvpact.timing import HEARTBEAT_S, OVERDUE_S, STILL_S, VERDICT_S
 from kvpact.wire.links import EventLoop
 
 _encode = msgpack.Encoder().encode
@@ -328,25 +327,6 @@ class Operations:
                 held_up = self._order.holds_up(operation.handle)
                 self._give_up(operation, codes.RIVAL_WRITE if held_up else codes.PEER_LATE)
 
-    def queue(self) -> Queue:
-        now = self._loop.now
-        oldest_s = now - next(iter(self.open.values())).taken_s if self.open else 0.0
-        if oldest_s <= GOSSIP_S:  # the rest matters only in a jam
-            return Queue(len(self.open), oldest_s)
-        in_transit = [
-            op
-            for op in self.open.values()
-            if op.stage is WORKING and not (op.task and codes.RIVAL_WRITE in op.task.codes)
-        ]
-        slow_nodes = {  # by slices alone, since a node also holds claims back for rivals
-            batch.node
-            for op in in_transit
-            for batch in (op.task.batches if op.task else ())
-            if batch.step in (GET, PUT, OFFER) and now - batch.queued_s > OVERDUE_S
-        }
-        nodes = self._transfers.node_count
-        return Queue(len(self.open), oldest_s, len(in_transit), len(slow_nodes), nodes)
-
     def _announce_delay(self, operation: _Operation) -> None:
         if operation.id != _NO_ID and not operation.delayed:
             operation.delayed = True
@@ -409,8 +389,6 @@ class Operations:
             self._deliver(Done(verdict.handle, verdict.codes, result.plan if result else None))
             if positive:
                 crashpoints.reach("reported")
-        if positive and call.kind in (OFFLOAD, RELOAD):
-            self.welcome.moved(self._loop.now - operation.taken_s, self._loop.now)
         if task and task.offload:
             self._tell_store(operation, task, verdict)
         self._order.leave(verdict.handle, -inf)

@@ -1,4 +1,4 @@
-"""The share of conversations that a replica takes on while it is overloaded. Pure.
+"""The share of conversations that a replica takes on while it is short of cores. Pure.
 
 Nodes shed what their links cannot carry. But where cores are the limit, shedding an operation costs
 much of what doing it would. So the leader has the schedulers turn requests away before they cost
@@ -17,15 +17,8 @@ from math import exp
 from msgspec import Struct
 
 from kvpact.executor.replica.offered_rate import OfferedRate
-from kvpact.executor.replica.shortage import (
-    QUEUE_OPERATIONS,
-    Fading,
-    Lookout,
-    LoopUse,
-    Queue,
-    Shortage,
-)
-from kvpact.timing import GOSSIP_S, HEARTBEAT_S, OVERDUE_S, RAMP_S, SWEEP_S, TICK_S
+from kvpact.executor.replica.shortage import QUEUE_OPERATIONS, Fading, LoopUse, Shortage
+from kvpact.timing import HEARTBEAT_S, OVERDUE_S, RAMP_S, SWEEP_S, TICK_S
 
 # The aim is a queue of at least HEARTBEAT_S, and of at least so many operations. A shorter one lets
 # cores idle, and a longer outlasts a chat's pauses. The count keeps the shares of replicas equal,
@@ -33,7 +26,6 @@ from kvpact.timing import GOSSIP_S, HEARTBEAT_S, OVERDUE_S, RAMP_S, SWEEP_S, TIC
 AIM_OPERATIONS = 2.5
 STEADY_OPERATIONS = 16  # the queue is judged over the time in which so many end
 GAIN = 0.35  # for a queue of twice the aim, about this much less is let in than has been carried
-FLOOD = 2  # times what has been carried
 LOWEST_SHARE = 0.01
 LEAST_CHANGE = 0.15  # each change is a chance for ranks to choose differently
 
@@ -49,12 +41,12 @@ class LoadNews(Struct, array_like=True, gc=False, tag=32):
 
 class Welcome:
     def __init__(self) -> None:
-        self._offered_rate, self._lookout = OfferedRate(), Lookout()
-        self._shortage: Shortage | None = None  # for which there is a limit
+        self._offered_rate, self._shortage = OfferedRate(), Shortage()
+        self._limited = False
         self._share = 1.0
         self._carried = 0.0  # requests a second that have lately ended
         self._open_time, self._ended = Fading(), Fading()  # of operations
-        self._level = 0.0  # the queue that the shortage explains, over the aim
+        self._level = 0.0  # the queue that waits for cores, over the aim
         self._calm_s = 0.0  # for how long that has been under a half
         self._reviewed_s, self._open = 0.0, 0  # the last review, and its open operations
         self._offered, self._arrived, self._shed = 0, 0, False  # since then
@@ -67,52 +59,41 @@ class Welcome:
         """An operation."""
         self._arrived += 1
 
-    def moved(self, took_s: float, now: float) -> None:
-        """An offload or a reload has succeeded."""
-        if took_s < OVERDUE_S:
-            self._lookout.prompt_s = now
-
     def shed(self) -> None:
         self._shed = True
 
     def due(self, now: float) -> bool:
         return now - self._reviewed_s >= 2 * TICK_S
 
-    def review(self, now: float, queue: Queue, use: LoopUse) -> LoadNews:
-        took_s, growth = now - self._reviewed_s, queue.length - self._open
+    def review(self, now: float, operations: int, oldest_s: float, use: LoopUse) -> LoadNews:
+        """So many operations are open, and the oldest has that age."""
+        took_s, growth = now - self._reviewed_s, operations - self._open
         rate = self._offered_rate.add(self._offered, took_s)
         # A share of the rate is steadier than a count of what was let in.
-        let_in = self._share * rate * took_s if self._shortage else self._offered
+        let_in = self._share * rate * took_s if self._limited else self._offered
         self._carried = _towards(self._carried, (let_in - growth) / took_s, took_s / RAMP_S)
-        self._lookout.cores.add(use, took_s)
-        self._open_time.add(queue.length * took_s, took_s)
+        self._shortage.add(use, took_s)
+        self._open_time.add(operations * took_s, took_s)
         self._ended.add(self._arrived - growth, took_s)
         # Operations' ages would show a growing queue late. By Little's law, its length shows it.
         wait_s = self._open_time.total / (self._ended.total + 1)
-        flooded = rate > FLOOD * self._carried
-        begun = self._lookout.look(now, queue, wait_s, flooded)
-        self._shortage = self._shortage or begun
-        self._judge_queue(queue, wait_s, flooded, took_s)
-        if self._shortage:
+        self._limited |= self._shortage.is_overload(operations, oldest_s, wait_s)
+        self._judge_queue(min(wait_s, self._shortage.wait_s), took_s)
+        if self._limited:
             self._choose_share(rate)
         overloaded = self._share < 1 or self._shed
-        self._reviewed_s, self._open = now, queue.length
+        self._reviewed_s, self._open = now, operations
         self._offered, self._arrived, self._shed = 0, 0, False
         if overloaded:
-            return LoadNews(1 - self._share, 1.0, OVERDUE_S, self._shortage is Shortage.CORES)
-        return LoadNews(pressure=round(min(wait_s, 0.9), 1) * (queue.length >= QUEUE_OPERATIONS))
+            return LoadNews(1 - self._share, 1.0, OVERDUE_S, self._share < 1)
+        return LoadNews(pressure=round(min(wait_s, 0.9), 1) * (operations >= QUEUE_OPERATIONS))
 
-    def _judge_queue(self, queue: Queue, wait_s: float, flooded: bool, took_s: float) -> None:
-        if self._shortage is not Shortage.LINK:
-            wait_s = min(wait_s, self._lookout.cores.wait_s)
+    def _judge_queue(self, wait_s: float, took_s: float) -> None:
         ended_per_s = (self._ended.total + 1) / OVERDUE_S
         level = min(wait_s / HEARTBEAT_S, wait_s * ended_per_s / AIM_OPERATIONS)
-        if self._shortage is Shortage.LINK and queue.oldest_s > GOSSIP_S and not queue.is_wide:
-            # Perhaps a node is slow now, and not the link. That can only keep a flood's limit on.
-            level = min(level, 1) if flooded else 0
         memory_s = min(STEADY_OPERATIONS / ended_per_s, SWEEP_S)
         self._level = _towards(self._level, level, took_s / memory_s)
-        self._calm_s = self._calm_s + took_s if self._shortage and level < 1 / 2 else 0.0
+        self._calm_s = self._calm_s + took_s if self._limited and level < 1 / 2 else 0.0
 
     def _choose_share(self, rate: float) -> None:
         excess = self._level - 1
@@ -120,7 +101,7 @@ class Welcome:
             excess = -((self._calm_s / SWEEP_S) ** 2)
         share = max(self._carried / rate, LOWEST_SHARE) * exp(-GAIN * excess)
         if share >= 1 and excess < 0:
-            self._share, self._shortage = 1.0, None
+            self._share, self._limited = 1.0, False
         elif abs(share / self._share - 1) > LEAST_CHANGE:
             self._share = min(max(share, LOWEST_SHARE), 1.0)
 
