@@ -167,7 +167,7 @@ def test_in_a_small_store_a_long_run_lies_on_the_nodes_of_both_its_homes(count):
     assert len(set(nodes.match(hashes).places)) == WIDTH
 
 
-@pytest.mark.parametrize(("capacity_blocks", "used"), [(1000, 2 * WIDTH), (4000, WIDTH)])
+@pytest.mark.parametrize(("capacity_blocks", "used"), [(1000, 2 * WIDTH), (5000, WIDTH)])
 def test_a_long_run_lies_on_both_its_homes_if_nodes_are_small(capacity_blocks, used):
     nodes = Nodes(48)
     nodes.indexes = [Index(capacity_blocks * footprint(1)) for _ in nodes.owners]

@@ -14,7 +14,7 @@ from kvpact.wire.store_messages import HELD
 
 MAX_COPIES = 1024  # that one match asks for
 SECOND_HOME_HANDICAP = 1.5  # times its wait
-SMALL_NODE_LANES = 8  # a node that has room for fewer whole lanes is small
+SMALL_NODE_LANES = 16  # a node that has room for fewer whole lanes is small
 SPREAD_TURNS = 3  # of a group; after so many, the later pieces' places repeat
 
 _Source = tuple[Question, int, int]
