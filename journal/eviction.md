@@ -260,3 +260,52 @@ against 1.88 for whole runs. Nothing in the policy needs a node's blocks to be c
 nodes of that size hit 9.5% where LRU hits 4.93% (two runs on a busy machine; the command, and a third
 run that was overloaded, are in
 [sizing](sizing.md)).
+
+## Hits that were lost with groups of four
+
+On 48 running nodes of 668 blocks, 4b10905 hit 1.42 times as much as an LRU, where d101ca9 had 1.67.
+`python -m benchmarks.chains.model eviction --nodes 24` has nodes of that size, with the real walk and no
+network. It showed the loss too. There were two causes.
+
+**Shelter, set off by chance.** An LRU hits under 1% of this trace beside the prompt. So one unlucky
+miss put a node's only identity in debt. The node then acted as an LRU, and thereby earned only a
+hundredth of those few hits towards the debt. In an early run of the model, 11 of 24 nodes were in that
+state for 5-69% of the time. Each cut short the chains of its whole group. Now an identity is forgiven 1% of the bytes that it writes, times its
+share of the node's writes. A flat 1% failed `test_shelter.py`: it is a fifth of a small identity's
+hits if few of its chats return.
+
+**Long runs on small nodes.** d101ca9 kept a run under a sixteenth of a node. A run of 1,024 blocks takes
+over a third of each of four nodes of 668, and pushes out blocks that have proved their worth. On nodes of under 4,096 blocks, a run now
+goes on over both its homes after 256 blocks ([width.md](width.md)). The fleet's nodes hold 39,000.
+
+Prefix hits in the model. Several figures in a cell are hash seeds. d101ca9's are from its `placement/walks.py`,
+with the same requests and bursts.
+
+| | 24 nodes, 31 s | 8 nodes, 31 s | 24 nodes, 120 s |
+|---|---|---|---|
+| LRU | 4.93% | 4.93% | 14.2% |
+| d101ca9 | 7.88, 7.86, 8.05% | 8.68% | 17.3% |
+| 4b10905 | 7.30, 7.67, 7.62% | 7.93% | not run |
+| Forgiving alone | 7.46, 7.68, 7.60% | 8.84% | 16.2% |
+| Both homes alone | not run | not run | 15.5% |
+| **Both** | 8.06, 8.07, 8.08% | 8.97% | 16.8% |
+
+So at 120 s, half a point of the loss remains. Forgiving 2% or 4% gave 16.9% there. That column set the limit of
+4,096 blocks. These cells had no part in any choice:
+
+| 24 nodes | 15 s | 60 s | 31 s, the trace's second half |
+|---|---|---|---|
+| d101ca9 | 4.88% | 11.85% | 7.73% |
+| Now | 4.89% | 11.91% | 7.70% |
+
+Over LRU's hits, one node has 1.95 at 31 s, four have 1.89, and 24 have 1.00 at 600 s.
+
+Wrong guesses and other options, on 24 nodes at 31 s, against 7.45%:
+
+- **Four nodes evict a chain each on their own**, and one's loss spoils the others' pieces. That was the
+  first guess, but runs of 160 blocks on four nodes hit 8.17%. Shorter runs would change the stored format.
+- **A node no longer sees depth**, since a lane's segment spans the whole run. Splitting segments where the depth changes
+  lost hits (7.21%). No discount for depth at all changed nothing (7.46%).
+- **No floor** gave 7.50%, and **the home that has been sent less** 7.55%.
+- **The home with the most blocks that were never read** gave 7.86%. A home that wins gets more such
+  blocks and wins again, which we expected to unbalance the links, so it was not built.
