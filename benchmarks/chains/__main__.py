@@ -17,7 +17,6 @@ import json
 import os
 import statistics
 from collections.abc import Iterator
-from pathlib import Path
 
 from kvpact.harness.cluster import Context, LocalStore, local_store
 from kvpact.harness.plan import Plan
@@ -26,7 +25,7 @@ from kvpact.harness.workloads.requests import prompt_keys, turn_keys
 from kvpact.sizes import parse_size
 
 from .probe import Probe, sample
-from .traffic import SPLIT, WORKLOADS, plan_for, play, workload_for
+from .traffic import SPLIT, new_parser, plan_for, play, workload_for
 
 TURNOVER_S = 31  # 30 TB at the fleet's peak
 MATCH_BLOCKS = 240
@@ -141,27 +140,18 @@ MEASURES = {
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
-    )
+    parser = new_parser(__doc__, MEASURES)
     add = parser.add_argument
-    add("measure", choices=MEASURES)
-    add("--workload", choices=WORKLOADS, default="trace")
-    add("--trace", type=Path)
     add("--copies", type=int, default=6, help="of the trace")
     add("--prompt-cache", action="store_true")
     add("--plain-keys", action="store_true")
-    add("--nodes", type=int, default=48)
     add("--every", type=int, default=1, metavar="N", help="pause only every Nth node")
-    add("--replicas", type=int, default=8)
     add("--ranks", type=int, default=2)
     add("--slice-bytes", type=parse_size, default=256)
     add("--slots", type=int)
     add("--capacity", type=parse_size, default=64 << 20, help="of a node")
     add("--link-rate", help="of a node, such as 20MB")
     add("--rate", type=float, default=60_000, help="blocks a second in all")
-    add("--warmup", type=float, default=8)
-    add("--seconds", type=float, default=22)
     args = parser.parse_args()
     os.environ.setdefault("KVPACT_LOG", "error")
     if args.measure == "eviction" and args.workload != "trace":

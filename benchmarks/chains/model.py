@@ -8,7 +8,6 @@ Requests that are due at one instant all match before any of them writes, and al
 staged before any is published.
 """
 
-import argparse
 import heapq
 import json
 import random
@@ -30,7 +29,7 @@ from kvpact.identity import split_ids
 from kvpact.store.index import Index
 from kvpact.wire.store_messages import Offload
 
-from .traffic import SPLIT, WORKLOADS, workload_for
+from .traffic import SPLIT, new_parser, workload_for
 
 BLOCK_BYTES = 512
 TRACE_SPEED = 12
@@ -217,21 +216,12 @@ MEASURES = {"eviction": eviction, "balance": balance, "cost": cost}
 
 
 def parse(arguments=None):
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
-    )
+    parser = new_parser(__doc__, MEASURES)
     add = parser.add_argument
-    add("measure", choices=MEASURES)
-    add("--workload", choices=WORKLOADS, default="trace")
-    add("--trace", type=Path)
     add("--copies", type=int, default=1, help="of the trace")
     add("--part", type=float, nargs=2, default=(0, 1), help="of the trace, such as 0.5 1")
     add("--capacity-s", type=float, default=31, help="of the trace's new blocks")
-    add("--nodes", type=int, default=48)
-    add("--replicas", type=int, default=8)
     add("--rate", type=float, default=30_000, help="blocks a second in all")
-    add("--warmup", type=float, default=8)
-    add("--seconds", type=float, default=22)
     add("--seed", type=int, default=0, help="of the hashes")
     return parser.parse_args(arguments)
 

@@ -1,6 +1,8 @@
 """The workloads of every measure, and one checked run of any of them."""
 
 import argparse
+from collections.abc import Collection
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -21,6 +23,21 @@ WORKLOADS = ("trace", "agents", "forks", "prompt", "race")
 SPLIT = 10  # Mooncake's blocks have 512 tokens
 AGENT_SESSIONS = 241
 FORKED_PREFIXES, FORKED_BLOCKS, FORK_TURNS, FORK_TURN_BLOCKS = 3, 1000, 4, 8
+
+
+def new_parser(description: str, measures: Collection[str]) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.RawTextHelpFormatter
+    )
+    add = parser.add_argument
+    add("measure", choices=measures)
+    add("--workload", choices=WORKLOADS, default="trace")
+    add("--trace", type=Path)
+    add("--nodes", type=int, default=48)
+    add("--replicas", type=int, default=8)
+    add("--warmup", type=float, default=8)
+    add("--seconds", type=float, default=22)
+    return parser
 
 
 def workload_for(args: argparse.Namespace) -> Workload:
