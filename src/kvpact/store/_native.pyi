@@ -1,4 +1,5 @@
 from array import array
+from mmap import mmap
 from typing import Generic, TypeVar
 
 _Value = TypeVar("_Value")
@@ -58,15 +59,13 @@ def survey_records(ledger: memoryview, free_cells: Space, /) -> tuple[int, bytes
     cells (u32, the oldest record first), how many blocks they show, and when the oldest was
     written. Raises ValueError if one makes no sense."""
 
-def list_records(
-    ledger: memoryview,
-    first_cells: array[int],
-    blocks: int,
-    table: IdTable[_Value | int],
-    arena: Space,
-    /,
-) -> None:
-    """Puts each shown block into the table, with its record's first cell, and takes its space."""
+def list_records(ledger: memoryview, first_cells: array[int], hints: mmap, arena: Space, /) -> None:
+    """Takes the space of each shown block, and fills `hints`. That begins as zeros, with more than
+    4 bytes for each block."""
+
+def hinted_records(hints: mmap, unread: bytearray, blocks: list[bytes], /) -> list[int]:
+    """Where in `first_cells` the records are that show any of these blocks, and rarely others too.
+    `unread` has a byte for each record, and those with a zero are left out."""
 
 def read_cells(ledger: memoryview, first_cell: int, /) -> tuple[bytes, bytes]:
     """A record's cells, as u64, and the record."""

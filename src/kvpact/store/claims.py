@@ -89,8 +89,7 @@ class Claims:
 
     def none_written(self, blocks: list[bytes]) -> bool:
         """Whether no write of any of these blocks is complete."""
-        published = self._published.segments.first(blocks)
-        return published is None and self._in_doubt.keys().isdisjoint(blocks)
+        return not self._published.holds_any(blocks) and self._in_doubt.keys().isdisjoint(blocks)
 
     def objections(self, staging: Staging, blocks: list[bytes], now: float) -> bytes:
         """STAGED for each claimed write that may become complete, and otherwise why not."""

@@ -102,7 +102,7 @@ class Index:
 
     def snapshot(self) -> NodeStats:
         stats = self.stats
-        stats.blocks = len(self.published.segments)
+        stats.blocks = self.published.blocks
         stats.used_bytes = self.arena.capacity_bytes - self.arena.free_bytes
         for scale, ratio in self.published.policy.hit_ratios(HIT_RATIOS).items():
             setattr(stats, HIT_RATIOS[scale], ratio)

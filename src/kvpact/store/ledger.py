@@ -40,6 +40,7 @@ import struct
 from array import array
 from collections.abc import Callable, Iterable, Iterator
 from itertools import groupby
+from mmap import mmap
 
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
@@ -144,8 +145,8 @@ class Ledger:
         self._ledger_digest[0] = self._ledger_digest[1] = digest
         return Saved(array("I", records), blocks, oldest_s, retired)
 
-    def list_blocks(self, saved: Saved, table: IdTable[Segment | int], arena: Arena) -> None:
-        list_records(self._memory, saved.records, saved.blocks, table, arena.space)
+    def list_blocks(self, saved: Saved, hints: mmap, arena: Arena) -> None:
+        list_records(self._memory, saved.records, hints, arena.space)
 
     def read(self, record: int, arena: Arena) -> list[Segment]:
         packed_cells, data = read_cells(self._memory, record)

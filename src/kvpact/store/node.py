@@ -201,10 +201,9 @@ class Node:
 
     def displaced(self, age_s: float) -> None:
         """Another server answered at this address, and may have replaced any older block."""
-        held = self.index.published.segments
-        before = len(held)
+        before = self.index.published.blocks
         self.index.drop_written_before(self.index.clock_s - age_s)
-        if dropped := before - len(held):
+        if dropped := before - self.index.published.blocks:
             log.warning(
                 "dropped %d blocks: another server answered at this address %.0f s ago",
                 dropped,

@@ -21,6 +21,7 @@ from kvpact.store.arena import Arena, footprint
 from kvpact.store.eviction import Policy
 from kvpact.store.forks import Branches, Walks, successor
 from kvpact.store.segment import Origin, Persistence, Saved, Segment
+from kvpact.store.unread import Unread
 from kvpact.wire.store_messages import HELD, PENDING, NodeStats, Reach
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
@@ -60,8 +61,7 @@ def _place(block: bytes) -> bytes:
 class Published:
     def __init__(self, arena: Arena, stats: NodeStats, persistence: Persistence | None) -> None:
         capacity_bytes = arena.capacity_bytes
-        # By the id of each of their blocks. A number stands for a saved record not yet read.
-        self.segments: IdTable[Segment | int] = IdTable()
+        self.segments: IdTable[Segment] = IdTable()  # by the id of each of their blocks
         self.retired: set[bytes] = set()
         self.work = 0  # so far
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
@@ -71,9 +71,8 @@ class Published:
         self._stats = stats
         self._persistence = persistence
         self._runs: IdTable[list[Segment]] = IdTable()  # by place; each follows those it extends
-        self._unread = array("I")  # saved records, the oldest last
-        self._unread_bytes = 0
-        self._read_early: set[int] = set()  # those of them that a request has had read
+        self._unread: Unread | None = None
+        self._unread_bytes = self._unread_blocks = 0
         self._stale_before_s = -inf
         self._sweep_cursor: int | None = None  # among the runs, while some segments may be stale
         self._stale: list[Segment] = []  # that the sweep has found
@@ -81,6 +80,10 @@ class Published:
         self._sums = 0
         self._listing_limit_bytes = int(memory_bytes * (1 - GHOSTS_SHARE))
         self._least_eviction_bytes = int(capacity_bytes * LEAST_EVICTION_SHARE)
+
+    @property
+    def blocks(self) -> int:
+        return len(self.segments) + self._unread_blocks
 
     def limit_memory(self, most_bytes: int) -> None:
         """Where memory is short, hold fewer small blocks rather than be killed."""
@@ -90,9 +93,9 @@ class Published:
 
     def restore(self, saved: Saved) -> None:
         assert self._persistence
-        self._persistence.list_blocks(saved, self.segments, self._arena)
+        self._unread = Unread(saved, self._persistence, self._arena)
         self.retired.update(saved.retired)
-        self._unread = saved.records[::-1]
+        self._unread_blocks = saved.blocks
         self._unread_bytes = self._arena.capacity_bytes - self._arena.free_bytes
         self.policy.resume(self._unread_bytes)
         self._tidy_for(TURN_WORK)
@@ -102,15 +105,20 @@ class Published:
         work = TURN_WORK if self._unread else SWEEP_WORK
         return self._trim_listing(clock_s) | self._tidy_for(work)
 
+    def holds_any(self, blocks: list[bytes]) -> bool:
+        """Stale ones may count."""
+        if self._unread:
+            self._read_early(self._unread, blocks)
+        return self.segments.first(blocks) is not None
+
     def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
         """The held ones among these blocks. The caller may split or remove each as it comes."""
+        if self._unread:
+            self._read_early(self._unread, blocks)
         at = 0
         while found := self.segments.first(blocks, at):
             at, segment = found
-            if isinstance(segment, int):
-                self._read_early.add(segment)
-                self._read(segment, in_order=False)
-            elif self._sweep_cursor is not None and self._is_stale(segment.origin):
+            if self._sweep_cursor is not None and self._is_stale(segment.origin):
                 self._remove(segment, remember=False)
             else:
                 start, stop = locate(segment.packed_ids, blocks, at)
@@ -297,8 +305,8 @@ class Published:
             if (segment := self._stale.pop()).published:
                 self._remove(segment, remember=False)
         elif self._unread:
-            if (record := self._unread.pop()) in self._read_early:
-                self._read_early.remove(record)
+            if (record := self._unread.take_oldest()) is None:
+                self._unread = None
             else:
                 self._read(record, in_order=True)
         elif self._sweep_cursor is not None:
@@ -314,12 +322,17 @@ class Published:
             return False
         return True
 
+    def _read_early(self, unread: Unread, blocks: list[bytes]) -> None:
+        for record in unread.take_holding(blocks):
+            self._read(record, in_order=False)
+
     def _read(self, record: int, in_order: bool) -> None:
         """Records that are read in order keep their age, so new blocks are spared as before the
         restart. Others are about to be used, and count as the newest."""
         assert self._persistence
         for segment in self._persistence.read(record, self._arena):
             self._unread_bytes -= segment.total_bytes
+            self._unread_blocks -= segment.count
             self._list(segment)
             newer_bytes = self._unread_bytes if in_order else 0
             self.policy.restore(segment, self._runs[segment.place][:-1], newer_bytes)
@@ -401,7 +414,7 @@ class Published:
         stopped short of the limit, to keep the turn short."""
         enough = self.work + TURN_WORK // 4
         while (
-            len(self.segments) * BLOCK_COST_BYTES
+            self.blocks * BLOCK_COST_BYTES
             + self._sums * SUM_COST_BYTES
             + self.policy.held_segments * SEGMENT_COST_BYTES
         ) > self._listing_limit_bytes and (victim := self.policy.victim()):

@@ -158,7 +158,7 @@ class Reloads:
             return False
         size_bytes = get.awaited_bytes + len(names) * get.part.slice_bytes
         small = len(names) <= get.most_slices and size_bytes <= outbound.unasked_bytes
-        if small or index.published.segments.first(names) is None:  # a miss needs no turn
+        if small or not index.published.holds_any(names):  # a miss needs no turn
             self._answer(get, order, names, None)
             return True
         on_turn = partial(self._take_turn, get, order)

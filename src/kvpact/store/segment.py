@@ -8,6 +8,7 @@ from array import array
 from collections.abc import Sequence
 from functools import lru_cache
 from itertools import compress
+from mmap import mmap
 from operator import ne
 from typing import NamedTuple, Protocol
 
@@ -15,7 +16,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from kvpact.identity import ID_BYTES, split_ids
-from kvpact.store._native import IdTable, untrack
+from kvpact.store._native import untrack
 from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.forks import Branches
 from kvpact.store.lru import Period
@@ -130,9 +131,9 @@ class Persistence(Protocol):
     """Remembers which blocks may be served after a restart. Each call has taken effect for good
     by the time it returns."""
 
-    def list_blocks(self, saved: "Saved", table: "IdTable[Segment | int]", arena: Arena) -> None:
-        """Put each saved block into the table, with the number of its record, and take its space.
-        That is quick, while making segments is not."""
+    def list_blocks(self, saved: "Saved", hints: mmap, arena: Arena) -> None:
+        """Take each saved block's space, and fill the hints of `unread.py`. That is quick, while
+        making segments is not."""
 
     def read(self, record: int, arena: Arena) -> list[Segment]:
         """The segments of a saved record, in the order of their chain. Only once for each."""

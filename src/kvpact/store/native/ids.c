@@ -9,12 +9,8 @@
  */
 #include "store.h"
 
-#include <sys/mman.h>
-#include <unistd.h>
-
 #define SHARDS 1024
 #define FEW_SLOTS 16
-#define LEAST_SLAB_IDS (1 << 16)
 
 typedef struct {
     char id[ID_BYTES];
@@ -26,23 +22,13 @@ typedef struct {
     uint32_t size, used; /* at most four fifths are used, so a search always ends */
 } Shard;
 
-struct Table {
+typedef struct {
     PyObject_HEAD
     size_t used;
-    Slot *slab, *slab_end; /* from `table_expect`; a shard leaves it when it grows */
     Shard shards[SHARDS];
-};
+} Table;
 
-/* Its low bits choose the shard, and its high ones the slot. */
-static uint64_t hash_of(const char *id) {
-    uint64_t words[2];
-    memcpy(words, id, ID_BYTES);
-    uint64_t mixed = words[0] * 0x9E3779B97F4A7C15u;
-    mixed = (mixed ^ mixed >> 32 ^ words[1]) * 0xD6E8FEB86659FD93u;
-    mixed = (mixed ^ mixed >> 32) * 0xD6E8FEB86659FD93u;
-    return mixed ^ mixed >> 32;
-}
-
+/* A hash's low bits choose the shard, and its high ones the slot. */
 static size_t home(const Shard *shard, uint64_t hash) { return (hash >> 32) * shard->size >> 32; }
 
 static size_t next(const Shard *shard, size_t at) { return at + 1 == shard->size ? 0 : at + 1; }
@@ -63,22 +49,9 @@ static PyObject *value_of(const Table *table, const char *id) {
     return shard->used ? search(shard, id, hash)->value : NULL;
 }
 
-/* The bytes of an id. NULL, with no error, for anything else. */
-static const char *id_of(PyObject *object) {
-    int is_id = PyBytes_Check(object) && PyBytes_Size(object) == ID_BYTES;
-    return is_id ? PyBytes_AsString(object) : NULL;
-}
-
 /* Shards fill alike, so each grows by a factor of its own, or all would grow at one moment. */
 static size_t slots_for(size_t number, size_t ids) {
     return 1 + ids * (3 * SHARDS + number) / (2 * SHARDS);
-}
-
-static void free_slots(const Table *table, Shard shard) {
-    if (shard.slots < table->slab || shard.slots >= table->slab_end) return PyMem_Free(shard.slots);
-    uintptr_t page = getpagesize(), start = ((uintptr_t)shard.slots + page - 1) / page * page;
-    uintptr_t end = (uintptr_t)(shard.slots + shard.size) / page * page;
-    if (start < end) madvise((void *)start, end - start, MADV_DONTNEED);
 }
 
 static int make_room(Table *table, size_t number) {
@@ -93,24 +66,11 @@ static int make_room(Table *table, size_t number) {
     shard->slots = slots, shard->size = (uint32_t)size;
     for (Slot *slot = old.slots; slot < old.slots + old.size; slot++)
         if (slot->value) *search(shard, slot->id, hash_of(slot->id)) = *slot;
-    free_slots(table, old);
+    PyMem_Free(old.slots);
     return 0;
 }
 
-/* For an empty table that is about to get so many ids. In huge pages it fills twice as fast. */
-int table_expect(Table *table, size_t ids) {
-    if (ids < LEAST_SLAB_IDS || table->used || table->slab) return 0;
-    size_t size = SHARDS * slots_for(SHARDS, ids / SHARDS), bytes = size * sizeof(Slot);
-    Slot *slots = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (slots == MAP_FAILED) return PyErr_NoMemory(), -1;
-    madvise(slots, bytes, MADV_HUGEPAGE);
-    table->slab = slots, table->slab_end = slots + size;
-    for (size_t number = 0; number < SHARDS; slots += table->shards[number++].size)
-        table->shards[number] = (Shard){slots, (uint32_t)slots_for(number, ids / SHARDS), 0};
-    return 0;
-}
-
-void table_prefetch(const Table *table, const char *id) {
+static void table_prefetch(const Table *table, const char *id) {
     uint64_t hash = hash_of(id);
     const Shard *shard = &table->shards[hash % SHARDS];
     if (!shard->slots) return;
@@ -119,7 +79,7 @@ void table_prefetch(const Table *table, const char *id) {
     __builtin_prefetch(slot + 64, 1);
 }
 
-int table_set(Table *table, const char *id, PyObject *value) {
+static int table_set(Table *table, const char *id, PyObject *value) {
     uint64_t hash = hash_of(id);
     if (make_room(table, hash % SHARDS)) return -1;
     Shard *shard = &table->shards[hash % SHARDS];
@@ -146,9 +106,8 @@ static void table_free(Table *table) {
     PyTypeObject *type = Py_TYPE((PyObject *)table);
     for (Shard *shard = table->shards; shard < table->shards + SHARDS; shard++) {
         for (size_t at = 0; at < shard->size; at++) Py_XDECREF(shard->slots[at].value);
-        free_slots(table, *shard);
+        PyMem_Free(shard->slots);
     }
-    if (table->slab) munmap(table->slab, (table->slab_end - table->slab) * sizeof(Slot));
     PyObject_Free(table);
     Py_DECREF(type);
 }
@@ -195,7 +154,7 @@ static PyObject *table_remove(Table *table, PyObject *packed) {
         shard->used--, table->used--;
         /* Large shards all empty at the same moment, so freeing them would stop the node. */
         if (!shard->used && shard->size <= FEW_SLOTS)
-            free_slots(table, *shard), *shard = (Shard){0};
+            PyMem_Free(shard->slots), *shard = (Shard){0};
         Py_DECREF(old);
     }
     Py_RETURN_NONE;

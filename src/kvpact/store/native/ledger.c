@@ -157,9 +157,33 @@ static PyObject *survey_records(PyObject *module, PyObject *args) {
     return result;
 }
 
-static int list_blocks(const Record *record, PyObject *value, Table *table, Space *space) {
-    for (size_t block = 0; block < record->blocks; block++)
-        table_prefetch(table, record->ids + block * ID_BYTES);
+/* Which record may show a block. A slot's low bits are the record's number plus one, and the
+ * rest are bits of the id's hash. Collisions go to the next slot, and a free one is zero. */
+typedef struct {
+    uint32_t *slots, number_mask;
+    size_t size, used;
+} Hints;
+
+static int open_hints(Hints *hints, const Py_buffer *memory, size_t records) {
+    *hints = (Hints){memory->buf, 0, memory->len / 4, 0};
+    if (!hints->size || hints->size > UINT32_MAX || records > UINT32_MAX)
+        return fail("hints of a wrong size");
+    while (hints->number_mask < records) hints->number_mask = hints->number_mask << 1 | 1;
+    return 0;
+}
+
+static size_t hint_home(const Hints *hints, uint64_t hash) {
+    return (hash >> 32) * hints->size >> 32;
+}
+
+static size_t next_hint(const Hints *hints, size_t at) { return at + 1 == hints->size ? 0 : at + 1; }
+
+static int list_blocks(const Record *record, uint32_t number, Hints *hints, Space *space) {
+    uint64_t hashes[RECORD_BLOCKS];
+    for (size_t block = 0; block < record->blocks; block++) {
+        hashes[block] = hash_of(record->ids + block * ID_BYTES);
+        __builtin_prefetch(&hints->slots[hint_home(hints, hashes[block])], 1);
+    }
     /* The scattered extents come in the order of their blocks. */
     const char *extent = record->scattered, *end = extent + record->extents * record->extent_bytes;
     for (size_t block = 0; block < record->blocks; block++) {
@@ -172,34 +196,60 @@ static int list_blocks(const Record *record, PyObject *value, Table *table, Spac
         }
         if (shown && whole && space_occupy(space, start, record->block_bytes)) return -1;
     }
-    for (size_t block = 0; block < record->blocks; block++)
-        if (is_shown(record, block) && table_set(table, record->ids + block * ID_BYTES, value))
-            return -1;
+    for (size_t block = 0; block < record->blocks; block++) {
+        if (!is_shown(record, block)) continue;
+        if (++hints->used == hints->size) return damaged(); /* so a search always ends */
+        size_t at = hint_home(hints, hashes[block]);
+        while (hints->slots[at]) at = next_hint(hints, at);
+        hints->slots[at] = ((uint32_t)hashes[block] & ~hints->number_mask) | (number + 1);
+    }
     return 0;
 }
 
 static PyObject *list_records(PyObject *module, PyObject *args) {
     Reader reader = {0};
-    Py_buffer cells;
-    Py_ssize_t blocks;
-    Table *table;
+    Py_buffer cells, memory;
+    Hints hints;
     Space *space;
-    if (!PyArg_ParseTuple(args, "y*y*nO!O!", &reader.memory, &cells, &blocks, table_type, &table,
-                          space_type, &space))
+    if (!PyArg_ParseTuple(args, "y*y*w*O!", &reader.memory, &cells, &memory, space_type, &space))
         return NULL;
-    int failed = table_expect(table, blocks);
-    for (Py_ssize_t at = 0; !failed && at + 4 <= cells.len; at += 4) {
+    size_t records = cells.len / 4;
+    int failed = open_hints(&hints, &memory, records);
+    for (size_t number = 0; !failed && number < records; number++) {
         Record record;
-        uint64_t cell = number_at((char *)cells.buf + at, 4);
-        PyObject *value = PyLong_FromUnsignedLongLong(cell);
-        failed = !value || read_record(&reader, cell, &record, 0)
-                 || list_blocks(&record, value, table, space);
-        Py_XDECREF(value);
+        failed = read_record(&reader, number_at((char *)cells.buf + 4 * number, 4), &record, 0)
+                 || list_blocks(&record, (uint32_t)number, &hints, space);
     }
     space_refresh(space);
     PyBuffer_Release(&cells);
+    PyBuffer_Release(&memory);
     close_reader(&reader);
     return failed ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *hinted_records(PyObject *module, PyObject *args) {
+    Py_buffer memory, unread;
+    PyObject *blocks;
+    Hints hints;
+    if (!PyArg_ParseTuple(args, "y*y*O!", &memory, &unread, &PyList_Type, &blocks)) return NULL;
+    PyObject *numbers = open_hints(&hints, &memory, unread.len) ? NULL : PyList_New(0);
+    for (Py_ssize_t block = 0; numbers && block < PyList_Size(blocks); block++) {
+        const char *id = id_of(PyList_GetItem(blocks, block));
+        if (!id) continue;
+        uint64_t hash = hash_of(id);
+        size_t at = hint_home(&hints, hash);
+        for (; numbers && hints.slots[at]; at = next_hint(&hints, at)) {
+            size_t number = (hints.slots[at] & hints.number_mask) - 1;
+            if ((hints.slots[at] ^ (uint32_t)hash) & ~hints.number_mask) continue;
+            if (number >= (size_t)unread.len || !((char *)unread.buf)[number]) continue;
+            PyObject *found = PyLong_FromSize_t(number);
+            if (!found || PyList_Append(numbers, found)) Py_CLEAR(numbers);
+            Py_XDECREF(found);
+        }
+    }
+    PyBuffer_Release(&memory);
+    PyBuffer_Release(&unread);
+    return numbers;
 }
 
 static PyObject *read_cells(PyObject *module, PyObject *args) {
@@ -237,6 +287,7 @@ static PyObject *write_cells(PyObject *module, PyObject *args) {
 PyMethodDef ledger_functions[] = {
     {"survey_records", survey_records, METH_VARARGS, NULL},
     {"list_records", list_records, METH_VARARGS, NULL},
+    {"hinted_records", hinted_records, METH_VARARGS, NULL},
     {"read_cells", read_cells, METH_VARARGS, NULL},
     {"write_cells", write_cells, METH_VARARGS, NULL},
     {NULL},

@@ -1,6 +1,7 @@
 #include "store.h"
 
-PyTypeObject *table_type, *space_type;
+PyTypeObject *space_type;
+static PyTypeObject *table_type;
 
 static PyObject *untrack(PyObject *module, PyObject *objects) {
     for (Py_ssize_t at = 0; at < PyTuple_Size(objects); at++) {

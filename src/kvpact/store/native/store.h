@@ -8,13 +8,8 @@
 #define ID_BYTES 16
 
 /* ids.c */
-typedef struct Table Table;
 extern PyType_Spec table_spec;
-extern PyTypeObject *table_type;
 extern PyMethodDef id_functions[];
-int table_expect(Table *table, size_t ids);
-void table_prefetch(const Table *table, const char *id);
-int table_set(Table *table, const char *id, PyObject *value);
 
 /* space.c */
 typedef struct Space Space;
@@ -27,6 +22,21 @@ void space_refresh(Space *space);
 
 /* ledger.c */
 extern PyMethodDef ledger_functions[];
+
+static inline uint64_t hash_of(const char *id) {
+    uint64_t words[2];
+    memcpy(words, id, ID_BYTES);
+    uint64_t mixed = words[0] * 0x9E3779B97F4A7C15u;
+    mixed = (mixed ^ mixed >> 32 ^ words[1]) * 0xD6E8FEB86659FD93u;
+    mixed = (mixed ^ mixed >> 32) * 0xD6E8FEB86659FD93u;
+    return mixed ^ mixed >> 32;
+}
+
+/* The bytes of an id. NULL, with no error, for anything else. */
+static inline const char *id_of(PyObject *object) {
+    int is_id = PyBytes_Check(object) && PyBytes_Size(object) == ID_BYTES;
+    return is_id ? PyBytes_AsString(object) : NULL;
+}
 
 static inline int fail(const char *message) {
     PyErr_SetString(PyExc_ValueError, message);
