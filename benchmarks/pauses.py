@@ -6,14 +6,13 @@ large   Fills a node with 5 million small blocks, restarts it, and retires them.
 mixed   A large offload lands on a node that is full of small blocks. Needs 7 GB.
 crumbs  The cost of 2 MiB slices before a tenant of small blocks comes, and after it has left.
 
-A *turn* lasts from the end of one wait for input to the start of the next. Each is timed on the
-clock, and in the thread's own CPU time, which leaves out whatever else the machine was doing.
+A *turn* is one pass of the node's loop. Each is timed in the thread's own CPU time, which leaves
+out whatever else the machine was doing, and on the clock, less the time that it was free to sleep.
 """
 
 import argparse
 import os
 import random
-import select
 import signal
 import socket
 import statistics
@@ -36,29 +35,25 @@ TARGET_S = 0.010
 
 def be_timed_node(arguments):
     """`kvpact store`, which prints its longest turns at each SIGUSR1."""
-    longest, make_epoll = [0.0, 0.0, 0], select.epoll
+    from kvpact.wire.loop import Loop
 
-    class TimedEpoll:
-        def __init__(self):
-            self._epoll, self._woke = make_epoll(), None
+    longest, run_once, last = [0.0, 0.0, 0], Loop.run_once, None
 
-        def __getattr__(self, name):
-            return getattr(self._epoll, name)
-
-        def poll(self, *args):
-            if self._woke:
-                wall_s, cpu_s = time.monotonic() - self._woke[0], time.thread_time() - self._woke[1]
-                over = longest[2] + (cpu_s > TARGET_S)
-                longest[:] = max(longest[0], wall_s), max(longest[1], cpu_s), over
-            ready = self._epoll.poll(*args)
-            self._woke = time.monotonic(), time.thread_time()
-            return ready
+    def timed(loop, timeout_s):
+        nonlocal last
+        run_once(loop, timeout_s)
+        now = time.monotonic(), time.thread_time()
+        if last:
+            wall_s, cpu_s = now[0] - last[0] - timeout_s, now[1] - last[1]
+            over = longest[2] + (cpu_s > TARGET_S)
+            longest[:] = max(longest[0], wall_s, cpu_s), max(longest[1], cpu_s), over
+        last = now
 
     def report(*_):
         print(*longest, time.process_time(), flush=True)
         longest[:] = 0.0, 0.0, 0
 
-    select.epoll = TimedEpoll
+    Loop.run_once = timed
     signal.signal(signal.SIGUSR1, report)
     kvpact_main(["store", *arguments])
 

@@ -41,12 +41,22 @@ address back has few newer blocks to lose.
 |---|---|
 | Load in the background, and miss meanwhile | No hits for seconds. A write meanwhile must also hide a block that is not loaded yet, for good. Dropped on paper |
 | Keep the id table in the directory | A new format, and checking the ledger digest still reads everything. Dropped on paper |
-| **Check the ledger and list its ids in C; make segments on demand and in the background** | Chosen |
+| Check the ledger and list its ids in C; make segments on demand and in the background | Built first. Mostly under 1 s, but not always |
+| **The same, but list only a 6-byte hint for each id, which leads to its record** | Chosen |
 
-The two passes in C take 0.07-0.19 s and 0.18-0.55 s for 5.2 million blocks. The rest is Python's own
+With the whole table, the two passes in C took 0.07-0.19 s and 0.18-0.55 s for 5.2 million blocks. The rest is Python's own
 start. The second pass is bound by page faults and TLB misses. In small pages it took 0.30-0.52 s. In huge
-pages it took 0.18-0.23 s, or 0.53-0.55 s in the first two runs, where the extra time was the kernel's. The
-time still grows with the number of blocks, by about a tenth of a second for each million.
+pages it took 0.18-0.23 s, or 0.53-0.55 s in the first two runs, where the extra time was the kernel's. We
+later measured up to 0.75 s of kernel time there, all in supplying the table's 210 MB of fresh memory to a virtual machine.
+The hints take 30 MB, and the table grows as the records are read. Twelve restarts of each, in turn, on two cores of a busy machine:
+
+| 5 million blocks | Listening | First hit |
+|---|---|---|
+| The whole table | 0.54-1.44 s, over 1 s in 8 | 0.55-2.90 s |
+| Hints | 0.52-0.78 s | 0.53-0.85 s |
+
+Past 0.8 s an executor takes the node for sick, which explains the long tail. The time still grows with the number of
+blocks, by about 0.07 s for each million.
 
 ## Growing
 

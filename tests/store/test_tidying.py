@@ -58,6 +58,18 @@ def test_a_retired_generation_is_gone_at_once_though_its_space_comes_back_slowly
         assert seen.snapshot().used_bytes == 10 * GRAIN_BYTES
 
 
+def test_a_resumed_node_counts_and_finds_blocks_whose_records_it_has_not_read():
+    disk = Disk(cells=4 * MANY)
+    blocks = fill(disk.open(4 << 20))
+    index = disk.copy().open(4 << 20)
+    assert index.snapshot().blocks == MANY and segments(index) <= MOST_AT_ONCE
+    assert index.published.holds_any([bytes(16), b"", blocks[-1]])
+    assert not index.published.holds_any([block[::-1] for block in blocks])
+    assert segments(index) <= MOST_AT_ONCE
+    finish_tidying(index)
+    assert index.snapshot().blocks == segments(index) == MANY
+
+
 def test_a_full_node_makes_room_from_retired_blocks_before_live_ones():
     index = Index((MANY + 10) * GRAIN_BYTES)
     live = fill(index, 10, generation=NEW)
