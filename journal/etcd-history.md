@@ -118,11 +118,23 @@ outage. That wait is for promise 2: if all nodes are cut off in turn, each for u
 |---|---|
 | A shorter wait in every roll call | Loses blocks to short breaks alone: the planted bug `roll_call_empties_the_store_during_a_break` |
 | Nodes probe each other during the outage, and count the silence from then | Keeps promise 2 whole, but costs a dial for each member twice a second, and misses the target if the member falls silent as etcd returns |
-| **Wait 8 s if some node knows that it was more than a short break** | Chosen |
+| Wait 8 s if some node knows that it was more than a short break | 8.1 s in the simulation, but 9.1 to 10.3 s on real processes, where etcd must first elect a leader |
+| **The same, but only for a lease, as for a killed member** | Chosen |
 
 A node knows that if it was out of touch for over 12 s, or if its key outlasted a lease, which only happens when
-etcd stands still. So plain keys are now lost if a member is also cut off for the whole 8 s after an outage. If
+etcd stands still. So plain keys are now lost if a member is also cut off for the whole 5 s after an outage. If
 every node restarted during the outage, none knows, and the wait is as before.
+
+Until the first plain write, with all three members of a real etcd paused and then resumed. One run each, on a busy machine:
+
+| Silent from then on | After a 7 s pause | After a 15 s pause |
+|---|---|---|
+| A member of etcd | 0.8 s | 3.4 s |
+| A node | **10.2 s** | 5.4 s |
+| Both | 7.1 s | 6.5 s |
+
+The miss is promise 2's. An etcd that wakes with its leader ends all keys at once, so the short pause looks just like
+short breaks of every link, and the silent node must get its 10 s.
 
 Versions alone miss a fork, where the restored etcd has moved on to the same number. So each version has
 a random stamp, and the map keeps the last 256. Retirements are counted too, and a machine that takes

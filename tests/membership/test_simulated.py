@@ -395,7 +395,11 @@ def restarted_node_waits_for_etcd():
 
 
 def silent_member_is_awaited_after_an_outage():
-    return patch.object(history, "AFTER_OUTAGE_S", inf)
+    return around(
+        lease.LeaseKeeper,
+        "_answer",
+        lambda real, *args: structs.replace(real(*args), saw_outage=False),
+    )
 
 
 def slow(*case):

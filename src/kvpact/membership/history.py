@@ -32,7 +32,7 @@ from kvpact.membership.registry import (
 )
 from kvpact.membership.silences import Silences
 from kvpact.membership.storemap import StoreMap
-from kvpact.membership.timing import AFTER_OUTAGE_S, LEASE_OVER_S, RESTART_S
+from kvpact.membership.timing import LEASE_OVER_S, RESTART_S
 
 MAX_ERAS = 16
 
@@ -137,9 +137,8 @@ def _awaits(
 ) -> bool:
     """Whether the absent members get more time than a lease."""
     answers = snapshot.waiting.values()
-    # After an outage plain keys are due back, and short breaks alone cannot have caused this.
-    overdue = waited_s > AFTER_OUTAGE_S and any(answer.saw_outage for answer in answers)
-    if silences.awaited().intersection(absent) and not overdue:
+    # Short breaks alone must lose no block. After more than those, plain keys are due back.
+    if silences.awaited().intersection(absent) and not any(a.saw_outage for a in answers):
         return True
     # Waiting for one node's planned restart must not become the outage of those that were serving.
     if any(answer.interrupted for answer in answers):

@@ -22,8 +22,6 @@ LEASE_OVER_S: Final = LEASE_S * CLOCK_TOLERANCE
 """A lease has then ended, whichever node's clock measures it."""
 PROBATION_S: Final = 5.0
 """An evicted node must stay alive this long to be let back in, so one that flaps stays out."""
-AFTER_OUTAGE_S: Final = 8.0
-"""Once etcd is back, plain keys wait this long for a silent member, and then start empty."""
 RESTART_S: Final = 60.0
 """A node that stops for a planned restart keeps its ranges this much longer."""
 
@@ -32,5 +30,4 @@ assert CALL_TIMEOUT_S < ALIVE_TTL_S - LONGEST_ROUND_S, "a call lost as a break e
 assert LONGEST_ROUND_S + 3 * CALL_TIMEOUT_S < LEASE_S, "two silent members of etcd cost no lease"
 assert ALIVE_TTL_S + LEASE_OVER_S + 2 * LONGEST_ROUND_S < RECOVERY_S, "heirs serve in time"
 assert PROBATION_S + 4 * (ROUND_S + LONGEST_ROUND_S) < RECOVERY_S, "one that is back gets its share"
-assert LEASE_OVER_S < AFTER_OUTAGE_S, "every lease from a lost etcd ends before a roll call does"
-assert AFTER_OUTAGE_S + CALL_TIMEOUT_S + 2 * ROUND_S < RECOVERY_S, "plain keys are back in time"
+assert 3 * CALL_TIMEOUT_S + LEASE_OVER_S + 3 * ROUND_S < RECOVERY_S, "a roll call ends in time"
