@@ -101,3 +101,16 @@ def test_an_idle_replica_counts_as_a_user_until_it_has_gone(cluster, replica, ca
     replica.close()
     assert main(["retire", "g1", "--store", cluster.store]) == 0
     assert not any(node.stats().blocks for node in cluster.nodes)
+
+
+@pytest.mark.parametrize("late", [False, True])
+def test_a_rank_that_has_left_a_retired_generation_is_not_told_that_its_new_one_is(cluster, late):
+    replica = cluster.replica(2, peer_timeout_s=60)
+    behind, ahead = replica.ranks
+    assert main(["retire", "g1", "--store", cluster.store, "--force"]) == 0
+    ahead.switch_generation("g2")
+    first = None if late else ahead.offload(1, [b"key"], [0])
+    assert behind.offload(1, [b"key"], [0]).result(20).reasons == ("retired",)
+    done = (first or ahead.offload(1, [b"key"], [0])).result(20)
+    assert done.reasons == ("peer_mismatch",)
+    assert behind.stats().generation_retired and not ahead.stats().generation_retired

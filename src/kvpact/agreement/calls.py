@@ -43,7 +43,7 @@ class Calls:
         self._handles: dict[Operation, int] = {}
         self._unvoted: list[OrderedDict[int, None]] = [OrderedDict() for _ in range(SERIES)]
         self._seen = [NO_ID] * SERIES  # the last id taken or refused
-        self._closed: OrderedDict[Operation, int] = OrderedDict()  # failed, and with what code
+        self._closed: OrderedDict[Operation, Entry] = OrderedDict()  # failures
         self._due_early: deque[Operation] = deque(maxlen=MAX_DUE_EARLY)  # before their calls
         # What the leader has yet to be told.
         self._votes: list[Vote] = []
@@ -150,11 +150,13 @@ class Calls:
         if codes.any_yes(entry.codes):
             assert self.voted_yes(operation), "a positive verdict needs this rank's yes"
         else:
-            self._closed[operation] = max(entry.codes)
+            self._closed[operation] = entry.without_blocks()
             if len(self._closed) > MAX_CLOSED:
                 self._closed.popitem(last=False)
         if operation in self._handles:
-            self._finish(operation, entry.codes, index, entry.plan)
+            self._decide(
+                Decided(self._close(operation), entry.codes, index, entry.plan, entry.digest)
+            )
 
     def report(self, epoch: int, accepted: int, applied: int) -> Report:
         floors = self._seen[:]
@@ -191,10 +193,10 @@ class Calls:
 
     def _start(self, handle: int, operation: Operation) -> None:
         self.pass_over(operation)
-        code = codes.PEER_MISMATCH if operation in self._handles else self._closed.get(operation)
-        if code:
-            self._decide(Decided(handle, codes.whole(code)))
-            return
+        if operation in self._handles:
+            return self._decide(Decided(handle, codes.whole(codes.PEER_MISMATCH)))
+        if failure := self._closed.get(operation):
+            return self._decide(Decided(handle, failure.codes, digest=failure.digest))
         self._handles[operation] = handle
         self._operations[handle] = operation
         self._unvoted[operation[0]][operation[1]] = None
@@ -206,13 +208,15 @@ class Calls:
         self._unpaired.remove(handle)
         self._decide(Decided(handle, codes.whole(code)))
 
-    def _finish(
-        self, operation: Operation, verdict: bytes, index: int | None = None, plan: bytes = b""
-    ) -> None:
+    def _finish(self, operation: Operation, verdict: bytes) -> None:
+        """Without an entry in the log."""
+        self._decide(Decided(self._close(operation), verdict))
+
+    def _close(self, operation: Operation) -> int:
         handle = self._handles.pop(operation)
         del self._operations[handle]
         self._unvoted[operation[0]].pop(operation[1], None)
-        self._decide(Decided(handle, verdict, index, plan))
+        return handle
 
     def _decide(self, verdict: Decided) -> None:
         del self.opened_s[verdict.handle]

@@ -46,7 +46,7 @@ class Leader:
     def __init__(self, epoch: int, size: int, log: Log, peer_timeout_s: float) -> None:
         self._epoch = epoch
         self._log = log
-        self._failed: OrderedDict[Operation, tuple[int, int]] = OrderedDict()  # index and code
+        self._failed: OrderedDict[Operation, tuple[int, Entry]] = OrderedDict()  # with its index
         self._tally = Tally(size, peer_timeout_s)
         self._pairer = Pairer(size, peer_timeout_s)
         self._accepted = [0] * size  # by rank: how many entries it holds
@@ -85,7 +85,7 @@ class Leader:
             if failure := self._failed.get(vote.operation):
                 # A late voter that has applied the entry, and forgotten it, is answered again.
                 if report.applied > failure[0] and codes.any_yes(vote.codes):
-                    self._append(Entry(vote.operation, codes.whole(failure[1])))
+                    self._append(failure[1])
             elif entry := self._tally.add(rank, vote):
                 self._append(entry)
         for operation in report.due:
@@ -126,7 +126,7 @@ class Leader:
         if codes.any_yes(entry.codes):
             assert entry.operation not in self._failed, "a positive entry comes first"
         else:
-            self._failed[entry.operation] = (self._log.end, max(entry.codes))
+            self._failed[entry.operation] = (self._log.end, entry.without_blocks())
             if len(self._failed) > MAX_CLOSED:
                 self._failed.popitem(last=False)
         self._log.extend([entry])

@@ -56,6 +56,11 @@ class Entry(Plain):
     operation: Operation
     codes: Codes
     plan: bytes = b""
+    digest: bytes = b""  # of the no vote that ended it, whose reason is true only of that call
+
+    def without_blocks(self) -> "Entry":
+        """A failure, as it is remembered."""
+        return Entry(self.operation, bytes([max(self.codes)]), digest=self.digest)
 
 
 class Offer(Plain):
@@ -200,6 +205,7 @@ class Decided(Plain):
     codes: bytes
     index: int | None = None  # of its log entry; None if this rank failed it alone
     plan: bytes = b""
+    digest: bytes = b""  # as in `Entry`
 
 
 class Learned(Plain):

@@ -87,7 +87,7 @@ class Tally:
         operation = vote.operation
         if not codes.any_yes(vote.codes):
             self.open.pop(operation, None)
-            return Entry(operation, vote.codes)
+            return Entry(operation, vote.codes, digest=vote.digest)
         votes = self.open.setdefault(operation, {})
         votes[rank] = vote
         overdue = operation[1] <= self._overdue[operation[0]]

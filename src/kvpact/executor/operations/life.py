@@ -356,6 +356,8 @@ class Operations:
 
     def decide(self, verdict: Decided) -> None:
         operation = self.open[verdict.handle]
+        if verdict.digest and verdict.digest != operation.digest:
+            verdict.codes = codes.whole(codes.PEER_MISMATCH)  # such as a peer's retired generation
         operation.verdict, operation.stage = verdict, VOTED
         if verdict.codes[0] == codes.OVERLOADED:
             self.welcome.shed()
