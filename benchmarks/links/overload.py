@@ -11,8 +11,9 @@ import tempfile
 from . import rig
 
 LOADS = (0.8, 3, 10)
-RUNGS, RUNG_S, RUNG_FACTOR = 7, 3, 1.5
-FIRST_RUNG_BYTES_A_CORE_S = 80 << 20
+RUNGS, RUNG_S, RUNG_FACTOR = 6, 5, 1.3
+CARRIED = 0.9  # of a rung's rate
+FIRST_RUNG_BYTES_A_CORE_S = 110 << 20
 STEP_BITS = 52  # a block's id has its step's number above these
 
 
@@ -61,20 +62,20 @@ def on_links(args: argparse.Namespace) -> dict:
 
 
 def on_cores(args: argparse.Namespace) -> dict:
-    """The load generator shares the cores. A first run climbs until goodput rises no more."""
+    """The load generator shares the cores. A first run climbs until the load is too high."""
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: args.cores])
     carried = args.carried or climb(args)
     return steps(args, False, carried) if carried else {"carried_per_s": 0}
 
 
 def climb(args: argparse.Namespace) -> float:
-    """The highest goodput on a ladder of rates, which goes on while its top rung is the best."""
+    """The highest goodput on a ladder of rates, which goes on while its top rung is carried."""
     rate = args.cores * FIRST_RUNG_BYTES_A_CORE_S / (args.ranks * args.slice_bytes)
     while True:
         rates = [rate * RUNG_FACTOR**rung for rung in range(RUNGS)]
         ladder = play(args, False, rates, RUNG_S)
         begins_s = range(0, RUNGS * RUNG_S, RUNG_S)
-        *lower, top = (goodput_per_s(ladder, at_s + 1, at_s + RUNG_S) for at_s in begins_s)
-        if top <= max(lower):
-            return max(lower)
-        rate = rates[-2]
+        goodputs = [goodput_per_s(ladder, at_s + 1, at_s + RUNG_S) for at_s in begins_s]
+        if goodputs[-1] < CARRIED * rates[-1]:
+            return max(goodputs)
+        rate = rates[-3]

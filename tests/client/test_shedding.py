@@ -73,3 +73,9 @@ def test_the_many_turns_of_one_agent_make_no_prompt():
         chain[-1:] = [rng.randbytes(8) for _ in range(5)]  # its last block was a partial one
         blocks.add(conversations.identify(chain))
     assert blocks == {chain[0]}
+
+
+def test_new_chains_are_turned_away_at_the_share_that_is_announced(cluster):
+    [executor] = cluster.replica(1).ranks
+    made = [submit(executor, 0.25, "match", n, [b"chain %d" % n]) for n in range(200)]
+    assert 25 < sum(submission.pressure is Pressure.OVERLOADED for submission in made) < 75
