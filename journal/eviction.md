@@ -298,7 +298,10 @@ So at 120 s, half a point of the loss remains. Forgiving 2% or 4% gave 16.9% the
 | d101ca9 | 4.88% | 11.85% | 7.73% |
 | Now | 4.89% | 11.91% | 7.70% |
 
-Over LRU's hits, one node has 1.95 at 31 s, four have 1.89, and 24 have 1.00 at 600 s.
+On 48 running nodes of 668 blocks, one run on a busy machine now hit 8.00%, or 1.63 times an LRU's
+(`python -m benchmarks.chains eviction --copies 2 --rate 20000`).
+
+Over LRU's hits in the model, one node has 1.95 at 31 s, four have 1.89, and 24 have 1.00 at 600 s.
 
 Wrong guesses and other options, on 24 nodes at 31 s, against 7.45%:
 

@@ -53,6 +53,9 @@ The rig has a sixteenth of the small rig's bytes, on a busy machine: `kvpact ben
 | Both homes | 96.6, 96.9, 98.6% | 1.14-1.20 | 1.4-1.7 | 0 |
 | **Both homes and hot copies** | 99.9, 99.9, 98.6% | 1.11-1.13 | 1.2-1.8 | 6-11% |
 
+On the final code, seeds 1, 2, 5, 6 and 7 hit 99.8-99.9%. But another run of seed 1, with three more rigs on its
+three cores, shed some reloads and hit 93.4%.
+
 Unlimited copies balance best, but each is one more read on a link that is already full.
 
 With chats at 80% of the inbound links, both homes changed little: reloads took 101 / 371 against 106 / 491.
@@ -72,6 +75,8 @@ prefix from, and that had two faults.
 
 In `python -m benchmarks.chains.model balance --workload forks`, three hash seeds give 1.49, 2.39 and 2.76 with the first
 change alone, and 1.18, 1.35 and 1.34 with both. The run has only 55 requests a group, so chance alone makes about 1.2.
+Running nodes gave 1.31 with one rank a replica, and 1.34 with two, which were short of cores. With each of
+16 nodes paused in turn, agents kept 92.4% of their hits, and 90.5% at worst.
 
 Choosing homes and copies by each node's recent bytes, as d101ca9 did, was not built. A node that has just
 come back looks idle, and would be sent more than promise 6 allows.
