@@ -364,6 +364,8 @@ class Index:
     ) -> tuple[bytes, set[bytes]]:
         """As `Reach.held`, and the tags of all offloads that are writing these blocks. One that is
         still `arriving` cannot have been agreed, so its blocks are not PENDING."""
+        if self._claims.all_unknown(blocks):  # as in at least one of a run's two homes
+            return bytes(len(blocks)), set()
         in_doubt = self._in_doubt
         held = self.find(blocks, order)[0].translate(_HOLDINGS)
         tags = {rival.offload.tag for rival in self._claims.writers(blocks)}
