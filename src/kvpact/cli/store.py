@@ -130,7 +130,7 @@ def run(arguments: argparse.Namespace) -> None:
 
         serve_scrapes(scrapes[0], NodeMetrics(node))
         print(f"metrics on http://{scrapes[1]}/metrics", flush=True)
-    cores.watch(loop, cores.process_use, lambda use: node.waited_for_cores(use.waited))
+    cores.watch(loop, cores.process_use, lambda use: node.used_cores(use.ran, use.waited))
     spare_the_collector()
     signal.signal(signal.SIGTERM, lambda *_: loop.call_from_thread(node.stop))
     while True:

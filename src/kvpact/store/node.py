@@ -48,6 +48,8 @@ WAITING_THREADS = 0.5  # on average, for a core; with more the node is short of 
 # Slices then wait in their own sockets, and not in the way of questions, so the windows grow. That
 # for offloads grows less, or they would take the cores from reloads.
 OFFLOAD_WIDENING, RELOAD_WIDENING = 3, 16
+# With so many cores busy the node mostly copies, and each thread needs a long turn of its own.
+COPYING_CORES, COPYING_WIDENING = 3, 8
 
 log = logging.getLogger(__name__)
 
@@ -169,10 +171,11 @@ class Node:
         busy = self.waiters or self.receiving or self.inbound.jobs or self.outbound.jobs
         return min(sleep_s, TICK_S if busy else HEARTBEAT_S)
 
-    def waited_for_cores(self, threads: float) -> None:
-        """How many of this process's threads have lately been waiting for a core, on average."""
-        inbound, short = self.inbound.path, threads > WAITING_THREADS
-        inbound.widening = OFFLOAD_WIDENING if short else 1
+    def used_cores(self, running: float, waiting: float) -> None:
+        """How many of its threads have lately had a core, and waited for one, on average."""
+        inbound, short = self.inbound.path, waiting > WAITING_THREADS
+        widening = COPYING_WIDENING if running > COPYING_CORES else OFFLOAD_WIDENING
+        inbound.widening = widening if short else 1
         # A short reload waits for the turns of a long one. So those grow only while they must
         # keep up with offloads, which would otherwise take their cores.
         offloading, self._inbound_busy_s = inbound.busy_s > self._inbound_busy_s, inbound.busy_s
