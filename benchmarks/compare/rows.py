@@ -1,5 +1,7 @@
 """The rows of the comparison, with each system in the best shape found for it.
 
+kvpact's queues are no deeper than keeps its reloads inside their budget.
+
 A row is a function of `measure(row, {name: options})`, which runs the systems in turn and returns
 their median blocks a second. journal/peers.md has the shapes that lost.
 """
@@ -15,7 +17,7 @@ WORK = {  # what all the systems of a row are given
 }
 SHAPES = {
     "2MiB": {
-        "kvpact": "kvpact --depth 8",
+        "kvpact": "kvpact --depth 2",
         "bare": "bare --stores 16",
         "bare-small-chunks": "bare --stores 16 --chunk-bytes 256KiB --socket-bytes 256KiB",
         "valkey": "valkey --stores 16 --depth 1",
@@ -23,19 +25,19 @@ SHAPES = {
         "mooncake": "mooncake --stores 16 --replicas 1",
     },
     "160-spans": {
-        "kvpact": "kvpact --depth 24 --replicas 1",
+        "kvpact": "kvpact --depth 4",
         "valkey": "valkey --stores 16 --depth 1",
         "mooncake": "mooncake --stores 16 --replicas 1",
     },
     "64KiB": {
-        "kvpact": "kvpact --depth 48 --stores 6",
+        "kvpact": "kvpact --depth 20 --stores 6",
         "bare": "bare --stores 16",
         "valkey": "valkey --stores 8 --depth 4",
         "valkey-gloo": "valkey-gloo --replicas 4 --depth 4",
         "mooncake": "mooncake --replicas 1",
     },
     "4KiB": {
-        "kvpact": "kvpact --depth 128",
+        "kvpact": "kvpact --depth 24",
         "bare": "bare --stores 16",
         "valkey": "valkey --stores 8 --depth 48",
         "valkey-gloo": "valkey-gloo --replicas 4 --depth 4",
@@ -101,7 +103,8 @@ def one_node(cores: int, measure) -> None:
     allowed = [str(core) for core in sorted(os.sched_getaffinity(0))]
     work = f"--stores 1 --store-cores {','.join(allowed[-cores:])}"
     work += f" --cores {','.join(allowed[:-cores][:RANK_CORES])}"
-    measure(f"node-{cores}", {name: f"{LARGE[name]} {work}" for name in ("kvpact", "bare")})
+    shapes = {"kvpact": f"{LARGE['kvpact']} --replicas 3", "bare": LARGE["bare"]}
+    measure(f"node-{cores}", {name: f"{shape} {work}" for name, shape in shapes.items()})
 
 
 def variant(row: str, size: str, work: str, names: tuple[str, ...], measure) -> None:

@@ -1,0 +1,1 @@
+# What a byte and a frame cost
