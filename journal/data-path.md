@@ -1,7 +1,7 @@
 # The data path: a native byte pump under a Python protocol
 
 The baseline is commit 18f3856. The first sections led to 0.1.0 (aed237f), and those from
-[Checksums in the pump](#checksums-in-the-pump) on to 0.2.0.
+[Checksums in the pump](#checksums-in-the-pump) on to 0.2.0. [byte-costs.md](byte-costs.md) goes on from there.
 
 ## The problem
 
