@@ -4,8 +4,9 @@
 
 Faults less than GAP_S apart form one incident, which is followed for AFTER_S past its end. A fault
 of etcd is an incident by itself, so others may happen during it. An incident passes if the fleet
-keeps KEPT of its calm prefix hits over any WINDOW_S of it. In a run with `--deadline`, one of the
-store must also end every match and reload within OVERRUN_MS of its deadline.
+keeps KEPT of its calm prefix hits over any WINDOW_S of it, apart from the AFTER_S that follow a
+switch of weights. In a run with `--deadline`, one of the store must also end every match and reload
+within OVERRUN_MS of its deadline.
 
 The last line has the figures of `kvpact check --json`, less the series and the rules' tallies.
 Exits with 1 if a promise was broken or an incident did not pass.
@@ -23,7 +24,7 @@ import numpy as np
 
 from kvpact.cli.check import add_history_arguments, read_history
 from kvpact.harness.checks import check_history
-from kvpact.harness.checks.footprints import overlaps
+from kvpact.harness.checks.footprints import Span, overlaps
 from kvpact.harness.checks.liveness import COMPLETION_LIMIT_S, during, known_faults
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History
@@ -104,12 +105,13 @@ class Stretches:
         asked = inside(self._prefixes.due_us, begin_s, end_s)
         return float(self._prefixes.hits[asked].sum() / max(1, self._prefixes.wanted[asked].sum()))
 
-    def worst_hit_ratio(self, begin_s: float, end_s: float) -> float:
-        """Of all windows that meet the stretch, and lie after the warm-up."""
+    def worst_hit_ratio(self, begin_s: float, end_s: float, cold_s: list[Span]) -> float:
+        """Of the windows after the warm-up that meet the stretch, and none of those spans."""
         first_s = max(begin_s - WINDOW_S, self._plan.warmup_s)
         last_s = max(first_s, min(end_s, self._plan.seconds - WINDOW_S))
-        starts_s = np.arange(first_s, last_s + WINDOW_STEP_S / 2, WINDOW_STEP_S).tolist()
-        return min(self.hit_ratio(start_s, start_s + WINDOW_S) for start_s in starts_s)
+        starts_s = np.arange(first_s, last_s + WINDOW_STEP_S / 2, WINDOW_STEP_S)
+        starts_s = starts_s[~overlaps(cold_s, starts_s * 1e6, (starts_s + WINDOW_S) * 1e6)]
+        return min((self.hit_ratio(at_s, at_s + WINDOW_S) for at_s in starts_s), default=math.nan)
 
     def overruns_ms(self, begin_s: float, end_s: float) -> Array:
         """Of the reads that reached their deadline."""
@@ -144,11 +146,13 @@ def judge_incidents(history: History, outcomes: Outcomes) -> bool:
         print("no prefix hit between the warm-up and the first fault, so no incident is judged")
         return False
     print(f"calm, before any fault\n  {stretches.describe(*calm_s)}")
+    cold_s = [(f.at_s, f.at_s + AFTER_S) for f in history.faults if f.action == "switch"]
     for incident in found:
         span_s = incident.begin_s, incident.end_s + AFTER_S
-        kept = stretches.worst_hit_ratio(incident.begin_s, incident.end_s) / calm
-        cold_start = any(fault.action == "switch" for fault in incident.faults)
-        misses = ["hits"] if kept < KEPT and not cold_start else []
+        cold_start = all(fault.action == "switch" for fault in incident.faults)
+        left_out_s = [] if cold_start else cold_s
+        kept = stretches.worst_hit_ratio(incident.begin_s, incident.end_s, left_out_s) / calm
+        misses = [] if cold_start or kept >= KEPT else ["hits"]
         of_store = all(fault.spares_ranks or fault.action == "retire" for fault in incident.faults)
         if of_store and (stretches.overruns_ms(*span_s) > OVERRUN_MS).any():
             misses.append("deadline")

@@ -28,9 +28,10 @@ def test_the_seconds_after_a_fault_count_too(story):
     assert not judge_incidents(*play(story, missing=[27, 28]))
 
 
-def test_new_weights_may_start_cold(story):
-    story.fault("20 switch replica:*")
-    assert judge_incidents(*play(story, missing=range(20, 25)))
+@pytest.mark.parametrize(("cold_s", "passes"), [(5, True), (13, False)])
+def test_new_weights_may_start_cold_for_a_while(story, cold_s, passes):
+    story.fault("10 kill etcd:0 for=40; 20 switch replica:*")
+    assert judge_incidents(*play(story, missing=range(20, 20 + cold_s))) == passes
 
 
 @pytest.mark.parametrize(
