@@ -1,9 +1,80 @@
 # Admission under overload
 
 Nodes shed what their links cannot carry. This page is about what no node can see: too few cores. The
-last part is about release 0.2, where the leader judged links too.
+first part is today's design. The others are about its predecessors, the last about release 0.2.
 
-## Starved cores
+## Measuring the want of cores
+
+All figures in this part are single runs of `python -m benchmarks.links cores` or of its steps, on 4 cores of
+a machine whose other 28 were full. The same load's goodput moved by a quarter from minute to minute.
+The cores carried about 1,500 blocks a second, which is 62 requests.
+
+### Where the cores went
+
+At 10x, 67447bf served 13% of that, with 7% of the usual hits. There were five causes.
+
+1. **The generator.** A refused request cost each rank 570 us, against 123 in a tight loop, since it
+   had a wake-up of its own and found cold caches. Refusals alone thus made operations wait as long as
+   the leader aimed at, and it turned all away. A refusal wakes neither the executor nor a peer.
+2. **The aim.** A wait alone cannot be aimed at where even a lone operation is slow. And the allowed rate
+   wound down while the first backlog cleared, and took 12 s to come back.
+3. **False jumps.** A scheduler that was late by one step looked like a fall in the load. For a moment
+   everything was let in, and by some ranks only: 13% as many requests as were let in by all.
+4. **Turns shrank to one slice.** Ranks answer a turn after 10-30 ms there, which a node took for a slow
+   link. Each slice then cost a wake-up, offloads took 2-4 s, and nodes shed them.
+5. **Prompts.** One counted as shared only from 16 requests in 256. A rarer one was let in or turned away
+   whole, though it could be half of the share at 10x. Now four conversations make a prompt. This was
+   reasoned, and is tested, but its gain was not measured apart.
+
+| Each row adds to the one above | Goodput at 3x; 10x | Hits a second (310-360 at 0.8x) |
+|---|---|---|
+| 67447bf | 810; 200 | 148; 26 |
+| A cheaper generator, which steps every 50 ms while it is refused | 980; 670-840 | 255; 148-159 |
+| The new signal; 3.5 operations as the aim; the carried rate; prompts | 1,020-1,300; 520-550 | 197-228; 25-37 |
+| Turns of at least 1 MiB (a trial) | 1,120-1,260; 670-920 | 210-307; 76-173 |
+| In its place, turns that grow with the round trip while the node is short of cores | 1,420; 920 | 281; 171 |
+| 2.5 operations, judged over 16; steps of 100 ms | 1,480-1,750; 990-1,130 | 344-380; 254-284 |
+| A jump must be large and must last | 1,510; 1,230-1,370 | 302; 271-359 |
+| No steep brake, no jam, and the nodes' ceiling of [links.md](links.md) (2d444da); three runs | 1,290-1,540; 760-1,560 | 271-307; 114-263 |
+
+So at 10x about half of the gain is the generator's. No node was sick and no epoch broke in any run. The
+third row ran while the machine was busiest. In the last, nodes again queue offloads for up to 2 s and shed
+up to a fifth of them, which costs hits: the next turn comes before the last is stored.
+
+### The ceiling
+
+At 10x, with as much let in, the ranks' own processes use 0.5-0.6 of a core more than at the limit. About
+0.2 of that is the 5,000 refused submits a second (27 us each in a tight loop), and the rest is the
+generator. Idling takes 1.0 of the 4 cores. If the work shrank with what is left, goodput would be 80-83%, or
+93% with a free generator. Deeper batches win some of that back.
+
+Hits are 0.29 of goodput if every turn finds the last one stored. A chat pauses for 0.1 s and then 1 s on
+average, so a request that takes 0.4 s loses about a fifth of them. The usual hits then need the whole
+capacity, and not 90% of it.
+
+### The signal
+
+One slow node made operations wait, and any 0.3 s in which the leader wanted a core half of the time made that
+an overload. A log of eight leaders showed that an operation takes 15-25 times as long as the leader waits for
+a core in each turn of its loop, from 2 ms a turn to 18. So only 25 such waits count of an operation's, the
+shortage must last half a second, and the queue must grow after its first moment. A loop that never rests
+counts too, though it never waits. The price is a later start: a flood of 10x leaves a backlog of about 5 s.
+
+### The jam, and why it went
+
+The rule for a link that nodes share (below) made all the unwarranted refusals that the simulation found, mostly
+for lines of rivals. We narrowed it to queues of overdue slices at most nodes, and it took several more rules to
+keep a flood's limit on. `experiments/overload/jam.patch` has it. Then nodes learned to share such a link: in
+14 runs of `python -m simulation.overload`, goodput was 99-100% and reload p99 178-237 ms, with the rule or without.
+
+### Two old reports
+
+Strided ids were refused 6% where 5% was asked. That is chance in a sample of 200: of 200,000, 4.93-5.03% are.
+
+An executor once grew from 381 to 754 MB in the chat trace at `--split 10 --speed 40 --ranks 1`. It now
+goes from 17 to 19 MB, with no violation.
+
+## Starved cores, at first
 
 `python -m benchmarks.links cores` puts 64 ranks, 6 nodes and the load generator on 4 cores. With the
 first `Welcome` (980f7a0), hits fell to a quarter at 10x and nodes were taken for sick 46 times. A log of
@@ -31,7 +102,7 @@ the leader's reviews, and of each silence, showed three causes.
 Blocks a second, at 3 and 10 times 1,500. Each is one run unless it says otherwise, with seven others on
 the other cores of the machine. We kept the last row, with a queue of 5: it lost 23 blocks to slow nodes,
 where the row above lost 352 and 384. The fewer wake-ups and the 2 s were not measured apart.
-[Performance](../docs/performance.md#overload) has the figures of what shipped. Its goodput at 10x
+Its goodput at 10x
 was only 19-30%, against 63% in one whole run that aimed at 0.3 s, on another machine. The likely cause,
 not isolated: the refused requests alone make operations wait nearly 0.2 s, as with the aim of 0.1 s above.
 
