@@ -14,6 +14,8 @@ from msgspec import json
 
 from audit.check import check
 from audit.faults import Faults
+from audit.moves import Moves, MovingRig
+from audit.outages import Outages
 from audit.rig import SCRATCH, Rig, Setup
 from audit.traffic import Traffic
 
@@ -25,7 +27,10 @@ SETUPS = {
     "large": Setup(nodes=4, slice_bytes=70_001, slots=3000, requests_per_s=6),
     "capped": Setup(slice_bytes=8192, node_mbit=100, requests_per_s=16),
     "overload": Setup(nodes=4, slice_bytes=8192, node_mbit=80, requests_per_s=8, surge=10),
+    "moves": Setup(nodes=3, replicas=2),
+    "outages": Setup(store="etcd", nodes=5),
 }
+STORIES = {"moves": (MovingRig, Moves), "outages": (Rig, Outages)}
 SHOWN_FLAGS = 5  # for each rule
 
 # New network, mount and process namespaces: the run touches nothing else, and leaves nothing.
@@ -33,10 +38,11 @@ ISOLATED = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc
 MOUNTS = 'mount -t tmpfs none /run; mount -t tmpfs none /dev/shm; "$@"; exit'
 
 
-async def run(setup, seed, seconds, folder):
-    rig = Rig(setup, folder)
+async def run(name, setup, seed, seconds, folder):
+    make_rig, make_faults = STORIES.get(name, (Rig, Faults))
+    rig = make_rig(setup, folder)
     traffic = Traffic(rig, random.Random(f"traffic {seed}"))
-    faults = Faults(rig, traffic, random.Random(f"faults {seed}"))
+    faults = make_faults(rig, traffic, random.Random(f"faults {seed}"))
     await rig.start()
     # The last faults end in time for the traffic to show the recovery.
     await asyncio.gather(traffic.run(seconds), faults.run(seconds - 12))
@@ -51,6 +57,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=90)
     parser.add_argument("--fault-gap", type=float, default=5, help="mean seconds; 0: no faults")
+    parser.add_argument("--ranks", type=int, help="of a replica; by default the seed chooses")
     parser.add_argument("--out", type=Path, default=Path("build/audit"))
     parser.add_argument("--recheck", action="store_true", help="only check the earlier record")
     options = parser.parse_args()
@@ -69,11 +76,11 @@ def main():
         shape = random.Random(options.seed)
         setup = replace(
             SETUPS[options.setup],
-            ranks=shape.choice([3, 4, 4, 5]),
+            ranks=options.ranks or shape.choice([3, 4, 4, 5, 8]),
             shared_shards=shape.random() < 0.3,
             fault_gap_s=options.fault_gap,
         )
-        events = asyncio.run(run(setup, options.seed, options.seconds, folder))
+        events = asyncio.run(run(options.setup, setup, options.seed, options.seconds, folder))
         path.write_bytes(json.Encoder().encode_lines(events))
     totals, flags = check(events)
     (folder / "flags.jsonl").write_bytes(json.Encoder().encode_lines(flags))

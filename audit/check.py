@@ -15,6 +15,7 @@ RULES = {
     "7": [progress.work_failed, progress.taken_for_sick, progress.blamed_two_nodes],
     "chains": [safety.other_keys, safety.hit_after_miss],
     "deadlines": [progress.missed_deadline, progress.spoiled_by_deadline],
+    "retire": [safety.served_retired],
     "slots": [safety.slot_touched],
     "errors": [safety.raised],
 }
@@ -60,6 +61,7 @@ def check(events):
         "reasons": Counter(reason for op in record.ops.values() for reason in op.reasons),
         "faults": Counter(fault["what"] for fault in record.faults),
         "switches": len(record.events["switched"]),
+        "retired": sum(bool(event["confirmed"]) for event in record.events["retire"]),
         "stalls": Counter(stall["of"] for stall in record.events["stall"]),
         "judged": judged,
         "flags": Counter(f"{f['promise']} {f['rule']}" for f in flags.values() if not f["stalled"]),

@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import time
+from collections import defaultdict
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from audit.record import SLOWEST_MBIT
-from audit.rig import ETCD, cap, node_ip, rank_ip, send_signal, shell
+from audit.rig import ETCD, cap, rank_ip, send_signal, shell
 
 LONG_S = 13  # longer than the 10 s for which a broken link loses nothing
 
@@ -14,7 +15,8 @@ LONG_S = 13  # longer than the 10 s for which a broken link loses nothing
 class Faults:
     def __init__(self, rig, traffic, rng):
         self.rig, self.traffic, self.rng, self.setup = rig, traffic, rng, rig.setup
-        self.busy = set()  # one fault at a time has each node, replica or etcd
+        self.locks = defaultdict(asyncio.Lock)  # one fault at a time has each node, replica or etcd
+        self.names = ["g0", "g1"]  # the generations that are not retired
         self.visited = [{"g0"} for _ in range(self.setup.replicas)]
 
     async def run(self, seconds):
@@ -26,6 +28,7 @@ class Faults:
             if setup.surge:
                 group.create_task(self.surges(end))
             group.create_task(self.switches(end))
+            group.create_task(self.story(end))
             while setup.fault_gap_s and end - time.monotonic() > setup.fault_gap_s:
                 await asyncio.sleep(rng.uniform(0.1, 1.9) * setup.fault_gap_s)
                 if not deck:
@@ -39,13 +42,15 @@ class Faults:
                 elif fault not in of_nodes:
                     target = ("etcd", 0)
                 length = rng.choice([0.2, 0.7, 1.5, 3, 3, 6, LONG_S]) * setup.fault_gap_s / 5
-                if target not in self.busy:
+                if not self.locks[target].locked():
                     group.create_task(self.hold(fault, target, length))
 
+    async def story(self, end):
+        """Faults in a set order, beside the random ones. Only some set-ups have any."""
+
     async def hold(self, fault, target, length):
-        self.busy.add(target)
-        await fault(target[1], length)
-        self.busy.remove(target)
+        async with self.locks[target]:
+            await fault(target[1], length)
 
     @contextlib.contextmanager
     def recorded(self, what, *, replica=None, ranks=(), node=None, loses=None):
@@ -66,6 +71,8 @@ class Faults:
         if self.setup.store == "etcd" and node is not None and replica is None and evicted:
             loses = "all"
         event["loses"] = loses
+        of_node = node is not None and replica is None
+        event["drops_plain_keys"] = of_node and self.rig.drops_plain_keys(node, length)
 
     def some_ranks(self):
         ranks = range(self.setup.ranks)
@@ -88,17 +95,18 @@ class Faults:
 
     async def cut_node(self, node, length):
         with self.recorded("cut node", node=node):
-            await cut([f"from {node_ip(node)}", f"to {node_ip(node)}"], length)
+            ips = {self.rig.hosts[node], self.rig.dialled(node)}
+            await cut([f"{way} {ip}" for ip in ips for way in ("from", "to")], length)
 
     async def slow_node(self, node, length):
         with self.recorded("slow node", node=node):
-            await cap(node_ip(node), self.rng.choice([1, 5]) * SLOWEST_MBIT)
+            await cap(self.rig.hosts[node], self.rng.choice([1, 5]) * SLOWEST_MBIT)
             await asyncio.sleep(length)
-            await cap(node_ip(node), self.setup.node_mbit)
+            await cap(self.rig.hosts[node], self.setup.node_mbit)
 
     async def cut_link(self, replica, length):
         node = self.rng.randrange(self.setup.nodes)
-        ends = [(rank_ip(replica, rank), node_ip(node)) for rank in self.some_ranks()]
+        ends = [(rank_ip(replica, rank), self.rig.dialled(node)) for rank in self.some_ranks()]
         with self.recorded("cut link", replica=replica, node=node):
             await cut(self.between(ends), length)
 
@@ -117,12 +125,29 @@ class Faults:
         return ["from {} to {}".format(*pair[::way]) for pair in ends for way in ways]
 
     async def kill_ranks(self, replica, length):
-        ranks = self.some_ranks()
-        with self.recorded("kill ranks", replica=replica, ranks=ranks):
-            for rank in ranks:
-                self.rig.ranks.pop((replica, rank)).kill()
+        async with self.without_ranks([replica], self.some_ranks()):
             await asyncio.sleep(length)
-            await asyncio.gather(*(self.rig.start_rank(replica, rank) for rank in ranks))
+
+    @contextlib.asynccontextmanager
+    async def without_ranks(self, replicas, ranks):
+        with contextlib.ExitStack() as stack:
+            for replica in replicas:
+                stack.enter_context(self.recorded("kill ranks", replica=replica, ranks=ranks))
+            everyone = [(replica, rank) for replica in replicas for rank in ranks]
+            for who in everyone:
+                self.rig.ranks.pop(who).kill()
+            yield
+            await asyncio.gather(*(self.rig.start_rank(*who) for who in everyone))
+
+    @contextlib.asynccontextmanager
+    async def without_replicas(self):
+        replicas = range(self.setup.replicas)
+        async with contextlib.AsyncExitStack() as stack:
+            for replica in replicas:
+                await stack.enter_async_context(self.locks["replica", replica])
+            async with self.without_ranks(replicas, list(range(self.setup.ranks))):
+                await asyncio.sleep(0.2)  # for their executors to follow
+                yield
 
     def executors(self, replica, ranks):
         return list(filter(None, (self.rig.stats[replica, rank]["pid"] for rank in ranks)))
@@ -165,18 +190,22 @@ class Faults:
 
     async def switches(self, end):
         """Replicas roll between two generations and back. Their ranks switch at different times."""
-        rig, rng = self.rig, self.rng
         while end - time.monotonic() > 12:
-            await asyncio.sleep(rng.uniform(2, 12))
-            replica = rng.randrange(self.setup.replicas)
-            name = "g1" if rig.generations[replica] == "g0" else "g0"
+            await asyncio.sleep(self.rng.uniform(2, 12))
+            replica = self.rng.randrange(self.setup.replicas)
+            if (name := self.rig.generations[replica]) in self.names:
+                await self.switch(replica, self.names[1 - self.names.index(name)])
+
+    async def switch(self, replica, name):
+        rig = self.rig
+        async with self.locks["switch", replica]:
             order = {"e": "switch", "name": name, "same_weights": name in self.visited[replica]}
             self.visited[replica].add(name)
             rig.generations[replica] = name
             for rank, process in [(w[1], p) for w, p in rig.ranks.items() if w[0] == replica]:
                 if rig.ranks.get((replica, rank)) is process:
                     rig.tell((replica, rank), order)
-                await asyncio.sleep(rng.choice([0, 0, 0.1]))
+                await asyncio.sleep(self.rng.choice([0, 0, 0.1]))
 
 
 async def pause(pids, length):

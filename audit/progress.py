@@ -26,13 +26,15 @@ class Losses:
         self.begun = sorted((op.began, len(op["blocks"]) * size) for op in offloads)
         self.totals = [0, *itertools.accumulate(size for _, size in self.begun)]
 
-    def allowed(self, nodes, writing, stored, read):
+    def allowed(self, nodes, writing, stored, read, plain=False):
         """For blocks on these nodes that were written from `writing` on and then `stored`."""
         setup = self.record.setup
         for fault in self.record.faults_between(writing, read):
             recent = stored > fault["t"] - VERDICT_S
             here = nodes is None or fault["node"] in nodes
             if here and (fault["loses"] == "all" or (fault["loses"] and recent)):
+                return True
+            if plain and fault["drops_plain_keys"]:
                 return True
             # Without a majority of the writers, nobody may be left to tell the node the verdict.
             gone = fault["what"].startswith("kill") or fault["end"] - fault["t"] > RECOVERY_S
@@ -47,7 +49,9 @@ def rivals(record, op, block):
     for rival in record.offloads[op.generation, block]:
         if rival is not op and rival.began < op.ended:
             stuck = record.touched(rival, record.nodes_at(rival.places))
-            if op.began < (rival.ended + RECOVERY_S if stuck else rival.ended):
+            # One rank's report is enough to make a block stored.
+            ended = rival.first_done if rival.verdict(block) == "s" else rival.ended
+            if op.began < (rival.ended + RECOVERY_S if stuck else ended):
                 yield rival
 
 
@@ -68,7 +72,7 @@ def kept_write(record, losses, op, at):
             write.first_done < op.began
             and write.verdict(block) == "s"
             and write.keys[write.positions[block]] == op.keys[at]
-            and not losses.allowed(nodes, write.began, write.first_done, op.ended)
+            and not losses.allowed(nodes, write.began, write.first_done, op.ended, not op["source"])
         ):
             return None if any(rivals(record, op, block)) else write
     return None
@@ -188,6 +192,7 @@ def not_recovered(record):
                 record.rank_faults(replica, t, t)
                 or record.node_faults(replica, None, t, t)
                 or record.switched(replica, t - VERDICT_S, t + VERDICT_S)
+                or record.retiring(event["generation"], t)
             ):
                 yield event, f"a rank is not ready: {event}"
 

@@ -175,7 +175,8 @@ class Rank:
             if now > stats_due:
                 stats, stats_due = self.executor.stats(), now + 0.25
                 sick = [node for node, share in stats.nodes.items() if share < 1]
-                self.report("stats", ready=stats.ready, pid=stats.executor_pid, sick=sick)
+                state = {"ready": stats.ready, "pid": stats.executor_pid, "sick": sick}
+                self.report("stats", generation=self.generation, **state)
             last = now
         for done in self.executor.close():
             self.finish(done)

@@ -128,6 +128,12 @@ class Record:
             for switch in self.events["switched"]
         )
 
+    def retiring(self, generation, t):
+        return any(r["generation"] == generation and r["t"] < t for r in self.events["retire"])
+
+    def moved(self, start, end):
+        return any(fault["what"] == "move" for fault in self.faults_between(start, end, 0))
+
     def spans_switch(self, op):
         """Whether a rank switched since the call, or since the first match that it builds on."""
         first = op
@@ -144,6 +150,7 @@ class Record:
             and op.last_sent - op.began < 0.9
             and op["twist"] in (None, "lag")
             and not self.spans_switch(op)
+            and not self.retiring(op.generation, op.ended)
             and (source is None or all(done["places"] for done in source.done.values()))
         )
 

@@ -17,6 +17,7 @@ KVPACT = Path(sys.executable).with_name("kvpact")
 VALKEY = Path(__file__).parents[1] / "vendor/valkey/bin"
 SCRATCH = Path("/run")  # a tmpfs of this run's own
 ETCD = "10.0.99.2"
+SETTLE_S = 6  # nodes take their shares in steps, and wait before they serve at a name or proxy
 
 
 @dataclass
@@ -77,7 +78,8 @@ class Rig:
         self.setup, self.folder, self.events = setup, folder, []
         self.nodes, self.ranks, self.stats, self.listeners, self.tasks = {}, {}, {}, {}, set()
         self.generations = ["g0"] * setup.replicas
-        self.addresses = [f"{node_ip(node)}:7400" for node in range(setup.nodes)]
+        self.hosts = [node_ip(node) for node in range(setup.nodes)]
+        self.addresses = [f"{ip}:7400" for ip in self.hosts]
         self.store = {
             "list": ",".join(self.addresses),
             "etcd": f"etcd://{ETCD}:2379/audit",
@@ -111,13 +113,13 @@ class Rig:
         setup = self.setup
         everyone = [(r, rank) for r in range(setup.replicas) for rank in range(setup.ranks)]
         await shell("ip link set dev lo up; echo 1 > /proc/sys/net/ipv4/ip_forward")
-        for ip in [ETCD, *map(node_ip, range(setup.nodes)), *(rank_ip(*who) for who in everyone)]:
+        for ip in [ETCD, *self.hosts, *(rank_ip(*who) for who in everyone)]:
             await add_host(ip)
         if setup.store == "etcd":
             await self.start_etcd()
-        await asyncio.gather(*map(self.start_node, range(setup.nodes)))
-        for node in range(setup.nodes):
-            await cap(node_ip(node), setup.node_mbit)
+        await self.start_nodes()
+        for ip in self.hosts:
+            await cap(ip, setup.node_mbit)
         if setup.store == "valkey":
             servers = " ".join(self.addresses)
             await shell(f"{VALKEY}/valkey-cli --cluster create {servers} --cluster-yes")
@@ -125,7 +127,7 @@ class Rig:
         async with asyncio.timeout(60):
             while not all(s["ready"] and not s["sick"] for s in self.stats.values()):
                 await asyncio.sleep(0.1)
-        await asyncio.sleep(8 if setup.store == "etcd" else 1)  # nodes take their shares in steps
+        await asyncio.sleep(SETTLE_S)
         self.spawn(self.watch())
 
     async def start_etcd(self):
@@ -137,15 +139,28 @@ class Rig:
     def keeps_data(self, node):
         return self.setup.store != "valkey" and node % 2 == 0
 
+    def dialled(self, node):
+        """The IP address to which ranks send this node's packets."""
+        return self.hosts[node]
+
+    def listens(self, node):
+        return ["--listen", self.addresses[node]]
+
+    def drops_plain_keys(self, node, away_s):
+        return False
+
+    async def start_nodes(self):
+        await asyncio.gather(*map(self.start_node, range(self.setup.nodes)))
+
     async def start_node(self, node):
-        ip, setup, folder = node_ip(node), self.setup, SCRATCH / f"node{node}"
+        ip, setup, folder = self.hosts[node], self.setup, SCRATCH / self.hosts[node]
         folder.mkdir(exist_ok=True)
         if setup.store == "valkey":
             command = [VALKEY / "valkey-server", "--port", 7400, "--dir", folder, "--save", ""]
             command += ["--protected-mode", "no", "--cluster-enabled", "yes"]
             command += ["--cluster-require-full-coverage", "no"]
         else:
-            command = [KVPACT, "store", "--listen", f"{ip}:7400", "--capacity", setup.capacity]
+            command = [KVPACT, "store", *self.listens(node), "--capacity", setup.capacity]
             command += ["--threads", 1, *(["--data-dir", folder] * self.keeps_data(node))]
             command += ["--join", self.store] * (setup.store == "etcd")
         self.nodes[node] = await self.launch(ip, *command)

@@ -50,6 +50,8 @@ def replaced(record):
                 and later.first_done < op.began
                 and later.verdict(block) == "s"
                 and later.keys[later.positions[block]] == op.keys[at]
+                # A placed key replaces nothing, so each node behind one address may have a copy.
+                and not (op["source"] and record.moved(write.began, op.ended))
             ):
                 yield op, f"block {at} is from write {write['op']}, which {later['op']} replaced"
 
@@ -112,6 +114,15 @@ def old_weights(record):
     for op, at, write in writes_read(record):
         if {sent["generation"] for sent in write.sent.values()} != {op.generation}:
             yield op, f"block {at} is from write {write['op']}, of another generation"
+
+
+def served_retired(record):
+    for retirement in record.events["retire"]:
+        name, confirmed = retirement["generation"], retirement["confirmed"]
+        for op in record.ops.values():
+            after = confirmed and confirmed < op.began and op.generation == name
+            if after and set(op.verdicts) & set("sh"):
+                yield op, f"it succeeded under {name}, which every node had retired"
 
 
 def across_switch(record):

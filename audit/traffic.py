@@ -36,7 +36,9 @@ class Traffic:
         while (due := due + rng.expovariate(self.setup.requests_per_s * self.surge)) < end:
             await asyncio.sleep(due - time.monotonic())
             replicas = rng.sample(range(self.setup.replicas), 2 if rng.random() < 0.2 else 1)
-            if rng.random() < 0.5:
+            if (luck := rng.random()) < 0.1:
+                requests = [self.write_and_read(replicas[0], self.new_blocks(rng.choice([1, 8])))]
+            elif luck < 0.55:
                 keys = rng.sample(range(PLAIN_KEYS), rng.choice([1, 1, 1, 2, 6]))
                 requests = [self.plain(replica, keys) for replica in replicas]
             else:
@@ -69,6 +71,11 @@ class Traffic:
         reader = rng.randrange(self.setup.replicas)
         await self.call(reader, rng.choice(["reload", "reload", "lookup"]), keys)
 
+    async def write_and_read(self, replica, keys):
+        """Plain keys with no rival, read as soon as one rank has reported them stored."""
+        if whole(await self.call(replica, "offload", keys, hasty=True)):
+            await self.call(self.rng.randrange(self.setup.replicas), "reload", keys)
+
     async def chat(self, replica, prompt, answer):
         rng, began = self.rng, time.monotonic()
         cut = rng.randrange(len(prompt)) if rng.random() < 0.25 else 0
@@ -86,7 +93,11 @@ class Traffic:
                 done = await self.call(replica, kind, part[start:hits], source, start)
                 hits = start + leading_hits(done) if done else hits
             if hits < len(part):
-                done = await self.call(replica, "offload", part[hits:], source, hits)
+                hasty = rng.random() < 0.2
+                done = await self.call(replica, "offload", part[hits:], source, hits, hasty=hasty)
+                if hasty and whole(done):
+                    start = max(hits, len(part) - 16)
+                    await self.call(replica, "reload", part[start:], source, start)
                 if not whole(done) and found["places"]:
                     done = await self.call(replica, "offload", part[hits:], source, hits)
                 saved &= whole(done)
@@ -101,15 +112,21 @@ class Traffic:
                 if rng.random() < 0.3:
                     await self.call(rng.randrange(self.setup.replicas), "match", prompt + answer)
 
-    async def call(self, replica, kind, blocks, source=None, start=None, if_absent=False):
+    async def call(
+        self, replica, kind, blocks, source=None, start=None, if_absent=False, hasty=False
+    ):
         """Have every rank make one call, and return one rank's report. `source` is the match that
-        gives the keys, from `start` on or else by `extend`; for a match, its `after`."""
+        gives the keys, from `start` on or else by `extend`; for a match, its `after`. A `hasty`
+        caller goes on after the first report."""
         rig, rng, op = self.rig, self.rng, next(self.ops)
         twist = rng.choices([None, "cancel", "skip", "other keys", "lag"], [94, 3, 1, 1, 1])[0]
         odd_rank = rng.randrange(self.setup.ranks)
         by_id = twist != "lag" and rng.random() < 0.5  # ids must rise, so only a name can lag
         if twist == "other keys" and (source or len(blocks) < 2):
             twist = None
+        deadline_s = rng.choice([0.001, 0.005, 0.02, 0.1]) if rng.random() < 0.1 else None
+        # The odd rank has that deadline. The others have the same, a later one, or none.
+        others = {"deadline_s": deadline_s and rng.choice([deadline_s, deadline_s, 0.6, None])}
         call = rig.record(
             "call",
             op=op,
@@ -120,7 +137,8 @@ class Traffic:
             start=start,
             if_absent=if_absent,
             by_id=by_id,
-            deadline_s=rng.choice([0.001, 0.005, 0.02, 0.1]) if rng.random() < 0.08 else None,
+            deadline_s=deadline_s,
+            others=others,
             twist=twist,
             odd_rank=odd_rank,
         )
@@ -133,14 +151,16 @@ class Traffic:
                 ranks.remove(rank)
             elif mine == "lag":
                 later(rng.uniform(0, 0.4), rig.tell, who, call)
+            elif mine == "other keys":
+                rig.tell(who, call | {"blocks": blocks[::-1]})
             else:
-                rig.tell(who, call | {"blocks": blocks[::-1]} if mine == "other keys" else call)
+                rig.tell(who, call if rank == odd_rank else call | others)
             if mine == "cancel":
                 later(rng.expovariate(200), rig.tell, who, {"e": "cancel", "op": op})
         report = None
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(PATIENCE_S):
-                while ranks:
+                while ranks and not (hasty and report):
                     answer = await answers.get()
                     ranks.discard(answer["rank"])
                     report = answer if answer["e"] == "done" else report

@@ -56,7 +56,7 @@ class Story:
 
     def fault(self, t, what="pause node", replica=None, ranks=(), node=None, loses=None):
         self.add("fault", t, end=t + 1, what=what, replica=replica, ranks=ranks, node=node)
-        self.events[-1]["loses"] = loses
+        self.events[-1] |= {"loses": loses, "drops_plain_keys": False}
 
     def flagged(self):
         return {flag["rule"] for flag in check(self.events)[1] if not flag["stalled"]}
@@ -79,7 +79,7 @@ DOCTORED = {
     "memory_grew": lambda s: [s.add("memory", t, pid=9, bytes=t << 27) for t in (1, 2)],
     "old_weights": lambda s: s.change("sent", READ, generation="g1"),
     "across_switch": lambda s: s.add("switched", 130, began=129, left_open=0, **WHO),
-    "not_recovered": lambda s: s.add("stats", 30, ready=False, sick=[], **WHO),
+    "not_recovered": lambda s: s.add("stats", 30, ready=False, sick=[], generation="g0", **WHO),
     "work_failed": lambda s: s.fail(WRITE, "overloaded"),
     "taken_for_sick": lambda s: s.add("stats", 30, ready=True, sick=["a"], **WHO),
     "blamed_two_nodes": lambda s: [
@@ -96,6 +96,7 @@ DOCTORED = {
         s.change("call", MISS, deadline_s=0.01),
         s.change("done", MISS, places=None),
     ),
+    "served_retired": lambda s: s.add("retire", 130, generation="g0", confirmed=131),
     "slot_touched": lambda s: s.add("touched", 30, slot=3),
     "raised": lambda s: s.add("raised", 30, error="ValueError"),
 }
@@ -186,6 +187,28 @@ def test_only_a_recent_troubled_rival_excuses_a_failure(twist, began, excused):
     story.change("sent", WRITE, t=began)
     story.change("done", WRITE, t=41)
     assert ("work_failed" not in story.flagged()) == excused
+
+
+@pytest.mark.parametrize(("generation", "excused"), [("g0", True), ("g1", False)])
+def test_a_retirement_excuses_only_its_own_generation(generation, excused):
+    story = Story()
+    story.fail(RELOAD, "absent")
+    story.add("retire", 130, generation=generation, confirmed=None)
+    assert (story.flagged() == set()) == excused
+
+
+def test_a_move_excuses_no_replaced_plain_key():
+    story = Story()
+    story.change("done", READ, writes=[WRITE])
+    story.fault(50, "move", node=NODE, loses="all")
+    assert story.flagged() == {"replaced"}
+
+
+def test_a_write_that_one_rank_has_reported_stored_is_no_rival():
+    story = Story()
+    story.change("done", REWRITE, 2, t=61)
+    story.fail(READ, "rival_write")
+    assert {"lost_block", "work_failed"} <= story.flagged()
 
 
 def test_a_slice_names_its_write_only_if_it_is_whole_and_in_its_place():

@@ -1,0 +1,97 @@
+"""A fixed list whose addresses each lead to one of two nodes, and move from one to the other."""
+
+import asyncio
+import contextlib
+import sys
+import time
+from asyncio.subprocess import PIPE
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+
+from audit.faults import Faults
+from audit.rig import SCRATCH, Rig, add_host, node_ip, shell
+
+PROXIED, FLOATING, NAMED = range(3)  # the nodes, in the order of their sorted addresses
+NAME = "node2"
+HOSTS = SCRATCH / "hosts"  # stands for /etc/hosts in this run's mount namespace
+TERM_S = 3  # a node that cannot dial its own name or proxy for this long may drop its plain keys
+
+
+class MovingRig(Rig):
+    """`hosts` and `nodes` are those that the addresses lead to, and `spares` the others."""
+
+    def __init__(self, setup, folder):
+        super().__init__(setup, folder)
+        self.addresses[NAMED] = f"{NAME}:7400"
+        self.store = ",".join(self.addresses)
+        self.hosts = [node_ip(20 + node) for node in range(setup.nodes)]
+        self.spares = [(node_ip(40 + node), None) for node in range(setup.nodes)]
+
+    def dialled(self, node):
+        return self.hosts[node] if node == NAMED else node_ip(node)
+
+    def keeps_data(self, node):
+        return True
+
+    def listens(self, node):
+        return ["--listen", "0.0.0.0:7400", "--advertise", self.addresses[node]]
+
+    def drops_plain_keys(self, node, away_s):
+        return node != FLOATING and away_s > TERM_S - 1
+
+    def swap(self, node):
+        spare, self.spares[node] = self.spares[node], (self.hosts[node], self.nodes.get(node))
+        self.hosts[node], self.nodes[node] = spare
+
+    async def start_nodes(self):
+        for ip in [node_ip(PROXIED), *(ip for ip, _ in self.spares)]:
+            await add_host(ip)
+        command = sys.executable, "-m", "audit.relay", self.hosts[PROXIED]
+        self.relay = await self.launch(node_ip(PROXIED), *command, stdin=PIPE)
+        HOSTS.touch()
+        await shell(f"mount --bind {HOSTS} /etc/hosts")
+        for _ in range(2):
+            await super().start_nodes()
+            for node in range(self.setup.nodes):
+                await self.move(node)
+
+    async def move(self, node, old_links="cut"):
+        old = self.hosts[node]
+        self.swap(node)
+        new, address = self.hosts[node], f"{node_ip(node)}/32"
+        if node == PROXIED:
+            self.relay.stdin.write(f"{new} {old_links}\n".encode())
+        elif node == FLOATING:
+            await shell(f"""
+                ip -n {old} addr flush to {address}; ip -n {new} addr add {address} dev eth0
+                ip route replace {address} via {new}""")
+        else:
+            with HOSTS.open("r+") as hosts:  # in place, so that the name is never unknown
+                hosts.write(f"127.0.0.1 localhost\n{new} {NAME}\n")
+
+
+class Moves(Faults):
+    async def story(self, end):
+        """An address goes to its spare, which takes newer writes, and comes back."""
+        rig, rng = self.rig, self.rng
+        for turn in range(rng.randrange(3), sys.maxsize):
+            await asyncio.sleep(rng.uniform(4, 14))
+            if end - time.monotonic() < 15:
+                return
+            node, number = turn % 3, rng.choice([None, SIGSTOP, SIGKILL, SIGTERM])
+            restarts = rng.random() < 0.7  # so that no executor meets both nodes
+            async with self.locks["node", node]:
+                with self.recorded("move", node=node, loses="all"):
+                    async with self.without_replicas() if restarts else contextlib.nullcontext():
+                        first = rig.nodes[node]
+                        if number:
+                            first.send_signal(number)
+                        await rig.move(node, rng.choice(["cut", "keep"]))
+                await asyncio.sleep(rng.choice([0.5, 2, 4.5, 7, 9, 14]))
+                with self.recorded("move", node=node, loses="all"):
+                    async with self.without_replicas() if restarts else contextlib.nullcontext():
+                        await rig.move(node, rng.choice(["cut", "keep"]))
+                        if number == SIGSTOP:
+                            first.send_signal(SIGCONT)
+                        elif number:
+                            await first.wait()
+                            await rig.start_node(node)
