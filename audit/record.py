@@ -85,6 +85,13 @@ class Record:
             for event in self.events[name]:
                 getattr(ops[event["op"]], name)[event["rank"]] = event
         self.ops = {number: op for number, op in ops.items() if op.sent}
+        kills = [fault for fault in self.faults if fault["what"] == "kill ranks"]
+        for op in self.ops.values():
+            if not op.done:  # it lasted until its ranks were killed
+                own = (
+                    f["t"] for f in kills if f["replica"] == op["replica"] and f["end"] > op.began
+                )
+                op.ended = max(op.last_sent, next(own, 0))
         self.offloads = defaultdict(list)  # by generation and block
         for op in self.of_kind("offload"):
             for generation in {sent["generation"] for sent in op.sent.values()}:
