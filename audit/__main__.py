@@ -24,7 +24,7 @@ SETUPS = {
     "etcd": Setup(store="etcd", nodes=5),
     "valkey": Setup(store="valkey", nodes=3),
     "full": Setup(nodes=4, capacity=32 << 20, evicts=True),
-    "large": Setup(nodes=4, slice_bytes=70_001, slots=3000, requests_per_s=6),
+    "large": Setup(nodes=4, slice_bytes=70_001, slots=3000, capacity=3 << 30, requests_per_s=6),
     "capped": Setup(slice_bytes=8192, node_mbit=100, requests_per_s=16),
     "overload": Setup(nodes=4, slice_bytes=8192, node_mbit=80, requests_per_s=8, surge=10),
     "moves": Setup(nodes=3, replicas=2),

@@ -8,7 +8,7 @@ from asyncio.subprocess import PIPE
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from audit.faults import Faults
-from audit.rig import SCRATCH, Rig, add_host, node_ip, shell
+from audit.rig import KVPACT, SCRATCH, Rig, add_host, node_ip, shell
 
 PROXIED, FLOATING, NAMED = range(3)  # the nodes, in the order of their sorted addresses
 NAME = "node2"
@@ -32,8 +32,12 @@ class MovingRig(Rig):
     def keeps_data(self, node):
         return True
 
-    def listens(self, node):
-        return ["--listen", "0.0.0.0:7400", "--advertise", self.addresses[node]]
+    def store_command(self, node):
+        """Nodes that all listen on 0.0.0.0 each need a /dev/shm, as they would on machines."""
+        (shm := SCRATCH / f"shm-{self.hosts[node]}").mkdir(exist_ok=True)
+        alone = ["unshare", "--mount", "sh", "-ec", f'mount --bind {shm} /dev/shm; exec "$@"', "sh"]
+        listens = "--listen", "0.0.0.0:7400", "--advertise", self.addresses[node]
+        return [*alone, KVPACT, "store", *listens]
 
     def drops_plain_keys(self, node, away_s):
         return node != FLOATING and away_s > TERM_S - 1

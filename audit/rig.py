@@ -143,8 +143,8 @@ class Rig:
         """The IP address to which ranks send this node's packets."""
         return self.hosts[node]
 
-    def listens(self, node):
-        return ["--listen", self.addresses[node]]
+    def store_command(self, node):
+        return [KVPACT, "store", "--listen", self.addresses[node]]
 
     def drops_plain_keys(self, node, away_s):
         return False
@@ -160,7 +160,7 @@ class Rig:
             command += ["--protected-mode", "no", "--cluster-enabled", "yes"]
             command += ["--cluster-require-full-coverage", "no"]
         else:
-            command = [KVPACT, "store", *self.listens(node), "--capacity", setup.capacity]
+            command = [*self.store_command(node), "--capacity", setup.capacity]
             command += ["--threads", 1, *(["--data-dir", folder] * self.keeps_data(node))]
             command += ["--join", self.store] * (setup.store == "etcd")
         self.nodes[node] = await self.launch(ip, *command)
