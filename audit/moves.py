@@ -75,27 +75,42 @@ class MovingRig(Rig):
 
 class Moves(Faults):
     async def story(self, end):
-        """An address goes to its spare, which takes newer writes, and comes back."""
-        rig, rng = self.rig, self.rng
-        for turn in range(rng.randrange(3), sys.maxsize):
+        """Addresses go to their spares, which take newer writes, and come back. If all go at once
+        and the replicas restart, nobody who has met one node is there to tell the other."""
+        rig, rng, everyone = self.rig, self.rng, range(self.setup.nodes)
+        while end - time.monotonic() > 25:
             await asyncio.sleep(rng.uniform(4, 14))
-            if end - time.monotonic() < 15:
-                return
-            node, number = turn % 3, rng.choice([None, SIGSTOP, SIGKILL, SIGTERM])
-            restarts = rng.random() < 0.7  # so that no executor meets both nodes
-            async with self.locks["node", node]:
-                with self.recorded("move", node=node, loses="all"):
-                    async with self.without_replicas() if restarts else contextlib.nullcontext():
-                        first = rig.nodes[node]
-                        if number:
-                            first.send_signal(number)
-                        await rig.move(node, rng.choice(["cut", "keep"]))
+            nodes = everyone if rng.random() < 0.6 else [rng.choice(everyone)]
+            restarts = rng.random() < 0.7
+            signals = {node: rng.choice([None, SIGSTOP, SIGKILL, SIGTERM]) for node in nodes}
+            async with contextlib.AsyncExitStack() as stack:
+                for node in nodes:
+                    await stack.enter_async_context(self.locks["node", node])
+                async with self.moving(nodes, restarts):
+                    for node in filter(signals.get, nodes):
+                        rig.nodes[node].send_signal(signals[node])
+                    await self.move(nodes)
                 await asyncio.sleep(rng.choice([0.5, 2, 4.5, 7, 9, 14]))
-                with self.recorded("move", node=node, loses="all"):
-                    async with self.without_replicas() if restarts else contextlib.nullcontext():
-                        await rig.move(node, rng.choice(["cut", "keep"]))
-                        if number == SIGSTOP:
-                            first.send_signal(SIGCONT)
-                        elif number:
-                            await first.wait()
-                            await rig.start_node(node)
+                async with self.moving(nodes, restarts):
+                    await self.move(nodes)
+                    await asyncio.gather(*(self.revive(*each) for each in signals.items()))
+
+    @contextlib.asynccontextmanager
+    async def moving(self, nodes, restarts):
+        async with contextlib.AsyncExitStack() as stack:
+            if restarts:
+                await stack.enter_async_context(self.without_replicas())
+            for node in nodes:
+                stack.enter_context(self.recorded("move", node=node, loses="all"))
+            yield
+
+    async def move(self, nodes):
+        for node in nodes:
+            await self.rig.move(node, self.rng.choice(["cut", "keep"]))
+
+    async def revive(self, node, number):
+        if number == SIGSTOP:
+            self.rig.nodes[node].send_signal(SIGCONT)
+        elif number:
+            await self.rig.nodes[node].wait()
+            await self.rig.start_node(node)

@@ -30,7 +30,7 @@ class Outages(Faults):
                 old = rng.choice(self.rig.generations)
                 self.names[self.names.index(old)] = f"g{turn}"
                 group.create_task(self.retire(old))
-                await asyncio.sleep(rng.choice([0.3, 1, 3, 3]))
+                await asyncio.sleep(rng.choice([0.3, 2, 3, 3]))
                 await self.outage(others)
             await asyncio.sleep(3)
             for replica, name in enumerate(self.rig.generations):
@@ -41,9 +41,10 @@ class Outages(Faults):
         """Replicas stay on it, so the store has something to refuse."""
         event = self.rig.record("retire", generation=name, confirmed=None)
         command = KVPACT, "retire", name, "--store", self.rig.store, "--force"
-        process = await self.rig.launch(ETCD, *command)
-        if not await process.wait():
-            event["confirmed"] = time.monotonic()
+        async with asyncio.timeout(90):
+            while await (await self.rig.launch(ETCD, *command)).wait():
+                await asyncio.sleep(2)
+        event["confirmed"] = time.monotonic()
         print(f"{event['t']:.1f}: retire {name}, confirmed at {event['confirmed']}", flush=True)
 
     async def outage(self, nodes):
