@@ -59,7 +59,7 @@ def check(events):
         "operations": len(record.ops),
         "blocks": Counter("".join(op.verdicts for op in record.ops.values())),
         "reasons": Counter(reason for op in record.ops.values() for reason in op.reasons),
-        "faults": Counter(fault["what"] for fault in record.faults),
+        "faults": Counter(fault["what"] for fault in record.events["fault"]),
         "switches": len(record.events["switched"]),
         "retired": sum(bool(event["confirmed"]) for event in record.events["retire"]),
         "stalls": Counter(stall["of"] for stall in record.events["stall"]),

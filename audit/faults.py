@@ -6,7 +6,7 @@ import time
 from collections import defaultdict
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
-from audit.record import SLOWEST_MBIT
+from audit.record import EVICTION_S, SLOWEST_MBIT
 from audit.rig import ETCD, cap, rank_ip, send_signal, shell
 
 LONG_S = 13  # longer than the 10 s for which a broken link loses nothing
@@ -64,7 +64,7 @@ class Faults:
         length = event["end"] - event["t"]
         if node is not None and length > 9:
             loses = loses or "recent"
-        evicted = length > (5 if what == "kill node" else 9) and what not in (
+        evicted = length > (EVICTION_S if what == "kill node" else 9) and what not in (
             "stop node",
             "slow node",
         )

@@ -7,6 +7,7 @@ from functools import cached_property
 
 RECOVERY_S = 10  # promise 6
 VERDICT_S = 2  # promise 3
+EVICTION_S = 5  # a node that restarts sooner keeps its ranges in etcd
 SLOWEST_MBIT = 1  # of a link that a fault slows
 LONG_STALL_S = 0.3
 STALL_WAKE_S = 1  # operations still feel a stall for this long
@@ -79,6 +80,7 @@ class Record:
         for event in sorted(events, key=lambda event: event["t"]):
             self.events[event["e"]].append(event)
         (self.setup,), self.faults = self.events["setup"], self.events["fault"]
+        self.faults = sorted([*self.faults, *self.late_rejoins()], key=lambda fault: fault["t"])
         self.closing = self.events["closing"][0]["t"]
         ops = {call["op"]: Operation(call) for call in self.events["call"]}
         for name in "sent", "done":
@@ -97,6 +99,13 @@ class Record:
             for generation in {sent["generation"] for sent in op.sent.values()}:
                 for block in op["blocks"]:
                     self.offloads[generation, block].append(op)
+
+    def late_rejoins(self):
+        """An evicted node takes its ranges back, empty, only once etcd has returned."""
+        for outage in (fault for fault in self.faults if "etcd" in fault["what"]):
+            for fault in self.faults_between(outage["t"], outage["t"] - EVICTION_S):
+                if fault["loses"] == "all" and fault["end"] - fault["t"] > EVICTION_S:
+                    yield fault | {"what": "rejoin", "t": outage["end"], "end": outage["end"]}
 
     def of_kind(self, *kinds):
         return [op for op in self.ops.values() if op["kind"] in kinds]

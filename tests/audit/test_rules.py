@@ -197,6 +197,17 @@ def test_a_retirement_excuses_only_its_own_generation(generation, excused):
     assert (story.flagged() == set()) == excused
 
 
+@pytest.mark.parametrize(("down_s", "excused"), [(9, True), (1, False)])
+def test_only_an_evicted_node_moves_ranges_when_etcd_returns(down_s, excused):
+    story = Story()
+    story.fail(RELOAD, "absent")
+    story.fault(70, "kill node", node=NODE, loses="all")
+    story.events[-1]["end"] = 70 + down_s
+    story.fault(80, "kill etcd")
+    story.events[-1]["end"] = 125
+    assert (story.flagged() == set()) == excused
+
+
 def test_a_move_excuses_no_replaced_plain_key():
     story = Story()
     story.change("done", READ, writes=[WRITE])
