@@ -90,6 +90,7 @@ def test_requests_that_mean_nothing(cluster, seed):
         slice_bytes=lambda: rng.choice([1, 600, 40_000]),
         most_slices=lambda: rng.choice([1, 3]),
         patience_s=lambda: rng.choice([0.0, 1.0]),
+        width=lambda: rng.choice([1.0, 4.0]),
         tenure=lambda: 0,
         codes=lambda: bytes([codes.STORED] * 3),
         blocks=lambda: bytes([rng.randrange(6)]) * 16,
