@@ -216,6 +216,12 @@ class Demand:
         self._period_from_s = self._busy_from_s = 0.0
         self._had_room = False  # when it was last looked at
 
+    @property
+    def is_proven(self) -> bool:
+        """Whether `full_rate` can show an overload. The window gets its slack only after the first
+        period, so that period's rate may be the window's and not the link's."""
+        return len(self._periods) > 1
+
     def offered(self, size_bytes: int) -> None:
         self._offered_bytes += size_bytes
         self._largest_bytes = max(self._largest_bytes, size_bytes)
@@ -226,7 +232,8 @@ class Demand:
     def look(self, full: bool, queued_bytes: int, busy_s: float, now: float) -> bool:
         """Whether a flood has just been recognised. `busy_s` is that of the `Path`."""
         was_flooded = self._flooded
-        self.overloaded |= queued_bytes > JAM * LONGEST_WAIT_S * self.full_rate > 0
+        if self.is_proven:
+            self.overloaded |= queued_bytes > JAM * LONGEST_WAIT_S * self.full_rate > 0
         if (not full or self._had_room) and not self.overloaded:
             # A period counts only if somebody waited all through it, or shedding saw to that.
             self._had_room, self.full_rate = not full, 0.0

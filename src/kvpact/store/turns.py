@@ -241,6 +241,7 @@ class Turns:
                 return True
         by_ticket = self.overloaded and asked.name not in self._judged
         longest_s = _fair_wait_s(asked.ticket) if by_ticket else LONGEST_WAIT_S
+        longest_s = longest_s if self._demand.is_proven else inf
         return bool(rate) and wait_s > min(longest_s, asked.patience_s)
 
     def _thin_out(self) -> None:

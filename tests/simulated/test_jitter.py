@@ -1,0 +1,19 @@
+"""A path whose delay varies is no full link. The world's checks judge that."""
+
+import pytest
+
+from kvpact import Kind
+from simulation.clock import Clock
+from simulation.world import Setup, running
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_burst_over_an_uneven_path_with_no_limit_is_not_shed(seed):
+    setup = Setup(8, 2, slice_sizes=(700,), slots=400, delay_s=0.02, hasty=True)
+    with running(Clock(seed), setup) as world:
+        world.wait_healthy()
+        offloads = []
+        for n in range(24):
+            offloads.append(world.start(world.replicas[n % 2], Kind.OFFLOAD, world.fresh_keys(16)))
+            world.clock.run(world.clock.now + 0.03)
+        assert all(world.finish(offload).ok for offload in offloads)
