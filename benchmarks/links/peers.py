@@ -34,6 +34,7 @@ from . import rig
 
 THREADS = 8  # of a rank, which has under two requests a second
 DRAIN_TIMEOUT_S = 60
+MOONCAKE_LEASE_MS = 3000  # a read that outlasts its lease fails
 
 
 def _config(args: argparse.Namespace) -> SimpleNamespace:
@@ -44,6 +45,8 @@ def _config(args: argparse.Namespace) -> SimpleNamespace:
 
 
 class Valkey:
+    spins = False
+
     def __init__(self, args: argparse.Namespace, store: LocalStore, hosts: list[Host]) -> None:
         self._args, self._addresses = args, [(host.address, rig.PORT) for host in hosts]
         flags = ["--protected-mode", "no", "--io-threads", args.threads, "--disable-thp", "no"]
@@ -64,12 +67,15 @@ class Valkey:
 
 
 class Mooncake:
+    spins = True  # a call polls its transfers without rest
+
     def __init__(self, args: argparse.Namespace, store: LocalStore, hosts: list[Host]) -> None:
         from ..compare.systems import mooncake
 
         self._args = args
         master = store.enter_context(Processes(sorted(os.sched_getaffinity(0))))
-        self._master = f"{SWITCH_ADDRESS}:{mooncake.start_master(master)[0]}"
+        port, _ = mooncake.start_master(master, default_kv_lease_ttl=MOONCAKE_LEASE_MS)
+        self._master = f"{SWITCH_ADDRESS}:{port}"
         for host in hosts:
             command = [sys.executable, "-m", __name__, host.address, self._master]
             lender = Process("a Mooncake store", [*command, str(args.capacity)], store.context)
@@ -112,9 +118,13 @@ def _run_rank(args, system, replica: int, rank: int, ready, origin_s, results) -
     requests = rig.chat(args, args.rate).requests(replica, args.replicas, 0)
     ready.wait(START_TIMEOUT_S)
     ready.wait(START_TIMEOUT_S)  # the origin is set
-    with ThreadPoolExecutor(
-        THREADS, initializer=lambda: setattr(own, "client", idle.pop())
-    ) as pool:
+
+    def begin_thread() -> None:
+        own.client = idle.pop()
+        if system.spins:  # it must not take the cores from the threads that move its slices
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+
+    with ThreadPoolExecutor(THREADS, initializer=begin_thread) as pool:
         served = []
         for request in itertools.takewhile(
             lambda r: r.due_s < args.warmup + args.seconds, requests

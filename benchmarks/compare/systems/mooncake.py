@@ -33,11 +33,11 @@ ENVIRONMENT = {  # the caller's own values win
 LOCAL_BUFFER_BYTES = 16 << 20
 
 
-def start_master(stores: Processes) -> list[int]:
+def start_master(stores: Processes, **other_flags: object) -> list[int]:
     """Returns its port, and that of its metrics."""
     os.environ.update(ENVIRONMENT | os.environ)
     ports = free_ports(2)
-    flags = MASTER_FLAGS | {"rpc_port": ports[0], "metrics_port": ports[1]}
+    flags = MASTER_FLAGS | other_flags | {"rpc_port": ports[0], "metrics_port": ports[1]}
     program = Path(mooncake.__file__).with_name("mooncake_master")
     master = stores.spawn(program, *(f"--{name}={value}" for name, value in flags.items()))
     wait_listening(master, ports[0])
