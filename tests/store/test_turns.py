@@ -10,7 +10,7 @@ import pytest
 
 from kvpact.store.node import OFFLOAD_STRETCH, RELOAD_STRETCH, RELOAD_WIDENING
 from kvpact.store.turns import Rank, Transfer, Turns
-from kvpact.timing import LONGEST_WAIT_S, TICK_S
+from kvpact.timing import LONGEST_QUEUE_S, LONGEST_WAIT_S, TICK_S
 from kvpact.wire import store_messages
 from kvpact.wire.store_messages import TICKETS
 
@@ -43,6 +43,8 @@ class Link:
         self.turns, self.now, self.moved_bytes = Turns(stretch), 0.0, 0
         self.longest_queue_s = 0.0  # that a question would have waited behind slices
         self.lag_s = lambda: 0.0  # until a rank has a turn's slices ready
+        self.echo_lag_s = 0.0  # in the queue of the other direction
+        self.rank_rate = inf  # of one connection
         self._round_trip_s, self._free_s = round_trip_s, 0.0
         self._events, self._numbers, self._open = [], count(), set()
 
@@ -95,9 +97,10 @@ class Link:
         assert turn.start + turn.slices == turn.transfer.granted <= job.blocks
         self._open.add(turn)
         if turn.timed:
-            back_s = max(self.now, wakes_s) + self._round_trip_s
+            back_s = max(self.now, wakes_s) + self._round_trip_s + self.echo_lag_s
             self.at(back_s, self.turns.path.echoed, back_s - self.now)
-        self.at(max(self.now, wakes_s) + self._round_trip_s + self.lag_s(), self._send, job, turn)
+        lag_s = self.lag_s() + max(turn.size_bytes / self.rank_rate - turn.size_bytes / RATE, 0)
+        self.at(max(self.now, wakes_s) + self._round_trip_s + lag_s, self._send, job, turn)
 
     def _send(self, job, turn):
         self._free_s = max(self._free_s, self.now) + turn.size_bytes / RATE
@@ -151,6 +154,31 @@ def test_the_window_grows_to_fill_the_path(round_trip_s):
     before = link.moved_bytes
     link.run(1)
     assert link.moved_bytes - before > 0.95 * RATE
+
+
+def test_a_rate_and_a_round_trip_that_seem_too_high_make_no_long_queue():
+    link = Link()
+    link.offer(16)
+    link.run(0.1)
+    link.echo_lag_s = 0.02
+    for number in range(20):
+        link.offer(4, number * 0.05)
+    link.run(1)
+    link.turns.path._best[1] = 10 * RATE  # as after a burst through a shaper
+    job = link.offer(1500)
+    link.run(1)
+    assert link.longest_queue_s < 2 * LONGEST_QUEUE_S and job.took_s < 1.05 * job.link_s
+
+
+def test_a_link_that_is_faster_than_one_connection_is_filled_by_several():
+    link = Link()
+    link.rank_rate = RATE / RANKS
+    for number in range(10):
+        link.offer(64, number * 0.1)
+    link.run(1)
+    job = link.offer(500)
+    link.run(1)
+    assert job.took_s < 1.3 * job.link_s
 
 
 def test_a_short_job_passes_a_long_one():

@@ -31,7 +31,8 @@ WAIT_A_HALVING = 0.4  # more for a ticket that is half as high
 # Somebody waits for a reload, so under overload it queues for only this share of its own time. One
 # that needs room on several nodes at once would then seldom find it, and so may wait far longer.
 RELOAD_WAIT = 0.2
-FOLLOWER_SHARE = 0.75  # below 1, or neither direction could shrink while the other is as large
+TURNS_A_LEAD = 4  # for so many turns of offloads in flight, reloads get one more
+FOLLOWER_SHARE = 0.75  # so low that the two directions cannot keep each other from shrinking
 MAX_JUDGED = 4096  # jobs that are remembered for the ranks that have yet to ask
 
 _due = attrgetter("due_bytes")
@@ -108,6 +109,7 @@ class Turns:
         self._crowded_s: float | None = None  # when it last was, if lately
         self._flying: OrderedDict[Turn, None] = OrderedDict()  # not lapsed; the oldest first
         self._flying_bytes = 0
+        self._resize_s = -inf  # when the window is next worked out, if no turn ends before
         self._arrived_from_s = -inf  # when the latest turn to arrive in time was granted
         self._judged: OrderedDict[bytes, bool] = OrderedDict()  # by name: whether it was shed
 
@@ -153,7 +155,7 @@ class Turns:
             if self.sheds(asked):
                 return False
             job = _Job(asked.name, self._due_bytes(asked), asked.ticket, asked.size_bytes)
-            self.jobs[job.name] = job
+            self.jobs[job.name], self._resize_s = job, now
             self._demand.offered(asked.size_bytes)
             self._queued_bytes += asked.size_bytes
         transfer.job = job
@@ -166,6 +168,7 @@ class Turns:
         transfer, job = turn.transfer, turn.transfer.job
         if job is None:
             return
+        self._resize_s = now
         if moved:
             self._demand.moved(turn.size_bytes)
             # One that lapsed while later ones passed it says something of its rank alone.
@@ -202,7 +205,9 @@ class Turns:
             self._demand.look(False, 0, path.busy_s, now)
             return inf
         path.look(now)
-        path.resize(self.wait_s, self._demand, self._least_window_bytes())
+        if now >= self._resize_s:
+            self._resize_s = now + LONGEST_QUEUE_S
+            path.resize(self.wait_s, self._demand, self._least_window_bytes())
         while flying and now - (turn := next(iter(flying))).granted_s >= path.lapse_s:
             assert turn.transfer.job
             self._forget(turn, turn.transfer.job, now)
@@ -220,9 +225,12 @@ class Turns:
         """A turn waits in the queues of both directions, so their rates are as their windows."""
         if not (self._opposite and (flying_bytes := self._opposite._flying_bytes)):
             return 0
-        if self._leads:  # where both share one limit, the other falls to one turn
-            return max(flying_bytes, 2 * self.path.turn_bytes)
-        return FOLLOWER_SHARE * (flying_bytes - self._opposite.path.turn_bytes)
+        turn_bytes = self._opposite.path.turn_bytes
+        if not self._leads:
+            return FOLLOWER_SHARE * (flying_bytes - turn_bytes)
+        lead_bytes = flying_bytes // (TURNS_A_LEAD * turn_bytes) * turn_bytes
+        # Where both directions share one limit, the other falls to one turn.
+        return max(flying_bytes + lead_bytes, 2 * self.path.turn_bytes)
 
     def _due_bytes(self, asked: Job) -> float:
         return self._granted_bytes + self._stretch * asked.size_bytes
