@@ -40,7 +40,7 @@ rank's hold came later. The other 18 all had small turns, and 17 a path of 20 ms
 
 | Cause | Rule |
 |---|---|
-| On a path with jitter, a node's window shrank to two turns on an empty link | Its rate was then taken for the link's. Only a second full period, in which the window has had its slack, now shows an overload. Turns have also grown: see [links](links.md) |
+| On a path with jitter, a node's window shrank to two turns on an empty link | Its rate was then taken for the link's. Only a second full period, in which the window has had its slack, now shows an overload. And the rate is never below that of one turn among others. Turns have also grown: see [links](links.md) |
 | Each writer in a line failed in turn, since its node was full or one of its ranks had lost the node. Each step took an agreement and none took 0.7 s, so the line counted as moving | An offload that has lost blocks or stood still is *troubled*, and so is one that has waited for a troubled or failed rival. Claims and holds carry that from node to node. A troubled offload's patience ends at a fixed age |
 | The same on a full node | Those in line get the first one's `store_full` |
 | A rank that lost one node went on to the next before its peers. That breaks the order of claims, so two offloads waited for each other | The same news reaches both |

@@ -17,3 +17,11 @@ def test_a_burst_over_an_uneven_path_with_no_limit_is_not_shed(seed):
             offloads.append(world.start(world.replicas[n % 2], Kind.OFFLOAD, world.fresh_keys(16)))
             world.clock.run(world.clock.now + 0.03)
         assert all(world.finish(offload).ok for offload in offloads)
+
+
+def test_the_window_opens_on_an_uneven_path_although_the_link_is_never_full_for_long():
+    setup = Setup(8, slice_sizes=(700,), delay_s=0.02, hasty=True)
+    with running(Clock(0), setup) as world:
+        world.wait_healthy()
+        offloads = [world.store_plain(world.replicas[0], world.fresh_keys(6)) for _ in range(30)]
+        assert sum(offload.ended_s - offload.began_s for offload in offloads[10:]) / 20 < 0.1

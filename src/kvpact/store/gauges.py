@@ -139,6 +139,10 @@ class Path:
             self._pace = max(min(self._paces), 0.0)
         if not lapsed:
             self._sample_bytes += size_bytes
+        # On an uneven path the samples show only the window. But no turn is faster than its link,
+        # unless it came alone and a shaper let it through.
+        if flying_bytes > size_bytes and took_s > 0:
+            self._best[0] = max(self._best[0], size_bytes / took_s)
 
     def wants_round_trip(self, now: float) -> bool:
         """Ask when the link is empty. If so, the caller times one and gives it to `echoed`."""
