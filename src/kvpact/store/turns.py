@@ -19,7 +19,7 @@ from dataclasses import dataclass, field
 from math import inf, log2
 from operator import attrgetter
 
-from kvpact.store.gauges import Demand, Path
+from kvpact.store.gauges import LEAST_TURN_BYTES, Demand, Path
 from kvpact.timing import LINK_MEMORY_S, LONGEST_QUEUE_S, LONGEST_WAIT_S, SHORT_WAIT_S
 from kvpact.wire.store_messages import TICKETS, Job
 
@@ -228,7 +228,8 @@ class Turns:
         turn_bytes = self._opposite.path.turn_bytes
         if not self._leads:
             return FOLLOWER_SHARE * (flying_bytes - turn_bytes)
-        lead_bytes = flying_bytes // (TURNS_A_LEAD * turn_bytes) * turn_bytes
+        coarse = turn_bytes == LEAST_TURN_BYTES  # one more would take too long on so slow a link
+        lead_bytes = 0 if coarse else flying_bytes // (TURNS_A_LEAD * turn_bytes) * turn_bytes
         # Where both directions share one limit, the other falls to one turn.
         return max(flying_bytes + lead_bytes, 2 * self.path.turn_bytes)
 
