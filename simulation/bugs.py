@@ -225,7 +225,12 @@ def stuck_replica_holds_its_writes():
 
 
 def reloads_have_no_priority():
-    return _edit(Turns, "_least_window_bytes", "max(flying_bytes + lead_bytes, 2 * self.path.turn_bytes)", "0")
+    return _edit(
+        Turns,
+        "_least_window_bytes",
+        "max(flying_bytes + lead_bytes, 2 * self.path.turn_bytes)",
+        "0",
+    )
 
 
 def silent_node_goes_unnoticed():

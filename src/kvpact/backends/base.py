@@ -79,6 +79,7 @@ class Task(Struct, eq=False, gc=False):
     placed: bool = False  # the keys come from a match
     pool: Slots | None = None  # the memory that `slots` index; `start` fills in the rank's pool
     counts: bool = False  # true on the one rank whose reload the node counts as a use
+    flooded: bool = False  # as in `Job`
     job: bytes = b""  # names the operation to the nodes, alike on all ranks
     moved_bytes: int = 0  # for one block, by all ranks together
     deadline_s: float = inf  # the caller's, on the loop's clock

@@ -298,7 +298,8 @@ class NativeClient:
         patience_s = min(max(task.deadline_s - self._network.loop.now, 0.0), 1e12)
         blocks = len(batch.positions)
         width = len(task.codes) / blocks
-        return Job(task.job, blocks * task.moved_bytes, patience_s, _ticket(batch), width)
+        size_bytes = blocks * task.moved_bytes
+        return Job(task.job, size_bytes, patience_s, _ticket(batch), width, task.flooded)
 
     def _send_slices(self, request_id: int, batch: Batch) -> None:
         slices = len(batch.positions)

@@ -238,7 +238,10 @@ class Turns:
 
     def _is_hopeless(self, asked: Job) -> bool:
         rate, leads = self._demand.full_rate, self._leads
-        hurried = leads is not None and leads.overloaded and len(leads.jobs) > 1
+        hurried = False
+        if leads and len(leads.jobs) > 1:
+            # New runs avoid a long queue, so a flood may be known only to the replicas.
+            hurried = leads.overloaded or (asked.flooded and leads.wait_s > SHORT_WAIT_S)
         if not (rate or hurried):  # only a link that has been full has shown how fast it is
             return False
         behind = self._queue[bisect(self._queue, self._due_bytes(asked), key=_due) :]

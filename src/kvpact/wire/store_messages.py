@@ -68,6 +68,7 @@ class Job(Plain):
     patience_s: Age  # it is of no use if it cannot begin by then
     ticket: Ticket = TICKETS
     width: Annotated[float, Meta(ge=1, le=MAX_KEYS)] = 1.0  # the whole operation, over this part
+    flooded: bool = False  # nodes have lately shed many of its replica's offloads
 
 
 def first_stamp(tag: bytes) -> int:

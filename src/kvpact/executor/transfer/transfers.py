@@ -49,6 +49,7 @@ from kvpact.wire.store_messages import (
 )
 
 WINS_BEFORE_OFFERS = 32  # so at most one offload in 33 sends slices that are not wanted
+RECENT_OFFLOADS, FLOODED_SHARE = 16, 1 / 3  # if nodes shed more, the whole store is overloaded
 MAX_AWAY = 8  # nodes that a match names to its scheduler
 
 _NO_PART = Part(0, 0, 1)
@@ -72,6 +73,7 @@ class Transfers:
         self._walks: dict[Batch, Callable[[Reach | None], None]] = {}
         self._awaiting_map: list[Batch] = []
         self._identity: Identify | None = None
+        self._shed_share = 0.0  # of the recent offloads
         self._claims_won = 0  # in a row, for placed blocks
         notes = memoryview(bytearray(NOTES_BYTES)) if notes is None else notes
         self.nodes = Nodes(
@@ -161,7 +163,9 @@ class Transfers:
     def start(self, task: Task, step: Step) -> None:
         """Ends in `on_done`, with a code for each block, once nothing writes to its slots."""
         task.pool, task.identity = task.pool or self._pool, self._identity
-        task.if_absent = step is CLAIM
+        task.if_absent, task.flooded = step is CLAIM, self._shed_share > FLOODED_SHARE
+        if task.offload:
+            self._shed_share *= 1 - 1 / RECENT_OFFLOADS
         unrouted = Batch(task, "", step, range(len(task.codes)))  # until it has all its batches
         task.batches[unrouted] = None
         self._start_batches(unrouted)
@@ -197,6 +201,8 @@ class Transfers:
 
     def stop(self, task: Task, code: int) -> None:
         """Hasten `on_done`. The blocks that have no answer yet get the code. No node is blamed."""
+        if code == codes.OVERLOADED and task.offload and not task.stopped:
+            self._shed_share += 1 / RECENT_OFFLOADS
         task.stopped = task.stopped or code
         while task.unclaimed:
             task.fail(task.unclaimed.pop().positions, task.stopped)
