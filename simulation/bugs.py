@@ -228,7 +228,7 @@ def reloads_have_no_priority():
     return _edit(
         Turns,
         "_least_window_bytes",
-        "max(flying_bytes + lead_bytes, 2 * self.path.turn_bytes)",
+        "max(flying_bytes + lead_bytes, least_turns * self.path.turn_bytes)",
         "0",
     )
 

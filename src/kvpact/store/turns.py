@@ -32,7 +32,7 @@ WAIT_A_HALVING = 0.4  # more for a ticket that is half as high
 # that needs room on several nodes at once would then seldom find it, and so may wait far longer.
 RELOAD_WAIT = 0.2
 TURNS_A_LEAD = 4  # for so many turns of offloads in flight, reloads get one more
-FOLLOWER_SHARE = 0.75  # so low that the two directions cannot keep each other from shrinking
+FOLLOWER_SHARE = 0.5  # so low that the two directions cannot keep each other from shrinking
 MAX_JUDGED = 4096  # jobs that are remembered for the ranks that have yet to ask
 
 _due = attrgetter("due_bytes")
@@ -231,7 +231,8 @@ class Turns:
         coarse = turn_bytes == LEAST_TURN_BYTES  # one more would take too long on so slow a link
         lead_bytes = 0 if coarse else flying_bytes // (TURNS_A_LEAD * turn_bytes) * turn_bytes
         # Where both directions share one limit, the other falls to one turn.
-        return max(flying_bytes + lead_bytes, 2 * self.path.turn_bytes)
+        least_turns = 3 if self._leads.overloaded else 2
+        return max(flying_bytes + lead_bytes, least_turns * self.path.turn_bytes)
 
     def _due_bytes(self, asked: Job) -> float:
         return self._granted_bytes + self._stretch * asked.size_bytes
