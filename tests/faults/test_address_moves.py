@@ -20,7 +20,7 @@ from kvpact import Reason, codes
 from kvpact.identity import digest
 from kvpact.store.witness import TOKEN_BYTES
 from kvpact.timing import SUSPECT_S, TERM_S
-from kvpact.wire.store_messages import LISTED, ListedCaller
+from kvpact.wire.store_messages import LISTED, PLACED_IN_LIST, ListedCaller, Lookup
 
 KEYS = [b"%d" % n for n in range(24)]
 SLOTS = range(len(KEYS))
@@ -151,7 +151,7 @@ def test_plain_keys_from_before_terms_are_kept_by_the_first_term_only(cluster, t
     assert visit(cluster, proxy.address) is None
 
 
-def test_a_link_that_outlives_a_move_gets_no_replaced_write(cluster):
+def test_a_link_that_outlives_a_move_gets_no_replaced_write_and_is_closed(cluster):
     a, b = cluster.node(), cluster.node()
     proxy = cluster.enter_context(Proxy(a.address))
     reader = cluster.replica(ranks=1, slots=1, store=proxy.address)
@@ -159,20 +159,22 @@ def test_a_link_that_outlives_a_move_gets_no_replaced_write(cluster):
     assert reader.run("reload", [b"key"], [0]).ok == (True,)
     proxy.target = b.address
     assert visit(cluster, proxy.address, "new") == "new"
-    assert reader.run("reload", [b"key"], [0]).ok == (False,)
+
+    def hits():
+        ok = reader.run("reload", [b"key"], [0]).ok[0]
+        assert not ok or reader.holds(0, "new")
+        return ok
+
+    eventually(hits, 10)  # so it has dialled again
 
 
-@pytest.mark.parametrize("fault", ["a pause", "no way to itself"])
-def test_placed_keys_need_no_term(cluster, fault):
+def test_placed_keys_need_no_term(cluster):
     node = cluster.node()
     proxy = cluster.enter_context(Proxy(node.address))
     replica = cluster.replica(ranks=1, slots=1, store=proxy.address)
     keys = replica.run("match", [b"hash"]).keys
     assert all(replica.run("offload", keys, [0]).ok + replica.run("offload", [b"key"], [0]).ok)
-    if fault == "a pause":
-        node.pause()
-    else:  # only the replica's open link still leads there
-        proxy.target = cluster.node().address
+    node.pause()
     time.sleep(TERM_S)
     node.resume()
     eventually(lambda: all(replica.run("reload", keys, [0]).ok))
@@ -188,6 +190,8 @@ def test_a_node_that_cannot_dial_its_address_takes_no_plain_key(cluster):
             time.sleep(1.5 * TERM_S)
             client.put(block_id("a"), b"plain")
             assert client.last.codes == bytes([codes.NODE_UNHEALTHY])
+            placed = client.ask(Lookup(1, PLACED_IN_LIST, block_id("a"), False))
+            assert placed.codes == bytes([codes.ABSENT])
 
 
 @pytest.mark.slow

@@ -281,4 +281,5 @@ class Node:
                 session.link.close(obstacle)
             else:
                 session.check_progress(now)
+                session.check_address()
         self._closing = bool(obstacle)

@@ -14,7 +14,7 @@ from kvpact.store.identities import Use
 from kvpact.store.offloads import Offloads
 from kvpact.store.reloads import Reloads
 from kvpact.store.turns import Transfer, Turns
-from kvpact.timing import LONGEST_WAIT_S, RECOVERY_S, SWEEP_S, VERDICT_WAIT_S
+from kvpact.timing import LONGEST_WAIT_S, RECOVERY_S, SWEEP_S, TERM_S, VERDICT_WAIT_S
 from kvpact.wire.links import Link, ProtocolError
 from kvpact.wire.store_messages import (
     FIXED_LIST,
@@ -85,6 +85,7 @@ class Session:
         self.offloads = Offloads(self)
         self.reloads = Reloads(self)
         self._address = address
+        self._uses_plain_keys = False
         self._opened_s = node.clock()
         self._index = node.index
         self._echoes: deque[tuple[float, Callable[[], None]]] = deque()  # that are out, since when
@@ -160,6 +161,7 @@ class Session:
         if self.node.fence:
             return self.node.fence.names(blocks, tenure)
         if self._address and tenure == FIXED_LIST:
+            self._uses_plain_keys = True
             return self.node.terms.names(self._address, blocks)
         return blocks
 
@@ -233,6 +235,14 @@ class Session:
             link.close("stalled")
         if self.reloads.keeps_an_answer(progress, now):
             link.close("keeps an answer without reading it")
+
+    def check_address(self) -> None:
+        """A link outlives a move of its address, so the client must be made to dial again. If that
+        leads here once more, as a cached name may, it matters only to plain keys."""
+        node, moved_s = self.node, self.node.terms.elsewhere_s(self._address)
+        is_stuck = self._uses_plain_keys and node.clock() > self._opened_s + TERM_S
+        if moved_s < inf and (self._opened_s < moved_s or is_stuck):
+            self.link.close("its address leads to another node")
 
     def _withdraw(self, request_id: int) -> None:
         self.offloads.withdraw(request_id)

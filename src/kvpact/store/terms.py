@@ -66,6 +66,7 @@ class Term:
         self._first_s = inf  # since when the node has found itself without a gap
         self._last_s = self._until_s - TERM_S  # when it began the latest dial that did
         self._other_s = -inf  # when it last found another node
+        self.elsewhere_s = inf  # since when the address has led to others
 
     @property
     def saved(self) -> SavedTerm:
@@ -81,6 +82,7 @@ class Term:
     def found_itself(self, dialled_s: float, now: float) -> None:
         if dialled_s <= self._other_s:
             return
+        self.elsewhere_s = inf
         # Another node may have taken a longer gap for an address with nobody behind it.
         if now - self._last_s > (OPEN_DIALS - 1) * TERM_CHECK_S:
             self._first_s = now
@@ -98,6 +100,7 @@ class Term:
 
     def found_another(self, now: float) -> None:
         self._until_s, self._last_s, self._other_s = -inf, -inf, now
+        self.elsewhere_s = min(self.elsewhere_s, now)
         self._keeps_old_keys = False
 
 
@@ -210,6 +213,10 @@ class Terms:
             address.dial()
         if self._keeper:
             self._keeper.save_terms({name: at.term.saved for name, at in self._addresses.items()})
+
+    def elsewhere_s(self, address: str) -> float:
+        """Since when the address has led to another node, or else `inf`."""
+        return self._addresses[address].term.elsewhere_s if address in self._addresses else inf
 
     def names(self, address: str, blocks: list[bytes]) -> list[bytes]:
         """What the index calls these plain keys, or NOT_SERVED."""
