@@ -73,7 +73,8 @@ A reboot changes the socket's id. We did not try to tell a rebooted machine from
 
 The price falls on `retire`. It used to pass over an evicted node whose process was gone. That process can now
 return without etcd and serve the generation to a rank with an old map, so `retire` fails until the node is back
-or drained. And a node uses its note only after one failed call to etcd, so that it learns of retirements if it can.
+or drained. And a node uses its note only if etcd has not answered within 0.4 s, so that it learns of retirements if it can.
+It first waited for a call to fail, which took 2.7 s on real machines without a quorum.
 
 ## Ranks learn the map from the nodes
 

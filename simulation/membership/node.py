@@ -8,7 +8,7 @@ from kvpact.membership.fence import Fence
 from kvpact.membership.history import Memory
 from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges
 from kvpact.membership.rounds import Rounds
-from kvpact.membership.timing import CALL_TIMEOUT_S, RESTART_S
+from kvpact.membership.timing import CALL_TIMEOUT_S, RESTART_S, ROUND_S
 
 CLOCK_DRIFT = 0.02
 NAME = "store"
@@ -40,6 +40,9 @@ class Node:
         memory = note or self.directory.memory
         self.keeper = LeaseKeeper(applicant, memory, bool(directory), world.rng)
         self.directory.memory = self.keeper.memory
+        if last := self.keeper.remembered:
+            held = self.keeper.holding, last.retired, last.map.store_id(NAME)
+            self.soon(ROUND_S, self.fence.resume, *held)
         self._thread = greenlet(self._run)
         self.soon(0, self._thread.switch)
 

@@ -25,7 +25,13 @@ from kvpact.membership.probes import connect_over
 from kvpact.membership.registry import Snapshot
 from kvpact.membership.rounds import Rounds
 from kvpact.membership.threads import start_beside
-from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, HURRIED_ROUND_S, RESTART_S
+from kvpact.membership.timing import (
+    ALIVE_TTL_S,
+    CALL_TIMEOUT_S,
+    HURRIED_ROUND_S,
+    RESTART_S,
+    ROUND_S,
+)
 from kvpact.store.node import Node
 from kvpact.wire.address import join_address, split_address
 from kvpact.wire.tcp import TcpNetwork
@@ -84,6 +90,9 @@ class Agent:
         self._rounds = Rounds(etcd, self._keeper, address, lease_clock, self._enforce, connect)
         self._loop, self._fence = node.loop, Fence(node.index, lease_clock)
         node.fence_with(self._fence, self._obstacle)
+        if (last := self._keeper.remembered) and last.map:
+            held = self._keeper.holding, last.retired, last.map.store_id(self._location.name)
+            network.loop.call_later(ROUND_S, partial(self._fence.resume, *held))
         start_beside(self._loop, self._run)
 
     def leave(self) -> None:
@@ -91,9 +100,10 @@ class Agent:
         be restarting, and asks to keep its ranges."""
         self._left = True
         self._loaded.set()
+        etcd_is_away = self._fence and not self._fence.leased and self._rounds.failing
         if self._fence:
             self._fence.lease, self._fence.holding = Lease(), Holding()
-        if self._keeps_blocks and self._fence and not self._keeper.drained:
+        if self._keeps_blocks and self._fence and not (self._keeper.drained or etcd_is_away):
             etcd, deadline_s = self._open_etcd(), lease_clock() + 2 * CALL_TIMEOUT_S
             while not self._keep_ranges(etcd, RESTART_S):
                 if lease_clock() > deadline_s:

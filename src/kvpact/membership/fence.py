@@ -87,6 +87,7 @@ class Fence:
         self._index = index
         self._clock = clock
         self._retired: frozenset[bytes] = frozenset()
+        self._applied = False
 
     @property
     def leased(self) -> bool:
@@ -107,10 +108,17 @@ class Fence:
     def apply(
         self, lease: Lease, holding: Holding, retired: frozenset[bytes], store_id: bytes
     ) -> None:
+        self._applied = True
         if retired is not self._retired:
             for generation in sorted(retired - self._retired):
                 self._index.retire(generation)
         self.lease, self.holding, self._retired, self.store_id = lease, holding, retired, store_id
+
+    def resume(self, holding: Holding, retired: frozenset[bytes], store_id: bytes) -> None:
+        """Go on as the last process did, unless etcd has answered by now. Call it a round after the
+        start, or the node would serve what was retired while it was down."""
+        if not self._applied:
+            self.apply(Lease(), holding, retired, store_id)
 
     def names(self, blocks: Sequence[bytes], tenure: int = NEEDS_LEASE) -> list[bytes]:
         """What the index calls each block; empty for those that this node may not serve now.

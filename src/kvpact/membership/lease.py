@@ -55,7 +55,7 @@ class LeaseKeeper:
         last = memory.last
         if last and (last.socket_id, last.address) != (node.socket_id, node.address):
             last = None  # a tenure belongs to one socket, which no two processes have at once
-        self.remembered = last.snapshot() if last else None  # stands in until etcd has answered
+        self.remembered = last.snapshot() if last else None  # for `Fence.resume`
         self.lease, self.holding = Lease(), Holding()
         if last and self.remembered:
             self.holding = holding_of(self.remembered, node.address, last.contents_id)
@@ -101,7 +101,7 @@ class LeaseKeeper:
         # Only if etcd itself stands still does a node's key outlast a lease.
         longest_break_s = LEASE_S if address in snapshot.alive else RECOVERY_S + ALIVE_TTL_S
         self._saw_outage |= self._has_served and now - self._asked_s > longest_break_s
-        self._asked_s, self._restored_revision, self.remembered = asked_s, restored_revision, None
+        self._asked_s, self._restored_revision = asked_s, restored_revision
         self.registered = self.busy = False
         self.reads_all = address in snapshot.editors or address == min(snapshot.waiting, default="")
         if gone_back:

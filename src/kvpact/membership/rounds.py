@@ -28,6 +28,7 @@ class Rounds:
     ) -> None:
         """`enforce` returns once the keeper's memory is saved and its lease is in force."""
         self.trouble = keeper.obstacle  # why the last round gave no lease
+        self.failing = False  # etcd did not answer in the last round
         self._etcd, self._keeper, self._address = etcd, keeper, address
         self._clock, self._enforce = clock, enforce
         self._probes = Probes(connect)
@@ -40,11 +41,10 @@ class Rounds:
         began_s = self._clock()
         try:
             gap_s, lost_s, self._retry_gap_s = self._round(), 0.0, HURRIED_ROUND_S
+            self.failing = False
         except EtcdError as error:
             self.trouble = str(error)
-            # Not before a first try, or it would serve what was retired while it was down.
-            if self._keeper.remembered:
-                self._enforce(self._keeper.remembered)
+            self.failing = True
             gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, ROUND_S)
             lost_s = self._clock() - began_s  # a timeout is gap enough, and the others are counting
         at_risk = self.trouble and self._clock() < self._keeper.lease.until_s
