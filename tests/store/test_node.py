@@ -10,14 +10,11 @@ from kvpact import codes
 from kvpact.timing import NODE_SILENCE_S
 from kvpact.wire.store_messages import (
     Answer,
-    Ask,
     AskIdentities,
     Displaced,
     Echo,
-    Grant,
     Identify,
     Identities,
-    Job,
     Lookup,
     Offload,
     Part,
@@ -140,15 +137,3 @@ def test_a_read_waits_for_a_verdict_that_is_held_up_on_its_writers_link(
         while isinstance(reader.receive(Answer | Working), Working):
             pass
         assert reader.last.codes == bytes([answer])
-
-
-@pytest.mark.parametrize("turns", [1, 2])
-def test_puts_in_turns_get_one_answer_which_does_not_wait_for_a_late_one(cluster, turns):
-    offload, part = Offload(b"o" * 16, GENERATION, 2, 1, 1), Part(0, 0, 1)
-    with RawClient(cluster.node("1MiB").address) as client:
-        client.send(Ask(7, Job(offload.tag, 2, 60), part, 2, 1))
-        assert [client.receive(Grant).slices for _ in range(2)] == [1, 1]
-        puts = [Put(7, 0, offload, part, bytes([n, 0]), (A, B)[n], start=n) for n in range(turns)]
-        client.sock.sendall(b"".join(encode_frame(put, [b"x"]) for put in puts))
-        answer = client.receive(Answer)
-        assert (answer.start, answer.codes) == (0, bytes([codes.STORED]) * turns)

@@ -338,8 +338,7 @@ class NativeClient:
             self._ignored.discard(answer.id)
         if isinstance(answer, Answer):
             self._unasked_bytes = answer.unasked_bytes
-            if self._frames_s:
-                self._end_frames(answer)
+            self._frames_s.pop((answer.id, answer.start), None)
             if len(sums) > 1:
                 self._frames_s[None] = self._network.loop.now
             return self._on_answer(answer, sums, slice_bytes)
@@ -405,12 +404,6 @@ class NativeClient:
             self._guard.failed(self, refusal)
         else:
             self._listener.failed(self.node, refusal.reason, refusal.final)
-
-    def _end_frames(self, answer: Answer) -> None:
-        starts = range(answer.start, answer.start + len(answer.codes))
-        for key in [key for key in self._frames_s if key and key[0] == answer.id]:
-            if key[1] in starts:
-                del self._frames_s[key]
 
     def _grant_fits(self, batch: Batch, grant: Grant) -> bool:
         left = len(batch.positions) - self._sent_slices.get(grant.id, len(batch.positions))

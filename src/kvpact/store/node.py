@@ -105,7 +105,6 @@ class Node:
         self.waiters: list[Waiter] = []
         self.receiving: dict[Offloads, float] = {}  # since when, or when it was last told so
         self.slow_puts: dict[Offloads, float] = {}  # those of them that move, and since when
-        self.answering: dict[Offloads, float] = {}  # since when each has kept answers back
         self.settled = False  # a verdict came, so a waiter may be free to go
         self.stopping = False  # so it takes no more writes
         self.inbound = Turns(OFFLOAD_STRETCH)
@@ -264,9 +263,6 @@ class Node:
             if now - told_s >= HEARTBEAT_S and offloads in self.receiving:
                 self.receiving[offloads] = now
                 offloads.report_progress()
-        for offloads, since_s in list(self.answering.items()):
-            if now - since_s >= HEARTBEAT_S / 2:
-                offloads.send_answers()
         # An offload that only waits for the link must not be overtaken, nor expire.
         for tag in filter(self.inbound.is_moving, self.inbound.jobs):
             self.index.progressed(tag, now)

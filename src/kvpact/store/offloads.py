@@ -38,7 +38,6 @@ class Offloads:
         self._session = session
         self._node, self._index = session.node, session.node.index
         self._transfers: dict[int, Transfer] = {}  # by the id of their `Ask`
-        self._answers: dict[int, Answer] = {}  # to their puts so far, which can go with the next
         self._rank = Rank()
         self._arriving_tag = b""  # of the last put's offload
         self._arriving_s = 0.0  # since when
@@ -67,7 +66,6 @@ class Offloads:
     def withdraw(self, request_id: int) -> None:
         if transfer := self._transfers.pop(request_id, None):
             self._node.inbound.remove(transfer, self._node.loop.now)
-            self.send_answers()
 
     def close(self) -> None:
         for request_id in list(self._transfers):
@@ -91,12 +89,6 @@ class Offloads:
                 self._session.send(Working(received))
         else:
             self._node.slow_puts.pop(self, None)
-
-    def send_answers(self) -> None:
-        """Those that it has kept back. A sender whose turns are not answered would give up."""
-        self._node.answering.pop(self, None)
-        while self._answers:
-            self._session.answer(self._answers.popitem()[1])
 
     def put(self, put: Put, sums: Numbers, slice_bytes: int) -> Payload:
         positions, blocks = unpack_batch(put.positions, put.blocks, put.offload.count)
@@ -225,16 +217,7 @@ class Offloads:
         index.stats.slices_in += len(sums)
         index.stats.bytes_in += len(sums) * slice_bytes
         if arrival and arrival.held_back:
-            self.send_answers()
             return self._session.attempt(partial(self._judge_again, answer, arrival))
-        if earlier := self._answers.pop(answer.id, None):
-            answer.start, answer.codes = earlier.start, earlier.codes + answer.codes
-        if transfer and transfer.job:  # an answer for each turn would wake its rank twice as often
-            self._answers[answer.id] = answer
-            node.answering.setdefault(self, node.loop.now)
-            return
-        if not self._answers:
-            node.answering.pop(self, None)
         self._session.answer(answer)
         if crashpoints.armed:
             self._session.link.flush()

@@ -99,7 +99,7 @@ class Put(Tagged, tag=0):
     """Stage the frame's slices. STORED in the answer says that the write is now complete.
 
     It uses a turn if it has the id of an `Ask`. Otherwise the slices come unasked, which is allowed
-    up to the `unasked_bytes` of the node's last answer. One answer may speak of several turns.
+    up to the `unasked_bytes` of the node's last answer.
 
     With `if_absent` it is also a `Claim` that never waits: the slices of HIT and RIVAL_WRITE
     positions are thrown away, and the answer has stamps.
