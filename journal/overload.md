@@ -41,6 +41,18 @@ So at 10x about half of the gain is the generator's. No node was sick and no epo
 third row ran while the machine was busiest. In the last, nodes again queue offloads for up to 2 s and shed
 up to a fifth of them, which costs hits: the next turn comes before the last is stored.
 
+Whole runs, with steps of 18 s and the 1,540 blocks a second that one ladder found:
+
+| | Goodput at 3x; 10x | Hits, of those at 0.8x |
+|---|---|---|
+| 2d444da | 85%; 63% | 86%; 62% |
+| 836ef0a | 102%; 76% | 84%; 71% |
+| 2323982 with `experiments/overload/short-of-cores.patch` | 102%; 76% | 98%; 84% |
+
+With that patch, a node that waits for cores does not take slow slices for a crowded link, and lengthens
+reloads' turns too. Its first half alone made reloads take 2-3 s. It is untried on capped links, and its run
+lost 82 blocks as `node_unhealthy`, though no node was marked sick.
+
 ### The ceiling
 
 At 10x, with as much let in, the ranks' own processes use 0.5-0.6 of a core more than at the limit. About
