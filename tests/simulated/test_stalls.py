@@ -192,3 +192,18 @@ def test_a_link_that_was_cut_as_it_opened_is_replaced_before_it_is_needed(seed):
         clock.run(clock.now + 7)
         world.wait_healthy()
         assert world.store_plain(replica, keys).ok
+
+
+def test_echoes_from_a_node_that_cannot_hear_a_rank_do_not_hide_its_silence():
+    """Readers of a write whose verdict is cut off make the node send its writer echoes."""
+    with running(Clock(0), Setup(ranks=1, replicas=2)) as world:
+        world.wait_healthy()
+        (writer, reader), [node], clock = world.replicas, world.nodes, world.clock
+        offload = world.start(writer, Kind.OFFLOAD, [b"key"])
+        while not world.history.deliveries.hosts_of(offload):
+            clock.step()
+        world.network.cut(writer.ranks[0].name, node.name, 5)
+        for after_s in (0.1, 0.3, 0.5):
+            clock.after(after_s, world.start, reader, Kind.RELOAD, [b"key"])
+        clock.run(clock.now + 1)
+        assert writer.ranks[0].api.stats().nodes[node.address] == 0

@@ -118,6 +118,8 @@ class NativeClient:
         fit = min(frame_bytes // size, MAX_FRAME_EXTENTS // len(self._pool.spans), MAX_BATCH_BLOCKS)
         self._most_slices = max(1, fit)  # in a frame
         self._reports: list[tuple[str, bytes, float]] = []  # for `report_server`, until it is open
+        self._received = self._progress = 0  # bytes, as `progress` last saw and gave them
+        self._echoed = False  # since then
         self._open_reports = 0  # that it has been sent, and has yet to answer
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
@@ -159,7 +161,11 @@ class NativeClient:
 
     def progress(self, writes: bool) -> int:
         """Only the node's own word counts, since a paused node's kernel goes on taking bytes."""
-        return self._link.received if self._link else 0
+        received = self._link.received if self._link else 0
+        # A node sends an echo of its own accord, so that does not show that it hears this rank.
+        self._progress += 0 if self._echoed else received - self._received
+        self._received, self._echoed = received, False
+        return self._progress
 
     def probe(self) -> None:
         attempts, network, self._probing = self._attempts, self._network, True
@@ -344,6 +350,7 @@ class NativeClient:
             return self._on_answer(answer, sums, slice_bytes)
         if isinstance(answer, Echo):
             assert self._link
+            self._echoed = True
             self._tell(answer)
             self._link.flush()
         elif isinstance(answer, Sightings):

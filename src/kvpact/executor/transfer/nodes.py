@@ -426,7 +426,8 @@ class Nodes:
         for address in dict.fromkeys(later.node for b in flying for later in b.task.unclaimed):
             if address in self.members:
                 node = self._use(address)
-                if node.contact.connected and not node.waiting:
+                is_due = self._loop.now - node.heard_s > HEARTBEAT_S
+                if is_due and node.contact.connected and not node.waiting:
                     self._probe(node)
 
     def _wait_for_name(self, node: NodeState, now: float) -> None:
