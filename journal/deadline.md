@@ -41,9 +41,8 @@ rank's hold came later. The other 18 all had small turns, and 17 a path of 20 ms
 | Cause | Rule |
 |---|---|
 | On a path with jitter, a node's window shrank to two turns on an empty link | Its rate was then taken for the link's. Only a second full period, in which the window has had its slack, now shows an overload. And the rate is never below that of one turn among others. Turns have also grown: see [links](links.md) |
-| Each writer in a line failed in turn, since its node was full or one of its ranks had lost the node. Each step took an agreement and none took 0.7 s, so the line counted as moving | An offload that has lost blocks or stood still is *troubled*, and so is one that has waited for a troubled or failed rival. Claims and holds carry that from node to node. A troubled offload's patience ends at a fixed age |
+| A line was long because of a fault, but no step took 0.7 s, so it counted as moving. Its writers failed in turn, or were on slow paths, or one rank had lost a node and gone on to the next before its peers | Patience for rivals ends at a fixed age. Only a *long transfer* ahead gives more: one that has been in a node's queue or on its link for 0.5 s. Answers and holds carry that from node to node |
 | The same on a full node | Those in line get the first one's `store_full` |
-| A rank that lost one node went on to the next before its peers. That breaks the order of claims, so two offloads waited for each other | The same news reaches both |
 | An offload used all its patience on a stuck rival, and then failed on a healthy one | The last 0.3 s are only for rivals that move |
 
 The aimed runs are `conversations` with two ranks, a path of 20 ms, small turns, and three clusters of faults on links to nodes.
@@ -52,12 +51,13 @@ The aimed runs are `conversations` with two ranks, a path of 20 ms, small turns,
 |---|---|---|
 | None | 4 of 400 | 1.99 s |
 | The node tells a waiter when a rival failed; `store_full` for the line; the last 0.3 s | 3 of 400 | 2.00 s |
-| **Trouble is passed on in place of the first of those** | 0 of 500 | 1.74 s |
+| In place of the first of those, news of a fault is passed along the line, and ends the patience of all in it | 0 of 500 | 1.74 s |
+| **In its place, only a long transfer gives more patience.** With slow and lossy paths among the faults, and the window as it ships | 0 of 260 | 1.87 s |
 
 The second row failed because most rivals had not failed yet: they waited for each other, and moved a little every half second.
-We also thought of counting only time on a link as progress. That bounds every wait, but fails a long line of small and healthy
-offloads, which promise 7 forbids. The price of the chosen rule is that an offload behind a troubled rival gives up at 1.6 s, even if
-a slow but healthy transfer is ahead of it by then.
+The third was on main for an hour, and 2 of 30,000 seeds then showed its gap: a path that is 50 ms slower is a fault that nobody notices.
+The price of the last is that a line of healthy writers with short transfers is waited for only for 1.6 s. An offload then overtakes
+those that are not complete, and fails on the blocks of one that is. That takes a line about ten deep on a path of 20 ms.
 
 ## A replica's own offloads of one key
 

@@ -77,16 +77,11 @@ def test_a_line_at_a_node_with_no_room_does_not_try_writer_by_writer():
             assert operation.ended_s - operation.began_s < 0.7
 
 
-def test_a_fault_that_one_rank_has_met_limits_the_wait_of_those_in_line_behind_it():
-    """The line moves all the while, but it is a slow node that makes it long."""
-    sizes = (128 << 10,)
-    with far_apart(0.002, 40, replicas=2, nodes=3, slice_sizes=sizes) as (world, keys):
-        (first, second), (_, lost, slow) = world.replicas, world.nodes
-        world.network.throttle([slow.name], 10 * world.setup.block_bytes)
-        world.checks.throttled_until_s = 60
-        world.network.cut(first.ranks[1].name, lost.name, 10)
-        world.finish(world.start(first, Kind.RELOAD, keys[1][:1]))
-        offload(world, first, keys[0][:1] + keys[1][:1] + keys[2])
-        world.clock.run(world.clock.now + 0.05)
-        waiting = world.finish(offload(world, second, keys[0][:1]))
-        assert waiting.ended_s - waiting.began_s < 2
+def test_a_line_of_writers_on_slow_paths_holds_nobody_up_for_2_s():
+    """Each wants a block of the one before it, and only then goes on to the second node. None
+    stands still for long, and none fails. The world's checks time them."""
+    with far_apart(0.05, 11, replicas=10, ranks=1, nodes=2) as (world, [first, second]):
+        for n, replica in enumerate(world.replicas):
+            last = offload(world, replica, [*first[n : n + 2], second[n]])
+            world.clock.run(world.clock.now + 0.01)
+        world.finish(last)

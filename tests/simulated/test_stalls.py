@@ -203,6 +203,7 @@ def test_echoes_from_a_node_that_cannot_hear_a_rank_do_not_hide_its_silence():
         while not world.history.deliveries.hosts_of(offload):
             clock.step()
         world.network.cut(writer.ranks[0].name, node.name, 5)
+        world.start(writer, Kind.LOOKUP, [b"other"])
         for after_s in (0.1, 0.3, 0.5):
             clock.after(after_s, world.start, reader, Kind.RELOAD, [b"key"])
         clock.run(clock.now + 1)

@@ -93,7 +93,8 @@ class Task(Struct, eq=False, gc=False):
     moved_s: float = 0.0  # when it, or a rival that it waits for, last got any further
     answered_s: float = 0.0  # when a node last answered, if only to say that it must wait
     told_s: float = 0.0  # `moved_s`, as last passed on out of turn
-    troubled: bool = False  # it, or a rival ahead of it, has lost blocks or stood still for QUIET_S
+    long_transfer_s: float = -inf  # when it, or a rival ahead of it, last had one under way
+    troubled: bool = False  # it has lost blocks, or stood still for QUIET_S
     if_absent: bool = False  # its slices follow a claim
     patient: bool = True  # still willing to wait for rivals' verdicts
     stopped: int = 0  # why it was stopped early, as a code
@@ -107,10 +108,10 @@ class Task(Struct, eq=False, gc=False):
 
     @property
     def patient_until_s(self) -> float:
-        """Until when it waits for rivals. Those that move may take as long as they like. But waits
-        in series add up, so once it has met a fault, no progress gives it more time. A node is told
-        OVERDUE_S more, which is only for rivals that move."""
-        return max(self.taken_s + STILL_S, 0.0 if self.troubled else self.moved_s + QUIET_S)
+        """Until when it waits for rivals. Only a long transfer gives it more time, and not once
+        it has met a fault, since waits in series add up. A node is told OVERDUE_S more, which is
+        only for rivals that move."""
+        return max(self.taken_s + STILL_S, 0.0 if self.troubled else self.long_transfer_s + QUIET_S)
 
     @property
     def blocks(self) -> list[bytes]:
@@ -150,6 +151,7 @@ class Batch(Struct, eq=False, gc=False):
     # A backend sets these when a claim meets a rival.
     final: bool = False  # asking again is useless
     rival_still_s: float = 0.0  # since the rival last got any further, where the node can say
+    rival_long_s: float = 0.0  # since it had a long transfer under way, likewise
 
 
 def pick(values: Sequence[T], positions: Sequence[int]) -> Sequence[T]:

@@ -221,7 +221,7 @@ class NativeClient:
         else:
             patience_s = max(task.patient_until_s + OVERDUE_S - self._network.loop.now, 0.0)
             where = task.offload, _packed(positions), blocks
-            self._tell(Claim(request_id, tenure, *where, patience_s, task.troubled, _ticket(batch)))
+            self._tell(Claim(request_id, tenure, *where, patience_s, _ticket(batch)))
 
     def abandon(self, batch: Batch) -> bool:
         """The kernel may still read slices that it was lent. That is harmless: this rank will not
@@ -254,7 +254,7 @@ class NativeClient:
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         tags, held = [task.offload.tag for task in tasks if task.offload], list[bool]()
         still_s = [max(self._network.loop.now - task.moved_s, 0.0) for task in tasks]
-        troubled = bytes([task.troubled for task in tasks])
+        long_s = [min(self._network.loop.now - task.long_transfer_s, 1e12) for task in tasks]
 
         def answered(asked: int, answer: Answer) -> None:  # in the order of the requests
             if len(answer.codes) != asked:
@@ -266,7 +266,7 @@ class NativeClient:
         for start in range(0, len(tags), MAX_HOLD_TAGS):
             some = slice(start, start + MAX_HOLD_TAGS)
             request_id = self._expect(partial(answered, len(tags[some])))
-            self._tell(Hold(request_id, tags[some], still_s[some], troubled[some]))
+            self._tell(Hold(request_id, tags[some], still_s[some], long_s[some]))
 
     def confirm(self, done: Callable[[], None]) -> None:
         self._tell(Ping(self._expect(lambda _: done())))
@@ -438,7 +438,7 @@ class NativeClient:
             return self._on_slices(batch, answer, sums)
         else:
             batch.final, batch.rival_still_s = answer.final, answer.rival_still_s
-            batch.task.troubled |= answer.troubled
+            batch.rival_long_s = inf if answer.rival_long_s is None else answer.rival_long_s
             self._finish(batch, answer)
         return None
 

@@ -11,9 +11,9 @@ A complete write may have been reported `stored`, so those behind it fail. An ov
 go on sending, so a write is judged again when all its slices have come, and the first to get that
 far wins.
 
-A line that moves may be as long as it likes, unless a fault is what makes it long. So an offload
-that has met one is *troubled*, and so are all that wait for it. Their ranks are told, and limit
-their patience. If the first in line finds no room, the others get that answer without trying.
+An offload waits in line only up to a fixed age, since no rank can tell what slows the others. The
+exception is a rival with a long time on a link, which on a full one is no fault. If the first in
+line finds no room, the others get that answer without trying.
 """
 
 from collections.abc import Mapping
@@ -63,13 +63,6 @@ class Claims:
                 del lines[block]
             elif staging in line:
                 lines[block] = _without(line, staging)
-
-    def failed(self, staging: Staging, clock_s: float) -> None:
-        """Call it before the release. Those that have been in line with it for a while have waited
-        in vain, and the next writer may fail in the same way."""
-        for line in set(map(self._lines.get, staging.claimed)):
-            for other in line if line and staging in line else ():
-                other.troubled |= clock_s - other.origin.written_s > OVERDUE_S
 
     def found_no_room(self, staging: Staging, blocks: list[bytes]) -> None:
         for block in blocks:

@@ -28,7 +28,7 @@ from kvpact.store.published import Published, Stretch
 from kvpact.store.room import Room
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
 from kvpact.store.staging import NOT_SERVED, Staging, Writes
-from kvpact.timing import EXPIRY_S, ORPHANED_S
+from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S
 from kvpact.wire.store_messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload, first_stamp
 
 MAX_TOMBSTONES = 1 << 16
@@ -138,16 +138,20 @@ class Index:
         self._stagings.move_to_end(tag)
         return codes.ABSENT if staging.any_evicted else codes.STAGED
 
-    def progressed(
-        self, tag: bytes, now: float, still_s: float = 0.0, troubled: int = False
-    ) -> int:
+    def progressed(self, tag: bytes, now: float, still_s: float = 0.0, long_s: float = inf) -> int:
         """As `hold`. The offload got further `still_s` ago, here or elsewhere, so its rivals should
-        go on waiting for it."""
+        go on waiting for it. `long_s` ago it had a long transfer under way."""
         if (code := self.hold(tag, now)) == codes.STAGED:
             staging = self._stagings[tag]
             staging.progress_s = max(staging.progress_s, now - still_s)
-            staging.troubled |= bool(troubled)
+            staging.long_transfer_s = max(staging.long_transfer_s, now - long_s)
         return code
+
+    def on_link(self, tag: bytes, now: float, for_s: float) -> None:
+        """The offload has spent so much more time in this node's queue, or on its link."""
+        if staging := self._stagings.get(tag):
+            staging.on_link_s += for_s
+            self.progressed(tag, now, long_s=0 if staging.on_link_s > SHORT_WAIT_S else inf)
 
     def knows(self, tag: bytes, blocks: list[bytes]) -> bool:
         """Whether the offload has begun, or any of these blocks is here or on its way."""
@@ -158,10 +162,10 @@ class Index:
         return self._claims.must_wait(staging, block, now)
 
     def rival_progress_s(self, staging: Staging, blocks: list[bytes]) -> float:
-        """When another offload that is writing any of these blocks last got further. The trouble
-        of any of them becomes this one's."""
+        """When another offload that is writing any of these blocks last got further. The long
+        transfer of any of them becomes this one's."""
         rivals = self._claims.writers(blocks) - {staging}
-        staging.troubled |= any(rival.troubled for rival in rivals)
+        staging.long_transfer_s = max(each.long_transfer_s for each in (staging, *rivals))
         return max((rival.progress_s for rival in rivals), default=-inf)
 
     def claim(
@@ -300,8 +304,6 @@ class Index:
             self._bury(tag, max(verdict))
         if (staging := self._stagings.get(tag)) is None:
             return
-        if max(verdict) > codes.HIT:
-            self._claims.failed(staging, self.clock_s)
         verdict = verdict.ljust(staging.offload.count, _ABSENT)
         all_stored = not verdict.strip(_STORED)
         stored, uncovered = [], []

@@ -265,7 +265,7 @@ class Node:
                 offloads.report_progress()
         # An offload that only waits for the link must not be overtaken, nor expire.
         for tag in filter(self.inbound.is_moving, self.inbound.jobs):
-            self.index.progressed(tag, now)
+            self.index.on_link(tag, now, TICK_S)
 
     def _sweep(self, now: float) -> None:
         self._swept_s = now

@@ -72,10 +72,10 @@ class Offloads:
             self.withdraw(request_id)
 
     def hold(self, hold: Hold) -> None:
-        if not len(hold.still_s) == len(hold.troubled) == len(hold.tags):
+        if not len(hold.still_s) == len(hold.long_s) == len(hold.tags):
             raise ProtocolError("a hold that does not add up")
         now = [self._node.loop.now] * len(hold.tags)
-        held = bytes(map(self._index.progressed, hold.tags, now, hold.still_s, hold.troubled))
+        held = bytes(map(self._index.progressed, hold.tags, now, hold.still_s, hold.long_s))
         self._session.answer(Answer(hold.id, held))
 
     def report_progress(self) -> None:
@@ -83,7 +83,7 @@ class Offloads:
         hear so, since it cannot tell a slow path from a paused node."""
         if (received := self._session.link.received) != self._reported_bytes:
             self._reported_bytes = received
-            self._index.progressed(self._arriving_tag, self._node.loop.now)
+            self._index.on_link(self._arriving_tag, self._node.loop.now, HEARTBEAT_S)
             self._node.slow_puts[self] = self._arriving_s
             if self._session.use:
                 self._session.send(Working(received))
@@ -169,7 +169,8 @@ class Offloads:
                 rivals_s = self._index.rival_progress_s(staging, awaited)
                 staging.progress_s = max(staging.progress_s, rivals_s)
                 answer.rival_still_s = min(now - rivals_s, answer.rival_still_s)
-            answer.troubled = staging.troubled = staging.troubled or claim.troubled
+                if staging.long_transfer_s > -inf:
+                    answer.rival_long_s = now - staging.long_transfer_s
         self._session.answer(answer)
         return True
 

@@ -49,7 +49,8 @@ class Staging(Struct, eq=False, gc=False):
     answers: dict[int, int] = field(default_factory=dict)
     stamps: dict[int, int] = field(default_factory=dict)  # of the blocks that were a HIT
     waits: bool = False  # its last claim here left it in line behind a rival
-    troubled: bool = False  # it has met a fault, or has waited for a rival that has
+    on_link_s: float = 0.0  # for how long it has queued for this node's link, or moved on it
+    long_transfer_s: float = -inf  # when it, or a rival that it waits for, last had one under way
     without_room: set[bytes] = field(default_factory=set)  # blocks that one ahead found none for
     declines: bool = False  # some answer is not STAGED
     claimed: list[bytes] = field(default_factory=list)  # the blocks that it has lined up for

@@ -160,7 +160,6 @@ class Claim(Tagged, tag=1):
     positions: Annotated[bytes, Meta(max_length=MAX_KEYS * 2)]  # all that it has on this node
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
     patience_s: Age  # it waits for no rival for longer, nor for all this time if that stands still
-    troubled: bool = False  # it has met a fault
     ticket: Ticket = TICKETS
 
 
@@ -227,7 +226,7 @@ class Hold(Tagged, tag=9):
     id: int
     tags: Annotated[list[Id], Meta(min_length=1, max_length=MAX_HOLD_TAGS)]
     still_s: list[Age] = []  # for each, since it last got any further on any node
-    troubled: bytes = b""  # for each, 1 if it has met a fault, and otherwise 0
+    long_s: list[Age] = []  # since it, or a rival ahead of it, had a long transfer under way
 
 
 class Walk(Tagged, tag=12):
@@ -361,7 +360,7 @@ class Answer(Tagged, tag=10):
     unasked_bytes: int = 0  # how much the link may have in flight without a turn, from now on
     final: bool = False  # of a claim: asking again would not change a RIVAL_WRITE
     rival_still_s: float = 1e12  # of a claim: since a rival that it waits for got any further
-    troubled: bool = False  # of a claim: a rank of it, or of a rival ahead, has met a fault
+    rival_long_s: float | None = None  # likewise, since one had a long transfer under way
 
 
 class NodeStats(Struct, tag=11, array_like=True):

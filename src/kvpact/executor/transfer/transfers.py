@@ -37,7 +37,7 @@ from kvpact.health.tracker import Healed, Trouble, admits
 from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEYS
 from kvpact.store_option.opener import open_backend
-from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S, QUIET_S, TICK_S
+from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S, QUIET_S, SHORT_WAIT_S, TICK_S
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import (
     MAX_BATCH_BLOCKS,
@@ -191,6 +191,9 @@ class Transfers:
     def moved_s(self, task: Task) -> float:
         """When the task last got further, or a node last said that it will."""
         task.moved_s = max([task.moved_s, *map(self.nodes.moved_s, task.batches)])
+        long_from_s = task.moved_s - SHORT_WAIT_S
+        if any(batch.step is PUT and 0 < batch.queued_s < long_from_s for batch in task.batches):
+            task.long_transfer_s = task.moved_s
         return task.moved_s
 
     def why_still(self, task: Task | None) -> int:
@@ -237,6 +240,7 @@ class Transfers:
         task.moved_s = max(task.moved_s, now - batch.rival_still_s if contested else now)
         task.answered_s, claims = now, step is CLAIM or step is OFFER
         if claims and contested:
+            task.long_transfer_s = max(task.long_transfer_s, now - batch.rival_long_s)
             self._pass_on_progress(task)
         if contested and not claims:
             task.patient = False  # one wait for each operation, not one for each batch
@@ -361,10 +365,9 @@ class Transfers:
         """A match has just found placed blocks absent, so unless replicas are racing for them,
         their claim is won. It can then go with the slices, which saves a round trip."""
         expected = batch.task.placed and self._claims_won >= WINS_BEFORE_OFFERS
-        # Only a claim tells the node of trouble, and of how little patience is left.
-        fresh = (
-            batch.task.codes[batch.positions[0]] != codes.RIVAL_WRITE and not batch.task.troubled
-        )
+        fresh = batch.task.codes[batch.positions[0]] != codes.RIVAL_WRITE
+        # Only a claim tells the node how little patience is left.
+        fresh = fresh and self._loop.now < batch.task.patient_until_s
         return expected and fresh and self.nodes.takes_offer(batch)
 
     def _after_claim(self, batch: Batch) -> None:
