@@ -4,7 +4,7 @@ placement, so a new way to place blocks changes only this file."""
 from kvpact import Kind
 from kvpact.backends._blocks import block_ids
 from kvpact.chains import WIDTH, Groups, homes, is_placed, owner
-from kvpact.executor.operations.layout import Layout
+from kvpact.executor.operations.layout import ShardLayout
 from kvpact.identity import generation_id
 from kvpact.sizes import MAX_KEY_BYTES
 from simulation.rank import NAMESPACE
@@ -29,7 +29,7 @@ def node_of(key, operation):
         place = key[MAX_KEY_BYTES - 4 : MAX_KEY_BYTES]
     else:
         shards = [setup.shard_of(rank) for rank in range(setup.ranks)]
-        layout = Layout(0, shards, [setup.slice_sizes[shard] for shard in shards])
+        layout = ShardLayout(0, shards, [setup.slice_sizes[shard] for shard in shards])
         generation = generation_id(operation.first.completion.generation)
         scope = layout.scope(NAMESPACE.fields(), generation, ",".join(n.address for n in nodes))
         place = block_ids(scope, bytes([len(key)]), key, b"")[:8]

@@ -23,22 +23,25 @@ from msgspec import Struct
 from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEY_BYTES
 
-# Stored chains are found by these three, so a change loses them. journal/width.md has the trials.
+# These three decide where a block lies, so after a change to one, stored chains are not found.
+# journal/width.md has the trials.
 WIDTH = 4  # nodes in a group
 PIECE_BLOCKS = 16
-LANE_BLOCKS = 256  # of a whole run
+LANE_BLOCKS = 256  # that each node gets of a run of full length
 PLACES = 1 << 32
 
-# A placed key is this mark, a map's id, an origin, the place and the hash. All but the hash fill as
-# many bytes as the longest plain key has, so no plain key can equal it. The map is that of its
-# match (see `membership/storemap.py`). The origin is the number of the visit in which it was
-# matched (see `client/generations.py`), and the generation's id.
+# A placed key has five parts, in this order:
+#   MARK    pads all before the hash to MAX_KEY_BYTES, so a placed key is longer than any plain one
+#   map id  the store's map at the time of the match (see `membership/storemap.py`)
+#   origin  the visit's number (see `client/generations.py`) and the generation's id
+#   place   four bytes
+#   hash    the caller's own
 NO_MAP = bytes(8)  # for a store that is not in etcd
 VISIT_BYTES = 4
 ORIGIN_BYTES = VISIT_BYTES + ID_BYTES
 MARK = b"kvpact placed key 1".ljust(MAX_KEY_BYTES - len(NO_MAP) - ORIGIN_BYTES - 4, b"\0")
 NO_ORIGIN = bytes(ORIGIN_BYTES)
-"""Stands in the keys of a match that placed nothing."""
+"""The origin in the keys of a match that was refused or failed. Calls with them are refused."""
 
 Piece = tuple[int, int]
 """A place and a count of consecutive blocks."""
@@ -77,11 +80,13 @@ class Tail(Struct, array_like=True, gc=False):
     lanes: tuple[int, ...]  # of the run that they join; none if they start one
     in_run: int  # blocks since that run's head
     offset: int  # blocks since the last boundary
-    # Blocks from the head of a narrow run to that boundary, if the run may reach across it.
+    # A *narrow* run, as release 0.2 stored them, is on one node and may cross a boundary. If one
+    # may cross the last boundary: the blocks from its head to there.
     overhang: int = 0
     away: tuple[int, ...] = ()  # entries of the table whose nodes take no offloads
     map_id: bytes = NO_MAP  # that the chain's keys name
-    # If the run goes on over both its homes: the place of each piece in turn, from LANE_BLOCKS on.
+    # Empty unless the run is spread over both its homes. Its pieces after the first LANE_BLOCKS
+    # blocks then cycle through these places, and not through `lanes`.
     later: tuple[int, ...] = ()
 
     def grow(self, hashes: Sequence[bytes]) -> "tuple[list[Piece], Tail]":
@@ -101,7 +106,7 @@ class Tail(Struct, array_like=True, gc=False):
         return pieces, Tail(groups, lanes, in_run, offset, overhang, self.away, self.map_id, later)
 
     def _new_lanes(self, head: bytes) -> tuple[int, ...]:
-        """At the run's first home, but for a lane whose node is away."""
+        """The lanes of the run's first home. One whose node is away is taken from the second."""
         groups = self.groups
         if not self.away:
             return groups.lanes(next(candidates(head)))
@@ -151,9 +156,9 @@ def deal(start: int, stop: int, width: int) -> list[tuple[int, int, int]]:
 
 def lay_out(lanes: Sequence[int], later: Sequence[int], start: int, stop: int) -> list[Piece]:
     """The pieces between two positions, counted from the head of a run with these places."""
-    turn = min(max(start, LANE_BLOCKS), stop) if later else stop
-    pieces = [(lanes[lane], end - at) for lane, at, end in deal(start, turn, len(lanes))]
-    return pieces + [(later[n], end - at) for n, at, end in deal(turn, stop, len(later))]
+    spread_from = min(max(start, LANE_BLOCKS), stop) if later else stop
+    pieces = [(lanes[lane], end - at) for lane, at, end in deal(start, spread_from, len(lanes))]
+    return pieces + [(later[n], end - at) for n, at, end in deal(spread_from, stop, len(later))]
 
 
 def owner(owners: Sequence[_Node], place: int) -> _Node:

@@ -26,7 +26,7 @@ REPLICA_INCOMPLETE: Final = 16
 EXECUTOR_DOWN: Final = 17
 UNDECIDED: Final = 18
 REFUSED: Final = 19
-OVERLOADED: Final = 20  # the leader shed the operation before its bytes moved
+OVERLOADED: Final = 20  # a node shed the operation before its bytes moved
 DEADLINE: Final = 21  # the caller's deadline came first, so no node or peer is to blame
 
 
@@ -35,4 +35,4 @@ def any_yes(codes: bytes | bytearray) -> bool:
 
 
 whole: Callable[[int], bytes] = [bytes((code,)) for code in range(256)].__getitem__
-"""A negative code for every block of an operation, whatever its length."""
+"""A code as one byte. A vote or verdict of one negative byte applies to all its blocks."""

@@ -22,7 +22,8 @@ def hidden(*values: str) -> str:
 
 
 def pack(parts: Mapping[str, str]) -> bytes:
-    """If there are too many, the largest groups become one part each. Failing that, none goes."""
+    """Compress the parts. While they are too large, the largest group of settings is replaced by
+    its digest. If that is not enough, the result is empty."""
     for _ in range(MAX_FOLDS if parts else 0):
         data = msgpack.encode(parts, order="sorted")
         packed = zlib.compress(data)

@@ -5,7 +5,7 @@ import signal
 import threading
 import time
 
-# Asking is the one way that works everywhere. Old kernels and sandboxes refuse `pidfd_open`, and
+# Polling is the one way that works everywhere. Old kernels and sandboxes refuse `pidfd_open`, and
 # PR_SET_PDEATHSIG fires when the thread that started us ends.
 PARENT_CHECK_S = 0.1
 

@@ -127,7 +127,7 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
     mixed = checked_keys([*placed[:cut], *later[cut:]])
     assert (mixed.lengths, mixed.joined, mixed.origin) == (lengths, joined, generation)
     assert mixed.map_ids == map_id * bool(cut) + b"\xff" * 8
-    places = [place for place, count in PIECE.iter_unpack(mixed.runs) for _ in range(count)]
+    places = [place for place, count in PIECE.iter_unpack(mixed.pieces) for _ in range(count)]
     assert places == [place for place, count in runs for _ in range(count)]
     assert list(map(hash_of, placed)) == keys
     with pytest.raises(ValueError, match="not both"):

@@ -5,7 +5,7 @@ import random
 import pytest
 from engines.sglang_rig import Replica, store_node
 
-from kvpact.adapters.sglang.weights import Weights
+from kvpact.adapters.sglang.weights import WeightVersions
 
 PAGES = 3
 DISK = ("update_weights_from_disk", "UpdateWeightFromDiskReqInput")
@@ -232,7 +232,7 @@ def test_clearing_the_backend_hides_its_pages_from_this_server_only(store, serve
 
 @pytest.mark.parametrize("seed", range(50))
 def test_a_version_never_names_pages_of_two_sets_of_weights(seed):
-    rng, weights = random.Random(seed), Weights("0")
+    rng, weights = random.Random(seed), WeightVersions("0")
     loaded, cached, in_session, stored = b"0", set(), False, {}
     for _ in range(200):
         event = rng.choice(["compute", "compute", "flush", "step", "update", "rename", "clear"])

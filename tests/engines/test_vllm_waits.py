@@ -16,7 +16,7 @@ from vllm.lora.request import LoRARequest
 from kvpact import Kind
 from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, MAX_RECOMPUTE_S
 from kvpact.adapters.vllm.line import SchedulerEnd, WorkerEnd
-from kvpact.adapters.vllm.messages import Greeting
+from kvpact.adapters.vllm.messages import WorkerGreeting
 from kvpact.adapters.vllm.pace import Pace
 from kvpact.adapters.vllm.resting import Resting
 
@@ -234,14 +234,14 @@ def test_a_late_reload_keeps_its_leading_blocks(start, store):
 
 def test_only_who_has_a_workers_key_can_speak_on_its_line():
     worker, scheduler, stranger = WorkerEnd("127.0.0.1"), SchedulerEnd(), SchedulerEnd()
-    stranger.connect(Greeting(worker.address, zmq.curve_keypair()[0], 1, 1, 1))
+    stranger.connect(WorkerGreeting(worker.address, zmq.curve_keypair()[0], 1, 1, 1))
     stranger.send("with another key")
     with zmq.Context.instance().socket(zmq.DEALER) as plain:
         plain.linger = 0
         plain.connect(worker.address)
         plain.send_pyobj("with no key")
         assert not worker.socket.poll(500)
-        scheduler.connect(Greeting(worker.address, worker.key, 1, 1, 1))
+        scheduler.connect(WorkerGreeting(worker.address, worker.key, 1, 1, 1))
         scheduler.send("from the scheduler")
         assert worker.socket.poll(10_000)
         assert list(worker.receive()) == ["from the scheduler"]

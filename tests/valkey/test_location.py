@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from valkey.crc import key_slot
 
 from kvpact.backends.valkey.keys import HASH_SLOTS, block_keys, hash_slot, write_key
-from kvpact.backends.valkey.location import Location, parse_location
+from kvpact.backends.valkey.location import ValkeyLocation, parse_location
 from kvpact.backends.valkey.slices import cut
 from kvpact.backends.valkey.topology import Topology
 from kvpact.store_option.locator import normalize_store
@@ -23,9 +23,9 @@ def test_a_store_has_one_spelling():
 @settings(derandomize=True, max_examples=100)
 @given(st.text(), st.text())
 def test_any_login_survives_normalizing(user, password):
-    location = Location(("[::1]:6379",), user, password)
+    location = ValkeyLocation(("[::1]:6379",), user, password)
     assert parse_location(normalize_store(location.url())) == location
-    assert repr(location) == repr(Location(location.seeds))
+    assert repr(location) == repr(ValkeyLocation(location.seeds))
 
 
 @pytest.mark.parametrize(

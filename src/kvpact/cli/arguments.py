@@ -11,7 +11,7 @@ from kvpact.sizes import MAX_SLICE_BYTES, parse_size
 
 Subparsers: TypeAlias = "argparse._SubParsersAction[argparse.ArgumentParser]"
 
-# The least holds a slice's stamp, and enough beside it to tell the ranks apart.
+# The smallest slice must hold its stamp, and enough other bytes to tell the ranks apart.
 SLICE_BYTES = range(32, MAX_SLICE_BYTES + 1)
 
 

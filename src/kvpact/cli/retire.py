@@ -12,7 +12,7 @@ IN_USE_S = 60.0  # since the last request
 TIMEOUT_S = 5.0
 
 
-class Use(NamedTuple):
+class GenerationUse(NamedTuple):
     """What a store knows of a generation."""
 
     known: bool
@@ -54,7 +54,7 @@ def run(arguments: argparse.Namespace) -> int:
     return _report(retire(store, generation), generation)
 
 
-def _use_of(store: "Store", generation: str) -> Use:
+def _use_of(store: "Store", generation: str) -> GenerationUse:
     from kvpact.cli.identities import list_identities
     from kvpact.identity import generation_id
     from kvpact.store_option.locator import ValkeyStore
@@ -65,14 +65,14 @@ def _use_of(store: "Store", generation: str) -> Use:
         outcomes = idle_times(store, generation)
         idle = [outcome for outcome in outcomes if isinstance(outcome, float)]
         unreached = [outcome for outcome in outcomes if isinstance(outcome, ConnectionError)]
-        return Use(bool(idle), 0, min(idle, default=None), unreached)
+        return GenerationUse(bool(idle), 0, min(idle, default=None), unreached)
     identities, unreached = list_identities(store, TIMEOUT_S, generation_id(generation))
     idle = [identity.idle_s for identity in identities if identity.idle_s is not None]
     links = sum(identity.links for identity in identities)
-    return Use(bool(identities), links, min(idle, default=None), unreached)
+    return GenerationUse(bool(identities), links, min(idle, default=None), unreached)
 
 
-def _confirm(generation: str, use: Use) -> None:
+def _confirm(generation: str, use: GenerationUse) -> None:
     """Retiring cannot be undone. Raises ValueError unless it is clearly what was meant."""
     if not use.known:
         unreached = f" (could not reach {use.unreached[0]})" if use.unreached else ""

@@ -116,7 +116,7 @@ def _members_in(snapshot: "Snapshot") -> StoreStatus:
 
 
 def _hit_ratios(nodes: Iterable[NodeStats]) -> dict[str, float]:
-    """A node's part of the traffic follows its capacity."""
+    """The nodes' ratios, weighted by capacity, since a node's traffic follows its capacity."""
     used = [stats for stats in nodes if stats.hit_ratio is not None]
     weights = [stats.capacity_bytes for stats in used]
     return {

@@ -3,7 +3,7 @@ from array import array
 def pack_keys(
     keys: tuple[object, ...], longest: int, prefix: bytes, /
 ) -> tuple[bytes, bytes, bytes] | None:
-    """The keys' lengths, their bytes end to end, and their runs. With a `prefix`, each key must
+    """The keys' lengths, their bytes end to end, and their pieces. With a `prefix`, each key must
     start with that and a place, which are left out of the first two. None unless every key is
     `bytes` with 1 to `longest` bytes beyond those, and there are at most MAX_KEYS."""
 

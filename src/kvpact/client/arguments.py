@@ -26,12 +26,12 @@ class SlotRangeError(IndexError, ValueError):
 
 
 class Keys(NamedTuple):
-    """A call's keys, and the same as `Submit` carries them."""
+    """A call's keys, both as they were given and packed for `Submit`."""
 
     keys: tuple[bytes, ...]
     lengths: bytes
     joined: bytes
-    runs: bytes
+    pieces: bytes
     origin: bytes | None  # of placed keys; empty if their generations differ
     map_ids: bytes = b""  # that placed keys name, each once
 
@@ -49,7 +49,8 @@ def checked_keys(keys: Iterable[bytes]) -> Keys:
         return packed
     if not all(map(is_placed, keys)):
         raise ValueError("an operation takes placed keys or plain ones, not both")
-    # Replicas number their visits apart, so their keys may differ in that alone. The oldest counts.
+    # Keys that came from different replicas may differ only in their visit, since each replica
+    # counts its own. The call is then judged by the oldest visit.
     at, end = _ORIGIN_AT, _ORIGIN_AT + VISIT_BYTES
     oldest = min(key[at:end] for key in keys)
     if packed := _pack(tuple(key[:at] + oldest + key[end:] for key in keys)):
@@ -71,11 +72,11 @@ def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
 
 
 def placed_keys(
-    map_id: bytes, origin: bytes, runs: Sequence[Piece], hashes: tuple[bytes, ...]
+    map_id: bytes, origin: bytes, pieces: Sequence[Piece], hashes: tuple[bytes, ...]
 ) -> tuple[bytes, ...]:
-    """The reverse of what `checked_keys` does to them."""
+    """Build placed keys from the parts that `checked_keys` takes them apart into."""
     keys: list[bytes] = []
-    for place, count in runs:
+    for place, count in pieces:
         prefix = MARK + map_id + origin + place.to_bytes(4, "little")
         if count == len(hashes):
             return prefix_keys(prefix, hashes)
@@ -103,7 +104,7 @@ def _pack_halves(keys: tuple[bytes, ...]) -> Keys | None:
     distinct = sorted({ids[at : at + size] for at in range(0, len(ids), size)})
     if len(distinct) > MAX_MAPS:
         raise ValueError(f"an operation takes keys from up to {MAX_MAPS} maps of the store")
-    packed = one.lengths + two.lengths, one.joined + two.joined, one.runs + two.runs
+    packed = one.lengths + two.lengths, one.joined + two.joined, one.pieces + two.pieces
     return Keys(keys, *packed, one.origin, b"".join(distinct))
 
 
@@ -146,7 +147,7 @@ def checked_label(label: Label) -> bytes:
 
 
 def checked_deadline(deadline_s: float, now_ns: int) -> int:
-    """The time at which it comes."""
+    """The deadline as a time on the clock of `now_ns`. Never 0, which means no deadline."""
     if not isinstance(deadline_s, Real):
         raise TypeError(f"deadline_s is a number of seconds, not {type(deadline_s).__name__}")
     if not deadline_s >= 0:

@@ -81,7 +81,7 @@ class OpenCalls:
         self._rung = 0  # how much had been written when the executor was last rung
         self._learned: dict[tuple[int, int, int], Inherited] = {}
         self._recovering: Recovered | None = None  # a result that is not fully acted on yet
-        self._waiting_bells: dict[Bell, bool] = {}  # and whether each has been rung
+        self._waiting_bells: dict[Bell, bool] = {}  # True once rung
         self._spare_bells: list[Bell] = []
         self._ready_bell: Bell | None = None
         self._fileno = -1
@@ -274,7 +274,7 @@ class OpenCalls:
             return completions
 
     def disown(self) -> None:
-        """In a forked child: the executor, its ports and the open calls stay the parent's."""
+        """Called in a forked child, to leave the executor and its open calls to the parent."""
         self.lock, self.closed, self._ready_bell = threading.Lock(), True, None
         self.words = memoryview(bytearray(self.words)).cast("Q")
         for calls in (self.undecided, self._ready, self._awaited):

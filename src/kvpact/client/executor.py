@@ -226,7 +226,7 @@ class Executor:
         try:
             hold_collections()
             checked = checked_keys(keys)
-            if_absent = bool(if_absent or checked.runs)  # a placed key is written once
+            if_absent = bool(if_absent or checked.pieces)  # a placed key is written once
             return self._submit(
                 OFFLOAD, op_id, label, deadline_s, checked, slots, if_absent, generation
             )
@@ -334,7 +334,7 @@ class Executor:
         computed_under: str | None = None,
         after: Cursor | None = None,
     ) -> Submission:
-        keys, lengths, joined, runs, placed_under, map_ids = checked
+        keys, lengths, joined, pieces, placed_under, map_ids = checked
         slots, packed = checked_slots(slots, len(keys) if kind <= RELOAD else 0, self.pool.slots)
         deadline_ns = (
             0 if deadline_s is None else checked_deadline(deadline_s, self._system.now_ns())
@@ -365,7 +365,7 @@ class Executor:
                 if lot(block or name or b"%d" % (op_id or 0)) < words[TURNED_AWAY]:
                     pressure = pressure or Pressure.OVERLOADED
             if pressure is None and self._has_room(kind, len(keys)):
-                call = (generations.id, lengths, joined, runs, packed, if_absent, after)
+                call = (generations.id, lengths, joined, pieces, packed, if_absent, after)
                 submit = Submit(
                     kind, op_id, name, *call, visit if kind == MATCH else 0, deadline_ns, map_ids
                 )
@@ -387,9 +387,9 @@ class Executor:
                 "in a replica of several ranks a call needs an op_id or a label=, such as the "
                 "request's name, that is the same on every rank"
             )
-        origin = (keys.origin or b"") if keys.runs else b""  # is part of a placed key
+        origin = (keys.origin or b"") if keys.pieces else b""  # is part of a placed key
         rest = kind.to_bytes() + checked_label(label) + keys.map_ids + origin
-        return keys_digest(keys.lengths, keys.joined, keys.runs, rest)
+        return keys_digest(keys.lengths, keys.joined, keys.pieces, rest)
 
     def _objection(self, placed_under: bytes | None, computed_under: str | None) -> Pressure | None:
         generations = self._generations
@@ -423,7 +423,7 @@ class Executor:
         )
 
     def _obstacle(self) -> str:
-        """Why work would be refused or fail, in words. Empty if it would not."""
+        """Why work would be refused or fail, in words. Empty if the rank is ready."""
         if self._calls.closed:
             return "the executor is closed"
         if self._calls.words[GENERATION_RETIRED]:

@@ -1,14 +1,17 @@
 """Which weights a rank's blocks belong to.
 
-A private name is a digest of one random token from each rank, drawn when the rank opened or last
-switched. Once any rank has made a call under a name, its tokens are spent and make no other name.
-So the next name forms only after every rank has switched or opened again, and nothing is counted.
+With `generation=None` a replica takes a *private* name, which no other replica has. Each rank draws
+a random token when it opens or switches, and the name is a digest of all the tokens. Once any rank
+has made a call under that name, those tokens are *spent* and make no other name. So the next name
+forms only after every rank has switched or opened again.
 
-A replica may return to a name that it has left. The keys that it matched before must stay refused,
-so placed keys carry the number of the replica's *visit*, which rises at every switch that may be a
-return. Ranks that make the same switches thus have the same number, without a word between them.
-A restarted rank learns it from its peers, but only from those under its own name: a peer that is
-a switch ahead has counted one that this rank has yet to count.
+A replica may return to a name that it has left, as in A, B, A. Keys that it matched during the
+first A must stay refused. So a placed key carries a *visit* number, which rises at each switch with
+`same_weights=True`. Ranks that make the same switches thus have the same number, without talking to
+each other.
+
+A restarted rank learns the number from its peers, but only from those under the same name as
+itself. A peer that is one switch ahead has a number that this rank will reach by its own switch.
 """
 
 from collections.abc import Callable
@@ -49,22 +52,22 @@ class Generations:
         self._random_bytes = random_bytes
         self._changed = changed
         self._token = Token()
-        # What the executor last offered: as read, decoded, and as a name.
-        self._offer_data, self._offer = b"", PrivateName()
-        self._offered_name: str | None = None
+        # The executor's last `PrivateName`: as read, decoded, and as the name that it makes.
+        self._private_data, self._private = b"", PrivateName()
+        self._formed_name: str | None = None
 
     @property
     def name(self) -> str | None:
         """The name that a call would be made under now."""
-        if self._token.own and self._offered().known:
+        if self._token.own and self._read_private().known:
             # A rank keeps the name that it has used, or has none if a peer has moved on.
-            return self._offered_name if self.in_use in (None, self._offered_name) else None
+            return self._formed_name if self.in_use in (None, self._formed_name) else None
         return self.in_use
 
     @property
     def announced(self) -> bool:
         """Whether the ranks have told each other all that a private name depends on."""
-        return self.in_use is not None or self._offered().known
+        return self.in_use is not None or self._read_private().known
 
     @property
     def visit(self) -> int:
@@ -73,7 +76,7 @@ class Generations:
     @property
     def awaited(self) -> tuple[int, ...]:
         """The ranks that must switch before a private name can form."""
-        return self._offered().awaited
+        return self._read_private().awaited
 
     def has_left(self, name: str, visit: int) -> bool:
         return visit <= self._left_in.get(name, -1)
@@ -96,7 +99,7 @@ class Generations:
         """The same as `name`, for a call that is being made. It spends a private name's tokens."""
         name = self.name
         if name and name != self.in_use:
-            self._enter(name, structs.replace(self._token, spent=self._offer.tokens))
+            self._enter(name, structs.replace(self._token, spent=self._private.tokens))
         if (visit := self._peers_visit()) > self.visit:
             self._enter(self.in_use, structs.replace(self._token, visit=visit))
         return name
@@ -120,16 +123,16 @@ class Generations:
         self._changed()
 
     def _peers_visit(self) -> int:
-        self._offered()
-        visits = self._offer.visits
+        self._read_private()
+        visits = self._private.visits
         return visits.get(self._token.visited, 0) if visits else 0
 
-    def _offered(self) -> PrivateName:
+    def _read_private(self) -> PrivateName:
         data = self._channel.private_name.get()
-        if data and data != self._offer_data:
-            self._offer_data, self._offer = data, _decode(data)
-            self._offered_name = _private_name(self._offer.tokens)
-        return self._offer if self._offer.own == self._token.own else PrivateName()
+        if data and data != self._private_data:
+            self._private_data, self._private = data, _decode(data)
+            self._formed_name = _private_name(self._private.tokens)
+        return self._private if self._private.own == self._token.own else PrivateName()
 
 
 def _private_name(tokens: tuple[bytes, ...]) -> str | None:

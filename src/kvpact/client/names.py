@@ -1,5 +1,7 @@
-"""The names that a rank has lately used. Only a rank that made both calls can tell that a name was
-given to two attempts."""
+"""The names of a rank's recent calls, so that a second call with one name raises.
+
+Each rank must check this itself. The leader could not tell a retry from a late first attempt.
+"""
 
 from collections import deque
 

@@ -83,14 +83,16 @@ class ExecutorProcess:
         self._reviver: threading.Thread | None = None
         self._revive_s = time.monotonic() + SUSPECT_S
         self.channel.touch_pages()
-        # Once glibc has freed a mapping this large it keeps such memory, so that the longest
-        # record is not built in fresh pages, at a fault each.
+        # glibc gives each large allocation fresh pages, at one page fault each, until it has freed
+        # one of that size. Free some now, so that a submit of many keys takes no faults.
         for _ in range(2):
             bytearray(4 * MAX_RECORD_BYTES)
 
     def revive(self) -> None:
-        """The keeper replaces a dead executor. This is for when both were killed. Starting a
-        process takes longer than a submit may, so a thread does it and ends."""
+        """Start a new keeper if it was killed together with its executor.
+
+        Starting a process takes longer than a submit may, so a short-lived thread does it.
+        """
         if time.monotonic() < self._revive_s or (self._reviver and self._reviver.is_alive()):
             return
         if self._keeper.gone(0):

@@ -68,7 +68,7 @@ class Reason(StrEnum):
     REPLICA_INCOMPLETE = auto()  # a rank is away
     EXECUTOR_DOWN = auto()  # this rank's executor process died
     UNDECIDED = auto()  # no verdict could be learned
-    REFUSED = auto()  # this rank's submit was; see its pressure
+    REFUSED = auto()  # this rank's submit was refused; see its pressure
     OVERLOADED = auto()  # it was shed
     DEADLINE = auto()  # `deadline_s` came first, on this rank or another
 
@@ -99,7 +99,7 @@ _OK = [code in (codes.STORED, codes.HIT) for code in _CODES]
 
 @lru_cache(16)
 def _ok(block_codes: bytes) -> PerBlock:
-    """Most operations end as a recent one did."""
+    """Cached, since most operations have the same codes as a recent one."""
     return PerBlock(map(_OK.__getitem__, block_codes))
 
 
@@ -125,17 +125,17 @@ class ChainEnd:
         hashes = checked_hashes(hashes)
         if self._cursor is None or not hashes:
             return self._keys(hashes, []), self
-        runs, tail = self._cursor.tail.grow(hashes)
+        pieces, tail = self._cursor.tail.grow(hashes)
         cursor = Cursor.at_end(self._cursor, hashes, tail)
-        return self._keys(hashes, runs), ChainEnd(self.generation, cursor, self._visit)
+        return self._keys(hashes, pieces), ChainEnd(self.generation, cursor, self._visit)
 
     @property
     def _origin(self) -> bytes:
         return origin_of(self.generation, self._visit) if self.placed else NO_ORIGIN
 
-    def _keys(self, hashes: tuple[bytes, ...], runs: list[Piece]) -> tuple[bytes, ...]:
+    def _keys(self, hashes: tuple[bytes, ...], pieces: list[Piece]) -> tuple[bytes, ...]:
         map_id = self._cursor.tail.map_id if self._cursor else NO_MAP
-        return placed_keys(map_id, self._origin, runs or [(0, len(hashes))], hashes)
+        return placed_keys(map_id, self._origin, pieces or [(0, len(hashes))], hashes)
 
 
 class Completion:
@@ -181,8 +181,8 @@ class Completion:
         return ChainEnd(self.generation, cursor, match._visit)
 
     def extend(self, hashes: Iterable[bytes]) -> tuple[bytes, ...]:
-        """Placed keys for blocks that follow a match's chain. Give them from the first that
-        follows, each time: this changes nothing, and asks nobody."""
+        """Placed keys for blocks that follow a match's chain. It asks no node and remembers
+        nothing, so always give the hashes from the first block after the chain."""
         return self.end.extend(hashes)
 
     @property

@@ -27,7 +27,7 @@ class Process(Protocol):
     metrics_address: str | None
 
     def revive(self) -> None:
-        """The heartbeat has stopped. Start another process if nothing else will; never waits."""
+        """Called when the heartbeat has stopped. Starts a new keeper if needed; never waits."""
 
     def wait_gone(self, timeout_s: float) -> None:
         """Wait for it to end by itself. It is not revived after this."""

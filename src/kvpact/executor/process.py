@@ -75,8 +75,11 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
 
 
 def _watch(loop: Loop, service: Service, words: memoryview, until_s: float) -> bool:
-    """Run the loop until something has happened, and say whether submits still need not ring. The
-    ring is always looked at after the time, so a request that did not ring is seen."""
+    """Run the loop until something has happened. Returns whether submits still need not ring.
+
+    WATCHING_NS is read before the ring, never after. So a request that was written without a ring,
+    just before that time ran out, is still seen.
+    """
     while True:
         watching = time.monotonic_ns() < words[WATCHING_NS]
         sleep_s = 0 if service.scheduler.has_requests else until_s - loop.now

@@ -21,7 +21,7 @@ class SchedulerLink:
         # A predecessor took the calls up to here, and may have left some without a result.
         self._read = self._inherited_calls = self._words[REQUESTS_READ]
         self._written = channel.results.end(self._words[RESULTS_READ])
-        self._bell_due = True
+        self._must_ring = True
 
     @property
     def has_requests(self) -> bool:
@@ -47,7 +47,7 @@ class SchedulerLink:
         end = self._channel.results.write(self._written, _encode(result), self._words[RESULTS_READ])
         assert end is not None, "the ring has room for the results of every open call"
         self._written = end
-        self._bell_due |= type(result) is not Named
+        self._must_ring |= type(result) is not Named
 
     def recover(self, code: int) -> None:
         """End the calls that a predecessor took."""
@@ -57,15 +57,15 @@ class SchedulerLink:
 
     def publish(self, state: int, readiness: Readiness) -> None:
         if readiness != self.readiness or state != self._words[STATE]:
-            self.readiness, self._bell_due = readiness, True
+            self.readiness, self._must_ring = readiness, True
             self._channel.readiness.put(_encode(readiness))
             self._words[STATE] = state
 
     def publish_private_name(self, name: bytes) -> None:
         self._channel.private_name.put(name)
-        self._bell_due = True
+        self._must_ring = True
 
     def flush(self) -> None:
-        if self._bell_due:
-            self._bell_due = False
+        if self._must_ring:
+            self._must_ring = False
             self._channel.result_bell.ring()

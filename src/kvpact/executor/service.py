@@ -32,7 +32,7 @@ from kvpact.agreement.messages import (
     Tagged,
 )
 from kvpact.backends.base import Slots
-from kvpact.executor.operations.layout import Layout
+from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.operations.life import Operations
 from kvpact.executor.readiness import assess
 from kvpact.executor.replica.break_log import BreakLog
@@ -102,7 +102,7 @@ class Service:
         self._channel, self._words = channel, channel.words
         self._loop = network.loop
         self._now_ns = now_ns
-        self._readiness_due = True
+        self._readiness_stale = True
         self._tick_s = self._frozen_s = 0.0
         self._stop_by_s: float | None = None
 
@@ -135,7 +135,7 @@ class Service:
         self._nodes = self._transfers.nodes
         self._health: SharedHealth = SharedHealth(rank, size, self._peers, self._nodes)
         self._roll_call = RollCall(rank, size, self._peers.send)
-        self._announce(LoadNews())  # or the scheduler would keep to a dead executor's last word
+        self._announce(LoadNews())  # clear what a dead executor told the scheduler
         self._names = PrivateNames(
             rank, size, self._peers.send, self.scheduler.publish_private_name
         )
@@ -227,15 +227,15 @@ class Service:
         if member.rank == LEADER and self.operations.welcome.due(now):
             self._review_load(now)
         if member.phase is not RUNNING:
-            self._readiness_due = True
+            self._readiness_stale = True
             self._break_log.tick()
             # While an epoch runs, only links to the leader carry anything.
             if now - self._frozen_s > GOSSIP_S:
                 self._peers.drop_silent(now - SUSPECT_S)
 
     def _advance(self) -> None:
-        """What must outlive this process is written before anything is sent, so that no peer knows
-        more of this rank than its successor would."""
+        """Send what the agreement has to say. The log's position goes to shared memory first, so
+        that no peer knows more of this rank than its successor would after a crash."""
         member, loop = self.member, self._loop
         if member.events:
             self._act()
@@ -244,8 +244,8 @@ class Service:
             if more := bool(member.events):
                 self._act()
             self._words[APPLIED] = member.applied
-            if self._readiness_due or self._nodes.changed:
-                self._readiness_due = self._nodes.changed = False
+            if self._readiness_stale or self._nodes.changed:
+                self._readiness_stale = self._nodes.changed = False
                 self.scheduler.publish(*assess(member, self._peers, self._nodes))
             outbox, member.outbox = member.outbox, []
             for peers, message in outbox:
@@ -282,7 +282,7 @@ class Service:
             case Frozen():
                 self._break_log.broken(event.cause)
                 self._announce(structs.replace(self._load_news, short_of_cores=False))
-                self._frozen_s, self._readiness_due = self._loop.now, True
+                self._frozen_s, self._readiness_stale = self._loop.now, True
                 self.operations.republish()
             case Settled():
                 self.scheduler.recover(event.code)
@@ -295,15 +295,15 @@ class Service:
         greetings = [greeting for _, greeting in sorted(self._greetings.items())]
         shards, sizes = [g.shard for g in greetings], [g.slice_bytes for g in greetings]
         self._roll_call.join(self.member.epoch)
-        self.operations.join(Layout(self.member.rank, shards, sizes))
-        self._readiness_due = True
+        self.operations.join(ShardLayout(self.member.rank, shards, sizes))
+        self._readiness_stale = True
         schedulers = [greeting.scheduler for greeting in greetings]
         self._break_log.joined(self.member.epoch, schedulers)
 
     def _on_request(self, handle: int, request: Request) -> None:
         match request:
             case Submit():
-                if request.kind in (MATCH, OFFLOAD) and not (request.runs or request.after):
+                if request.kind in (MATCH, OFFLOAD) and not (request.pieces or request.after):
                     self.operations.welcome.offered()
                 if self.observer:
                     self.observer.taken(handle, request.kind)
@@ -342,8 +342,8 @@ class Service:
 
     def _announce(self, news: LoadNews) -> None:
         self._load_news = news
-        # Waking for timers costs as much as the work does, when every wake-up finds cold caches.
-        # But the leader has to watch the load.
+        # While cores are short, followers tick less often: each wake-up finds cold caches, and
+        # costs as much as real work. The leader keeps its pace, since it measures the load.
         self._spares_cores = news.short_of_cores and self.member.rank != LEADER
         self._words[LOAD] = int(1000 * news.pressure)
         self._words[RETRY_AFTER_US] = int(1e6 * news.retry_after_s)

@@ -62,7 +62,7 @@ class Channel:
         self.token = Cell(token)  # the scheduler's `Token`
         self.private_name = Cell(private_name)  # the executor's `PrivateName`
         self.readiness = Cell(readiness)
-        self.roster = Cell(roster)  # of the epoch that this rank has not settled
+        self.roster = Cell(roster)  # of this rank's epoch, until its last verdict is known
         if queue_blocks:
             self.words[REQUEST_BYTES] = _request_bytes(queue_blocks)
         self.requests = Ring(memory[: self.words[REQUEST_BYTES]])

@@ -14,23 +14,23 @@ DOWN, INCOMPLETE, UNHEALTHY, READY = range(4)
 """The executor's state. Only READY takes work."""
 
 
-def keys_digest(lengths: bytes, keys: bytes, runs: bytes, label: bytes = b"") -> bytes:
+def keys_digest(lengths: bytes, keys: bytes, pieces: bytes, label: bytes = b"") -> bytes:
     sizes = len(lengths).to_bytes(2) + len(label).to_bytes(1)
-    return xxh3_128_digest(b"".join((sizes, label, lengths, xxh3_128_digest(keys), runs)))
+    return xxh3_128_digest(b"".join((sizes, label, lengths, xxh3_128_digest(keys), pieces)))
 
 
-class Record(Struct, array_like=True, gc=False, tag=True):
+class RingRecord(Struct, array_like=True, gc=False, tag=True):
     pass
 
 
-class Submit(Record, tag=0):
+class Submit(RingRecord, tag=0):
     kind: int
     op_id: int | None
     name: bytes  # without an id: the digest of its keys and label
     generation: bytes
     lengths: bytes  # of the plain keys or block hashes
     keys: bytes  # those, end to end
-    runs: bytes  # for placed keys, a packed `chains.RUN` for each stretch with one place
+    pieces: bytes  # for placed keys, a packed `chains.PIECE` for each stretch with one place
     slots: bytes  # four bytes each
     if_absent: bool
     after: Cursor | None = None
@@ -39,39 +39,39 @@ class Submit(Record, tag=0):
     map_ids: bytes = b""  # that placed keys name
 
 
-class Refused(Record, tag=1):
+class Refused(RingRecord, tag=1):
     kind: int
     op_id: int | None
     name: bytes
     by_all: bool = False  # the peers are expected to refuse it too
 
 
-class Cancel(Record, tag=2):
+class Cancel(RingRecord, tag=2):
     handle: int | None  # None cancels every call
 
 
-class Stop(Record, tag=3):
+class Stop(RingRecord, tag=3):
     pass
 
 
-class TokenChanged(Record, tag=4):
+class TokenChanged(RingRecord, tag=4):
     """The channel's `token` cell is worth reading."""
 
 
-class Done(Record, tag=10):
+class Done(RingRecord, tag=10):
     handle: int
     codes: bytes  # one a block, or one negative code for all
     plan: Plan | None = None  # of a match, which then has one positive code
 
 
-class Named(Record, tag=11):
+class Named(RingRecord, tag=11):
     """The epoch, series and id that the replica gave a call without an id."""
 
     handle: int
     operation: tuple[int, int, int]
 
 
-class Inherited(Record, tag=12):
+class Inherited(RingRecord, tag=12):
     """A positive verdict of a dead executor, which its successor has from the peers."""
 
     operation: tuple[int, int, int]  # as in `Named`; the epoch is 0 for a scheduler's own id
@@ -79,8 +79,8 @@ class Inherited(Record, tag=12):
     plan: Plan | None
 
 
-class Recovered(Record, tag=13):
-    """All such verdicts have been told. Every other call up to `handle` ends with `code`."""
+class Recovered(RingRecord, tag=13):
+    """Follows the last `Inherited`. Every other call up to `handle` ends with `code`."""
 
     handle: int
     code: int
@@ -110,8 +110,8 @@ class Readiness(Struct):
 
     epoch: int = 0
     nodes: dict[str, float] = field(default_factory=dict)  # the share of its blocks that each gets
-    obstacle: str = "the executor process has not started"  # to `wait_ready`
-    turned_away: bool = False
+    obstacle: str = "the executor process has not started"  # what `wait_ready` waits for
+    turned_away: bool = False  # waiting cannot help, as when the secret is wrong
 
 
 class Token(Struct, array_like=True):

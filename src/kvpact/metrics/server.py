@@ -19,7 +19,7 @@ class _Handler(WSGIRequestHandler):
     timeout = SILENCE_S
 
     def log_message(self, *_: Any) -> None:
-        """A scrape is no news."""
+        """Scrapes are not logged."""
 
 
 def serve_scrapes(listener: socket.socket, collector: Collector) -> None:

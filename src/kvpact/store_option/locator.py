@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from kvpact.backends.valkey import location as valkey
-from kvpact.backends.valkey.location import Location as ValkeyStore
+from kvpact.backends.valkey.location import ValkeyLocation as ValkeyStore
 from kvpact.membership import location as etcd
 from kvpact.membership.location import Location as EtcdStore
 from kvpact.wire.address import parse_addresses, split_address

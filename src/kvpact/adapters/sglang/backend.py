@@ -23,7 +23,7 @@ from sglang.srt.runtime_context import get_parallel
 from kvpact import Executor, GenerationError, HostPool
 from kvpact.adapters.deadlines import Deadlines
 from kvpact.adapters.sglang import config, hooks, identity, pool
-from kvpact.adapters.sglang.pages import Pages, Stretch
+from kvpact.adapters.sglang.pages import StoredPages, Stretch
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.sglang.weights import Version
 from kvpact.adapters.startup import await_store, metrics_address
@@ -84,7 +84,7 @@ class KvpactStorage(HiCacheStorage):
                 gather,
             ),
         )
-        self._pages = Pages(self._executor, self._deadlines, mem_pool_host.page_size)
+        self._pages = StoredPages(self._executor, self._deadlines, mem_pool_host.page_size)
         await_store(self._executor, log)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:

@@ -20,7 +20,7 @@ SGLANG_KEYS = frozenset(
 )
 
 
-class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class StorageOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     store: str
     host: str | None = None
     peer_timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 1.0
@@ -30,18 +30,18 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     harmless: tuple[str, ...] = ()
 
 
-def parse_options(extra_config: dict[str, Any]) -> Options:
+def parse_options(extra_config: dict[str, Any]) -> StorageOptions:
     if not extra_config.get("interface_v1"):
         raise ValueError(f'kvpact moves pages in place: put "interface_v1": 1 in {FLAG}')
     if "secret" in extra_config:
         raise ValueError(f"SGLang logs and serves {FLAG}: give the secret in KVPACT_SECRET")
     ours = {key: value for key, value in extra_config.items() if key not in SGLANG_KEYS}
     try:
-        return msgspec.convert(ours, Options)
+        return msgspec.convert(ours, StorageOptions)
     except msgspec.ValidationError as cause:
         raise ValueError(
             f'{FLAG}: {cause}. kvpact takes "store": "HOST:PORT,..." and, optionally, '
-            + ", ".join(Options.__struct_fields__[1:])
+            + ", ".join(StorageOptions.__struct_fields__[1:])
         ) from None
 
 
@@ -97,7 +97,7 @@ def shard(storage: HiCacheStorageConfig, host: Any) -> int:
     return rank if rest else rank // copies
 
 
-def listen_address(options: Options) -> str:
+def listen_address(options: StorageOptions) -> str:
     host = options.host or ("127.0.0.1" if get_parallel().nnodes == 1 else get_local_ip_auto())
     address: str = NetworkAddress(host, 0).to_host_port_str()
     return address

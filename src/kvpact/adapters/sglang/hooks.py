@@ -23,7 +23,7 @@ from sglang.srt.runtime_context import get_parallel, is_control_broadcast_local
 from kvpact.adapters.fingerprint import fingerprint_replica
 from kvpact.adapters.sglang import config, identity
 from kvpact.adapters.sglang.ranks import gather
-from kvpact.adapters.sglang.weights import Weights
+from kvpact.adapters.sglang.weights import WeightVersions
 
 # The methods of SGLang's weight updater that can change the weights, or move them out of memory.
 UPDATE_METHODS = (
@@ -44,8 +44,8 @@ log = logging.getLogger(__name__)
 
 
 @functools.cache
-def watch_weights() -> Weights:
-    watcher = _Watcher(Weights(config.weights_at_launch()))
+def watch_weights() -> WeightVersions:
+    watcher = _Watcher(WeightVersions(config.weights_at_launch()))
     _wrap(SchedulerWeightUpdaterManager, "__post_init__", watcher.launch)
     for name in UPDATE_METHODS:
         _wrap(SchedulerWeightUpdaterManager, name, watcher.update)
@@ -123,7 +123,7 @@ def _wrap(owner: object, name: str, around: Callable[..., Any]) -> None:
 
 
 class _Watcher:
-    def __init__(self, weights: Weights) -> None:
+    def __init__(self, weights: WeightVersions) -> None:
         self.weights = weights
         self._updater: Any = None  # SGLang makes it once the model is loaded
         self._device = ""

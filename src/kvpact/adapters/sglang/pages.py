@@ -4,8 +4,9 @@ SGLang names a stretch of a chain and the pages before it, its prefix. It never 
 again while it holds one, so if the store has lost the prefix, no match could reach what follows.
 Such pages get plain keys instead, and are found by servers that hold the same prefix.
 
-Ranks must make the same kvpact calls. So whatever is remembered here comes from an agreed success,
-and is no part of any label. Should one rank have seen that as undecided, one later call fails.
+Ranks must make the same kvpact calls. So this class remembers only agreed successes, and puts
+nothing that it remembers into a label. If one rank saw such a success as undecided, the ranks
+differ in one later call, which fails.
 """
 
 from collections.abc import Sequence
@@ -36,7 +37,7 @@ class _Placement(NamedTuple):
     end: ChainEnd | None  # None if the keys are plain, and then `hits` is not known
 
 
-class Pages:
+class StoredPages:
     """`count`, `read` and `write` are each called by one thread."""
 
     def __init__(self, executor: Executor, deadlines: Deadlines, page_tokens: int) -> None:

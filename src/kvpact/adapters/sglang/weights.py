@@ -24,7 +24,7 @@ class Version:
     fingerprint: bytes
 
 
-class Weights:
+class WeightVersions:
     def __init__(self, name: str) -> None:
         self.current: Version | None = None
         self.generations = [name]  # all that this server has been in, in order

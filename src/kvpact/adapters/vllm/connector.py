@@ -21,7 +21,7 @@ from kvpact.adapters.vllm import hooks
 from kvpact.adapters.vllm.counts import BlockCounts, BlockMetrics
 from kvpact.adapters.vllm.foreign import ForeignBlocks
 from kvpact.adapters.vllm.layout import ChainLayout
-from kvpact.adapters.vllm.messages import Plan, Report
+from kvpact.adapters.vllm.messages import StepPlan, StepReport
 from kvpact.adapters.vllm.model import LoadedModel
 from kvpact.adapters.vllm.pages import Pages
 from kvpact.adapters.vllm.planner import Planner
@@ -101,7 +101,7 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
     ) -> None:
         self._planner.admit(request, num_external_tokens)
 
-    def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Plan:
+    def build_connector_meta(self, scheduler_output: SchedulerOutput) -> StepPlan:
         return self._planner.plan(scheduler_output.num_scheduled_tokens)
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
@@ -132,7 +132,8 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         self._pausing = pausing
 
     def reset_cache(self) -> bool:
-        """A pause or a sleep resets caches lest the weights change, which the fingerprint shows."""
+        """vLLM also calls this at a pause or a sleep, in case the weights change. The fingerprint
+        will show whether they did, so only a reset at another time hides the stored blocks."""
         self.doubt_weights()
         if self._weights is not None and not self._pausing:
             self._weights.hide_stored_blocks()
@@ -174,7 +175,7 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
             if (draft := self._model.draft()) is not None:
                 self.update_flag.watch_model(draft)
 
-    def bind_connector_metadata(self, connector_metadata: Plan) -> None:
+    def bind_connector_metadata(self, connector_metadata: StepPlan) -> None:
         super().bind_connector_metadata(connector_metadata)
         assert self._worker is not None and self._model is not None
         self._plan = connector_metadata
@@ -205,6 +206,6 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
     def get_block_ids_with_load_errors(self) -> set[int]:
         return {block for blocks in self._plan.abandoned.values() for block in blocks or ()}
 
-    def build_connector_worker_meta(self) -> Report:
+    def build_connector_worker_meta(self) -> StepReport:
         assert self._worker is not None
         return self._worker.report

@@ -57,7 +57,8 @@ class ChainLayout:
                 "Some of this model's layers are left out of prefix caching. Pass "
                 "--disable-hybrid-kv-cache-manager, or serve it without the connector."
             )
-        # Otherwise vLLM cannot resume from the middle of a reload, where no window was loaded.
+        # A sliding window's blocks are reloaded only for the end of the prefix, so with such layers
+        # vLLM cannot go on from the middle of a reload.
         self.keeps_partial_reloads = kinds == [FullAttentionManager]
         self._all_full = set(kinds) == {FullAttentionManager}  # a window lets go of its blocks
         self._pool = cache.block_pool

@@ -13,7 +13,7 @@ from typing import Any
 import zmq
 from vllm.utils.network_utils import get_tcp_uri
 
-from kvpact.adapters.vllm.messages import Doubt, Greeting, Match, Outcome
+from kvpact.adapters.vllm.messages import Doubt, Match, Outcome, WorkerGreeting
 
 # Plain numbers, since arithmetic on ZeroMQ's enums costs more than a message does.
 _EVENTS, _READABLE = int(zmq.EVENTS), int(zmq.POLLIN)
@@ -44,7 +44,7 @@ class SchedulerEnd:
         self._sockets: list[Any] = []
         self._poller = zmq.Poller()
 
-    def connect(self, worker: Greeting) -> None:
+    def connect(self, worker: WorkerGreeting) -> None:
         socket = _new_socket()
         socket.ipv6 = "[" in worker.address
         socket.curve_publickey, socket.curve_secretkey = zmq.curve_keypair()

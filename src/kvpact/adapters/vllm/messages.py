@@ -1,7 +1,7 @@
 """What the scheduler and the workers tell each other.
 
-A `Plan` and a `Report` travel with one of vLLM's steps. A `Match`, an `Outcome` and a `Doubt` take
-the line in `line.py`, so that they wait for no step.
+A `StepPlan` and a `StepReport` travel with one of vLLM's steps. A `Match`, an `Outcome` and a
+`Doubt` take the line in `line.py`, so that they wait for no step.
 """
 
 from collections.abc import Sequence
@@ -35,7 +35,7 @@ class Match(Struct):
     deadline_s: float | None
 
 
-class Reload(NamedTuple):
+class PlannedReload(NamedTuple):
     """All that one request waits for. The workers move it in pieces, with ids from `op_id` on."""
 
     op_id: int
@@ -47,7 +47,7 @@ class Reload(NamedTuple):
     deadline_s: float
 
 
-class Offload(NamedTuple):
+class PlannedOffload(NamedTuple):
     """It may carry the blocks of several requests."""
 
     op_id: int
@@ -58,7 +58,7 @@ class Offload(NamedTuple):
 
 
 @dataclass
-class Plan(KVConnectorMetadata):
+class StepPlan(KVConnectorMetadata):
     """One step's orders to every worker."""
 
     step: int
@@ -66,8 +66,8 @@ class Plan(KVConnectorMetadata):
     known_steps: list[int]  # by rank: when it took the fingerprint that this plan's keys carry
     may_fingerprint: bool  # the weights are resident, and the answer is of use
     clear_encoder_cache: bool  # only in a step that computes nothing
-    reloads: list[Reload] = field(default_factory=list)
-    offloads: list[Offload] = field(default_factory=list)
+    reloads: list[PlannedReload] = field(default_factory=list)
+    offloads: list[PlannedOffload] = field(default_factory=list)
     # An offload reads free blocks, which another connector may fill as soon as this step is over.
     await_copies: bool = False
     # Reloads given up, by request: the ids of the blocks to recompute, or None to start again.
@@ -78,8 +78,8 @@ class Outcome(Struct):
     """One rank is done with an operation."""
 
     op_id: int
-    # The leading blocks that a match found or that a reload has put in vLLM's cache, or the blocks
-    # of an offload that the store now has.
+    # Of a match, the leading blocks that it found. Of a reload, the leading blocks that are now in
+    # vLLM's cache. Of an offload, the blocks that the store now has.
     blocks: int = 0
     decisive: bool = True  # no other rank's outcome can change the answer
     late: bool = False  # a reload's deadline cut it short
@@ -105,7 +105,7 @@ class Fingerprint(NamedTuple):
     updated: bool  # something has loaded weights since the launch
 
 
-class Greeting(NamedTuple):
+class WorkerGreeting(NamedTuple):
     """A worker's end of the line, and its host pool."""
 
     address: str
@@ -116,16 +116,16 @@ class Greeting(NamedTuple):
 
 
 @dataclass
-class Report(KVConnectorWorkerMetadata):
+class StepReport(KVConnectorWorkerMetadata):
     """What the workers learned in one step."""
 
     step: int
     fingerprints: list[Fingerprint] = field(default_factory=list)
-    greetings: list[Greeting] = field(default_factory=list)  # in each worker's first report
+    greetings: list[WorkerGreeting] = field(default_factory=list)  # in each worker's first report
     doubts_weights: bool = False  # a worker saw an update, and could not take a fingerprint yet
 
-    def aggregate(self, other: "Report") -> "Report":
-        return Report(
+    def aggregate(self, other: "StepReport") -> "StepReport":
+        return StepReport(
             self.step,
             self.fingerprints + other.fingerprints,
             self.greetings + other.greetings,

@@ -16,7 +16,7 @@ from kvpact.adapters.vllm.layout import CachedBlock, ChainLayout
 from kvpact.adapters.vllm.messages import Page
 from kvpact.adapters.vllm.operations import OpenOperations
 
-GATHERED_TOKENS = 128  # of an answer. One block costs the scheduler about as much as eight do.
+GATHERED_TOKENS = 128  # of an answer go together: offloading 8 blocks costs little more than 1
 
 
 @dataclass(slots=True)
@@ -37,7 +37,7 @@ class _Tail:
         return pages
 
 
-class Offloads:
+class OffloadPlanner:
     def __init__(
         self, layout: ChainLayout, chains: Chains, operations: OpenOperations, counts: Counter[str]
     ) -> None:
@@ -52,8 +52,12 @@ class Offloads:
         return bool(self._tails)
 
     def plan_running(self, chain: Chain, computed_tokens: int, *, gather: bool) -> int:
-        """`computed_tokens` includes those of the step being planned. With `gather`, a few blocks
-        wait for more. Returns the computed tokens from which on there is more to plan."""
+        """Offload a running request's filled blocks. Returns how many tokens it must have computed
+        before this is worth calling again.
+
+        `computed_tokens` includes those of the step being planned. With `gather`, fewer blocks than
+        GATHERED_TOKENS fill are left for a later step.
+        """
         layout, request = self._layout, chain.request
         if not self._chains.is_current(chain):
             chain = self._chains.current(request)
@@ -62,7 +66,7 @@ class Offloads:
         waiting = chain.filled - chain.offloaded
         gathering = gather and chain.end is not None and waiting < self._gathered_blocks
         if waiting > 0 and not (chain.given_up or gathering):
-            # For good: a store that recovers gets no backlog.
+            # The chain is given up for good, so that a store that recovers gets no backlog.
             chain.given_up = self._operations.sheds_offloads()
             if not chain.given_up:
                 self._chains.start_matching(chain)

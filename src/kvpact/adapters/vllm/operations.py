@@ -17,13 +17,13 @@ from kvpact.adapters.vllm.line import SchedulerEnd
 from kvpact.adapters.vllm.messages import (
     Doubt,
     Generation,
-    Greeting,
     Match,
-    Offload,
     Outcome,
     Page,
-    Plan,
-    Reload,
+    PlannedOffload,
+    PlannedReload,
+    StepPlan,
+    WorkerGreeting,
 )
 from kvpact.sizes import MAX_KEYS
 
@@ -39,7 +39,7 @@ OnAnswer = Callable[[Outcome], None]
 
 @dataclass(slots=True)
 class _Open:
-    operation: Match | Reload | Offload
+    operation: Match | PlannedReload | PlannedOffload
     on_answer: OnAnswer | None  # None once it has been called
     ranks_left: int
     step: int
@@ -67,19 +67,19 @@ class OpenOperations:
         self._counts = counts
         self._on_doubt = on_doubt
         self._line = SchedulerEnd()
-        self._workers: list[Greeting] = []
+        self._workers: list[WorkerGreeting] = []
         self._taken = bytearray()  # of the offloads' slots: 1 until every rank is done with it
         self._piece_blocks = self._reload_piece_blocks = 0
         self._offloads_resume_at = 0.0
         self._next_id = 1
         self._open: dict[int, _Open] = {}  # oldest first
-        self._reloads: list[Reload] = []  # for this step's plan
+        self._reloads: list[PlannedReload] = []  # for this step's plan
         self._batches: list[_Batch] = []
 
     def __len__(self) -> int:
         return len(self._open)
 
-    def greet(self, worker: Greeting) -> None:
+    def greet(self, worker: WorkerGreeting) -> None:
         """Pipeline stages differ in their slices, so the smallest pool sets the limits."""
         self._line.connect(worker)
         self._workers.append(worker)
@@ -129,7 +129,7 @@ class OpenOperations:
     ) -> None:
         piece_blocks = self._reload_piece_blocks
         op_id = self._take_ids(math.ceil(len(keys) / piece_blocks))
-        reload = Reload(op_id, generation, request_id, keys, pages, piece_blocks, deadline_s)
+        reload = PlannedReload(op_id, generation, request_id, keys, pages, piece_blocks, deadline_s)
         self._add(reload, len(keys), on_answer)
         self._reloads.append(reload)
 
@@ -149,10 +149,12 @@ class OpenOperations:
             self._batches.append(batch)
         batch.pages.update(zip(keys, pages, strict=True))
 
-    def end_step(self, plan: Plan) -> None:
+    def end_step(self, plan: StepPlan) -> None:
         """Put the step's new operations in its plan."""
         # A reload may be in line behind others for long, and the workers end it at its deadline.
-        timed = (each for each in self._open.values() if not isinstance(each.operation, Reload))
+        timed = (
+            each for each in self._open.values() if not isinstance(each.operation, PlannedReload)
+        )
         oldest = next(timed, None)
         self.stalled = (
             oldest is not None
@@ -161,7 +163,9 @@ class OpenOperations:
         )
         for generation, first_slot, pages in self._batches:
             slots = range(first_slot, first_slot + len(pages))
-            offload = Offload(self._take_ids(1), generation, [*pages], [*pages.values()], slots)
+            offload = PlannedOffload(
+                self._take_ids(1), generation, [*pages], [*pages.values()], slots
+            )
             self._add(offload, len(pages), None)
             plan.offloads.append(offload)
         self._batches.clear()
@@ -194,7 +198,7 @@ class OpenOperations:
         operation = entry.operation
         if isinstance(operation, Match):
             self.match_room += len(operation.hashes)
-        elif isinstance(operation, Offload):
+        elif isinstance(operation, PlannedOffload):
             slots = operation.slots
             self._taken[slots.start : slots.stop] = bytes(len(slots))
             self._counts["offloaded"] += entry.blocks
@@ -205,7 +209,10 @@ class OpenOperations:
         return self._next_id - count
 
     def _add(
-        self, operation: Match | Reload | Offload, blocks: int, on_answer: OnAnswer | None
+        self,
+        operation: Match | PlannedReload | PlannedOffload,
+        blocks: int,
+        on_answer: OnAnswer | None,
     ) -> None:
         self._open[operation.op_id] = _Open(
             operation, on_answer, self._ranks, self.step, time.monotonic(), blocks

@@ -5,7 +5,7 @@ from collections import deque
 
 from kvpact.adapters.deadlines import Deadlines
 
-STEP_WAIT_SHARE = 0.25  # of a step. Missing a step costs a request all of it.
+STEP_WAIT_SHARE = 0.25  # of a step's time. A request that misses a step loses a whole one
 
 
 class Pace(Deadlines):

@@ -19,8 +19,8 @@ from kvpact.adapters.deadlines import ANSWER_S
 from kvpact.adapters.vllm.chains import Chain, Chains
 from kvpact.adapters.vllm.foreign import ForeignBlocks
 from kvpact.adapters.vllm.layout import ChainLayout
-from kvpact.adapters.vllm.messages import DROPPED, Outcome, Page, Plan, Report
-from kvpact.adapters.vllm.offloads import Offloads
+from kvpact.adapters.vllm.messages import DROPPED, Outcome, Page, StepPlan, StepReport
+from kvpact.adapters.vllm.offloads import OffloadPlanner
 from kvpact.adapters.vllm.operations import OpenOperations
 from kvpact.adapters.vllm.pace import Pace
 from kvpact.adapters.vllm.resting import Resting
@@ -64,7 +64,7 @@ class Planner:
         self._pace = Pace(settings.deadline_margin_s)
         self._operations = OpenOperations(weights.ranks, self.counts, weights.doubt)
         self._chains = Chains(layout, weights, self._operations, self._pace)
-        self._offloads = Offloads(layout, self._chains, self._operations, self.counts)
+        self._offloads = OffloadPlanner(layout, self._chains, self._operations, self.counts)
         self._resting = Resting(tokens_a_step=1 + config.num_speculative_tokens)
         self._planned_version = weights.version
         self._reloads: dict[str, _Awaited] = {}
@@ -130,7 +130,7 @@ class Planner:
             chain.generation, request.request_id, keys, pages, deadline_s, awaited.note_outcome
         )
 
-    def plan(self, scheduled_tokens: dict[str, int]) -> Plan:
+    def plan(self, scheduled_tokens: dict[str, int]) -> StepPlan:
         plan = self._weights.begin_plan(
             self._operations.step,
             awake=self._asked_at is not None or bool(scheduled_tokens),
@@ -151,7 +151,7 @@ class Planner:
         self._operations.end_step(plan)
         return plan
 
-    def record(self, report: Report) -> set[str]:
+    def record(self, report: StepReport) -> set[str]:
         """Take in the workers' report, and return the requests whose whole reload has arrived."""
         self._pace.note_report(report.step)
         for greeting in report.greetings:

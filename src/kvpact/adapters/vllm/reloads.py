@@ -18,18 +18,18 @@ from dataclasses import dataclass, field
 from kvpact import Completion, Reason, Submission
 from kvpact.adapters.deadlines import ANSWER_S
 from kvpact.adapters.vllm.hooks import UpdateFlag
-from kvpact.adapters.vllm.messages import Outcome, Reload
+from kvpact.adapters.vllm.messages import Outcome, PlannedReload
 from kvpact.adapters.vllm.pages import POLL_S, Event, Pages, Placement
 
 # Given a reload, a piece's id, blocks and slots, and the time left. None if it was not accepted.
-Submit = Callable[[Reload, int, range, list[int], float], Submission | None]
+Submit = Callable[[PlannedReload, int, range, list[int], float], Submission | None]
 
 
 @dataclass(eq=False, slots=True)
 class _Job:
     """One reload on this rank. Positions count its blocks: loaded <= end <= len(keys)."""
 
-    order: Reload
+    order: PlannedReload
     earlier_steps: Event  # they may still read or write the blocks that the request was given
     end: int  # the first miss, or the number of keys
     due_at: float = math.inf  # its time runs from when it is first in line
@@ -51,7 +51,7 @@ class _Piece:
     hits: int = 0
 
 
-class Reloads:
+class WorkerReloads:
     """`add` and `stop` are for the model's thread, and the rest is for the transfer thread."""
 
     def __init__(
@@ -73,7 +73,7 @@ class Reloads:
         self._in_store: dict[int, _Piece] = {}  # by id
         self._in_pool: deque[_Piece] = deque()
 
-    def add(self, order: Reload) -> None:
+    def add(self, order: PlannedReload) -> None:
         self._jobs[order.op_id] = _Job(order, self._pages.mark(), end=len(order.keys))
 
     def stop(self, requests: Collection[str] | None = None) -> None:

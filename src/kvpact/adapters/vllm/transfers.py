@@ -16,14 +16,14 @@ from kvpact.adapters.vllm.line import WorkerEnd
 from kvpact.adapters.vllm.messages import (
     Doubt,
     Generation,
-    Greeting,
     Match,
-    Offload,
     Outcome,
-    Reload,
+    PlannedOffload,
+    PlannedReload,
+    WorkerGreeting,
 )
 from kvpact.adapters.vllm.pages import POLL_S, Event, Pages, Placement
-from kvpact.adapters.vllm.reloads import Reloads
+from kvpact.adapters.vllm.reloads import WorkerReloads
 
 logger = logging.getLogger("vllm.kvpact")
 
@@ -31,7 +31,7 @@ OFFLOAD_SHARE = 0.75  # of the pool; the rest is for reloads
 SWITCH_WAIT_S = 0.25  # if the switch takes longer, the next operation tries again
 
 
-class Transfers:
+class WorkerTransfers:
     """Its public methods are for the model's thread, which calls `wake` once it has added work."""
 
     def __init__(self, executor: Executor, pages: Pages, host: str, updates: UpdateFlag) -> None:
@@ -40,18 +40,20 @@ class Transfers:
         self._line = WorkerEnd(host)
         pool = pages.pool
         offload_slots = int(pool.slots * OFFLOAD_SHARE)
-        self.greeting = Greeting(
+        self.greeting = WorkerGreeting(
             self._line.address,
             self._line.key,
             offload_slots,
             pool.slots - offload_slots,
             pool.slice_bytes,
         )
-        self.reloads = Reloads(pages, offload_slots, self._reload, self._line.send, updates)
+        self.reloads = WorkerReloads(pages, offload_slots, self._reload, self._line.send, updates)
         self._generation = Generation(0, executor.generation or "")  # that the executor is in
         self._newest = self._generation  # that the scheduler has spoken of
         self._pressure: Pressure | None = None
-        self._leaving: deque[tuple[Offload, Placement, Event]] = deque()  # on their way to the pool
+        self._leaving: deque[tuple[PlannedOffload, Placement, Event]] = (
+            deque()
+        )  # on their way to the pool
         self._declined: deque[int] = deque()
         self._closing = False
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
@@ -59,7 +61,7 @@ class Transfers:
         self._thread = threading.Thread(target=self._run, name="kvpact-transfers", daemon=True)
         self._thread.start()
 
-    def add_offload(self, offload: Offload, placement: Placement, copied: Event) -> None:
+    def add_offload(self, offload: PlannedOffload, placement: Placement, copied: Event) -> None:
         self._leaving.append((offload, placement, copied))
 
     def decline(self, op_id: int) -> None:
@@ -133,7 +135,7 @@ class Transfers:
             )
         )
 
-    def _offload(self, offload: Offload, placement: Placement) -> None:
+    def _offload(self, offload: PlannedOffload, placement: Placement) -> None:
         if not self._enter(offload.generation):
             self._line.send(Outcome(offload.op_id))
             return
@@ -142,7 +144,7 @@ class Transfers:
         )
 
     def _reload(
-        self, order: Reload, op_id: int, blocks: range, slots: list[int], deadline_s: float
+        self, order: PlannedReload, op_id: int, blocks: range, slots: list[int], deadline_s: float
     ) -> Submission | None:
         if order.generation != self._generation:  # its match has made any switch
             return None

@@ -12,7 +12,7 @@ import os
 from typing import Protocol
 
 from kvpact.adapters.fingerprint import fingerprint_replica
-from kvpact.adapters.vllm.messages import Fingerprint, Generation, Plan
+from kvpact.adapters.vllm.messages import Fingerprint, Generation, StepPlan
 from kvpact.client.generations import MAX_NAME_CHARS
 
 logger = logging.getLogger("vllm.kvpact")  # a child of vLLM's logger, so it shares its output
@@ -79,7 +79,7 @@ class Weights:
         self.fingerprint = fingerprint_replica([*self._digests, salt])
         self.version += 1
 
-    def begin_plan(self, step: int, *, awake: bool, fills_cache: bool) -> Plan:
+    def begin_plan(self, step: int, *, awake: bool, fills_cache: bool) -> StepPlan:
         clearing = self.mixed and not fills_cache and self._caches.are_idle()
         if clearing:
             self._caches.clear()
@@ -87,7 +87,7 @@ class Weights:
         if fills_cache and self._first_used_step is None:
             self._first_used_step = step
         self._next_step = step + 1
-        return Plan(
+        return StepPlan(
             step,
             self._doubted_step,
             known_steps=self._changed_steps.copy(),

@@ -6,10 +6,10 @@ been all along. Otherwise its operations are declined, and reloads under way are
 
 from kvpact import Executor
 from kvpact.adapters.vllm.hooks import UpdateFlag
-from kvpact.adapters.vllm.messages import Fingerprint, Plan, Report
+from kvpact.adapters.vllm.messages import Fingerprint, StepPlan, StepReport
 from kvpact.adapters.vllm.model import LoadedModel
 from kvpact.adapters.vllm.pages import Pages, Placement
-from kvpact.adapters.vllm.transfers import Transfers
+from kvpact.adapters.vllm.transfers import WorkerTransfers
 
 
 class Worker:
@@ -17,20 +17,20 @@ class Worker:
         self._executor = executor
         self._pages = pages
         self._updates = updates
-        self._transfers = Transfers(executor, pages, host, updates)
+        self._transfers = WorkerTransfers(executor, pages, host, updates)
         self._greetings = [self._transfers.greeting]
         self._digest = b""
         self._checked_step = -1  # when the digest was last taken
         self._update_step = 0  # the first step after the latest update that this rank saw
         self._changed_step = 0  # when it first had this value
         self._usable = False  # the plan's keys name the weights that we have
-        self.report = Report(0)
+        self.report = StepReport(0)
 
-    def begin_step(self, plan: Plan, model: LoadedModel) -> None:
+    def begin_step(self, plan: StepPlan, model: LoadedModel) -> None:
         """Before the forward pass: start reloads, so that they run during it."""
         transfers = self._transfers
         transfers.raise_error()
-        self.report, self._greetings = Report(plan.step, greetings=self._greetings), []
+        self.report, self._greetings = StepReport(plan.step, greetings=self._greetings), []
         if self._updates.raised:
             transfers.reloads.stop()
             transfers.wake()
@@ -45,7 +45,7 @@ class Worker:
         if plan.reloads or plan.abandoned or not self._usable:
             transfers.wake()
 
-    def offload(self, plan: Plan) -> None:
+    def offload(self, plan: StepPlan) -> None:
         """After the forward pass: copy out the blocks that it filled."""
         for offload in plan.offloads:
             if self._usable:
@@ -62,7 +62,7 @@ class Worker:
         self._executor.close()
         self._pages.close()
 
-    def _check_weights(self, plan: Plan, model: LoadedModel, *, saw_update: bool) -> bool:
+    def _check_weights(self, plan: StepPlan, model: LoadedModel, *, saw_update: bool) -> bool:
         """Whether the weights are the ones that the plan was made for, and have been all along."""
         rank = self._executor.rank
         if saw_update:

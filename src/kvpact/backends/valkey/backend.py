@@ -6,11 +6,11 @@ from functools import partial
 
 from kvpact.backends.base import Context, Task
 from kvpact.backends.valkey.client import ValkeyClient
-from kvpact.backends.valkey.follower import Follower
+from kvpact.backends.valkey.follower import TopologyFollower
 from kvpact.backends.valkey.jobs import Check
 from kvpact.backends.valkey.keys import HASH_SLOTS, hash_slot
 from kvpact.backends.valkey.link import start_thread
-from kvpact.backends.valkey.location import Location
+from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import ServerError, Setup
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import Visits
@@ -24,17 +24,20 @@ class ValkeyBackend:
     obstacle = ""
     maps = None  # a server refuses by itself what is not its own
     grants_turns = False
-    groups = Groups(HASH_SLOTS, 1)  # a server tells a fork point by the next block, so has it
+    # A run stays on one server, which sees a fork point only if it holds the next block too.
+    groups = Groups(HASH_SLOTS, 1)
     settles_by_id = True
 
-    def __init__(self, location: Location, context: Context) -> None:
+    def __init__(self, location: ValkeyLocation, context: Context) -> None:
         self.location, self.context = location, context
         self.nodes: Sequence[str] = location.seeds
         self.owners: Sequence[str] = Topology.of_one(location.seeds[0]).owners()  # by hash slot
         self._topology: Topology | None = None
         self._clients: dict[str, ValkeyClient] = {}
         self._visits = Visits(context.notes)
-        self._follower = Follower(location, context.network.loop, self._worth_asking, self._adopt)
+        self._follower = TopologyFollower(
+            location, context.network.loop, self._worth_asking, self._adopt
+        )
 
     def places(self, task: Task) -> Sequence[int]:
         if len(self.nodes) == 1:

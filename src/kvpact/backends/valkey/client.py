@@ -13,15 +13,15 @@ from kvpact.backends.valkey.jobs import (
     MOVED,
     BatchJob,
     Check,
-    Walk,
+    WalkJob,
     WriteSteps,
     keys_at,
     own_stamps,
 )
-from kvpact.backends.valkey.link import Link
-from kvpact.backends.valkey.location import Location
+from kvpact.backends.valkey.link import ValkeyLink
+from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Setup
-from kvpact.backends.valkey.slices import Slices
+from kvpact.backends.valkey.slices import SliceFields
 from kvpact.backends.valkey.visits import Visit
 from kvpact.wire.loop import Loop
 
@@ -43,15 +43,17 @@ class ValkeyClient:
     answer_is_due = False
     oldest_turn_s = inf
 
-    def __init__(self, node: str, location: Location, context: Context, cluster: Cluster) -> None:
+    def __init__(
+        self, node: str, location: ValkeyLocation, context: Context, cluster: Cluster
+    ) -> None:
         self.node = node
         self.visit: Visit | None = None  # set once the server may be given work
-        self.links: list[Link] = []
+        self.links: list[ValkeyLink] = []
         self._location = location
         self._context = context
         self._listener = context.listener
         self._cluster = cluster
-        self._slices = cache(Slices)  # by pool and rank
+        self._slices = cache(SliceFields)  # by pool and rank
         self._jobs: dict[Batch, BatchJob] = {}  # sent and not finished
         self._setups: list[Setup] = []
 
@@ -64,7 +66,7 @@ class ValkeyClient:
             count = 1 + (self._context.slots.slice_bytes >= SEPARATE_LINK_BYTES)
             loop = self._context.network.loop
             assert isinstance(loop, Loop), "links use real sockets"
-            self.links = [Link(self._location, self.node, loop, self) for _ in range(count)]
+            self.links = [ValkeyLink(self._location, self.node, loop, self) for _ in range(count)]
         elif self.visit:
             self.links[0].add(Check(), partial(self._listener.answered, self.node))
 
@@ -111,9 +113,9 @@ class ValkeyClient:
     def _finish(self, job: BatchJob) -> None:
         batch = job.batch
         del self._jobs[batch]
-        if MOVED in job.codes or (isinstance(job, Walk) and not job.reach):
+        if MOVED in job.codes or (isinstance(job, WalkJob) and not job.reach):
             self._cluster.redirected(self.node)
-        if isinstance(job, Walk):
+        if isinstance(job, WalkJob):
             return self._listener.reached(batch, job.reach)
         if codes.CHECKSUM in job.codes:
             damaged = [i for i, code in enumerate(job.codes) if code == codes.CHECKSUM]

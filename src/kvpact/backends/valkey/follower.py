@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 from queue import Empty, Full, Queue
 
-from kvpact.backends.valkey.location import Location
+from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.reclaim import reclaim_slots
 from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.backends.valkey.topology import Topology
@@ -17,10 +17,10 @@ TOPOLOGY_GAP_S = (1.0, 3.0)
 SHORTEST_GAP_S = 0.25  # a slot that is on its way turns blocks away for as long as that takes
 
 
-class Follower:
+class TopologyFollower:
     def __init__(
         self,
-        location: Location,
+        location: ValkeyLocation,
         loop: EventLoop,
         servers: Callable[[], Sequence[str]],
         adopt: Callable[[Topology], None],

@@ -15,7 +15,7 @@ from kvpact import codes
 from kvpact.backends.base import Batch, Step, Task, salts
 from kvpact.backends.valkey.keys import block_keys, retirement, write_key
 from kvpact.backends.valkey.library import FUNCTION
-from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Slices
+from kvpact.backends.valkey.slices import FIELDS_A_SLICE, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
 from kvpact.timing import NODE_SILENCE_S
 from kvpact.wire.store_messages import HELD, Reach, first_stamp
@@ -26,7 +26,7 @@ GIVE_UP = 255  # the library's code for a rival that is not worth waiting for
 ANSWER_BYTES = 17  # a code, and a stamp in hex
 
 
-class Job:
+class LinkJob:
     then: Callable[[], None]  # set by the link
 
     def send(self, stream: Stream) -> None:
@@ -37,7 +37,7 @@ class Job:
         raise NotImplementedError
 
 
-class Check(Job):
+class Check(LinkJob):
     """A round trip that checks the setup, and says when another server last answered there."""
 
     def __init__(self, replaced_s: float | None = None) -> None:
@@ -57,7 +57,7 @@ class Check(Job):
         return True
 
 
-class WriteSteps(Job):
+class WriteSteps(LinkJob):
     """Publishes, aborts, drops or holds some writes."""
 
     def __init__(self, calls: list[tuple[bytes, list[bytes], list[int]]]) -> None:
@@ -74,8 +74,8 @@ class WriteSteps(Job):
         return True
 
 
-class BatchJob(Job):
-    def __init__(self, batch: Batch, slices: Slices, queued_for_s: float) -> None:
+class BatchJob(LinkJob):
+    def __init__(self, batch: Batch, slices: SliceFields, queued_for_s: float) -> None:
         self.batch = batch
         self.codes = bytearray(codes.whole(codes.RIVAL_WRITE) * len(batch.positions))
         self.stamps = [0] * len(batch.positions)
@@ -110,7 +110,8 @@ class BatchJob(Job):
             self.codes[:] = codes.whole(codes.RETIRED) * len(self.codes)
 
     def _ask_retirement(self) -> bytes:
-        """Asked last. So either this fails the write, or `retire` finds it when it scans."""
+        """Asked after the write. So a write that races with `retire` either fails here, or is
+        already there when `retire` scans."""
         assert self._task.offload
         return _list_retirement(self._task.offload.generation)
 
@@ -128,17 +129,16 @@ class BatchJob(Job):
 
 class _Read(BatchJob):
     def _patience_s(self, queued_for_s: float) -> float:
-        """Readers that wait fill their lane, so those behind them must not wait all over again."""
-        # A verdict passes through a link's thread after `stored` has been reported, so on busy
-        # cores it can be late. A reader waits longer, but not until its lane counts as stalled.
+        """How long to wait for a newer write's verdict, less the time already spent in the queue.
+
+        A verdict passes through a link's thread after `stored` has been reported, so on busy cores
+        it can be late. A reader thus waits longer than a writer does, but not so long that the
+        server would count as silent.
+        """
         return NODE_SILENCE_S - queued_for_s
 
-    def _done_waiting(self) -> bool:
-        done = super()._done_waiting()
-        return done
 
-
-class Lookup(_Read):
+class LookupJob(_Read):
     def send(self, stream: Stream) -> None:
         stream.send([_for_each_block(b"get", self._asked()[1], [])])
 
@@ -147,7 +147,7 @@ class Lookup(_Read):
         return self._done_waiting()
 
 
-class Claim(BatchJob):
+class ClaimJob(BatchJob):
     def send(self, stream: Stream) -> None:
         positions, keys = self._asked()
         claim = _for_each_block(b"claim", keys, own_stamps(self._task, positions))
@@ -159,8 +159,8 @@ class Claim(BatchJob):
         return self._done_waiting() or codes.STAGED in self.codes  # others may wait for those
 
 
-class Get(_Read):
-    """While it waits it only asks, since a hidden write's slices would come with every answer."""
+class GetJob(_Read):
+    """While it waits for a verdict it fetches no slices, or each retry would carry them again."""
 
     _fetching = True
 
@@ -197,7 +197,7 @@ class Get(_Read):
             stream.skip_reply()
 
 
-class Put(BatchJob):
+class PutJob(BatchJob):
     """The slices are sent once. If the library cannot decide yet, only the question is repeated."""
 
     _sent = False
@@ -242,7 +242,7 @@ class Put(BatchJob):
         return self._done_waiting()
 
 
-class Walk(_Read):
+class WalkJob(_Read):
     reach: Reach | None = None  # none if the hash slot is elsewhere
 
     def send(self, stream: Stream) -> None:
@@ -260,11 +260,11 @@ class Walk(_Read):
 
 
 JOBS: dict[Step, type[BatchJob]] = {
-    Step.CLAIM: Claim,
-    Step.PUT: Put,
-    Step.GET: Get,
-    Step.LOOKUP: Lookup,
-    Step.WALK: Walk,
+    Step.CLAIM: ClaimJob,
+    Step.PUT: PutJob,
+    Step.GET: GetJob,
+    Step.LOOKUP: LookupJob,
+    Step.WALK: WalkJob,
 }
 
 

@@ -17,8 +17,8 @@ from queue import Empty, SimpleQueue
 from select import EPOLLRDHUP
 from typing import Protocol
 
-from kvpact.backends.valkey.jobs import Check, Job
-from kvpact.backends.valkey.location import Location
+from kvpact.backends.valkey.jobs import Check, LinkJob
+from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.progress import Progress
 from kvpact.backends.valkey.server import Server, ServerError, Setup
 from kvpact.backends.valkey.stream import Stream
@@ -27,11 +27,11 @@ from kvpact.wire.loop import Loop
 FIRST_WAIT_S = 0.001  # before asking again for a block that awaits a verdict
 LONGEST_WAIT_S = 0.016
 IDLE_S = 0.5  # Valkey's shortest `timeout` is 1 s
-MAX_WAITING_TURNS = 4096  # of the loop; batches have windows and a timeout, but verdicts do not
+MAX_WAITING_TURNS = 4096  # lists of jobs not yet taken. Nothing else bounds queued verdicts
 REPORT_BYTES = 1 << 20  # waking the loop costs more than reading a little further
 
 
-class Owner(Protocol):
+class LinkOwner(Protocol):
     """Called on the loop's thread, and never after `close`."""
 
     def opened(self, setup: Setup) -> None: ...
@@ -53,11 +53,13 @@ def start_thread(work: Callable[[], None]) -> None:
     threading.Thread(target=run, name="valkey", daemon=True).start()
 
 
-class Link:
-    def __init__(self, location: Location, address: str, loop: Loop, owner: Owner) -> None:
+class ValkeyLink:
+    def __init__(
+        self, location: ValkeyLocation, address: str, loop: Loop, owner: LinkOwner
+    ) -> None:
         self._loop, self._owner = loop, owner
-        self._jobs: SimpleQueue[list[Job]] = SimpleQueue()
-        self._added: list[Job] = []
+        self._jobs: SimpleQueue[list[LinkJob]] = SimpleQueue()
+        self._added: list[LinkJob] = []
         self.looking_up = True  # until the server's name has led to its last address
         self._closed = False
         self._sock: socket.socket | None = None  # the thread's connection
@@ -70,7 +72,7 @@ class Link:
     def moved(self) -> int:
         return self._progress.count()
 
-    def add(self, job: Job, then: Callable[[], None] = lambda: None) -> None:
+    def add(self, job: LinkJob, then: Callable[[], None] = lambda: None) -> None:
         """`then` is called on the loop's thread once the job is done."""
         job.then = then
         if not self._added:
@@ -113,7 +115,7 @@ class Link:
     def _found(self) -> None:
         self.looking_up = False
 
-    def _run(self, location: Location, address: str) -> None:
+    def _run(self, location: ValkeyLocation, address: str) -> None:
         try:
             with Server(location, address, on_last_address=self._found) as server:
                 self._found()
@@ -135,8 +137,9 @@ class Link:
         self._report(partial(self._watch, self._sock))
         return Stream(server.sock)
 
-    def _serve(self, stream: Stream, waiting: list[Job]) -> list[Job]:
-        """Until the link is closed, or returns jobs that found their connection closed."""
+    def _serve(self, stream: Stream, waiting: list[LinkJob]) -> list[LinkJob]:
+        """Work until the link is closed. If the server has closed an idle connection, return the
+        jobs that are to go on a new one."""
         wait_s, used_s = 0.0, time.monotonic()
         while not self._closed:
             jobs = self._take(wait_s if waiting else None) + waiting
@@ -149,14 +152,14 @@ class Link:
             used_s = time.monotonic()
         return []
 
-    def _exchange(self, stream: Stream, jobs: list[Job]) -> list[Job]:
+    def _exchange(self, stream: Stream, jobs: list[LinkJob]) -> list[LinkJob]:
         """One round trip. Returns the jobs that want another."""
         for job in jobs:
             job.send(stream)
         heard = partial(self._owner.heard, time.monotonic())  # an answer can only be later
         stream.flush()
-        waiting: list[Job] = []
-        done: list[Job] = []
+        waiting: list[LinkJob] = []
+        done: list[LinkJob] = []
         reported = stream.slice_bytes_read
         for job in jobs:
             (done if job.receive(stream) else waiting).append(job)
@@ -165,8 +168,8 @@ class Link:
                 done, reported = [], stream.slice_bytes_read
         return waiting
 
-    def _take(self, timeout_s: float | None) -> list[Job]:
-        jobs: list[Job] = []
+    def _take(self, timeout_s: float | None) -> list[LinkJob]:
+        jobs: list[LinkJob] = []
         with suppress(Empty):
             jobs += self._jobs.get(timeout=timeout_s)
         while not self._jobs.empty():

@@ -10,7 +10,7 @@ SCHEME = "valkey://"
 
 
 @dataclass(frozen=True)
-class Location:
+class ValkeyLocation:
     seeds: tuple[str, ...]
     user: str = field(default="", repr=False)
     password: str = field(default="", repr=False)
@@ -20,7 +20,7 @@ class Location:
         return SCHEME + (login if self.user or self.password else "") + ",".join(self.seeds)
 
 
-def parse_location(store: str) -> Location:
+def parse_location(store: str) -> ValkeyLocation:
     login, _, hosts = store.strip()[len(SCHEME) :].rpartition("@")
     user, _, password = login.partition(":")
     try:
@@ -34,4 +34,4 @@ def parse_location(store: str) -> Location:
         )
     if find_spec("valkey") is None:
         raise ValueError("a valkey:// store needs kvpact's valkey extra: pip install '.[valkey]'")
-    return Location(tuple(sorted(set(seeds))), unquote(user), unquote(password))
+    return ValkeyLocation(tuple(sorted(set(seeds))), unquote(user), unquote(password))

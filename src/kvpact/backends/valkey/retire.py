@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from kvpact.backends.valkey.keys import KEY_PATTERN, retirement
-from kvpact.backends.valkey.location import Location
+from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.identity import generation_id
 
@@ -20,18 +20,18 @@ return found[1]"""
 Outcome = TypeVar("Outcome")
 
 
-def retire(location: Location, generation: str) -> list[ConnectionError | None]:
+def retire(location: ValkeyLocation, generation: str) -> list[ConnectionError | None]:
     """The outcome on each server."""
     return _on_each_server(location, _retire_on, generation)
 
 
-def idle_times(location: Location, generation: str) -> list[ConnectionError | float | None]:
+def idle_times(location: ValkeyLocation, generation: str) -> list[ConnectionError | float | None]:
     """For each server, the seconds since the generation was written there, or None if never."""
     return _on_each_server(location, _idle_s, generation)
 
 
 def _on_each_server(
-    location: Location, act: Callable[[Server, bytes], Outcome], generation: str
+    location: ValkeyLocation, act: Callable[[Server, bytes], Outcome], generation: str
 ) -> list[ConnectionError | Outcome]:
     outcomes: list[ConnectionError | Outcome] = []
     for address in _servers(location):
@@ -49,7 +49,7 @@ def _idle_s(server: Server, generation: bytes) -> float | None:
     return idle_ms / 1000 if idle_ms >= 0 else None
 
 
-def _servers(location: Location) -> list[str]:
+def _servers(location: ValkeyLocation) -> list[str]:
     for seed in location.seeds:
         try:
             with Server(location, seed) as server:

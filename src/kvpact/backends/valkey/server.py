@@ -12,7 +12,7 @@ from typing import Any
 from valkey import Connection, exceptions
 
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
-from kvpact.backends.valkey.location import Location
+from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.upgrade import inherit_blocks
 from kvpact.wire.address import split_address
@@ -75,7 +75,7 @@ class Server:
 
     def __init__(
         self,
-        location: Location,
+        location: ValkeyLocation,
         address: str,
         timeout_s: float = TIMEOUT_S,
         on_last_address: Callable[[], None] = lambda: None,

@@ -1,7 +1,7 @@
 """A rank's slice as two fields of a hash: its body, and its tail with a stamp and a checksum.
 
-Slice sizes are usually powers of two, and Valkey's allocator rounds anything larger up by a
-quarter. Without its last bytes, the body fits together with Valkey's own header.
+Slice sizes are usually powers of two. With Valkey's own header a whole slice would be just over
+one, and the allocator would round it up by a quarter. So its last bytes go in a second field.
 """
 
 import struct
@@ -21,7 +21,7 @@ TRAILER = struct.Struct("<QQ")  # the stamp and the checksum
 Span = tuple[int, int, int]
 
 
-class Slices:
+class SliceFields:
     """Moves one rank's slices between its slots and a stream."""
 
     def __init__(self, slots: Slots, rank: int) -> None:

@@ -1,9 +1,9 @@
 """Keeps the blocks that kvpact 0.2 stored on a server.
 
-Its library knows under which label blocks count in each hash slot, but one library cannot call
-another, and it has no request that tells. So it is made to begin an empty write in each slot, and
-`upgrade.lua` reads the label from that write's block. From then on both libraries serve the same
-blocks, so replicas can be upgraded one at a time.
+A block counts only if it carries its hash slot's current label, which only the old Lua library
+knows. One library cannot call another, and the old one has no request that returns a label. So it
+is made to begin an empty write in each slot, and `upgrade.lua` reads the label from that write.
+From then on both libraries serve the same blocks, so replicas can be upgraded one at a time.
 """
 
 import os

@@ -46,7 +46,7 @@ class Question(Struct, eq=False, gc=False):
     lane: int
     place: int
     spans: list[tuple[int, int]]  # positions in the chain: each a start and a stop
-    spare: bool  # it is about a copy beyond the two homes, which only this walk may look for
+    spare: bool  # it asks for a copy outside the two homes. Other walks draw other copies
     answered: bool = False
     reach: Reach | None = None  # None if the node cannot say
     holdings: bytes = b""  # `Reach.held` by position in the chain; empty if it has nothing
@@ -62,7 +62,8 @@ class Question(Struct, eq=False, gc=False):
         return self.holdings[position : position + 1]
 
     def end_of(self, number: int) -> int:
-        """The position after the block that the node calls by this number, or 0 for none."""
+        """A node numbers the question's blocks from 1. Returns the position in the chain after that
+        block, or 0 for the number 0."""
         for start, stop in self.spans:
             if number <= stop - start:
                 return start + number if number else 0
@@ -125,7 +126,8 @@ class Answers:
         question.holdings, self.reviewed = bytes(holdings), False
 
     def guess_head(self, head: int) -> None:
-        """Count what is found there, since every walk would make the same guess."""
+        """Trust answers about a run that starts here, though no fork point leads to it. That is
+        safe because every walk of this chain would make the same guess."""
         if head not in self._guessed_heads:
             self._guessed_heads.add(head)
             self.reviewed = False

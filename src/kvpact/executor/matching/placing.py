@@ -13,9 +13,9 @@ from kvpact.timing import ALIKE_WAITS_S, LINK_QUEUE_S, SHORT_WAIT_S
 from kvpact.wire.store_messages import HELD
 
 MAX_COPIES = 1024  # that one match asks for
-SECOND_HOME_HANDICAP = 1.5  # times its wait
+SECOND_HOME_HANDICAP = 1.5  # the second home's wait counts this many times; see `_home_cost`
 SMALL_NODE_LANES = 16  # a node that has room for fewer whole lanes is small
-SPREAD_TURNS = 3  # of a group; after so many, the later pieces' places repeat
+SPREAD_ROUNDS = 3  # a spread run's places repeat after this many pieces for each lane
 
 _Source = tuple[Question, int, int]
 """A node that is read, with the start and the stop of the blocks that it gives."""
@@ -86,8 +86,12 @@ def _wait_s(question: Question) -> float:
 
 
 def _copies(answers: Answers, sources: list[_Source]) -> list[Copy]:
-    """A prefix that many chains share is kept at both homes of each of its runs, and at any spare
-    that was asked. A hot lane is copied to its other home if that has a far shorter wait."""
+    """The copies that this match asks for. There are two kinds:
+
+    - A prefix that many chains share goes to both homes of each of its runs, and to any spare group
+      that the walk asked.
+    - A lane that is read often goes to its other home, if the wait there is far shorter.
+    """
     reaches = [q.reach for q in answers.holders if q.reach and not q.spare]
     shared = answers.shared if any(reach.copy for reach in reaches) else 0
     hot = {q for q, _, _ in sources if q.reach and q.reach.hot and _wait_s(q) > SHORT_WAIT_S}
@@ -189,7 +193,7 @@ def _choose_lanes(homes: "list[list[_Lane]]") -> tuple[int, ...]:
     """A place for each lane of the run: at its better home, unless the lane's node is out of use
     there, or the lane has already had to go to the other."""
     best, other = homes[0], homes[-1]
-    if _standing(other, second=True) < _standing(best, second=False):
+    if _home_cost(other, second=True) < _home_cost(best, second=False):
         best, other = other, best
     return tuple(map(_better_place, best, other))
 
@@ -207,10 +211,13 @@ def _is_small(answers: Answers) -> bool:
 def _spread(
     owners: Sequence[str], homes: "list[list[_Lane]]", lanes: tuple[int, ...]
 ) -> tuple[int, ...]:
-    """As `Tail.later`. Each piece goes to whichever of its lane's two nodes has less of the run.
+    """The value of `Tail.later`: each piece goes to whichever of its lane's two nodes has less of
+    the run.
 
-    Not while offloads queue on all of them: a run with two homes has two tickets, and under
-    overload that wastes a tenth of the links."""
+    A run is not spread while offloads queue on all its nodes. Nodes shed by a priority that comes
+    from the home, so a run on two homes could be shed on one and sent on the other. Under overload
+    that wastes a tenth of the links.
+    """
     if min(lane.wait_s for home in homes for lane in home) > ALIKE_WAITS_S:
         return ()
     node_at = {lane.place: owner(owners, lane.place) for home in homes for lane in home}
@@ -218,14 +225,14 @@ def _spread(
     for pair in zip(homes[0], homes[-1], strict=True):
         longest_s = min(pair[0].wait_s, pair[1].wait_s) + SHORT_WAIT_S
         choices.append([lane.place for lane in pair if lane.usable and lane.wait_s <= longest_s])
-    later = list(lanes * SPREAD_TURNS)
-    # A run's first LANE_BLOCKS count for one turn more.
-    shares = Counter(map(node_at.__getitem__, [*lanes, *later]))
+    later = list(lanes * SPREAD_ROUNDS)
+    # The run's first LANE_BLOCKS blocks lie at `lanes`, and count as one more round.
+    piece_counts = Counter(map(node_at.__getitem__, [*lanes, *later]))
     for piece in list(range(len(later))) * 2:  # a move can make room for one that was passed over
         for place in choices[piece % len(lanes)]:
-            if shares[node_at[place]] + 1 < shares[node_at[later[piece]]]:
-                shares[node_at[later[piece]]] -= 1
-                shares[node_at[place]] += 1
+            if piece_counts[node_at[place]] + 1 < piece_counts[node_at[later[piece]]]:
+                piece_counts[node_at[later[piece]]] -= 1
+                piece_counts[node_at[place]] += 1
                 later[piece] = place
     return tuple(later)
 
@@ -240,12 +247,17 @@ class _Lane(Struct, gc=False):
     wait_s: float = 0.0
 
 
-def _standing(lanes: list[_Lane], second: bool) -> tuple[int, int, bool, float]:
-    """Of a home; lower is better. A run stays where it is. A chain that comes back to the nodes
-    that evicted it teaches them what is worth keeping. Otherwise the shorter wait decides.
+def _home_cost(lanes: list[_Lane], second: bool) -> tuple[int, int, bool, float]:
+    """How bad a home is for new blocks. The terms are compared in this order:
 
-    The second home must be clearly quicker. Under overload a conversation's ticket comes from its
-    home, and one that drew anew at each turn would often be let in with nothing to reload."""
+    1. The more of the run it has, the better, so a run stays where it is.
+    2. The fewer of its nodes are out of use, the better.
+    3. One that remembers evicting the chain wins, since its nodes learn from such returns.
+    4. The shorter wait wins, but the second home's must be clearly shorter.
+
+    The last rule is for overload, when a conversation's priority comes from its home. If it changed
+    homes from request to request, it would often be let in with nothing to reload.
+    """
     blocks, unusable, wait_s = 0, 0, 0.0
     for lane in lanes:
         blocks, unusable = blocks + lane.blocks, unusable + (not lane.usable)

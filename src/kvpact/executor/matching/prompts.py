@@ -11,7 +11,8 @@ MAX_FORK_POINTS = 1024
 
 class Prompts:
     def __init__(self) -> None:
-        # Whether each shared fork point is viral, by its block's name. The last met comes last.
+        # For each shared fork point, by its block's name: whether it is *viral*, that is, read so
+        # often that it is copied beyond its two homes. The most recently met comes last.
         self._is_viral: OrderedDict[bytes, bool] = OrderedDict()
 
     def expect(self, names: list[bytes]) -> tuple[list[int], int]:

@@ -59,7 +59,8 @@ class Walk:
         self._advance()
 
     def tick(self, now: float) -> None:
-        """An answer that cannot add a hit is worth a moment, for a better choice of nodes."""
+        """Once no open answer can add a hit, wait one more tick. Those answers still help to choose
+        the nodes for new blocks."""
         self._advance()
         if self._awaited():
             self._idle_from_s = None
@@ -81,7 +82,8 @@ class Walk:
         self._done(conclude(answers, code if code and self._awaited() else 0))
 
     def _answered(self, question: Question, reach: Reach | None) -> None:
-        """Most answers lead to no further question, so they are left for the last, or a tick."""
+        """Most answers lead to no further question. Those are only noted here, and are reviewed
+        together when the last one comes, or at the next tick."""
         if self.over:
             return
         self._unanswered -= not question.answered
@@ -143,7 +145,8 @@ class Walk:
                 self._ask_past_gap(answers.hits)
 
     def _ask_about_narrow_runs(self) -> None:
-        """One may begin where the others end. That is rare, so only first lanes are asked."""
+        """A narrow run may begin wherever the known runs end. It has one node, so only the first
+        lane is asked."""
         answers = self._answers
         heads = [answers.unbroken, answers.hits]
         for question in answers.holders:

@@ -36,7 +36,7 @@ class CopyStep:
 
 
 @dataclass(slots=True)
-class _Job:
+class _CopyJob:
     op_id: int
     generation: bytes
     names: Sequence[bytes]  # by position in the chain
@@ -51,15 +51,15 @@ class Copier:
         self._new_buffer = new_buffer
         self._run = run
         self._buffers: dict[int, Slots] = {}  # at most one, by its slots
-        self._job: _Job | None = None
+        self._job: _CopyJob | None = None
 
-    def offer(
+    def start(
         self, index: int, generation: bytes, names: Sequence[bytes], copies: list[Copy], widest: int
     ) -> None:
         """Start on the copies, unless others are under way. `widest` is the largest slice size."""
         if self._job is None:
             slots = max(1, min(BUFFER_BYTES // widest, MAX_BUFFER_SLOTS))
-            self._job = _Job(index << STEP_BITS, generation, names, slots, deque(copies), {})
+            self._job = _CopyJob(index << STEP_BITS, generation, names, slots, deque(copies), {})
             self._load(self._job)
 
     def ended(self, verdict: bytes) -> None:
@@ -74,14 +74,14 @@ class Copier:
         else:
             self._job = None
 
-    def _load(self, job: _Job) -> None:
+    def _load(self, job: _CopyJob) -> None:
         while job.left and (len(job.loading) < job.slots or job.left[0].position in job.loading):
             copy = job.left.popleft()
             job.loading.setdefault(copy.position, []).append(copy)
         sources = [copies[0] for copies in job.loading.values()]
         self._step(job, RELOAD, [(c.source, c.position, slot) for slot, c in enumerate(sources)])
 
-    def _store(self, job: _Job, verdict: bytes) -> None:
+    def _store(self, job: _CopyJob, verdict: bytes) -> None:
         loaded, job.loading = enumerate(job.loading.values()), {}
         blocks = [
             (copy.target, copy.position, slot)
@@ -91,7 +91,7 @@ class Copier:
         ]
         self._step(job, OFFLOAD, sorted(set(blocks)))
 
-    def _step(self, job: _Job, kind: int, blocks: list[tuple[int, int, int]]) -> None:
+    def _step(self, job: _CopyJob, kind: int, blocks: list[tuple[int, int, int]]) -> None:
         """`blocks` has each one's place, position and slot."""
         if job.slots not in self._buffers:
             self._buffers = {job.slots: self._new_buffer(job.slots)}

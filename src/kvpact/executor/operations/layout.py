@@ -6,7 +6,7 @@ from kvpact.identity import digest
 from kvpact.wire.store_messages import Part
 
 
-class Layout:
+class ShardLayout:
     """A block has one slice for each shard. Usually every rank is a shard of its own."""
 
     def __init__(self, rank: int, shards: Sequence[int], slice_sizes: Sequence[int]) -> None:
@@ -22,10 +22,10 @@ class Layout:
         self.twins = self._ranks_of(own)  # the ranks whose slices equal this one's, itself included
         self.shared = len(names) < len(shards)  # some ranks have twins
 
-    def sender(self, shard: int, turn: int) -> int:
-        """The rank that offloads the shard's slices."""
+    def sender(self, shard: int, draw: int) -> int:
+        """The rank that offloads the shard's slices. `draw` picks one of the shard's ranks."""
         ranks = self._ranks_of(shard)
-        return ranks[turn % len(ranks)]
+        return ranks[draw % len(ranks)]
 
     def _ranks_of(self, shard: int) -> list[int]:
         return [rank for rank, own in enumerate(self._shards) if own == shard]

@@ -11,8 +11,12 @@
 A verdict can come at any stage, since another rank may have voted no. The result still waits until
 no I/O can write to the slots.
 
-Until it has voted, an operation has one deadline. That is STILL_S after it last got further, which
-bytes that move and a live node's word both count as, or any rank's caller's if that comes first.
+Until it has voted, an operation has one deadline. It is the earlier of:
+
+- the `deadline_s` that any rank's caller gave;
+- STILL_S after the last progress. Moving bytes is progress, and so is waiting in the queue of a
+  node that still answers.
+
 At the deadline the rank votes for what it has. After the vote, only the agreement ends it.
 """
 
@@ -38,7 +42,7 @@ from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import Walk
 from kvpact.executor.operations.copier import Copier, CopyStep
-from kvpact.executor.operations.layout import Layout
+from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.operations.offload_order import OffloadOrder
 from kvpact.executor.operations.tasks import Tasks, checksums
 from kvpact.executor.replica.roll_call import RollCall
@@ -73,7 +77,7 @@ WAITING, WORKING, VOTED = Stage
 
 
 class _Operation(Struct, gc=False):
-    """The collector does not see it, so nothing that it refers to may refer back to it."""
+    """The garbage collector does not track it, so it must never be part of a cycle."""
 
     handle: int  # the copier's are negative
     call: Submit | CopyStep
@@ -123,16 +127,17 @@ class Operations:
         self._walks: dict[int, Walk] = {}
         self._prompts = Prompts()
         self._summing: OrderedDict[int, Iterator[None]] = OrderedDict()
-        self._stored: deque[tuple[float, Task, bytes]] = deque()  # lately, and published by another
+        # Recent verdicts that another rank gives to the nodes, kept in case it dies first.
+        self._stored: deque[tuple[float, Task, bytes]] = deque()
         self._review_s = 0.0
 
-    def join(self, layout: Layout) -> None:
+    def join(self, layout: ShardLayout) -> None:
         self._tasks.join(layout)
 
     # From the call to the I/O.
 
     def take(self, handle: int, submit: Submit, deadline_s: float) -> None:
-        keys = submit.name or (submit.lengths, submit.keys, submit.runs, submit.map_ids)
+        keys = submit.name or (submit.lengths, submit.keys, submit.pieces, submit.map_ids)
         call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after, submit.visit)
         operation = self._add(handle, submit, xxh3_128_digest(_encode(call)))
         if deadline_s < inf:
@@ -140,7 +145,7 @@ class Operations:
         moved_bytes = len(submit.slots) // 4 * self._pool.slice_bytes
         self.longest_bytes = max(self.longest_bytes, moved_bytes)
         self.welcome.arrived()
-        if submit.kind == OFFLOAD and not submit.runs:  # placed keys are written once
+        if submit.kind == OFFLOAD and not submit.pieces:  # placed keys are written once
             self._order.enter(handle, submit.lengths, submit.keys)
         if submit.op_id is not None:
             return self._member.open(handle, (submit.kind, submit.op_id), self._loop.now)
@@ -342,7 +347,8 @@ class Operations:
     def _give_up(self, operation: _Operation, code: int) -> None:
         """Vote now, for what the rank has."""
         task = operation.task
-        # A vote that is worth anything waits for its id. A match's always is, for its keys.
+        # A call that has no id yet is simply cancelled, unless its vote is worth waiting for the
+        # id. A vote with some hit is. So is any match's, since it gives the caller its keys.
         worth = operation.call.kind == MATCH or (task is not None and codes.any_yes(task.codes))
         no_vote = operation.stage is WAITING or operation.handle in self._summing
         if no_vote or (operation.id == _NO_ID and not worth):
@@ -399,7 +405,7 @@ class Operations:
             self._copier.ended(verdict.codes if same_epoch else codes.whole(codes.CANCELLED))
         elif result and result.copies and same_epoch and verdict.index is not None:
             names, widest = self._tasks.chain(call)[1], max(self._tasks.layout.sizes)
-            self._copier.offer(verdict.index, call.generation, names, result.copies, widest)
+            self._copier.start(verdict.index, call.generation, names, result.copies, widest)
 
     # Publishing.
 
@@ -427,8 +433,12 @@ class Operations:
             self._transfers.settle(task, verdict)
 
     def _republish_to_troubled(self, now: float) -> None:
-        """By now a publisher that has gone silent has been noticed. But a living one may still owe
-        a troubled node the verdict, and may yet die."""
+        """Forget old verdicts that another rank was to publish, but first send them ourselves if
+        one of their nodes is in trouble.
+
+        Had the publisher died, the epoch would have ended by now. But it may be unable to reach
+        that node, and may die before it can.
+        """
         troubled = self._transfers.nodes.shares.keys()
         while self._stored and now - self._stored[0][0] > 1.25 * VERDICT_S:
             _, task, verdict = self._stored.popleft()

@@ -27,7 +27,7 @@ class _Offload(Struct, eq=False):
 
 class OffloadOrder:
     def __init__(self) -> None:
-        self.freed: list[int] = []  # the handles of those that need wait no more, for the owner
+        self.freed: list[int] = []  # handles that may now start; `Operations` takes them
         self._offloads: dict[int, _Offload] = {}  # by handle, the oldest first
         self._latest: dict[bytes, _Offload] = {}  # for each key
 
@@ -47,7 +47,8 @@ class OffloadOrder:
         return self._offloads[handle].moved_s if handle in self._offloads else -inf
 
     def pass_on_progress(self, moved_s: Callable[[int], float]) -> None:
-        """A line that moves may be as long as it likes. One that does not ends at its deadline."""
+        """Count an offload's progress for all that wait behind it, so that they time out only if
+        the first one stands still."""
         for offload in self._offloads.values():
             if offload.later and not offload.earlier:
                 offload.moved_s = max(offload.moved_s, moved_s(offload.handle))
@@ -55,7 +56,7 @@ class OffloadOrder:
                 later.moved_s = max(later.moved_s, offload.moved_s)
 
     def leave(self, handle: int, moved_s: float) -> None:
-        """The offload will send no more. `moved_s` is the time if that was progress."""
+        """The offload will send no more. `moved_s` is its last progress, or -inf if it failed."""
         if (offload := self._offloads.get(handle)) is None:
             return
         offload.ended, offload.moved_s = True, max(offload.moved_s, moved_s)

@@ -12,7 +12,7 @@ from kvpact.backends._blocks import block_ids
 from kvpact.backends.base import CLAIM, GET, LOOKUP, PUT, Slots, Step, Task
 from kvpact.chains import PIECE
 from kvpact.executor.operations.copier import CopyStep
-from kvpact.executor.operations.layout import Layout
+from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.identity import ID_BYTES
 from kvpact.ipc.records import OFFLOAD, RELOAD, Config, Submit
@@ -28,13 +28,13 @@ class Tasks:
     def __init__(
         self, config: Config, transfers: Transfers, generation_name: Callable[[], str]
     ) -> None:
-        self.layout = Layout(0, [0], [1])  # until the replica has formed
+        self.layout = ShardLayout(0, [0], [1])  # until the replica has formed
         self._config = config
         self._generation_name = generation_name
         self._transfers = transfers
         self._scopes: dict[tuple[bytes, str], bytes] = {}  # the last one used
 
-    def join(self, layout: Layout) -> None:
+    def join(self, layout: ShardLayout) -> None:
         self.layout, self._scopes = layout, {}
 
     def chain(self, match: Submit) -> tuple[list[bytes], list[bytes]]:
@@ -57,8 +57,8 @@ class Tasks:
             ids = b"".join(map(bytes.__add__, places, call.names))
             slots, pool, if_absent = array("I", call.slots), call.buffer, True
         else:
-            pieces = list(PIECE.iter_unpack(call.runs))
-            ids = block_ids(scope, call.lengths, call.keys, call.runs)
+            pieces = list(PIECE.iter_unpack(call.pieces))
+            ids = block_ids(scope, call.lengths, call.keys, call.pieces)
             slots, if_absent = array("I", call.slots), call.if_absent
         stretches, start, count = [], 0, len(ids) // ID_BYTES
         for place, length in pieces:

@@ -1,7 +1,8 @@
 """Logs that the replica broke and that it formed again, on one rank for all.
 
-The lowest rank that is still heard from reports a break, and the lowest that was in the last epoch
-reports the next. The first epoch is no news, and neither are ranks that close at about one time.
+A break is logged by the lowest rank that is still heard from. The new epoch is logged by the lowest
+rank that was also in the last one. Nothing is logged as a warning for the first epoch, or for
+ranks that are closed at about the same time.
 """
 
 import logging

@@ -41,7 +41,7 @@ class Greeting(Struct):
     shard: int
 
 
-class Listener(Protocol):
+class PeerListener(Protocol):
     def link_up(self, greeting: Greeting) -> None: ...
     def link_down(self, peer: int) -> None: ...
     def receive(self, peer: int, message: PeerMessage) -> None: ...
@@ -69,7 +69,7 @@ class _PeerLink:
 
 
 class Peers:
-    def __init__(self, network: Network, sock: Any, own: Greeting, listener: Listener) -> None:
+    def __init__(self, network: Network, sock: Any, own: Greeting, listener: PeerListener) -> None:
         self.loop = network.loop
         self.listener = listener
         self.size = len(own.ranks)
@@ -110,7 +110,8 @@ class Peers:
             return
         now = self.loop.now
         for peer, dial in list(self._dials.items()):
-            # For each round trip, so that a slow link that was closed can open again.
+            # The limit is for each round trip and not for the whole handshake, or a slow link could
+            # never open.
             if now - dial.heard_s > SUSPECT_S:
                 dial.abandon()
                 self._failed(peer, Refusal("no answer", final=False))
@@ -185,8 +186,8 @@ class Peers:
         return None
 
     def _vouch(self, other: Greeting) -> Refusal | None:
-        """A caller with another list of ranks is ours only if our list leads to it as well, as
-        it does where ranks know each other by different names."""
+        """Ranks may know each other by different names, so their lists of ranks may differ. Such a
+        caller is admitted once we have dialled our own address for its rank and found it there."""
         if other.ranks == self._own.ranks or self._found.get(other.rank) == other.incarnation:
             return None
         checked = other.incarnation in self._checked and other.rank not in self._dials

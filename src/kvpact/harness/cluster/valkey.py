@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from kvpact.backends.valkey.keys import HASH_SLOTS
-from kvpact.backends.valkey.location import SCHEME, Location, parse_location
+from kvpact.backends.valkey.location import SCHEME, ValkeyLocation, parse_location
 from kvpact.harness.cluster.node import Node
 from kvpact.harness.cluster.process import Context, reserve_port
 from kvpact.harness.errors import HarnessError
@@ -75,7 +75,7 @@ def server_stats(address: str, timeout_s: float) -> NodeStats:
     """The script calls HLEN once for each slice that it is sent, and RENAME to publish."""
     from kvpact.backends.valkey.server import Server
 
-    with Server(Location((address,)), address, timeout_s) as server:
+    with Server(ValkeyLocation((address,)), address, timeout_s) as server:
         info = server.info("stats", "commandstats")
 
     def calls(command: str) -> int:
