@@ -6,11 +6,11 @@ it can be put back to a backup.
 
 from kvpact.membership.client import (
     Granted,
-    Header,
     KeptAlive,
     Pair,
     Range,
-    Result,
+    ReplyHeader,
+    StepResult,
     Transacted,
 )
 from kvpact.membership.timing import ALIVE_TTL_S
@@ -73,7 +73,7 @@ class Server:
             return None
         revision = self._revision + 1
         results = [self._do(step, revision) for step in steps]
-        return Transacted(Header(self._revision), succeeded, results)
+        return Transacted(ReplyHeader(self._revision), succeeded, results)
 
     def _changed_at(self, key):
         return self._keys[key][0].mod_revision if key in self._keys else 0
@@ -86,10 +86,10 @@ class Server:
             if end := span.get("range_end"):
                 found = sorted(other for other in self._keys if key <= other < end)
             pairs = [self._keys[other][0] for other in found[: span.get("limit") or None]]
-            return Result(Range(pairs, len(found)))
+            return StepResult(Range(pairs, len(found)))
         if kind == "request_put":
             lease = self._keys[key][1] if span.get("ignore_lease") else int(span.get("lease", 0))
             self._keys[key], self._revision = (Pair(key, revision, span["value"]), lease), revision
         elif self._keys.pop(key, None):
             self._revision = revision
-        return Result()
+        return StepResult()

@@ -4,7 +4,7 @@ from greenlet import greenlet
 
 from kvpact.membership.client import EtcdError
 from kvpact.membership.etcd import Etcd
-from kvpact.membership.fence import Fence
+from kvpact.membership.fence import MapFence
 from kvpact.membership.history import Memory
 from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges
 from kvpact.membership.rounds import Rounds
@@ -36,12 +36,12 @@ class Node:
         self.machine_is_up = True  # and so refuses connections once the process is gone
         self.cut_after_next_s = 0.0  # one more snapshot reaches it, as late as can be
         self._rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
-        self.fence = Fence(self.directory, self.now)
+        self.fence = MapFence(self.directory, self.now)
         memory = note or self.directory.memory
         self.keeper = LeaseKeeper(applicant, memory, bool(directory), world.rng)
         self.directory.memory = self.keeper.memory
         if last := self.keeper.remembered:
-            held = self.keeper.holding, last.retired, last.map.store_id(NAME)
+            held = self.keeper.permit, last.retired, last.map.store_id(NAME)
             self.soon(ROUND_S, self.fence.resume, *held)
         self._thread = greenlet(self._run)
         self.soon(0, self._thread.switch)
@@ -95,7 +95,7 @@ class Node:
         self.directory.memory = self.keeper.memory
         self._sleep(0.001)
         store_id = snapshot.map.store_id(NAME) if snapshot.map else b""
-        self.fence.apply(self.keeper.lease, self.keeper.holding, snapshot.retired, store_id)
+        self.fence.apply(self.keeper.lease, self.keeper.permit, snapshot.retired, store_id)
 
     def _connect(self, address, done):
         refused = self.world.refuses(address)

@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import msgpack
 
-from kvpact.membership.fence import Fence, Lease, salts_of
+from kvpact.membership.fence import Lease, MapFence, salts_of
 from kvpact.membership.storemap import (
     MIN_RANGES,
     RAMP_STEPS,
@@ -104,7 +104,7 @@ def test_an_eviction_moves_only_the_victims_ranges(victims, others):
 
 
 def name_by(store_map, block):
-    fence = Fence(None, lambda: 0)
+    fence = MapFence(None, lambda: 0)
     fence.lease = Lease(1, salts_of(store_map, "a:1", "contents", True))
     return fence.names([block])[0]
 

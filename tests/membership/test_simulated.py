@@ -201,7 +201,7 @@ def around(owner, name, wrapper):
 
 def lease_never_checked():
     return around(
-        fence.Fence,
+        fence.MapFence,
         "apply",
         lambda real, me, new, *rest: real(me, new._replace(until_s=inf), *rest),
     )
@@ -253,7 +253,7 @@ def second_machine_does_not_wait():
 
 def retire_is_not_learned():
     return around(
-        fence.Fence,
+        fence.MapFence,
         "apply",
         lambda real, me, new, held, _, id_: real(me, new, held, frozenset(), id_),
     )
@@ -355,9 +355,9 @@ def placed_key_follows_its_range():
 
 def tenure_is_not_checked():
     def any_will_do(real, me, blocks, tenure=0):
-        return real(me, blocks, tenure and (me.holding.tenure or tenure))
+        return real(me, blocks, tenure and (me.permit.tenure or tenure))
 
-    return around(fence.Fence, "names", any_will_do)
+    return around(fence.MapFence, "names", any_will_do)
 
 
 def new_machine_takes_old_keys():

@@ -167,7 +167,7 @@ class Executor:
 
         def known() -> bool:
             readiness = self._readiness()
-            if readiness.turned_away or calls.words[GENERATION_RETIRED]:
+            if readiness.obstacle_is_final or calls.words[GENERATION_RETIRED]:
                 return True
             impatient = self._system.now_ns() > self._patient_until_ns
             whole = impatient or all(readiness.nodes.values())
@@ -182,7 +182,7 @@ class Executor:
             if formed() and not self._switching:
                 return
             obstacle = readiness.obstacle or self._obstacle()
-        if readiness.turned_away:
+        if readiness.obstacle_is_final:
             raise ReplicaError(f"rank {self.rank} was turned away: {obstacle}")
         raise TimeoutError(f"rank {self.rank} is not ready: {obstacle}")
 

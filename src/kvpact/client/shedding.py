@@ -1,9 +1,9 @@
 """Which new requests are turned away under overload.
 
-A chat whose last turn was refused has nothing to reload, so whole conversations are turned away and
-the others are served whole. A conversation is known by an early block that few others have: it lies
-past any shared prompt, and is the same at every turn. All ranks see the same requests, and so
-choose alike. Where they do not, it costs that one request.
+A chat whose last request was refused has nothing to reload, so whole conversations are turned away
+and the others are served whole. A conversation is known by an early block that few others have: it
+lies past any shared prompt, and is the same in each of its requests. All ranks see the same
+requests, and so choose alike. Where they do not, it costs that one request.
 """
 
 from collections import OrderedDict
@@ -28,7 +28,7 @@ def lot(name: bytes) -> int:
 class Conversations:
     def __init__(self) -> None:
         # For each block: how many conversations had it, and the latest chain's length and last
-        # block but one. The very last may be a partial one, which the next turn replaces.
+        # block but one. The very last may be a partial one, which the next request replaces.
         self._recent: OrderedDict[bytes, tuple[int, int, bytes]] = OrderedDict()
 
     def identify(self, hashes: Sequence[bytes]) -> bytes | None:

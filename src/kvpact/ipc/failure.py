@@ -28,7 +28,7 @@ def report_failure(channel: Channel, cause: str, final: bool) -> None:
     readiness = structs.replace(
         msgpack.decode(known, type=Readiness) if known else Readiness(),
         obstacle=f"its executor process cannot start: {cause[:MAX_CAUSE_CHARACTERS]}",
-        turned_away=final,
+        obstacle_is_final=final,
     )
     channel.readiness.put(msgpack.encode(readiness))
     channel.result_bell.ring()

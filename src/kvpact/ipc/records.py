@@ -111,7 +111,7 @@ class Readiness(Struct):
     epoch: int = 0
     nodes: dict[str, float] = field(default_factory=dict)  # the share of its blocks that each gets
     obstacle: str = "the executor process has not started"  # what `wait_ready` waits for
-    turned_away: bool = False  # waiting cannot help, as when the secret is wrong
+    obstacle_is_final: bool = False  # waiting cannot help, as when the secret is wrong
 
 
 class Token(Struct, array_like=True):

@@ -16,7 +16,7 @@ from msgspec import DecodeError, json
 from kvpact.identity import digest
 from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
-from kvpact.membership.fence import Fence, Holding, Lease
+from kvpact.membership.fence import Lease, MapFence, PlacedPermit
 from kvpact.membership.history import Memory
 from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges
 from kvpact.membership.location import Location
@@ -76,7 +76,7 @@ class Agent:
         cached = cache_path("node", str(location), self._node.address)
         self._memory_path = data_dir / MEMORY_FILE if data_dir else cached
         self._saved: Memory | None = None
-        self._fence: Fence | None = None
+        self._fence: MapFence | None = None
         self._loaded, self._left = threading.Event(), False
         self._loading = threading.Thread(target=self._keep_while_loading, name="etcd", daemon=True)
         self._loading.start()
@@ -88,10 +88,10 @@ class Agent:
         etcd, address = self._open_etcd(), self._node.address
         connect = partial(connect_over, network)
         self._rounds = Rounds(etcd, self._keeper, address, lease_clock, self._enforce, connect)
-        self._loop, self._fence = node.loop, Fence(node.index, lease_clock)
+        self._loop, self._fence = node.loop, MapFence(node.index, lease_clock)
         node.fence_with(self._fence, self._obstacle)
         if (last := self._keeper.remembered) and last.map:
-            held = self._keeper.holding, last.retired, last.map.store_id(self._location.name)
+            held = self._keeper.permit, last.retired, last.map.store_id(self._location.name)
             network.loop.call_later(ROUND_S, partial(self._fence.resume, *held))
         start_beside(self._loop, self._run)
 
@@ -102,7 +102,7 @@ class Agent:
         self._loaded.set()
         etcd_is_away = self._fence and not self._fence.leased and self._rounds.failing
         if self._fence:
-            self._fence.lease, self._fence.holding = Lease(), Holding()
+            self._fence.lease, self._fence.permit = Lease(), PlacedPermit()
         if self._keeps_blocks and self._fence and not (self._keeper.drained or etcd_is_away):
             etcd, deadline_s = self._open_etcd(), lease_clock() + 2 * CALL_TIMEOUT_S
             while not self._keep_ranges(etcd, RESTART_S):
@@ -121,7 +121,8 @@ class Agent:
         return False
 
     def _keep_while_loading(self) -> None:
-        """Not at once, or a node that fails at every start would keep its ranges for ever."""
+        """Keep the node from being evicted while it loads. The first call comes only after a wait,
+        or a node that fails at every start would keep its ranges for ever."""
         etcd = self._open_etcd()
         while self._keeps_blocks and not self._loaded.wait(ALIVE_TTL_S / 2):
             self._keep_ranges(etcd, 0)
@@ -142,7 +143,7 @@ class Agent:
                 serving, warn_s = True, 0
             elif obstacle and serving is not False and lease_clock() > warn_s:
                 if not self._keeper.leaving:
-                    what = "only placed keys" if self._keeper.holding.tenure else "nothing"
+                    what = "only placed keys" if self._keeper.permit.tenure else "nothing"
                     log.warning("serving %s, and keeping its blocks: %s", what, obstacle)
                 serving = False
             time.sleep(gap_s)
@@ -160,7 +161,7 @@ class Agent:
     def _apply(self, snapshot: Snapshot, applied: threading.Event) -> None:
         if self._fence and not self._left:
             store_id = snapshot.map.store_id(self._location.name) if snapshot.map else b""
-            self._fence.apply(self._keeper.lease, self._keeper.holding, snapshot.retired, store_id)
+            self._fence.apply(self._keeper.lease, self._keeper.permit, snapshot.retired, store_id)
             applied.set()
 
     def _load_memory(self) -> Memory:

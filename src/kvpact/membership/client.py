@@ -32,7 +32,7 @@ class EtcdError(ConnectionError):
     """The call may or may not have taken effect. The next one goes to another member."""
 
 
-class Header(Struct, frozen=True):
+class ReplyHeader(Struct, frozen=True):
     revision: int
     cluster_id: str = ""
 
@@ -48,14 +48,14 @@ class Range(Struct):
     count: int = 0  # of all keys in the range, whatever the limit
 
 
-class Result(Struct):
+class StepResult(Struct):
     response_range: Range | None = None
 
 
 class Transacted(Struct):
-    header: Header
+    header: ReplyHeader
     succeeded: bool = False
-    responses: list[Result] = []
+    responses: list[StepResult] = []
 
 
 class Granted(Struct):
@@ -94,7 +94,9 @@ class _Endpoint:
         self._host, self._port = split_address(address)
         self._is_name = ":" not in self._host and not self._host.replace(".", "").isdigit()
         self._found = [] if self._is_name else [self._host]
-        self._turn = random.getrandbits(16)  # picks one of those, so that a fleet spreads over them
+        self._address_choice = random.getrandbits(
+            16
+        )  # picks one of those, so that a fleet spreads over them
         self._failure = "its name has no address"
         self._thread: threading.Thread | None = None
 
@@ -105,7 +107,7 @@ class _Endpoint:
 
     def move_on(self) -> None:
         """A frozen member still accepts connections, so any failure calls for the next address."""
-        self._turn += 1
+        self._address_choice += 1
 
     def connect(self) -> http.client.HTTPConnection:
         context = _tls_context()
@@ -138,9 +140,9 @@ class _Endpoint:
             raise OSError(self._failure)
         for _ in found[1:]:
             with suppress(OSError):
-                return _open_socket(found[self._turn % len(found)], self._port)
+                return _open_socket(found[self._address_choice % len(found)], self._port)
             self.move_on()
-        return _open_socket(found[self._turn % len(found)], self._port)
+        return _open_socket(found[self._address_choice % len(found)], self._port)
 
 
 class Client:

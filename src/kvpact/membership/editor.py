@@ -2,7 +2,7 @@
 
 No two nodes serve a range at once, because a range moves in one of two ways:
 
-- By word. Its new owner waits until every giver's record says that it has applied that map.
+- By handover. Its new owner waits until every giver's record says that it has applied that map.
 - By eviction, once the owner has certainly stopped serving (see `silences`). The transaction
   fails if the owner's record has changed meanwhile.
 
@@ -46,8 +46,9 @@ class MapEditor:
         if not snapshot.handed_over:
             return _open(snapshot, current)
         silent = {n for n in current.nodes if n not in snapshot.alive or n in snapshot.waiting}
-        # Of nodes that return a little apart, the first must not take the others' shares too.
-        # But a drain needs takers for all its ranges, and a probation may never end.
+        # Nodes on probation are about to return, so their shares are kept for them. Otherwise the
+        # first to be let in would take the others' shares too. That does not apply during a drain,
+        # which needs takers for all its ranges and cannot wait for a probation that may never end.
         expected = on_probation if wanted.keys() >= set(current.nodes) else []
         state = (current.version, current.stamps[-1:], wanted, silent, expected)
         self.busy = state != self._at_rest or bool(on_probation)

@@ -15,9 +15,9 @@ from kvpact.membership.client import (
     EtcdError,
     Gateway,
     Granted,
-    Header,
     KeptAlive,
     Range,
+    ReplyHeader,
     Request,
     Transacted,
 )
@@ -33,7 +33,7 @@ class Etcd:
         self._prefix = f"/kvpact/{name}/".encode()
         self._lease = 0
         self._heard_s = -inf
-        self._last: tuple[Header, str | None, Snapshot] | None = None
+        self._last: tuple[ReplyHeader, str | None, Snapshot] | None = None
         self._bulk: Entries = {}  # the map and the retired generations, which are large
 
     def snapshot(self, node: str | None = None) -> Snapshot:
@@ -78,18 +78,18 @@ class Etcd:
             raise EtcdError("etcd's reply is not whole")
         return b"".join(pair.value for pair in ranges[0].kvs)
 
-    def _current_revision(self) -> Header:
+    def _current_revision(self) -> ReplyHeader:
         nothing = {"request_delete_range": {"key": self._key(NEVER)}}
         return self._transact({"success": [nothing]}).header
 
-    def _is_current(self, read: Header, before: Header) -> bool:
+    def _is_current(self, read: ReplyHeader, before: ReplyHeader) -> bool:
         """A read that is ahead of the log may follow a new write, or come from a member that a
         restore left behind. Only the log can tell which."""
         after = self._current_revision() if read.revision > before.revision else before
         same_etcd = before.cluster_id == read.cluster_id == after.cluster_id
         return same_etcd and before.revision <= read.revision <= after.revision
 
-    def _read(self, node: str | None, bulk: Entries) -> tuple[Header, Snapshot, Entries]:
+    def _read(self, node: str | None, bulk: Entries) -> tuple[ReplyHeader, Snapshot, Entries]:
         small = [self._get(key, limit) for key, limit in registry.small_keys(node)]
         known = {key: bulk.get(key, (b"", 0))[1] for key in registry.BULK_MARKERS}
         reply = self._transact(

@@ -32,7 +32,7 @@ class Lease(NamedTuple):
     salts: Sequence[bytes] = (CLOSED,)  # one a range, to be mixed into its blocks' ids
 
 
-class Holding(NamedTuple):
+class PlacedPermit(NamedTuple):
     """What the node may serve of placed keys, by the last map that it had a lease for."""
 
     tenure: int = 0
@@ -41,12 +41,12 @@ class Holding(NamedTuple):
     packed_map: bytes = b""  # for executors, which learn the map from the nodes
 
 
-def holding_of(snapshot: Snapshot, address: str, contents_id: str) -> Holding:
+def permit_of(snapshot: Snapshot, address: str, contents_id: str) -> PlacedPermit:
     """It need not wait for a handover, since a range's old owner is sent other keys."""
     if (current := snapshot.map) is None:
-        return Holding()
+        return PlacedPermit()
     salts = _salts(current, current.placed_era, address, contents_id, inf)
-    return Holding(current.tenure_of.get(address, 0), salts, current.id, snapshot.packed_map)
+    return PlacedPermit(current.tenure_of.get(address, 0), salts, current.id, snapshot.packed_map)
 
 
 def salts_of(
@@ -79,10 +79,10 @@ def _salts(
     ]
 
 
-class Fence:
+class MapFence:
     def __init__(self, index: Index, clock: Callable[[], float]) -> None:
         """`clock` must go on while the process or its machine is paused."""
-        self.lease, self.holding = Lease(), Holding()
+        self.lease, self.permit = Lease(), PlacedPermit()
         self.store_id = b""  # executors that follow another store's maps are turned away
         self._index = index
         self._clock = clock
@@ -95,36 +95,36 @@ class Fence:
 
     @property
     def has_tenure(self) -> bool:
-        return bool(self.holding.tenure)
+        return bool(self.permit.tenure)
 
     @property
     def map_id(self) -> bytes:
-        return self.holding.map_id
+        return self.permit.map_id
 
     def news(self, known_map_id: bytes) -> MapNews:
-        _, _, map_id, packed_map = self.holding
+        _, _, map_id, packed_map = self.permit
         return MapNews(self.leased, map_id, b"" if map_id == known_map_id else packed_map)
 
     def apply(
-        self, lease: Lease, holding: Holding, retired: frozenset[bytes], store_id: bytes
+        self, lease: Lease, permit: PlacedPermit, retired: frozenset[bytes], store_id: bytes
     ) -> None:
         self._applied = True
         if retired is not self._retired:
             for generation in sorted(retired - self._retired):
                 self._index.retire(generation)
-        self.lease, self.holding, self._retired, self.store_id = lease, holding, retired, store_id
+        self.lease, self.permit, self._retired, self.store_id = lease, permit, retired, store_id
 
-    def resume(self, holding: Holding, retired: frozenset[bytes], store_id: bytes) -> None:
+    def resume(self, permit: PlacedPermit, retired: frozenset[bytes], store_id: bytes) -> None:
         """Go on as the last process did, unless etcd has answered by now. Call it a round after the
         start, or the node would serve what was retired while it was down."""
         if not self._applied:
-            self.apply(Lease(), holding, retired, store_id)
+            self.apply(Lease(), permit, retired, store_id)
 
     def names(self, blocks: Sequence[bytes], tenure: int = NEEDS_LEASE) -> list[bytes]:
         """What the index calls each block; empty for those that this node may not serve now.
         A request for placed keys names a `tenure`."""
         if tenure > 0:
-            allowed, salts = tenure == self.holding.tenure, self.holding.salts
+            allowed, salts = tenure == self.permit.tenure, self.permit.salts
         else:
             allowed, salts = self.leased, self.lease.salts
         if not allowed:

@@ -101,17 +101,17 @@ class Follower:
             self._unconfirmed += 1
             self._move_on(self._network.rng.uniform(ALIVE_TTL_S / 2, ALIVE_TTL_S))
 
-    def _consider(self, offered: StoreMap, confirmed: bool) -> None:
+    def _consider(self, heard: StoreMap, confirmed: bool) -> None:
         """A node with a lease may be a moment behind. If it stays behind, etcd was restored."""
         own = self._map
-        if own is None or offered.descends_from(*MAP_ID.unpack(own.id)):
-            return self._adopt(offered)
+        if own is None or heard.descends_from(*MAP_ID.unpack(own.id)):
+            return self._adopt(heard)
         is_recent = self._network.loop.now - self._adopted_s < LEASE_OVER_S
-        if confirmed and not (is_recent and self._is_past(offered)):
-            self._adopt(offered)
+        if confirmed and not (is_recent and self._is_past(heard)):
+            self._adopt(heard)
 
-    def _is_past(self, offered: StoreMap) -> bool:
-        return self._map is not None and self._map.descends_from(*MAP_ID.unpack(offered.id))
+    def _is_past(self, heard: StoreMap) -> bool:
+        return self._map is not None and self._map.descends_from(*MAP_ID.unpack(heard.id))
 
     def _lost_source(self, cause: str = "") -> None:
         if cause == OF_ANOTHER_STORE:  # as all are after a restore of etcd
@@ -129,9 +129,9 @@ class Follower:
 
     # What etcd says.
 
-    def _found(self, offered: StoreMap) -> None:
-        if offered.id != self.id and not self._is_past(offered):
-            self._adopt(offered)
+    def _found(self, heard: StoreMap) -> None:
+        if heard.id != self.id and not self._is_past(heard):
+            self._adopt(heard)
 
     def _not_found(self, obstacle: str, seeds: Seeds | None) -> None:
         if self._map is None:

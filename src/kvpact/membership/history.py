@@ -26,7 +26,7 @@ from kvpact.membership.registry import (
     RESTORED,
     WAITING,
     Change,
-    Record,
+    NodeRecord,
     Snapshot,
     read_snapshot,
 )
@@ -59,7 +59,7 @@ class Memory(Struct, frozen=True):
     retired: int = 0  # how many generations
     last: LastServed | None = None  # the only part that a process without the blocks inherits
 
-    def after(self, snapshot: Snapshot, address: str, record: Record) -> "Memory":
+    def after(self, snapshot: Snapshot, address: str, record: NodeRecord) -> "Memory":
         current = snapshot.map
         if current is None or not current.era:
             return self
@@ -81,8 +81,11 @@ class Memory(Struct, frozen=True):
         return age < 0 or forked or len(snapshot.retired) < self.retired
 
     def was_undone(self, current: StoreMap | None) -> bool:
-        """Whether an era that kept its placed keys may have begun from before the node's last map.
-        Blocks that the node has since replaced could then get their names back."""
+        """Whether etcd's map may descend from a backup that is older than this node's last map.
+
+        That matters in an era that kept its placed keys: the old map would give the node's blocks
+        the names that they had before, though some have been replaced since.
+        """
         if self.last and not self.eras:  # nothing would contradict an etcd that lacks this map
             inherited = storemap.unpack_map(self.last.packed_map)
             return not (current and current.descends_from(*storemap.MAP_ID.unpack(inherited.id)))

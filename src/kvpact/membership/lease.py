@@ -19,7 +19,7 @@ from msgspec import json, structs
 
 from kvpact.membership import storemap
 from kvpact.membership.editor import MapEditor
-from kvpact.membership.fence import Holding, Lease, holding_of, salts_of
+from kvpact.membership.fence import Lease, PlacedPermit, permit_of, salts_of
 from kvpact.membership.history import Memory, close_roll_call
 from kvpact.membership.registry import (
     ALIVE,
@@ -29,7 +29,7 @@ from kvpact.membership.registry import (
     RESTORED,
     WAITING,
     Change,
-    Record,
+    NodeRecord,
     Snapshot,
     Waiting,
 )
@@ -56,10 +56,10 @@ class LeaseKeeper:
         if last and (last.socket_id, last.address) != (node.socket_id, node.address):
             last = None  # a tenure belongs to one socket, which no two processes have at once
         self.remembered = last.snapshot() if last else None  # for `Fence.resume`
-        self.lease, self.holding = Lease(), Holding()
+        self.lease, self.permit = Lease(), PlacedPermit()
         if last and self.remembered:
-            self.holding = holding_of(self.remembered, node.address, last.contents_id)
-        # It must be saved before the lease and the holding are put into force.
+            self.permit = permit_of(self.remembered, node.address, last.contents_id)
+        # It must be saved before the lease and the permit are put into force.
         self.memory = structs.replace(memory if resumed else Memory(), last=last)
         self.obstacle = "it has not reached etcd"  # why the last snapshot gave no lease
         self.registered = False  # its key under ALIVE should be kept alive
@@ -77,7 +77,7 @@ class LeaseKeeper:
         self._restored_revision = 0
         self._salted: tuple[object, ...] = ()  # what the salts below were made from
         self._salts = self.lease.salts
-        self._alert_until_s = -inf  # one step foretells another, whose handover should be short
+        self._alert_until_s = -inf  # after a map another is likely, so it reads etcd more often
 
     @property
     def suspects(self) -> list[str]:
@@ -114,11 +114,11 @@ class LeaseKeeper:
             return self._register(snapshot, record, now)
         if address in snapshot.waiting:
             return self._wait(snapshot)
-        if snapshot.restored:  # a word that was given before it counts for nothing
+        if snapshot.restored:  # having been vouched for before the restore no longer counts
             return self._register(snapshot, record, now)
         return self._serve(snapshot, record, asked_s, now)
 
-    def _stay_out(self, snapshot: Snapshot, record: Record | None) -> Change | None:
+    def _stay_out(self, snapshot: Snapshot, record: NodeRecord | None) -> Change | None:
         """Only the process that was drained ends, so that a supervisor's next one stays up."""
         address, self.lease = self._node.address, Lease()
         self._give_up_tenure()
@@ -130,7 +130,7 @@ class LeaseKeeper:
             return Change(snapshot.unchanged(MAP, NODES + address), delete=keys)
         return None
 
-    def _register(self, snapshot: Snapshot, old: Record | None, now: float) -> Change | None:
+    def _register(self, snapshot: Snapshot, old: NodeRecord | None, now: float) -> Change | None:
         address, socket_id, capacity_bytes = self._node
         takes_over = old is not None and old.socket_id != socket_id
         if takes_over and address not in self._silences.stopped():
@@ -148,7 +148,7 @@ class LeaseKeeper:
             # A data directory resumes only if it was the last to serve this socket.
             contents_id = old.contents_id if old and not starts_anew else self._incarnation
             version = snapshot.map.version if snapshot.map else 0
-            record = Record(self._incarnation, socket_id, contents_id, version, capacity_bytes)
+            record = NodeRecord(self._incarnation, socket_id, contents_id, version, capacity_bytes)
             if snapshot.map and address in snapshot.map.lost:
                 record = structs.replace(record, on_probation=True)
             put[WAITING + address] = json.encode(self._answer("", snapshot))
@@ -167,7 +167,7 @@ class LeaseKeeper:
         return has_blocks and self.memory.was_undone(snapshot.map)
 
     def _give_up_tenure(self) -> None:
-        self.holding, self.memory = Holding(), structs.replace(self.memory, last=None)
+        self.permit, self.memory = PlacedPermit(), structs.replace(self.memory, last=None)
 
     def _wait(self, snapshot: Snapshot) -> Change | None:
         """The first waiting node calls the roll once nobody is left to vouch; the others answer."""
@@ -192,12 +192,12 @@ class LeaseKeeper:
         return Waiting(caller, remembers, self._has_served, self._saw_outage)
 
     def _serve(
-        self, snapshot: Snapshot, record: Record, asked_s: float, now: float
+        self, snapshot: Snapshot, record: NodeRecord, asked_s: float, now: float
     ) -> Change | None:
         address, current = self._node.address, snapshot.map
         salted = (current, address, record.contents_id, snapshot.handed_over)
-        if salted != self._salted or not self.holding.map_id:
-            self.holding = holding_of(snapshot, address, record.contents_id)
+        if salted != self._salted or not self.permit.map_id:
+            self.permit = permit_of(snapshot, address, record.contents_id)
         if salted != self._salted:
             self._salted, self._salts = salted, salts_of(*salted)
             self._alert_until_s = now + 2 * ROUND_S
@@ -218,7 +218,7 @@ class LeaseKeeper:
         return _vouch(snapshot)
 
 
-def _rewrite(snapshot: Snapshot, address: str, record: Record) -> Change:
+def _rewrite(snapshot: Snapshot, address: str, record: NodeRecord) -> Change:
     return Change(snapshot.unchanged(NODES + address), {NODES + address: json.encode(record)})
 
 

@@ -25,7 +25,7 @@ MAX_VOUCHED = 32  # nodes in one transaction; etcd allows it 128 operations
 Entries = Mapping[str, tuple[bytes, int]]  # each key's value, and the revision of its last change
 
 
-class Record(Struct, frozen=True, rename={"socket_id": "seat", "contents_id": "lineage"}):
+class NodeRecord(Struct, frozen=True, rename={"socket_id": "seat", "contents_id": "lineage"}):
     incarnation: str  # one process, for as long as it stays in touch with etcd
     socket_id: str  # the machine and socket, which two living processes cannot share
     contents_id: str  # changes whenever the node's blocks may have missed a write to its address
@@ -52,7 +52,7 @@ class Snapshot:
     map: StoreMap | None
     packed_map: bytes
     opened: int
-    records: Mapping[str, Record]
+    records: Mapping[str, NodeRecord]
     alive: frozenset[str]
     alive_count: int
     waiting: Mapping[str, Waiting]
@@ -142,5 +142,5 @@ def read_snapshot(entries: Entries, whole: bool, alive_count: int) -> Snapshot:
 
 
 @lru_cache(4096)
-def _record(value: bytes) -> Record:
-    return json.decode(value, type=Record)
+def _record(value: bytes) -> NodeRecord:
+    return json.decode(value, type=NodeRecord)

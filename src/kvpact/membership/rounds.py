@@ -46,7 +46,7 @@ class Rounds:
             self.trouble = str(error)
             self.failing = True
             gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, ROUND_S)
-            lost_s = self._clock() - began_s  # a timeout is gap enough, and the others are counting
+            lost_s = self._clock() - began_s  # time spent on a timeout counts as the gap
         at_risk = self.trouble and self._clock() < self._keeper.lease.until_s
         hurry = 4 if at_risk or self._keeper.reads_all else 1
         gap_s = max(max(gap_s, self._crowd_gap_s / hurry) - lost_s, min(gap_s, HURRIED_ROUND_S))

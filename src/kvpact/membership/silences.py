@@ -7,8 +7,8 @@ early or late costs time, and nothing else.
 
 Promise 2 asks for more patience than safety does: a link broken for under 10 s loses no block. So a
 silent node is awaited for RECOVERY_S, unless its address refuses connections (see `probes`).
-That count starts at least 1.2 s into the break, when the node's key ends, which covers a call that
-is lost at the break's very end.
+That count starts only when the node's key ends, at least 1.2 s into the break. This margin covers
+a call to etcd that is lost at the very end of the break.
 """
 
 from collections.abc import Container

@@ -29,7 +29,7 @@ MAX_UNSHELTERED_AT_ONCE = 16  # for each victim, so that no one eviction pays fo
 
 
 def _unused(segment: Segment) -> bool:
-    """Since it was published, as far as the clock can tell."""
+    """Whether it has had no use since it was published, as far as the clock can tell."""
     return not segment.tier or (segment.used_at == segment.published_at and not segment.walks)
 
 
@@ -45,7 +45,7 @@ class Policy:
         self._capacity_bytes = capacity_bytes
         self._floor_bytes = int(capacity_bytes * FLOOR_SHARE) + 1
         self._step_bytes = max(1, capacity_bytes // STEPS_PER_TURNOVER)
-        self._clock = self._turns = self._learned_at = self._resumed_at = 0
+        self._clock = self._uses = self._learned_at = self._resumed_at = 0
         self._worths = Worths(capacity_bytes)
         self._ranking = Ranking(self._worths, self._step_bytes)
         self._lru = Lru(capacity_bytes)
@@ -148,13 +148,16 @@ class Policy:
         return next(filter(may_go, self._ranking.segments(self._clock)), None)
 
     def last_resort(self) -> Segment | None:
-        """When there is no victim. If new blocks hold half of the node, one offload alone brought
-        most of them, and its blocks count as written after one another. Otherwise staged writes
-        fill the node, and their verdicts will make room or move the clock on."""
+        """What to evict when `victim` finds every block too new.
+
+        If new blocks hold over half of the node, one huge offload brought most of them, and its
+        oldest part goes. Otherwise staged writes fill the node. Nothing goes then, since their
+        verdicts will soon free room or move the clock on.
+        """
         if self.held_bytes <= self._capacity_bytes // 2:
             return None
         segments = self._ranking.segments(self._clock)
-        return min(segments, key=lambda segment: (segment.published_at, segment.turn))
+        return min(segments, key=lambda segment: (segment.published_at, segment.use_number))
 
     def _end_shelter(self) -> None:
         """For segments that an LRU would have dropped by now."""
@@ -180,8 +183,8 @@ class Policy:
         self._lru.keep_under(self._capacity_bytes + 1)
 
     def _enqueue(self, segment: Segment, used_at: int) -> None:
-        self._turns += 1
-        segment.turn, segment.used_at = self._turns, used_at
+        self._uses += 1
+        segment.use_number, segment.used_at = self._uses, used_at
         segment.sheltered = self._lru.is_owed(segment.origin.identity)
         self._ranking.enqueue(segment)
 

@@ -19,7 +19,8 @@ SHARED_WINDOW_S = 20.0  # ... in this time make the prefix a shared one
 VIRAL_SHARE = 0.05  # of the node's recent walks
 VIRAL_WALKS = 8.0  # and at least this many, so that nothing is viral on an idle node
 RECENT_S = 5.0  # a walk's weight falls to 1/e in this time
-COPY_GAP_S = 1.0  # and before the first copy, which a prompt that is gone by then does not need
+# The least time between two copies. The first waits as long, so a short-lived prompt gets none.
+COPY_GAP_S = 1.0
 VIRAL_COPY_GAP_S = COPY_GAP_S / 8  # each such copy serves only one group of many
 HOT_TIER = 4  # a block that has twice come back promptly
 

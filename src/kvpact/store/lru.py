@@ -12,15 +12,18 @@ from math import exp
 from msgspec import Struct
 
 PERIODS_A_CAPACITY = 64
-# Of an LRU's hits. An identity may lose a little now for more later, as when eviction first learns.
+# Each identity is owed this share of the hits that an LRU would give it. It is under 1, since
+# eviction may give up a few hits now for more later.
 OWED_SHARE = 0.9
-# Doing as well as an LRU pays a debt off, but slowly: the shelter then ends, which may cost hits.
+# The same, while it is behind. It is nearly 1, so that catching up is slow: the shelter ends then,
+# which may cost hits again.
 OWED_SHARE_IN_DEBT = 0.99
-# Of the bytes that a node's only identity writes, so it may fall one point of hit ratio behind.
-# Sheltering it makes the whole node an LRU, which one unlucky miss should not do. An identity
-# that writes a tenth of the bytes costs little to shelter, and is forgiven a tenth as much.
+# An identity is also forgiven this share of the bytes that it writes, times its share of the node's
+# writes. So a node's only identity may fall one point of hit ratio behind: sheltering it makes the
+# whole node an LRU, which one unlucky miss should not do. One that writes a tenth of the bytes is
+# cheap to shelter, and may fall only a tenth of a point behind.
 FORGIVEN_SHARE = 0.01
-# Good times are soon forgotten, or they would excuse a long bad time after them.
+# Credit fades sooner than debt, or a good period would excuse a long bad one after it.
 CREDIT_HALF_LIFE_TURNOVERS, DEBT_HALF_LIFE_TURNOVERS = 4, 32
 MAX_ACCOUNTS = 1 << 14
 

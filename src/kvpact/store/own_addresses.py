@@ -45,7 +45,7 @@ class OwnAddresses:
         self._read_s = -inf
 
     def salt(self, address: str) -> bytes | None:
-        """An `OwnSalt`."""
+        """What to mix into plain keys that come by this address. None if it is not our own."""
         if (ip := _listened_on(address, self._host, self._port)) is None:
             return None
         if ip == _LOOPBACK:

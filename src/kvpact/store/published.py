@@ -41,7 +41,7 @@ GHOSTS_SHARE = 1 / 6  # of that memory, for remembering evicted blocks
 TURN_WORK = 128  # in one turn, for each job that can wait
 # A large sweep's last segments cost ten times more, since each frees a megabyte of Python's heap.
 SWEEP_WORK = 16
-BLOCKS_A_WORK = 32  # cost as much again, and so does looking at so many segments
+BLOCKS_A_WORK = 32  # blocks that cost one more unit of work; so do this many segments looked at
 
 Stretch = tuple[int, Segment, int, int]
 """Where in a request some blocks begin, their segment, and their start and stop in it."""
@@ -153,7 +153,8 @@ class Published:
         self._trim_listing(clock_s)
 
     def touch(self, blocks: list[bytes], clock_s: float) -> None:
-        """The blocks were reloaded or offered again. Right after a walk, that is no further use."""
+        """The blocks were reloaded, or claimed again. If a walk has just found them, it has already
+        counted this use."""
         used = []
         for _, segment, start, stop in self.stretches(blocks):
             if segment.walks:
@@ -234,8 +235,11 @@ class Published:
         return victim is not None
 
     def evict_ahead(self, coming_bytes: int, clock_s: float) -> bool:
-        """Until what is left to evict for so many bytes is quickly done. False if the turn's work
-        ran out first. The bytes may never come, so they do not count as written."""
+        """Evict for bytes that are about to be staged, until the rest would be quick to do then.
+
+        False if this turn's work ran out first. The bytes may never come, so they do not count as
+        written.
+        """
         arena, policy, enough = self._arena, self.policy, self.work + TURN_WORK
         coming_bytes = min(coming_bytes, int(arena.capacity_bytes * MOST_AHEAD_SHARE))
         while (missing_bytes := coming_bytes - arena.free_bytes) > 0:

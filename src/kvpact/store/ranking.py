@@ -3,9 +3,11 @@
 Of equals, the one unused for longest comes first. A block that lies deep in its chain is worth
 less, since it is of use only while all that comes before it is kept, on other nodes too.
 
-A chain goes from its tail. A block is wanted whenever its successor is, so its tier is no lower;
-worth never falls with the tier; depth never falls along a run; and of blocks used together, the
-later ones are queued first.
+A chain is evicted from its end, never from its middle, for these reasons:
+
+- A block is wanted whenever its successor is, so its tier is no lower, and nor is its worth.
+- A later block of a run is at least as deep.
+- Of blocks that were used together, the later ones are queued first.
 """
 
 from collections import defaultdict
@@ -20,7 +22,7 @@ from kvpact.store.worths import HORIZON_STEPS, TIERS, Worths
 DEPTH_DISCOUNTS = (1.0, 0.87, 0.8, 0.76)
 SHALLOW_BLOCKS = 64  # into its offload, for depth 0; each further depth reaches twice as far
 
-_turn = attrgetter("turn")
+_use_number = attrgetter("use_number")
 
 _Cohort = tuple[int, int, int]
 """The step of a segment's last use, its tier and its depth. Segments with the same are worth the
@@ -96,11 +98,11 @@ class Ranking:
     def firsts(self, clock: int) -> Iterator[Segment]:
         """The first of each queue."""
         for equals in self._by_rank(clock):
-            yield from sorted(equals, key=_turn)
+            yield from sorted(equals, key=_use_number)
 
     def segments(self, clock: int) -> Iterator[Segment]:
         for equals in self._by_rank(clock):
-            yield from merge(*map(_queue, equals), key=_turn)
+            yield from merge(*map(_queue, equals), key=_use_number)
 
     def _by_rank(self, clock: int) -> Iterator[list[Segment]]:
         """The first of each queue. Those of one worth and one step come together."""

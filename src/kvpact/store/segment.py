@@ -68,7 +68,7 @@ class Segment(Struct, eq=False, gc=False):
     # The eviction policy's own.
     tier: int = 0
     depth: int = 0
-    turn: int = 0  # rises with each use of any segment
+    use_number: int = 0  # rises with each use of any segment
     used_at: int = 0
     published_at: int = 0
     taken_at: int = 0

@@ -41,8 +41,11 @@ class Sizing:
             self._waited[tier][age] += size * (turnovers - self._starts[age])
 
     def count_matched(self, size: int) -> None:
-        """Negative once they are reloaded. A hit that is never reloaded saves nothing: the engine
-        has the block itself, or takes another node's copy. So it is left out of the ratios."""
+        """Count bytes that a match found. A reload takes them off again, with a negative `size`.
+
+        What remains was matched and never reloaded: the engine had the block itself, or read
+        another node's copy. Such hits save nothing, so they are left out of the ratios.
+        """
         self._only_matched += size
 
     def decay(self, turnovers: float) -> None:

@@ -1,8 +1,9 @@
 """Keeps a node of a fixed list from serving plain keys that another node has replaced.
 
-A name, a proxy or a NAT may lead to node A, then to B, then to A again. A fixed list has no
-arbiter, so the address itself is one: a node keeps dialling each such address by which it is
-called, and serves plain keys there only during a *term*.
+A name, a proxy or a NAT may lead to node A, then to B, then to A again. Nobody decides who may
+serve an address of a fixed list, so the node asks the address itself. It keeps dialling each such
+address that callers use, and serves plain keys there only during a *term*: a time in which its
+dials show that no other node is there.
 
 - A term lasts TERM_S from the last dial that showed no other node there. It ends at once if a dial
   finds one. A node that is paused, or cut off from the address, lets it run out.

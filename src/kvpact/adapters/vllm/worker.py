@@ -22,7 +22,7 @@ class Worker:
         self._digest = b""
         self._checked_step = -1  # when the digest was last taken
         self._update_step = 0  # the first step after the latest update that this rank saw
-        self._changed_step = 0  # when it first had this value
+        self._changed_step = 0  # when the digest last changed
         self._usable = False  # the plan's keys name the weights that we have
         self.report = StepReport(0)
 

@@ -4,10 +4,11 @@ Nodes shed what their links cannot carry. But where cores are the limit, sheddin
 much of what doing it would. So the leader has the schedulers turn requests away before they cost
 anything: whole conversations, and the same ones on every rank and replica.
 
-A conversation has hits only if the share lets it in at every turn, so the share must be steady. Yet
-a flood must be met at once. So the share is the rate that the replica has carried, which moves
-slowly, over the rate that is offered, which may jump. It is a little more while the queue is short,
-and less while it is long.
+A conversation has hits only if each of its requests is let in, so the share must be steady. Yet a
+flood must be met at once. So the share is a ratio: the rate that the replica has carried, which
+moves slowly, over the rate that is offered, which may jump. If it carries 100 requests a second and
+400 are offered, a quarter are let in: a little more while the queue is short, and less while it is
+long.
 
 journal/overload.md has the alternatives and their figures.
 """
@@ -20,14 +21,14 @@ from kvpact.executor.replica.offered_rate import OfferedRate
 from kvpact.executor.replica.shortage import QUEUE_OPERATIONS, Fading, LoopUse, Shortage
 from kvpact.timing import HEARTBEAT_S, OVERDUE_S, RAMP_S, SWEEP_S, TICK_S
 
-# The aim is a queue of at least HEARTBEAT_S, and of at least so many operations. A shorter one lets
-# cores idle, and a longer outlasts a chat's pauses. The count keeps the shares of replicas equal,
-# and keeps a replica from turning all away where even a lone operation is slow.
+# The aim is a queue that is HEARTBEAT_S long and holds at least this many operations. A shorter one
+# lets cores idle, and a longer one outlasts a chat's pauses. Without the count, replicas would end
+# up with unequal shares, and one on which even a lone operation is slow would turn all away.
 AIM_OPERATIONS = 2.5
 STEADY_OPERATIONS = 16  # the queue is judged over the time in which so many end
 GAIN = 0.35  # for a queue of twice the aim, about this much less is let in than has been carried
 LOWEST_SHARE = 0.01
-LEAST_CHANGE = 0.15  # each change is a chance for ranks to choose differently
+LEAST_CHANGE = 0.15  # ranks hear of a change at different times, and may then choose differently
 
 
 class LoadNews(Struct, array_like=True, gc=False, tag=32):

@@ -12,7 +12,7 @@ import psutil
 from kvpact.harness.cluster.process import Context, Process
 from kvpact.harness.history.file import Life
 from kvpact.harness.history.tables import read_tables
-from kvpact.harness.load.rank import RankConfig, Status
+from kvpact.harness.load.rank import RankConfig, RankStatus
 
 
 class Rank(Process):
@@ -21,7 +21,7 @@ class Rank(Process):
     def __init__(self, context: Context, config: RankConfig) -> None:
         command = [sys.executable, "-m", "kvpact.harness.load.rank"]
         super().__init__(f"rank {config.replica}.{config.rank}", command, context)
-        self.config, self.status = config, Status()
+        self.config, self.status = config, RankStatus()
         self.lives: list[Life] = []
         self.blocks: Counter[str] = Counter()  # by verdict, over all lives
         self.executor_deaths = 0
@@ -30,7 +30,7 @@ class Rank(Process):
     def launch(self, pass_fds: Sequence[int] = ()) -> None:
         self.poll()
         self._record = tempfile.TemporaryFile()  # noqa: SIM115 - closed when the life ends
-        self.config.record_fd, self.status = self._record.fileno(), Status()
+        self.config.record_fd, self.status = self._record.fileno(), RankStatus()
         # A whole trace does not fit a pipe, and the parent must not wait for the rank to read it.
         with tempfile.TemporaryFile() as config:
             config.write(msgspec.msgpack.encode(self.config))
@@ -47,7 +47,7 @@ class Rank(Process):
         return [p for p in self.family() if p.pid == self.status.executor_pid]
 
     def _on_line(self, line: bytes) -> None:
-        status = msgspec.json.decode(line, type=Status)
+        status = msgspec.json.decode(line, type=RankStatus)
         self.executor_deaths += status.executor_restarts - self.status.executor_restarts
         self.blocks += Counter(status.blocks) - Counter(self.status.blocks)
         self.status, self.ready = status, True

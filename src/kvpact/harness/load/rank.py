@@ -35,7 +35,7 @@ class RankConfig(msgspec.Struct):
     origin_ns: int | None = None  # None: wait for the replica to form, then read it from stdin
 
 
-class Status(msgspec.Struct):
+class RankStatus(msgspec.Struct):
     ready: bool = False
     executor_pid: int | None = None
     executor_restarts: int = 0
@@ -44,7 +44,7 @@ class Status(msgspec.Struct):
 
 
 def _announce(stats: Stats, blocks: Mapping[str, int]) -> None:
-    status = Status(
+    status = RankStatus(
         stats.ready, stats.executor_pid, stats.executor_restarts, stats.leader, dict(blocks)
     )
     os.write(sys.stdout.fileno(), msgspec.json.encode(status) + b"\n")
