@@ -92,6 +92,8 @@ def spinning(executor, barrier, seconds):
             counts["stored" if done.kind is Kind.OFFLOAD else "hit"] += done.ok[0]
             counts["wrong"] += done.ok[0] and pool[done.slots[0]][:8] != done.keys[0]
             free += done.slots
+        if not free:  # the system is behind, which the counts will show
+            continue
         if now_s < seconds and counts["offloads"] < now_s * OFFLOADS_PER_S:
             kind, call, block = "offloads", executor.offload, counts["offloads"]
         elif now_s < seconds and counts["reloads"] < (now_s - 0.5) * RELOADS_PER_S:
