@@ -106,3 +106,23 @@ cores and still left three idle, because short turns queued behind each other on
 
 The window is that wide only while three cores are busy and threads wait for more. A node on a slow link never gets there.
 On a full 200 Gb/s link with too few cores, questions would wait about 10 ms behind slices.
+
+## Where it ended
+
+Commit 591f498 against d101ca9, three runs each in turn, in the shapes of `benchmarks/compare/rows.py`. The peers ran once.
+
+| Blocks/s | d101ca9 | 591f498 | Against the peer | Aim |
+|---|---|---|---|---|
+| 2 MiB | 1,240 (1,144-1,298) | 976 (936-1,178) | 58% of bare sockets (1,697) | 90% |
+| 160 spans | 3,078 (2,840-3,486) | 2,723 (2,547-2,938) | 1.04x Valkey (2,616) | 2x |
+| 64 KiB | 19,320 (16,881-21,386) | 19,219 (16,739-19,870) | 0.98x Valkey (19,512) | 1.5x |
+| 4 KiB | 35,723 (34,643-38,376) | 30,918 (29,488-34,422) | | |
+| The node's ms an operation at 4 KiB | 1.14 (1.07-1.15) | 1.38 (1.24-1.40) | | Half |
+
+**Every aim is missed, and all but 64 KiB are slower than d101ca9.** The slowest run with spans, and that at 64 KiB, were also over the budget.
+When the new turns first came, another VM gave 1,176-1,232 at 2 MiB (75% of bare sockets) and 24,263 at 64 KiB,
+with no d101ca9 beside them.
+We have not found out how much of the difference is the machine, and how much the later rules for turns.
+
+Plain keys ran at 0.69-0.87 of aed237f at 4 KiB and 0.73-1.21 at 64 KiB, in three pairs on a VM that lost time to its host.
+At 64 KiB the busy machine gave 0.84.
