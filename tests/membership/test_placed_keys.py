@@ -87,7 +87,6 @@ def test_a_node_that_restarts_during_an_outage_serves_placed_keys(
     early, _ = store_chain(replica, "early")
     _, retired_keys = store_chain(retired, "retired")
     assert main(["retire", "g0", "--force", "--store", store.url]) == 0
-    time.sleep(LEASE_S / 2)  # until it has read that in etcd too
     getattr(etcd, fault)()
     node.kill()
     node.start()

@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 from random import SystemRandom
 
-from msgspec import DecodeError, json
+from msgspec import DecodeError, json, structs
 
 from kvpact.identity import digest
 from kvpact.membership.client import Client, EtcdError
@@ -76,6 +76,8 @@ class Agent:
         cached = cache_path("node", str(location), self._node.address)
         self._memory_path = data_dir / MEMORY_FILE if data_dir else cached
         self._saved: Memory | None = None
+        self._saving = threading.Lock()
+        self._confirmed: frozenset[bytes] = frozenset()  # retired, perhaps since the last snapshot
         self._fence: MapFence | None = None
         self._loaded, self._left = threading.Event(), False
         self._loading = threading.Thread(target=self._keep_while_loading, name="etcd", daemon=True)
@@ -85,11 +87,13 @@ class Agent:
         """`resumed` says that the node has the blocks of the last process at its socket."""
         self._loaded.set()
         self._keeper = LeaseKeeper(self._node, self._load_memory(), resumed, SystemRandom())
+        self._started_with = self._keeper.memory
         etcd, address = self._open_etcd(), self._node.address
         connect = partial(connect_over, network)
         self._rounds = Rounds(etcd, self._keeper, address, lease_clock, self._enforce, connect)
         self._loop, self._fence = node.loop, MapFence(node.index, lease_clock)
         node.fence_with(self._fence, self._obstacle)
+        node.note_retired = self._note_retired
         if (last := self._keeper.remembered) and last.map:
             held = self._keeper.permit, last.retired, last.map.store_id(self._location.name)
             network.loop.call_later(ROUND_S, partial(self._fence.resume, *held))
@@ -153,7 +157,8 @@ class Agent:
 
     def _enforce(self, snapshot: Snapshot) -> None:
         """Waiting for the loop also lets a node whose loop is stuck fall silent and be evicted."""
-        self._save_memory(self._keeper.memory)
+        with self._saving:
+            self._save_memory(self._keeper.memory)
         applied = threading.Event()
         self._loop.call_from_thread(partial(self._apply, snapshot, applied))
         applied.wait()
@@ -163,6 +168,12 @@ class Agent:
             store_id = snapshot.map.store_id(self._location.name) if snapshot.map else b""
             self._fence.apply(self._keeper.lease, self._keeper.permit, snapshot.retired, store_id)
             applied.set()
+
+    def _note_retired(self, generation: bytes) -> None:
+        """Or a process that starts while etcd is away would serve that generation again."""
+        with self._saving:
+            self._confirmed |= {generation}
+            self._save_memory(self._saved or self._started_with)
 
     def _load_memory(self) -> Memory:
         """A node without it cannot answer a roll call, and waits for etcd to serve at all."""
@@ -176,6 +187,9 @@ class Agent:
 
     def _save_memory(self, memory: Memory) -> None:
         """Not synced: after a reboot the blocks are gone, and the socket is another."""
+        if last := memory.last:
+            last = structs.replace(last, retired=last.retired | self._confirmed)
+            memory = structs.replace(memory, last=last)
         if memory != self._saved:
             try:
                 write_note(self._memory_path, {self._location.name: memory})

@@ -100,6 +100,8 @@ class Node:
         self.index = index
         self.fence: Fence | None = None  # in a store in etcd
         self.followers: Followers | None = None  # likewise
+        # Is given a retired generation before the node confirms it, to note for the next process.
+        self.note_retired: Callable[[bytes], None] = lambda _: None
         self.clients = Clients()
         self.uses = Uses()
         self.waiters: list[Waiter] = []

@@ -273,6 +273,7 @@ class Session:
             case Retire():
                 if not index.retire(request.generation):
                     raise ProtocolError("a generation that cannot be retired")
+                node.note_retired(request.generation)
                 self.answer(Answer(request.id))
             case AskStats():
                 self.send(node.stats())
