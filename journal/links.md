@@ -10,6 +10,9 @@ Now the node hands out turns (`store/turns.py`) and sizes them from what it meas
 Waits are p50 / p99 in ms. A row is one run unless it gives a range. Trials that name no commit were
 never committed, or are in `experiments/links/`.
 
+[window.md](window.md) continues this page. It has the later rules for the window, for turns and for
+overload, and newer figures for agents, Mooncake and the link that nodes share.
+
 ## The rigs
 
 | Rig | What it is | Its noise |
@@ -100,7 +103,7 @@ our medians are longer. Half would be 222 ms, against a floor of 196 at width 4.
 Valkey hit less.
 
 Mooncake 0.3.13 fell tens of seconds behind and hit nothing, while its two runs kept 22 cores busy. That
-may be our client's fault, so **there is no valid comparison** with it.
+may be our client's fault, so that was no valid comparison. [window.md](window.md#valkey-and-mooncake) has one.
 
 ## The window
 
@@ -194,7 +197,7 @@ more than a few cases all had a VM that lost over 30% of its time, or no turns, 
 We suspect that such a VM's tunnel drops packets, and TCP's back-off does the rest. That is not proven.
 No node was marked sick in the six runs of 7ad729b.
 
-**On one machine it still happens** in `kvpact drill full-link`, where four nodes and all ranks share one
+**On one machine it also happened**, until the window got its [ceiling](window.md#the-ceiling), in `kvpact drill full-link`, where four nodes and all ranks share one
 link of 20 MB/s: in 4 of 14 runs on a very busy machine, with the next two trials
 counted in. No node can see that link's whole queue. Halving the
 rate when turns lapse far behind it did not end that, nor did capping it at four times what the full link

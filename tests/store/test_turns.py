@@ -181,6 +181,21 @@ def test_a_link_that_is_faster_than_one_connection_is_filled_by_several():
     assert job.took_s < 1.3 * job.link_s
 
 
+def test_such_a_job_gives_way_to_new_requests_but_not_for_long():
+    link = Link()
+    link.rank_rate = RATE / RANKS
+    job = link.offer(1200)
+    link.run(0.15)
+    wide_bytes = link.turns.path.window_bytes
+    link.turns.give_way(link.now)
+    link.run(TICK_S / 2)
+    assert link.turns.path.window_bytes < wide_bytes * 0.6
+    for _ in range(300):
+        link.turns.give_way(link.now)
+        link.run(0.005)
+    assert job.took_s < 1.4 * job.link_s
+
+
 def test_a_short_job_passes_a_long_one():
     link = Link()
     alone = link.offer(4)

@@ -90,6 +90,7 @@ class Path:
     def __init__(self) -> None:
         self.rate = 2 * LEAST_TURN_BYTES / LINK_QUEUE_S  # bytes a second, at its best
         self.widening = 1  # times LINK_QUEUE_S; the caller raises it while cores are the limit
+        self.gives_way = False  # so it uses no more connections at once than it must
         self.window_bytes = self.turn_bytes = 0
         self._queue_s = LINK_QUEUE_S
         self.job_bytes = 0.0  # a job with this much in flight lets the next one go first
@@ -170,7 +171,8 @@ class Path:
         turn_bytes = min(rate * turn_s, most_bytes, ceiling_bytes / 2)
         self.turn_bytes = max(int(turn_bytes), LEAST_TURN_BYTES)
         # One connection may be far slower than the link, which then needs several turns at once.
-        flight_s += ROUND_TRIP_MARGIN * self.turn_bytes * max(self._pace - 1 / rate, 0)
+        if not self.gives_way:
+            flight_s += ROUND_TRIP_MARGIN * self.turn_bytes * max(self._pace - 1 / rate, 0)
         if demand.overloaded:  # shedding keeps the queue short, however idle the link is
             wait_s = max(wait_s, 2 * SHORT_WAIT_S)
         long_s = max(wait_s - LONG_QUEUE * SHORT_WAIT_S, 0) if demand.full_rate else 0

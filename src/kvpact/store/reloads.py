@@ -67,6 +67,7 @@ class Reloads:
         """It is answered at once. Only the walker can tell whether a PENDING block is worth waiting
         for, since another node may know that its offload is far from its verdict."""
         node, index = self._node, self._index
+        node.outbound.give_way(node.loop.now)
         names, order = self._names(walk.blocks, walk.tenure), index.order
         if len(walk.successors) != SUCCESSOR_BYTES * len(names):
             raise ProtocolError("a walk that does not add up")

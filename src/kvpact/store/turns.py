@@ -20,7 +20,7 @@ from math import inf, log2
 from operator import attrgetter
 
 from kvpact.store.gauges import LEAST_TURN_BYTES, Demand, Path
-from kvpact.timing import LINK_MEMORY_S, LONGEST_QUEUE_S, LONGEST_WAIT_S, SHORT_WAIT_S
+from kvpact.timing import LINK_MEMORY_S, LONGEST_QUEUE_S, LONGEST_WAIT_S, SHORT_WAIT_S, TICK_S
 from kvpact.wire.store_messages import TICKETS, Job
 
 # A chat whose last turn was shed has nothing to reload, so overload sheds conversations and not
@@ -33,6 +33,7 @@ WAIT_A_HALVING = 0.4  # more for a ticket that is half as high
 RELOAD_WAIT = 0.2
 TURNS_A_LEAD = 4  # for so many turns of offloads in flight, reloads get one more
 FOLLOWER_SHARE = 0.5  # so low that the two directions cannot keep each other from shrinking
+GIVING_WAY = 1 / 4  # of the time at most, or a fast link that is often asked would never fill
 MAX_JUDGED = 4096  # jobs that are remembered for the ranks that have yet to ask
 
 _due = attrgetter("due_bytes")
@@ -110,6 +111,7 @@ class Turns:
         self._flying: OrderedDict[Turn, None] = OrderedDict()  # not lapsed; the oldest first
         self._flying_bytes = 0
         self._resize_s = -inf  # when the window is next worked out, if no turn ends before
+        self._gave_way_s = -inf
         self._arrived_from_s = -inf  # when the latest turn to arrive in time was granted
         self._judged: OrderedDict[bytes, bool] = OrderedDict()  # by name: whether it was shed
 
@@ -131,6 +133,11 @@ class Turns:
         """Slices have met a queue. Those that need no turn may have made it, and nothing measures
         them, so for a while all need one."""
         self._crowded_s = now
+
+    def give_way(self, now: float) -> None:
+        """A request has come. A job that is copied on many cores leaves it some for a moment."""
+        if now - self._gave_way_s > TICK_S / GIVING_WAY:
+            self._gave_way_s = now
 
     def is_moving(self, name: bytes) -> bool:
         """Whether the job waits for nothing but the link."""
@@ -206,7 +213,7 @@ class Turns:
             return inf
         path.look(now)
         if now >= self._resize_s:
-            self._resize_s = now + LONGEST_QUEUE_S
+            self._resize_s, path.gives_way = now + LONGEST_QUEUE_S, now - self._gave_way_s < TICK_S
             path.resize(self.wait_s, self._demand, self._least_window_bytes())
         while flying and now - (turn := next(iter(flying))).granted_s >= path.lapse_s:
             assert turn.transfer.job
