@@ -18,7 +18,7 @@ nearly all of this was the window:
 
 ## The ceiling
 
-No more is let in than the quickest of the last 8 turns shows to arrive within 10 ms plus three least
+No more is let in than the quickest of the last 8 turns shows to arrive within 10 ms plus six least
 round trips. A late rank slows only its own turn, and a queue slows all. The ceiling may go down to one
 turn, if a second would gain under 4%.
 
@@ -56,7 +56,11 @@ offloads gets 91% of its link, and 18% without that rule.
 | The same, with turns of 3.6 ms in place of 1.8 | 29 / 78 | 109 / 577 | 569 / 1,106 | 100% | |
 | The same, with the upper quartile of round trips | 33 / 106 | 125 / 664 | 471 / 932 | 100% | Two VMs lost a third of their time |
 | Level with offloads | 26 / 71 | 118 / 1,022 | 592 / 1,429 | 100% | |
-| **One turn ahead in four** | 25 / 61 | 100 / 595 | 583 / 1,228 | 100% | It also had one answer for several turns |
+| One turn ahead in four | 25 / 61 | 100 / 595 | 583 / 1,228 | 100% | This row and the next had one answer for several turns |
+| **That, with six least round trips in the ceiling, not three** | 27 / 112 | 107 / 609 | 496 / 1,134 | 100% | One VM lost a third of its time; the others had 26 / 64 and 94 / 540 |
+
+With the lower ceiling the link topped out near 90%, and a backlog after a fault hardly drained: offloads
+took 1,341 ms at the median of a run with faults, against 728 before. That run was not repeated with the higher one.
 
 The floor for that reload p99 is about 260 ms: bare TCP from four such nodes gives one machine 230 MB/s.
 A match takes two or three round trips, and one takes 9 ms under this load. So 15 / 60 and 100 / 400 are
@@ -116,6 +120,8 @@ times. The limit for reloads is twice their calm p99 of 90-190 ms.
   it moved, and its reloads waited 0.4-3 s in about one run of four. Now a job says whether its replica's offloads
   are being shed, and none of 8 runs had that. Letting overloaded nodes overstate their wait also ended it,
   but cut those hits from 1.2 times to about 1.0. Doing so only at the start of a flood did not end it.
+- A queue of 3.5 s is an overload, but its longest job does not count. At first it did, and `audit capped` found a
+  short reload shed beside three long ones.
 - Jobs are due by bytes granted and not by the clock. A guess at the rate could reverse their order.
 
 Other seeds can still miss twice the calm p99, when that is under 100 ms. In the drill, whose jobs are 2 MB,
@@ -130,11 +136,11 @@ in place of 8 of 32, and Reno.
 
 | | Hits | Match | Reload | Offload |
 |---|---|---|---|---|
-| kvpact | 99.8% | 8 / 18 | 85 / 272 | 238 / 895 |
+| kvpact; two runs, the second with other work on its cores | 99.8% | 8 / 18, 13 / 47 | 85 / 272, 107 / 338 | 238 / 895, 288 / 987 |
 | Valkey 9.1 | 95.0% | 12 / 42 | 129 / 629 | 280 / 1,476 |
 | Mooncake 0.3.13; two runs | 99.1% | 8 / 197, 7 / 86 | 173 / 919, 136 / 772 | 344 / 1,879, 283 / 1,453 |
 
-That is 43% of Valkey's reload p99, and 35% of Mooncake's better one. With 8 ranks on an idle machine Valkey
+That is 43-54% of Valkey's reload p99, and 35-44% of Mooncake's better one. With 8 ranks on an idle machine Valkey
 had 445, so half is not shown for that shape. Part of our gain is probably that a long run now lies on both its homes.
 
 Agents kept 99.9% of their hits, as many as an ideal cache, with reloads of 1,205 / 3,136 and none shed. The

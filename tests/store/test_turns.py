@@ -287,6 +287,14 @@ def test_a_flood_does_not_keep_the_lowest_tickets_out_while_its_first_jobs_are_s
     assert lowest and all(job.took_s < 2 for job in lowest)
 
 
+def test_short_jobs_are_not_shed_beside_one_that_takes_many_seconds():
+    link = Link()
+    link.offer(20_000)
+    shorts = [link.offer(64, after_s=1 + number // 8) for number in range(40)]
+    link.run(9)
+    assert all(job.done_s < inf for job in shorts)
+
+
 def test_a_burst_of_seconds_of_work_is_served_whole():
     link = Link(OFFLOAD_STRETCH)
     jobs = [link.offer(400, after_s=number / 1000) for number in range(50)]

@@ -42,7 +42,7 @@ SMOOTHING = 1 / 8  # the weight of a new sample in a mean
 OUTLIER = 4  # a sample counts as no more than this many times the usual, since a rank may pause
 LAPSE = 2  # a turn that takes this many times as long as usual is not waited for
 LAST_TURNS = 8  # if so many in a row are slow, that is no late rank
-UNEVEN_PATH = 3  # times the least round trip may pass with no queue at all
+UNEVEN_PATH = 6  # times the least round trip may pass with no queue at all
 CREEP = 1e-4  # seconds a second, by which the least round trip is forgotten
 SECOND_TURN_GAIN = 1 / 25  # of the link's time, below which it is not worth a longer queue
 OVERLOAD = 1.5  # times what the link can move is offered ...
@@ -90,6 +90,7 @@ class Path:
     def __init__(self) -> None:
         self.rate = 2 * LEAST_TURN_BYTES / LINK_QUEUE_S  # bytes a second, at its best
         self.widening = 1  # times LINK_QUEUE_S; the caller raises it while cores are the limit
+        self.short_of_cores = False  # set by the caller
         self.gives_way = False  # so it uses no more connections at once than it must
         self.window_bytes = self.turn_bytes = 0
         self._queue_s = LINK_QUEUE_S
@@ -159,7 +160,7 @@ class Path:
     def resize(self, wait_s: float, demand: "Demand", least_bytes: float = 0) -> None:
         """`wait_s` is how long the queue is, and `least_bytes` the smallest window."""
         queue_s, ceiling_bytes = LINK_QUEUE_S * self.widening, self.ceiling.size_bytes
-        if self.widening > 1:  # ranks then wait for cores too, and each turn must be worth that
+        if self.short_of_cores:  # ranks then wait for cores too, and each turn must be worth that
             core_wait_s = self._round_trip_s - 2 * LINK_QUEUE_S
             queue_s = max(queue_s, min(WIDE_CORE_WAITS * core_wait_s, WIDEST_S))
         self._queue_s, round_trip_s = queue_s, min(self._round_trip_s, self.ceiling.limit_s)

@@ -177,6 +177,7 @@ class Node:
         """How many of its threads have lately had a core, and waited for one, on average."""
         inbound, short = self.inbound.path, waiting > WAITING_THREADS
         widening = COPYING_WIDENING if running > COPYING_CORES else OFFLOAD_WIDENING
+        inbound.short_of_cores = self.outbound.path.short_of_cores = short
         inbound.widening = widening if short else 1
         # A short reload waits for the turns of a long one. So those grow only while they must
         # keep up with offloads, which would otherwise take their cores.

@@ -187,7 +187,7 @@ class Session:
         loop = self.node.loop
         if not self._echoes:
             sent_s = loop.now
-            self.echo(lambda: turns.path.echoed(loop.now - sent_s))
+            self.echo(lambda: turns.echoed(loop.now - sent_s, loop.now))
 
     def echo(self, came_back: Callable[[], None]) -> None:
         self._echoes.append((self.node.loop.now, came_back))

@@ -132,12 +132,19 @@ class Turns:
     def crowded(self, now: float) -> None:
         """Slices have met a queue. Those that need no turn may have made it, and nothing measures
         them, so for a while all need one."""
-        self._crowded_s = now
+        if not self.path.short_of_cores:  # or else the queue is for those, and turns add to it
+            self._crowded_s = now
 
     def give_way(self, now: float) -> None:
         """A request has come. A job that is copied on many cores leaves it some for a moment."""
         if now - self._gave_way_s > TICK_S / GIVING_WAY:
             self._gave_way_s = now
+
+    def echoed(self, took_s: float, now: float) -> None:
+        """Both directions have the same path, and the other may never have seen it empty."""
+        self.path.echoed(took_s)
+        if self._opposite:
+            self._opposite.path.ceiling.echoed(took_s, now)
 
     def is_moving(self, name: bytes) -> bool:
         """Whether the job waits for nothing but the link."""
@@ -223,7 +230,10 @@ class Turns:
             turn.transfer.rank.lapsed += 1
         while (chosen := self._choose()) and self._has_room(chosen[0], now):
             self._grant(*chosen, now)
-        if self._demand.look(chosen is not None, self._queued_bytes, path.busy_s, now):
+        queued_bytes = self._queued_bytes
+        if self._queue and self.wait_s > LONGEST_WAIT_S / 2:  # one long job makes no overload
+            queued_bytes -= max([job.queued_bytes for job in self._queue])
+        if self._demand.look(chosen is not None, queued_bytes, path.busy_s, now):
             self._thin_out()
             return 0
         return max(next(iter(flying)).granted_s + path.lapse_s - now, 0) if chosen else inf
