@@ -26,7 +26,7 @@ turn, if a second would gain under 4%.
 |---|---|---|---|
 | Before | 6 | 1,531-3,892 | 3 |
 | The ceiling alone | 5 | 3-38 | 0 |
-| Four later versions, the last of which shipped | 14 | 0-68 | 0 |
+| Four later versions | 14 | 0-68 | 0 |
 
 `python -m audit overload`, seeds 104 and 38, 80 s each with no fault: two flags on promise 7 before, and
 six more in stalls on promises 2, 3, 7 and deadlines. With the ceiling alone there was none.
@@ -102,7 +102,7 @@ Twice idle is **missed**.
 ## A link that nodes share
 
 `python -m simulation.overload --only full_link`, with 1 rank at 10 times the capacity and 8 ranks at 3
-times. The limit for reloads is twice their calm p99 of 90-190 ms.
+times. The limit for reloads is twice their calm p99 of 90-240 ms.
 
 | After each change | Reload p99 | Turned down, p99 | Poorest replica |
 |---|---|---|---|
@@ -111,20 +111,20 @@ times. The limit for reloads is twice their calm p99 of 90-190 ms.
 | Reloads draw their own tickets, and wait less by them | 764 | 56 | 90% |
 | A reload waits 0.3 of its own time | 270; 2,299 | 60; 16 | 89%; 36% |
 | Shed at the claim; nothing unasked once a put is slow | 243; 344 | 39; 220 | 94%; 88% |
-| **As shipped** | 191; 144 | 37; 18 | Over 75% |
+| **As shipped** | 194; 192 | 37; 19 | 93%; 87% |
 
 - **So short a queue suits only a reload on one node.** For all reloads it cut the hits of
   `--scenario flooded` from 0.9-1.4 times the calm rate to 0.7-1.1. A wide reload needs room on four nodes at once,
   so it may wait 16 times as long.
 - **At 3 times, one node often never saw the flood.** New runs avoid a long queue, so it was offered just what
   it moved, and its reloads waited 0.4-3 s in about one run of four. Now a job says whether its replica's offloads
-  are being shed, and none of 8 runs had that. Letting overloaded nodes overstate their wait also ended it,
+  are being shed. If so, a queue of 1 s is an overload, and none of 5 runs had that. Letting overloaded nodes overstate their wait also ended it,
   but cut those hits from 1.2 times to about 1.0. Doing so only at the start of a flood did not end it.
 - A queue of 3.5 s is an overload, but its longest job does not count. At first it did, and `audit capped` found a
   short reload shed beside three long ones.
 - Jobs are due by bytes granted and not by the clock. A guess at the rate could reverse their order.
 
-Other seeds can still miss twice the calm p99, when that is under 100 ms. In the drill, whose jobs are 2 MB,
+Other seeds can still miss twice the calm p99, when that is under 100 ms. Small changes move these runs a lot. In the drill, whose jobs are 2 MB,
 admitted reloads take 1.4-3.4 s, and a flood of 3 times is not over 5 s later.
 
 ## Valkey and Mooncake

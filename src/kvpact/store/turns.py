@@ -262,6 +262,8 @@ class Turns:
             hurried = leads.overloaded or (asked.flooded and leads.wait_s > SHORT_WAIT_S)
         if not (rate or hurried):  # only a link that has been full has shown how fast it is
             return False
+        if asked.flooded and not leads and self.wait_s > 2 * SHORT_WAIT_S:
+            self._demand.overloaded = True  # or its queue would stay long, and be thinned out late
         behind = self._queue[bisect(self._queue, self._due_bytes(asked), key=_due) :]
         ahead_bytes = self._queued_bytes - sum([other.queued_bytes for other in behind])
         wait_s = ahead_bytes / (rate or self.path.rate)
