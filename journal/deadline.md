@@ -56,6 +56,8 @@ The aimed runs are `conversations` with two ranks, a path of 20 ms, small turns,
 
 The second row failed because most rivals had not failed yet: they waited for each other, and moved a little every half second.
 The third was on main for an hour, and 2 of 30,000 seeds then showed its gap: a path that is 50 ms slower is a fault that nobody notices.
+The last at first dropped one case that the third had: a rival with a long transfer, one of whose ranks has lost another node, kept others
+waiting for 4 s. Its holds now say that it has met a fault, and its transfer then gives nobody more time.
 The price of the last is that a line of healthy writers with short transfers is waited for only for 1.6 s. An offload then overtakes
 those that are not complete, and fails on the blocks of one that is. That takes a line about ten deep on a path of 20 ms.
 

@@ -85,3 +85,18 @@ def test_a_line_of_writers_on_slow_paths_holds_nobody_up_for_2_s():
             last = offload(world, replica, [*first[n : n + 2], second[n]])
             world.clock.run(world.clock.now + 0.01)
         world.finish(last)
+
+
+def test_a_fault_that_one_rank_has_met_limits_the_wait_of_those_in_line_behind_it():
+    """The line moves all the while, but it is a slow node that makes it long."""
+    sizes = (128 << 10,)
+    with far_apart(0.002, 40, replicas=2, nodes=3, slice_sizes=sizes) as (world, keys):
+        (first, second), (_, lost, slow) = world.replicas, world.nodes
+        world.network.throttle([slow.name], 10 * world.setup.block_bytes)
+        world.checks.throttled_until_s = 60
+        world.network.cut(first.ranks[1].name, lost.name, 10)
+        world.finish(world.start(first, Kind.RELOAD, keys[1][:1]))
+        offload(world, first, keys[0][:1] + keys[1][:1] + keys[2])
+        world.clock.run(world.clock.now + 0.05)
+        waiting = world.finish(offload(world, second, keys[0][:1]))
+        assert waiting.ended_s - waiting.began_s < 2

@@ -254,7 +254,8 @@ class NativeClient:
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         tags, held = [task.offload.tag for task in tasks if task.offload], list[bool]()
         still_s = [max(self._network.loop.now - task.moved_s, 0.0) for task in tasks]
-        long_s = [min(self._network.loop.now - task.long_transfer_s, 1e12) for task in tasks]
+        now = self._network.loop.now
+        long_s = [None if t.troubled else min(now - t.long_transfer_s, 1e12) for t in tasks]
 
         def answered(asked: int, answer: Answer) -> None:  # in the order of the requests
             if len(answer.codes) != asked:

@@ -12,8 +12,9 @@ go on sending, so a write is judged again when all its slices have come, and the
 far wins.
 
 An offload waits in line only up to a fixed age, since no rank can tell what slows the others. The
-exception is a rival with a long time on a link, which on a full one is no fault. If the first in
-line finds no room, the others get that answer without trying.
+exception is a rival with a long time on a link, which on a full one is no fault, unless one of its
+ranks has met a fault besides. If the first in line finds no room, the others get that answer
+without trying.
 """
 
 from collections.abc import Mapping

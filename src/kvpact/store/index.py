@@ -138,13 +138,18 @@ class Index:
         self._stagings.move_to_end(tag)
         return codes.ABSENT if staging.any_evicted else codes.STAGED
 
-    def progressed(self, tag: bytes, now: float, still_s: float = 0.0, long_s: float = inf) -> int:
+    def progressed(
+        self, tag: bytes, now: float, still_s: float = 0.0, long_s: float | None = inf
+    ) -> int:
         """As `hold`. The offload got further `still_s` ago, here or elsewhere, so its rivals should
-        go on waiting for it. `long_s` ago it had a long transfer under way."""
+        go on waiting for it. `long_s` ago it had a long transfer under way; as in `Hold`."""
         if (code := self.hold(tag, now)) == codes.STAGED:
             staging = self._stagings[tag]
             staging.progress_s = max(staging.progress_s, now - still_s)
-            staging.long_transfer_s = max(staging.long_transfer_s, now - long_s)
+            if long_s is None:
+                staging.troubled = True
+            else:
+                staging.long_transfer_s = max(staging.long_transfer_s, now - long_s)
         return code
 
     def on_link(self, tag: bytes, now: float, for_s: float) -> None:
@@ -163,9 +168,10 @@ class Index:
 
     def rival_progress_s(self, staging: Staging, blocks: list[bytes]) -> float:
         """When another offload that is writing any of these blocks last got further. The long
-        transfer of any of them becomes this one's."""
+        transfer of any of them that has met no fault becomes this one's."""
         rivals = self._claims.writers(blocks) - {staging}
-        staging.long_transfer_s = max(each.long_transfer_s for each in (staging, *rivals))
+        longs_s = [rival.long_transfer_s for rival in rivals if not rival.troubled]
+        staging.long_transfer_s = max([staging.long_transfer_s, *longs_s])
         return max((rival.progress_s for rival in rivals), default=-inf)
 
     def claim(

@@ -51,6 +51,7 @@ class Staging(Struct, eq=False, gc=False):
     waits: bool = False  # its last claim here left it in line behind a rival
     on_link_s: float = 0.0  # for how long it has queued for this node's link, or moved on it
     long_transfer_s: float = -inf  # when it, or a rival that it waits for, last had one under way
+    troubled: bool = False  # a rank of it has met a fault, so nobody waits out its transfer
     without_room: set[bytes] = field(default_factory=set)  # blocks that one ahead found none for
     declines: bool = False  # some answer is not STAGED
     claimed: list[bytes] = field(default_factory=list)  # the blocks that it has lined up for

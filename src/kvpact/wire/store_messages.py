@@ -226,7 +226,8 @@ class Hold(Tagged, tag=9):
     id: int
     tags: Annotated[list[Id], Meta(min_length=1, max_length=MAX_HOLD_TAGS)]
     still_s: list[Age] = []  # for each, since it last got any further on any node
-    long_s: list[Age] = []  # since it, or a rival ahead of it, had a long transfer under way
+    # Since it, or a rival ahead of it, had a long transfer under way. None if it has met a fault.
+    long_s: list[Age | None] = []
 
 
 class Walk(Tagged, tag=12):
