@@ -27,6 +27,7 @@ turn, if a second would gain under 4%.
 | Before | 6 | 1,531-3,892 | 3 |
 | The ceiling alone | 5 | 3-38 | 0 |
 | Four later versions | 14 | 0-68 | 0 |
+| As shipped, with two other rigs on its cores | 3 | 95-268 | 0 |
 
 `python -m audit overload`, seeds 104 and 38, 80 s each with no fault: two flags on promise 7 before, and
 six more in stalls on promises 2, 3, 7 and deadlines. With the ceiling alone there was none.
@@ -39,6 +40,10 @@ fall silent meanwhile, and 2 of 200 seeds took it for sick.
 **Its price.** On the simulation's links of 16 MB/s, a turn is 4 ms and the ceiling three turns. A flood's
 goodput there was 92-99% in seeds 0 and 1, but 85-89% in seed 2. Where the replicas' links together carry only
 as much as the nodes', it was 57-79%. It had been 60-80%.
+
+`benchmarks.links links`, with 2 ranks of 128 KiB and other rigs on its cores, had a goodput of 93% at 3 times
+the load and **86% at 10 times**, where the target is 90%. Hits were 1.30 and 1.17 times those at 0.8 times. With 8 ranks
+on an idle machine it had been 96.5% and 92.9%. That shape has not been run again.
 
 ## The two directions
 
@@ -145,6 +150,8 @@ had 445, so half is not shown for that shape. Part of our gain is probably that 
 
 Agents kept 99.9% of their hits, as many as an ideal cache, with reloads of 1,205 / 3,136 and none shed. The
 busiest node got 1.13 times the mean, so that gain is probably the placement's.
+
+Calls with `deadline_s=0.05` ended within 58 ms in `benchmarks/calls.py deadline`. No change here was aimed at that.
 
 ## Wrong guesses
 
