@@ -41,9 +41,9 @@ fall silent meanwhile, and 2 of 200 seeds took it for sick.
 goodput there was 92-99% in seeds 0 and 1, but 85-89% in seed 2. Where the replicas' links together carry only
 as much as the nodes', it was 57-79%. It had been 60-80%.
 
-`benchmarks.links links`, with 2 ranks of 128 KiB and other rigs on its cores, had a goodput of 93% at 3 times
-the load and **86% at 10 times**, where the target is 90%. Hits were 1.30 and 1.17 times those at 0.8 times. With 8 ranks
-on an idle machine it had been 96.5% and 92.9%. That shape has not been run again.
+`benchmarks.links links`, with 2 ranks of 128 KiB, had a goodput of 95.6% at 3 times the load and 92.5% at 10
+times, with 1.31 times the hits of 0.8 times. An earlier run, with other rigs on its cores, had 93% and **86%**,
+where the target is 90%. The shape with 8 ranks has not been run again.
 
 ## The two directions
 
