@@ -9,6 +9,7 @@ import socket
 import sys
 import threading
 import time
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -211,3 +212,14 @@ def test_a_paused_nodes_kernel_taking_more_slices_is_no_progress(cluster):
         replica.submit("offload", [b"%d-%d" % (turn, i) for i in range(5)], range(5))
         time.sleep(0.2)
     assert first.done() and first.result().ok == (False,)
+
+
+def test_a_node_that_is_slow_to_greet_is_not_dialled_twice_at_once(cluster):
+    with socket.create_server(("127.0.0.1", 0)) as mute:
+        cluster.replica(ranks=1, store=f"127.0.0.1:{mute.getsockname()[1]}", ready=False)
+        mute.settimeout(30)
+        with mute.accept()[0] as first, mute.accept()[0]:
+            first.setblocking(False)
+            with suppress(ConnectionResetError):  # or else it ends in order
+                while first.recv(4096):  # raises if the link is still open
+                    pass

@@ -171,15 +171,18 @@ class NativeClient:
         attempts, network, self._probing = self._attempts, self._network, True
         if self._link:
             self._tell(Ping(PING_ID))
-        # TCP itself waits a whole second before it repeats a lost first packet.
-        elif not attempts or (
-            len(attempts) == 1 and network.loop.now - attempts[0].started_s > HEARTBEAT_S / 2
-        ):
+        elif not attempts or (len(attempts) == 1 and self._seems_lost(attempts[0])):
             self.dialled_s = self.dialled_s if attempts else network.clock()
             opened = partial(self._opened, len(attempts))
             attempts.append(
                 network.dial(self.node, PURPOSE, self._introduction, opened, self._failed)
             )
+
+    def _seems_lost(self, attempt: Attempt) -> bool:
+        """TCP itself waits a whole second before it repeats a lost first packet. But an attempt
+        that has connected waits for a busy node, which a second one would only make busier."""
+        connected = attempt.heard_s > attempt.started_s
+        return not connected and self._network.loop.now - attempt.started_s > HEARTBEAT_S / 2
 
     def close(self) -> None:
         attempts, self._attempts, self._link, self.greeting = self._attempts, [], None, None
