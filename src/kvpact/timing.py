@@ -5,7 +5,7 @@ from typing import Final
 # The promises, and the clocks.
 
 SUBMIT_S: Final = 0.001
-"""Promise 4: a submit takes less. An executor that is not rung looks for requests this often."""
+"""Promise 4's limit on a submit. An executor that is not rung looks for requests this often."""
 VERDICT_S: Final = 2.0
 """Promise 3: a majority that can talk has its completions this long after a fault."""
 RECOVERY_S: Final = 10.0

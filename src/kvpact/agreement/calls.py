@@ -209,7 +209,7 @@ class Calls:
         self._decide(Decided(handle, codes.whole(code)))
 
     def _finish(self, operation: Operation, verdict: bytes) -> None:
-        """Without an entry in the log."""
+        """End the call on this rank alone, without an entry in the log."""
         self._decide(Decided(self._close(operation), verdict))
 
     def _close(self, operation: Operation) -> int:

@@ -1,8 +1,9 @@
 """The one detector of peers that are silent or lag.
 
 A peer whose link is slow or loses packets is never silent for long, yet each hop of an operation
-waits for it. So the time in which its news is overdue is added up, and is forgiven while it is not.
-A sum that equals a silence of `SUSPECT_S` makes it a lagging peer. A shorter hiccup never does.
+waits for it. So each rank adds up the time in which the peer's news is overdue, and lets the sum
+fall while the news is fresh. The peer *lags* once the sum is what a silence of `SUSPECT_S` would
+give. One shorter hiccup is never enough.
 
 Each side echoes the other's clock, so no two clocks need agree, or even run while one is paused.
 """

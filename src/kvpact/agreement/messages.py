@@ -13,8 +13,9 @@ Roster = tuple[Ticket, ...]
 Ballot = tuple[int, int]
 """A round and the rank that proposes in it."""
 
-# The first series are the scheduler's ids, one for each kind of call. The rest start afresh in
-# every epoch: the executors' own copying, and for each kind the ids that the leader assigns.
+# Ids are numbered in separate *series*. The first KINDS are the scheduler's own ids, one series for
+# each kind of call. The rest start afresh in every epoch: one for the executors' own copying, and
+# one for each kind of call that has a name and gets its id from the leader.
 KINDS = 4
 COPY_SERIES = KINDS
 PAIRED_SERIES = COPY_SERIES + 1
@@ -64,7 +65,7 @@ class Entry(Plain):
 
 
 class Offer(Plain):
-    """A call that came without an id."""
+    """A call that has a name and no id. The leader gives it one once every rank has sent this."""
 
     kind: Annotated[int, Meta(ge=0, lt=KINDS)]
     name: bytes  # a digest of its keys and its label
@@ -141,7 +142,7 @@ class Append(Tagged, tag=2):
 
 @final
 class Held(Tagged, tag=8):
-    """The answer to an `Append`, from a rank that has nothing else to report."""
+    """Acknowledges an `Append`, from a rank that has nothing else to report."""
 
     epoch: int
     accepted: int
@@ -220,7 +221,7 @@ class Frozen(Plain):
 
 
 class Settled(Plain):
-    """The last epoch is over. `code` goes to whatever was left of it without a verdict."""
+    """The last epoch is over. Its operations that have no verdict end with `code`."""
 
     code: int
 

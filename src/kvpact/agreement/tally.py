@@ -51,8 +51,9 @@ def _require_equal(verdict: bytes, lists: set[bytes], otherwise: int) -> bytes:
 
 
 class Tally:
-    """The peer timeout counts from when the first rank made a call, and not from when the leader
-    heard of it. So a rank that is too late is never let in, to add its own waits to its peers'."""
+    """The peer timeout counts from when the first rank made a call, not from when the leader heard
+    of it. Otherwise a rank that is too late could still be let in, and its own waits for the nodes
+    would come on top of the time that its peers have already waited."""
 
     def __init__(self, size: int, peer_timeout_s: float) -> None:
         self._size = size

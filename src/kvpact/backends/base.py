@@ -92,7 +92,7 @@ class Task(Struct, eq=False, gc=False):
     tenures: dict[str, int] = field(default_factory=dict)  # of its nodes, when it was routed
     moved_s: float = 0.0  # when it, or a rival that it waits for, last got any further
     answered_s: float = 0.0  # when a node last answered, if only to say that it must wait
-    told_s: float = 0.0  # `moved_s`, as last passed on out of turn
+    told_s: float = 0.0  # `moved_s`, as last passed on to those that wait for this task
     long_transfer_s: float = -inf  # when it, or a rival ahead of it, last had one under way
     troubled: bool = False  # it has lost blocks, or stood still for QUIET_S
     if_absent: bool = False  # its slices follow a claim
@@ -108,9 +108,12 @@ class Task(Struct, eq=False, gc=False):
 
     @property
     def patient_until_s(self) -> float:
-        """Until when it waits for rivals. Only a long transfer gives it more time, and not once
-        it has met a fault, since waits in series add up. A node is told OVERDUE_S more, which is
-        only for rivals that move."""
+        """Until when it waits for rivals: STILL_S from its call, or longer while it or a rival has
+        a long transfer under way.
+
+        After a fault it gets no extra time, or waits on one node after another would add up. A node
+        is told OVERDUE_S more than this, and spends that only on rivals that make progress.
+        """
         return max(self.taken_s + STILL_S, 0.0 if self.troubled else self.long_transfer_s + QUIET_S)
 
     @property

@@ -6,15 +6,15 @@ for a block in the order in which they ask. The first writes it. The others awai
 No two wait for each other: an offload joins all its lines on a node in one step, and goes to the
 next node, in the order of their addresses, only once it waits for nobody here.
 
-So a wait runs out only after a fault. A rival whose write is not complete is then overtaken.
-A complete write may have been reported `stored`, so those behind it fail. An overtaken writer may
-go on sending, so a write is judged again when all its slices have come, and the first to get that
-far wins.
+An offload waits in line for a fixed time, since no rank can tell what slows the others. It waits
+longer only for a rival whose slices are queued for a link or moving on it, since a full link is no
+fault. That ends once a rank of the rival has met a fault.
 
-An offload waits in line only up to a fixed age, since no rank can tell what slows the others. The
-exception is a rival with a long time on a link, which on a full one is no fault, unless one of its
-ranks has met a fault besides. If the first in line finds no room, the others get that answer
-without trying.
+When the wait runs out, a rival whose write is not complete is overtaken. A complete write may have
+been reported `stored`, so those behind it fail. An overtaken writer may go on sending, so a write
+is judged again when all its slices have come, and the first to get that far wins.
+
+If the first in line finds no room, the others get that answer without trying.
 """
 
 from collections.abc import Mapping

@@ -268,7 +268,8 @@ class Demand:
         self._flooded = flooded or (self._flooded and self.overloaded)
 
     def _is_flooded(self) -> bool:
-        """One long job makes no flood, nor does one burst."""
+        """Whether far too much is offered, period after period. The largest job of each is left
+        out, so that one long job does not look like a flood."""
         loads = [
             (each.offered_bytes - each.largest_bytes) / (self.full_rate * each.took_s)
             for each in self._periods

@@ -416,8 +416,8 @@ class Index:
     # Staged writes
 
     def _too_many_open(self, now: float) -> bool:
-        """Dead replicas' writes may fill the limit until they expire, which is too long to refuse
-        all others. So it is granted again for each ORPHANED_S that an offload has been silent."""
+        """Dead replicas' writes could fill the limit until they expire, and keep all others out for
+        too long. So the limit rises by as much again for each ORPHANED_S of the longest silence."""
         positions = self._open_positions + STAGING_POSITIONS * len(self._stagings)
         if positions <= MAX_OPEN_POSITIONS:
             return False

@@ -38,8 +38,9 @@ from kvpact.wire.store_messages import (
     Tenure,
 )
 
-# A job is due so many times its own time on the link after it came. Somebody waits for a reload,
-# so short ones pass long ones freely. An offload keeps slots, so a long one must not wait long.
+# A job is due this many times its own transfer time after it came. With 8, a reload of 1 ms passes
+# one of 100 ms, unless that has waited for 800 ms already. Offloads get less, since a long one
+# keeps its slots while it waits.
 RELOAD_STRETCH = 8
 OFFLOAD_STRETCH = 2
 # A block's first slice takes the room of all its ranks, so room is made well ahead of the window.
@@ -130,7 +131,8 @@ class Node:
 
     @property
     def offload_wait_s(self) -> float:
-        """Small puts need no turn, so on a link that has slowed down they may be the only queue."""
+        """Small puts need no turn, so `inbound` does not see them. But on a link that has slowed
+        down they may be the only queue, so the time that they are taking counts too."""
         now = self.loop.now
         return max(self.inbound.wait_s, now - min(self.slow_puts.values(), default=now))
 

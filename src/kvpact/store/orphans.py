@@ -3,7 +3,7 @@
 The node cannot tell a dead replica from a broken link. After a death it must take offloads again
 within 10 s, and behind a broken link the writes may have been reported `stored`. So it treats them
 as it would if they were published: it evicts no more than it needs, the oldest first, and none
-until a tenth of its capacity has been written after it. What a write hid is older still.
+until a tenth of its capacity has been written after it. The earlier write that one hid goes too.
 """
 
 from collections.abc import Collection, Iterator

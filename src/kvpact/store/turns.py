@@ -23,9 +23,10 @@ from kvpact.store.gauges import LEAST_TURN_BYTES, Demand, Path
 from kvpact.timing import LINK_MEMORY_S, LONGEST_QUEUE_S, LONGEST_WAIT_S, SHORT_WAIT_S, TICK_S
 from kvpact.wire.store_messages import TICKETS, Job
 
-# A chat whose last turn was shed has nothing to reload, so overload sheds conversations and not
-# calls. The lower a job's ticket, the longer it may wait, and the queue settles at the length that
-# lets in just as many tickets as the link can serve. These two are shares of SHORT_WAIT_S.
+# A chat whose last request was shed has nothing to reload, so overload sheds conversations and not
+# calls. Each job has a *ticket*, a priority that is the same for all of a conversation's offloads.
+# The lower the ticket, the longer the job may wait. So the queue grows until it keeps out just as
+# many tickets as the link cannot serve. These two are fractions of SHORT_WAIT_S.
 LAST_WAIT = 0.2  # for the highest ticket
 WAIT_A_HALVING = 0.4  # more for a ticket that is half as high
 # Somebody waits for a reload, so under overload it queues for only this share of its own time. One
@@ -277,8 +278,8 @@ class Turns:
         return bool(rate) and wait_s > min(longest_s, asked.patience_s)
 
     def _thin_out(self) -> None:
-        """A flood fills the queue before it is known for one. Those jobs are judged again, or they
-        would keep out every conversation for seconds, also those that are to be served."""
+        """A flood fills the queue before it is recognised. Judge those jobs again by their tickets,
+        or they would keep every conversation out for seconds, even those that are to be served."""
         ahead_bytes = 0
         for job in list(self._queue):
             if job.cuts or ahead_bytes / self._demand.full_rate <= _fair_wait_s(job.ticket):

@@ -27,9 +27,12 @@ def pack_spans(spans: Iterable[tuple[int, int, int]]) -> bytes:
 
 
 def is_lent(slice_bytes: int, offloaded: int) -> bool:
-    """Whether slices are read until the other side has them, and not copied when they are sent.
-    An offload's answer says when that is. A node would have to be told, which small slices are
-    not worth, so it gives 0 for the number `offloaded`."""
+    """Whether slices are *lent*: sent straight from their memory, which must then stay as it is
+    until the other side has them. Other slices are copied when they are sent.
+
+    An offload learns of their arrival from its answer. A node needs an extra message for that,
+    which small slices are not worth, so it gives 0 for `offloaded`.
+    """
     return slice_bytes >= ZERO_COPY_BYTES or slice_bytes * offloaded >= LONG_OFFLOAD_BYTES
 
 

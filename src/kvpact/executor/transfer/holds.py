@@ -1,8 +1,8 @@
 """Keeps the staged writes of open offloads from expiring, and knows when one may have.
 
 A node drops a staged write that nobody has spoken of for a long time. An offload may take longer
-than that on another node, so each rank asks the nodes to hold its writes until the verdict. The
-last rank to vote has the freshest word, and votes no on the blocks of a node whose word is old.
+than that on another node, so each rank asks the nodes to hold its writes until the verdict. If
+a node has not confirmed that for DOUBT_S, the rank votes no on its blocks, since they may be gone.
 
 `Task.held_s` has, for each node with a staged write, when the node last confirmed it.
 """

@@ -124,8 +124,12 @@ class Transfers:
 
     @property
     def away(self) -> tuple[int, ...]:
-        """As in `Tail`. A scheduler can name a run's second home only if it knows which entries of
-        the table belong to one node, so this is empty unless each node has a single entry."""
+        """The value of `Tail.away`.
+
+        A scheduler can work out a run's second home only if it knows which entries of the table
+        belong to one node. So this is empty unless each node has a single entry, as in a fixed
+        list.
+        """
         owners, troubled = self.backend.owners, self.nodes.shares
         if not troubled or not len(owners) == self.node_count == self.groups.entries:
             return ()
@@ -392,7 +396,8 @@ class Transfers:
             task.unclaimed.appendleft(Batch(task, node, CLAIM, again))
 
     def _pass_on_progress(self, task: Task) -> None:
-        """To those that wait for this offload while it waits for another."""
+        """This offload waits for a rival that has got further. Tell the nodes on which it has
+        staged writes, so that offloads which wait for it there go on waiting."""
         if task.moved_s > task.told_s + HEARTBEAT_S / 2:
             task.told_s = task.moved_s
             for node in task.held_s:

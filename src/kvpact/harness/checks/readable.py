@@ -106,7 +106,8 @@ class _Rules:
         self._findings.judge("rewritten", cases, again.rows["verdict"] == t.STORED, again.name)
 
     def _in_whole_prefix(self, mask: Array, and_next: bool = False) -> Array:
-        """The blocks in the mask that follow only such, in their request's operations of a kind."""
+        """The blocks of each request's chain up to its first one outside the mask, counted through
+        all its operations of one kind. `and_next` includes that first one."""
         outcomes = self._outcomes
         lengths = (outcomes.leading(mask) + and_next) * outcomes.after_whole_parts(mask)
         inside: Array = outcomes.positions() < lengths[outcomes.blocks["operation"]]

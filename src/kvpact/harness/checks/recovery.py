@@ -32,7 +32,7 @@ def check(history: History, outcomes: Outcomes, findings: Findings) -> None:
 
 
 def healings(faults: list[Fault], end_s: float) -> Iterator[Fault]:
-    """The faults after whose end no fault holds for the whole time that recovery may take."""
+    """The faults whose end is followed by RECOVERY_LIMIT_S without any fault."""
     last: Fault | None = None
     for fault in sorted(faults, key=lambda fault: fault.at_s):
         if last and fault.at_s > last.until_s + RECOVERY_LIMIT_S:
