@@ -63,6 +63,13 @@ of seven.
 | Followers acknowledge and commit in C | A second copy of the protocol, which the simulation would not run |
 | One executor for all of a machine's ranks | The only design that we know to be several times cheaper. It changes what can fail alone, and so every model |
 
+## Where it ended
+
+These gains did not survive the rest of the release. On the final code a request with deep queues took 1.15 times
+d101ca9's CPU on executors and nodes together (`figures-0.3.md`), although it still runs only 100,000
+bytecodes when nothing is batched. The schedulers' CPU rose by a tenth as well, which flatters the ratios above. We suspect smaller
+batches, and so more wake-ups, but have not shown it.
+
 ## Wrong guesses
 
 - That bytecodes are a fair stand-in for time. A third fewer gave a fifth less CPU, and with deep queues a twentieth.

@@ -39,6 +39,10 @@ def add_parser(subparsers: Any) -> None:
     parser.add_argument(
         "--advertise", metavar="HOST:PORT", help="what executors dial, if not --listen"
     )
+    # It keeps plain keys behind a name or proxy through a pause or restart of over 3 s, and saves
+    # the 4 s wait for a first term. It is off because an address that then goes to another node
+    # and back would serve replaced writes. Turn it on only where that cannot happen.
+    # See journal/address-moves.md.
     parser.add_argument(
         "--fixed-address",
         action="store_true",
