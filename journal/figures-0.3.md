@@ -1,0 +1,90 @@
+# Targets and figures of release 0.3.0
+
+Every run behind [docs/performance.md](../docs/performance.md), at eacf504. Each section had a fresh 32-core AMD
+EPYC VM that ran nothing else. Waits are p50 / p99 in ms.
+
+## Loopback
+
+`python -m benchmarks.compare run SYSTEM --seconds 2 --settle-seconds 1`, with the options below. There were three
+rounds, and each ran every row once. A cell has blocks a second, then the reload p99. A bold run was over its budget
+and does not count; the same round then tried shorter queues, as noted. No run had a wrong or a split block. Every reload
+hit, but for 2% in two runs of d101ca9's third round. Each version ran its own driver, with today's `rank.py`.
+
+| Work | System and shape | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|---|
+| `--capacity 16GiB` | `kvpact --depth 2` | 1,192; 57 | 1,188; 59 | 1,217; 74 |
+| | d101ca9, the same | 1,167; 71 | 1,232; 64 | 1,336; 59 |
+| | 18f3856, the same, with no match | 944; 85 | **864; 102**. One replica, depth 3: 832; 77 | 961; 90 |
+| | `bare --stores 16` | 1,563; 76 | 1,735; 57 | 1,606; 69 |
+| | `valkey --stores 16 --depth 1` | **556; 137**. One replica: 633; 52 | **838; 96**. One replica: 635; 61 | 627; 75 |
+| `--slice-bytes 524800 --spans 160` | `kvpact --depth 4` | 3,108; 49 | 3,740; 51 | **3,348; 75**. One replica: 3,184; 30 |
+| | d101ca9, the same | 3,075; 48 | 3,702; 44 | 3,619; 44 |
+| | `valkey --stores 16 --depth 1` | 2,685; 32 | 2,681; 38 | 2,891; 30 |
+| `--slice-bytes 64KiB` | `kvpact --depth 20 --stores 6` | 22,556; 42 | 22,991; 42 | 23,515; 42 |
+| | d101ca9, the same | 22,417; 45 | 24,064; 43 | 24,975; 42 |
+| | `valkey --stores 8 --depth 4` | 19,206; 18 | 19,145; 17 | 20,888; 18 |
+| | `kvpact --depth 12 --stores 6 --keys plain` | 13,195; 49 | 12,600; 37 | 14,587; 27 |
+| | aed237f, the same | 14,865; 34 | 15,869; 31 | 16,400; 31 |
+| `--slice-bytes 4KiB` | `kvpact --depth 24` | 38,071; 33 | 39,438; 33 | **37,399; 120**. Depth 16: 37,941; 33 |
+| | d101ca9, the same | 41,280; 30 | 44,987; 28 | 44,713; 28 |
+| | `valkey --stores 8 --depth 48` | 120,816; 26 | 130,223; 23 | 134,336; 22 |
+| | `kvpact --depth 24 --stores 6 --keys plain` | 27,993; 40 | 25,797; 41 | 27,110; 40 |
+| | aed237f, the same | 33,615; 27 | 35,232; 25 | 37,274; 23 |
+| `--capacity 16GiB --stores 1 --store-cores 24-31 --cores 0-23` | `kvpact --depth 2 --replicas 3` | 1,291; 87 | **1,364; 115**. Two replicas: 1,206; 71 | 1,064; 95 |
+| | `bare` | 1,263; 79 | 1,343; 68 | 1,356; 74 |
+
+CPU in µs for one operation of 16 blocks of 4 KiB with its match, at depth 24, in the same runs:
+
+| | Ranks | Executors | Nodes |
+|---|---|---|---|
+| eacf504 | 1,569; 1,521; 1,565 | 3,368; 3,266; 3,412 | 1,127; 1,092; 1,124 |
+| d101ca9 | 1,339; 1,205; 1,196 | 3,281; 3,002; 2,986 | 998; 920; 913 |
+
+| Measure | Target | Measured | |
+|---|---|---|---|
+| 2 MiB against d101ca9 | No worse | 0.97x; the ranges overlap | Not shown |
+| 2 MiB against bare sockets; against Valkey | 90%; 2.5x | 74%; 1.88x | **Missed** |
+| 2 MiB against 18f3856 | | 1.26x | |
+| 160 spans; 64 KiB; against Valkey | 2x; 1.5x | 1.19x; 1.20x | **Missed** |
+| Executors' and nodes' CPU, against d101ca9 | Half | 1.15x | **Missed**, and a regression |
+| 4 KiB against d101ca9 | | 0.85x | A regression |
+| Plain keys at 64 KiB; 4 KiB; against aed237f | 1x | 0.83x; 0.77x | **Missed** |
+| One node | 28 GB/s, or the machine's limit | 20.2; bare sockets 22.5 | **Missed** |
+
+[byte-costs.md](byte-costs.md) says what stands in the way.
+
+## The small rig
+
+`python -m benchmarks.links kvpact`, and `valkey` or `mooncake` with `--congestion reno --capacity 4GiB`. With 2 GiB
+Valkey had hit only 92% ([links.md](links.md#against-valkey-and-mooncake)); with twice that it hits the ideal 99.9%. The
+2-rank rows add `--ranks 2 --slice-bytes 128KiB`, and ran side by side: Mooncake on 22 cores and kvpact on 10. The host held
+this VM back at times, for up to 5% of its cores' time in d101ca9's first round, and 1.5% in the others' second.
+
+| | Stored | Hits | Match | Reload | Offload | On time | Times sick | Violations |
+|---|---|---|---|---|---|---|---|---|
+| eacf504 | 100% | 99.5% | 8.6 / 20 | 70 / 325 | 213 / 794 | 99.5% | 0 | 0 |
+| | 100% | 99.5% | 9.3 / 62 | 74 / 448 | 246 / 877 | 99.1% | 0 | 0 |
+| | 100% | 99.5% | 8.4 / 19 | 70 / 325 | 213 / 854 | 100% | 0 | 0 |
+| d101ca9 | 88.2% | 66.2% | 167 / 1,522 | 568 / 2,384 | 1,474 / 5,176 | 51% | 42 | 1 |
+| | 89.9% | 75.3% | 79 / 1,516 | 570 / 2,255 | 1,324 / 4,591 | 55% | 68 | 1 |
+| | 86.7% | 68.2% | 214 / 1,538 | 683 / 3,144 | 1,467 / 5,561 | 55% | 42 | 0 |
+| Valkey | 100% | 99.9% | 12.5 / 27 | 70 / 463 | 168 / 715 | | | |
+| | 100% | 99.9% | 12.3 / 28 | 67 / 390 | 164 / 915 | | | |
+| | 100% | 99.9% | 12.7 / 29 | 68 / 436 | 166 / 853 | | | |
+| eacf504, 2 ranks | 100% | 99.5% | 8.0 / 25 | 73 / 333 | 218 / 853 | 99.5% | 0 | 0 |
+| | 100% | 99.5% | 7.9 / 20 | 69 / 301 | 217 / 834 | 100% | 0 | 0 |
+| | 100% | 99.4% | 7.8 / 17 | 71 / 324 | 215 / 843 | 100% | 0 | 0 |
+| Mooncake, 2 ranks | 100% | 99.9% | 3.8 / 16 | 98 / 615 | 262 / 1,234 | | | |
+| | 100% | 99.9% | 2.3 / 11 | 58 / 366 | 184 / 662 | | | |
+| | 100% | 99.9% | 2.1 / 11 | 53 / 395 | 182 / 698 | | | |
+
+The rig's own targets are met in every run: 99.9% stored, hits within 2 points, and waits of 10 / 100, 150 / 700 and
+450 / 1,600. Half of the peers' reload p99 is **missed**: it is 0.75 of Valkey's and 0.82 of Mooncake's. The kind of
+d101ca9's two violations was not recorded. This benchmark does not judge promise 7, and checks no byte of the peers.
+
+`python benchmarks/calls.py behind` ran in the same rounds. The target of twice idle is **missed**.
+
+| ms | Idle | Behind its own replica's reload | Behind another's | The long reload |
+|---|---|---|---|---|
+| eacf504 | 6.5; 10.2; 6.5 | 21.5; 29.2; 25.1 | 18.4; 26.6; 17.9 | 196; 210; 201 |
+| d101ca9 | 7.1; 6.8; 7.1 | 98.6; 115; 120 | 16.7; 16.5; 20.4 | 167; 177; 200 |
