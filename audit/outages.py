@@ -29,8 +29,8 @@ class Outages(Faults):
                     others.append(absent)
                 old = rng.choice(self.rig.generations)
                 self.names[self.names.index(old)] = f"g{turn}"
-                group.create_task(self.retire(old))
-                await asyncio.sleep(rng.choice([0.3, 2, 3, 3]))
+                await asyncio.wait([group.create_task(self.retire(old))], timeout=3)
+                await asyncio.sleep(rng.choice([0, 0, 0, 2]))  # for the nodes to read it in etcd
                 await self.outage(others)
             await asyncio.sleep(3)
             for replica, name in enumerate(self.rig.generations):
@@ -51,7 +51,7 @@ class Outages(Faults):
         rig, rng = self.rig, self.rng
         with self.recorded("kill etcd"):
             rig.etcd.kill()
-            await asyncio.sleep(rng.choice([0, 2, 6]))
+            await asyncio.sleep(rng.choice([0, 0, 2, 6]))
             restarts = [rng.choice([self.kill_node, self.stop_node]) for _ in nodes]
             await asyncio.gather(
                 *(
