@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections import defaultdict
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
@@ -10,6 +11,7 @@ from audit.record import EVICTION_S, SLOWEST_MBIT
 from audit.rig import ETCD, cap, rank_ip, send_signal, shell
 
 LONG_S = 13  # longer than the 10 s for which a broken link loses nothing
+RULE_NUMBERS = itertools.count(1)
 
 
 class Faults:
@@ -218,6 +220,8 @@ async def pause(pids, length):
 
 async def cut(routes, length):
     """Packets vanish on the way, so neither end is told."""
-    await shell(";".join(f"ip rule add {route} blackhole" for route in routes))
+    # Without a number of its own, a rule's deletion can take a narrower one of another cut.
+    rules = [f"priority {next(RULE_NUMBERS)} {route} blackhole" for route in routes]
+    await shell(";".join(f"ip rule add {rule}" for rule in rules))
     await asyncio.sleep(length)
-    await shell(";".join(f"ip rule del {route} blackhole" for route in routes))
+    await shell(";".join(f"ip rule del {rule}" for rule in rules))
