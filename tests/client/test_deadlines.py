@@ -1,6 +1,7 @@
 """`deadline_s=` brings a rank's vote forward."""
 
 import math
+import time
 
 import pytest
 from cluster import agreed
@@ -59,3 +60,14 @@ def test_one_ranks_deadline_ends_its_peers_wait_for_a_paused_node(cluster, hasty
     ]
     assert agreed(reloads).reasons == (None, Reason.DEADLINE)
     assert all(min(executor.stats().nodes.values()) == 1 for executor in replica.ranks)
+
+
+@pytest.mark.parametrize("hasty", [0, 1, 2])
+def test_a_deadline_that_comes_before_a_labelled_call_is_paired_reaches_the_peers(cluster, hasty):
+    node = cluster.node()
+    ranks = cluster.replica(3, peer_timeout_s=60).ranks
+    node.pause()
+    first = ranks[hasty].match(None, [b"hash"], label="request", deadline_s=0)
+    time.sleep(0.1)
+    rest = [rank.match(None, [b"hash"], label="request") for rank in ranks if rank.rank != hasty]
+    assert agreed([first, *rest]).reasons == (Reason.DEADLINE,)

@@ -37,7 +37,7 @@ class Calls:
         # Every call without a verdict, by handle and oldest first. Each is either unpaired, or has
         # an operation; of those, the ones that this rank has yet to vote on are also unvoted.
         self.opened_s: OrderedDict[int, float] = OrderedDict()
-        self._unpaired: set[int] = set()
+        self._unpaired: dict[int, bool] = {}  # and whether the caller's deadline has come
         self._withdrawn: dict[int, int] = {}  # why each call ended that the leader may yet pair
         self._operations: dict[int, Operation] = {}
         self._handles: dict[Operation, int] = {}
@@ -64,7 +64,7 @@ class Calls:
         assert handle not in self.opened_s
         self.opened_s[handle] = now
         if isinstance(call, Offer):
-            self._unpaired.add(handle)
+            self._unpaired[handle] = False
             self._offers.append(structs.replace(call, handle=handle))
             self.urgent = True
         else:
@@ -79,8 +79,10 @@ class Calls:
             if pairing.operation:
                 self.decline(pairing.operation, code)
         elif pairing.operation:
-            self._unpaired.remove(handle)
+            due = self._unpaired.pop(handle)
             self._start(handle, pairing.operation)
+            if due:
+                self.hasten(handle)
         else:
             self._fail_unpaired(handle, pairing.code)
 
@@ -130,7 +132,9 @@ class Calls:
             self.unreported = True
 
     def hasten(self, handle: int) -> None:
-        if operation := self._operations.get(handle):
+        if handle in self._unpaired:
+            self._unpaired[handle] = True
+        elif operation := self._operations.get(handle):
             self._due.append(operation)
             self.urgent = True
 
@@ -205,7 +209,7 @@ class Calls:
             self._events.append(Due(handle))
 
     def _fail_unpaired(self, handle: int, code: int) -> None:
-        self._unpaired.remove(handle)
+        del self._unpaired[handle]
         self._decide(Decided(handle, codes.whole(code)))
 
     def _finish(self, operation: Operation, verdict: bytes) -> None:
