@@ -1,11 +1,148 @@
 # Running the whole fleet
 
 [docs/scale.md](../docs/scale.md) has the command and the current figures. This has the targets, every
-run, and what was learned. Unless a row says otherwise: 240 replicas of 8 ranks, `match`, three etcd
-members, 48 nodes on machines of 3 cores, and 17 or 18 ranks on each of 110 machines of 4 cores. Each
-row is one run. Rates are blocks a second. Repeated runs have the same seed.
+run, and what was learned. Each row is one run. Rates are blocks a second, and waits are p50 / p99 in ms.
+[links.md](links.md) has the first runs on capped links.
 
-## Targets
+## On capped links
+
+| Target | At eacf504 | |
+|---|---|---|
+| Calm: 99.5% stored, 99% of prefix hits | 100%; 99.9-100%, in three runs | Met |
+| Match 15 / 60 | 26-31 / 99-103 | **Missed** |
+| Reload 100 / 400, and 99% on time | 127-137 / 687-804; 80-85% | **Missed** |
+| 92% of inbound links, with 99% stored, offload p99 under 3 s and 99% on time | 91.8%, 100% and 1.07 s, but 77% on time. No lower load was run | **Missed** |
+| Any 10 s of each fault keep 85% of calm hits | 89.5% at worst | Met |
+| No reload ends 20 ms past its deadline | 47 of the 1,096 that reached it did, by up to 65 ms; so did 2 of 410 matches | **Missed** |
+| Four times the fleet, with waits within a fifth | Each node moved as much as among 48. The waits were lost | **Not shown** |
+| 1,000 machines, with no healthy node sick | 9,066 times by a rank, at de886f7 | **Missed** |
+| Find the next limit, and remove it | Found: many ranks dial one node at once | **Not shown to be removed** |
+
+### Where the wait goes
+
+Not to the cores: rank machines were 27% busy, a sleeper woke 1 ms late at p99, and the load generator adds
+2 to 3 ms between a match and its reload. With eight replicas a machine, and cores 50% busy, a run gave
+32 / 127, 134 / 780 and 77% on time.
+
+- **A round trip.** A UDP packet to a node and back took 8-11 / 24-28 under load, and 2 to 3 when idle. The rest
+  is mostly the queue of offloads on the node's link. Trials with a shorter queue left the link idle.
+- **The number of round trips.** From the last rank's call to the first report, a match took 20 ms for a new
+  chat and 22-26 for a returning one. Behind a shared prompt it took 31-35, which looks like a second round trip.
+  It was the same in a run of 190 s, so it is not that prompts take time to learn. We did not find the cause.
+- **So the short reloads are late.** Two in five reloads are a prompt's four blocks, with 61 ms for both calls.
+  They took 55 / 168, of which 34 had passed before the reload was submitted.
+- **Long reloads set the p99.** Those over 512 blocks took 406 / 1,282. Bare TCP brings an idle rank machine
+  210-240 MB/s, so the 59 MB of a reload at p99 need 260 ms on these VMs, before any queue.
+
+**Sixteen late completions** at 2ffa5ec were two reloads, of 1,022 and 592 blocks, which hit in full after 4.8
+and 2.1 s. Their nodes were healthy, and were sending at a third of their links' rate. The checker counted them
+because another node was paused meanwhile. We put their slowness down to the outbound window, which shrank with
+the rate that it had itself limited. It is now no smaller than the inbound one, and no calm operation took 2 s.
+
+### The runs with faults
+
+The first had 59 rank machines and `--seconds 337`. At 284 s the network cut off the machine that had six
+ranks of replica 8, two of replica 12, and the three replicas between. They ran on, and all their requests
+count as misses.
+
+```
+24 kill etcd:0-1 for=300
+40 pause node:3 for=3
+60 pause scheduler:120.2 for=2; 60.9 kill rank:120.2 for=2; 62 crash rank:125.5 point=taken for=2
+80 pause node:5 for=2; 81 pause node:6 for=1      # and six more times, 4 s apart
+200 switch replica:* over=10
+334 retire replica:0
+```
+
+It stored 99.2%, and had 24 late completions. Ten operations took over 2 s, five of them with no fault on their own
+ranks or nodes. `retire` took 0.7 s.
+
+The second had `--seconds 214`, `--data-dir` on a tmpfs, and `22 kill node:9 for=12; 90 stop node:* over=96`. Node 7
+was cut off from 55 to 70 s, and node 4 lost power at 205 s. It stored 99.5%, with no violation. At first the checker
+flagged 1,944, because the record of node 4's restart had gone with its power. We described that restart to it.
+
+### On the way: a quarter of the model
+
+12 nodes and 60 replicas on 30 VMs, with links 89% used. Steal is the median and the worst of the
+machines. A *control* on the same VMs matters: two sets of VMs differ more than most changes do.
+
+| VMs | Commit | Stored | Hits | Match | Reload | On time | Steal |
+|---|---|---|---|---|---|---|---|
+| A | 67447bf | 100% | 100% | 26 / 70 | 118 / 851 | 92% | 1 / 8 |
+| A | Trial: reloads' window no smaller than offloads' | 100% | 99.6% | 33 / 129 | 145 / 1,038 | 78% | 1 / 38 |
+| A | That, with less slack | 100% | 91.8% | 31 / 197 | 124 / 1,080 | 81% | 3 / 41 |
+| A | That, with no slack | 99.2% | 90.1% | 31 / 196 | 117 / 907 | 80% | 1 / 42 |
+| A | Less slack, and turns twice as long | 100% | 94.5% | 25 / 165 | 101 / 994 | 92% | 1 / 41 |
+| B | Trial: one ceiling for both directions; three runs, no control | 100% | 92-100% | 35-39 / 97-214 | 166-224 / 2,308-4,159 | 45-62% | 2-8 / 37 |
+| C | ad2ef2e | 100% | 100% | 27 / 65 | 128 / 926 | 85% | 3-5 / 24 |
+| C | Trial: a ceiling for each, and turns twice as long | 100% | 100% | 25 / 73 | 99 / 538 | 91% | 1-4 / 12 |
+| C | That, four times as long | 100% | 100% | 29 / 78 | 109 / 577 | 84% | 1-5 / 12 |
+| C | Twice as long, and a higher quantile of the round trip | 100% | 100% | 33 / 106 | 125 / 664 | 80% | 2-4 / 36 |
+| D | 1947314 | 100% | 100% | 26 / 71 | 118 / 1,022 | 86% | 2 / 16 |
+| D | Trial: reloads get a lead | 100% | 100% | 25 / 61 | 100 / 595 | 89% | 1 / 17 |
+| D | That, with a higher ceiling | 100% | 100% | 27 / 112 | 107 / 609 | 85% | 1 / 37 |
+| D | C's second row again | 99.5% | 97.5% | 30 / 414 | 118 / 1,194 | 81% | 1 / 46 |
+
+No answer was wrong. The first of B's runs shed nine reloads, against promise 7. In the last row nodes were
+taken for sick 34 times, with 57 flags on promise 7; those that we looked at came from the VM with 46% steal.
+In three of A's trials one call took over 100 ms, each time on the VM with 40%.
+
+| Worst 10 s, of calm hits | 67447bf | 1947314 |
+|---|---|---|
+| A node pauses; two flap | 80%; 67% | 90%; 80% |
+| A node is killed; cut off; loses power | 49%; 59%; 71% | 68%; 71%; 82% |
+| Ranks crash; a rank machine is lost | 100%; 98% | 103%; 90% |
+| All nodes restart in 30 s | 66% | 34%, without etcd |
+| Completions over 2 s, in two runs | 402, 176 | 5,395, 8,835 |
+| Furthest past a deadline, ms | 111, on a VM with 17% steal; otherwise 53 | 33 |
+
+One node is in a third of this model's chains, so its losses are about four times those among 48. Without etcd
+a restart took 5.5 s where it takes 1, since the node waits for etcd as it stops and again as it starts. So two were
+away at once. At 67447bf three offloads also failed on a healthy node, all from one VM that was losing 25% of its time.
+
+### Four times the fleet
+
+192 store machines of 4 cores and 120 rank machines of 8. The ranks' histories of both runs were too large for one
+transfer, and we gave the machines up before we noticed. We could not afford another try.
+
+| Nodes | Stored, a node | Reloaded, a node | Links in, out | Cores a node: median, most | MiB beside the arena | Worst steal |
+|---|---|---|---|---|---|---|
+| 48 | 1,337 | 544 | 87%, 36% | 0.46, 0.63 | 42 | 27% |
+| 192 | 1,343 | 555 | 88%, 36% | 0.55, 0.72 | 58 | 30% |
+| 192 | 1,402 | 527 | 91%, 35% | 0.57, 0.71 | 61 | 38% |
+
+The second run's nodes started while the first run's etcd was still up, and its store was forming until 8 s into
+the load. No node crashed, or left its own machine's questions unanswered.
+
+### Many machines
+
+A node and two ranks on each core, 1 KiB slices and no cap.
+
+| Commit | Machines, nodes | Offered | Cores busy | Stored | Hits | Match | Times sick | Pairs of replica and node |
+|---|---|---|---|---|---|---|---|---|
+| 349f13d | 331, 331 | 30,000 | 29% | 100% | 100% | 83 / 234 | 0 | 0 |
+| 349f13d | 331, 993 | 105,000 | 56% | 97.7% | 94.7% | 100 / 510 | 71 | 31 |
+| de886f7 | 1,000, 1,000 | 328,000 | 68%, and 8% steal | 86.5% | 68.7% | 294 / 1,622 | 9,066 | 1,431 |
+
+No answer was wrong. The second run had four calls that took over 100 ms. The third had two, 24 flags on promise 7,
+and three broken epochs. A run on the 1,000 at the fleet's peak, which is the first row's load for each machine,
+was lost because its command arrived after `--start-at`. So we do not know whether 1,000 machines pass when they
+are not overloaded. Version 0.2 kept 97% of its hits at the third row's load, with 879 pairs sick, on other VMs.
+**That may be a regression.**
+
+**The next limit is the dialling of one node by all ranks.** In the second row, 25 of the pairs had one node, in the
+first 3.3 s. In the third, eight nodes had 73% of them. Each of the four that we looked at gained 800 to 1,300
+descriptors, and left its own machine's questions unanswered for 4 to 34 s. We take them for the homes of the shared
+prompts. Our reading is that handshakes queue, dials time out and are made again, and this feeds on itself. It was
+not the network: none of 38,000 UDP round trips took 0.5 s. Since eacf504 an executor dials a second time only if
+the first attempt has not connected. That was not run at this size.
+
+## Version 0.2, with no cap
+
+Unless a row says otherwise: 240 replicas of 8 ranks, `match`, three etcd members, 48 nodes on machines of 3 cores,
+and 17 or 18 ranks on each of 110 machines of 4 cores. Repeated runs have the same seed.
+
+### Its targets
 
 | Target | Result |
 |---|---|
@@ -22,7 +159,7 @@ row is one run. Rates are blocks a second. Repeated runs have the same seed.
 | No healthy node is marked sick | Met under load with 2 MiB slices and 60,000-byte packets, with 1% loss too. **Missed** with 1,500-byte packets, among 1,000 nodes, past a node's limit, and after a power loss |
 | A node's memory levels off | Met, on one machine |
 
-## Calm runs
+### Calm runs
 
 | Commit | `--rate` | Slice | Seconds | Stored | Reloaded | Of offloads stored | Prefix hits | Reload p50, p99 ms | Cores a node |
 |---|---|---|---|---|---|---|---|---|---|
@@ -54,7 +191,7 @@ The 12x runs ended before the store was full, so they do not include eviction.
   dialled again all the time. It is now 120 s.
 - **Submits** took over 1 ms in 1.8% of calls at peak, nearly all preempted: 35 processes shared 4 cores.
 
-## Faults at peak
+### Faults at peak
 
 Each cell gives prefix hits and reload p99 against their calm values, from the fault until 10 s after it.
 
@@ -84,7 +221,7 @@ All 48 nodes resumed with their blocks, and the map never changed. Prefix hits w
 0.96 times calm, and 99.86% of offloads were stored, with no violation. Conversations return after about 3 s
 here, so this load says little about old blocks; `kvpact drill rolling-restart` has slower ones.
 
-## 1,000 nodes
+### 1,000 nodes
 
 | Commit | Nodes | Offered a node | Goodput a node | Prefix hits | Reload p99 ms | Cores a node, an executor | An executor's descriptors, MiB |
 |---|---|---|---|---|---|---|---|
@@ -106,7 +243,7 @@ resident, and 0.44% and 0.46% of a core. That was at bb41083; links now take 120
 In a new store of 1,000 nodes, executors learn the first map up to 0.8 s before some nodes do. Those turn them
 away, and then go through the ramp. `kvpact status` took 8 s under load.
 
-## 2 MiB slices
+### 2 MiB slices
 
 Three nodes and eight rank machines. "Bare" is what TCP streams from all eight brought a node, one way.
 
@@ -130,14 +267,14 @@ guess that TCP starved it. Asking for a second rank's word is the untried fix.
 One more run is left out: its nodes took longer to allocate 8 GiB than we had allowed, and the third joined 20 s
 into the load. It stored 47%, and the checker, which knew of no join, reported four keys written a second time.
 
-## A node's memory
+### A node's memory
 
 At ca9929c on one machine: two nodes, each at its share of the peak with 1 KiB slices, for 40 minutes, which
 is 77 turnovers. Beside its arena the larger took 22.4 MiB after one minute, 26.8 after 5, 28.8 after 10, 29.4
 after 20, and 29.8 after both 35 and 40. It had four links. With 1,920 at peak, nodes took 42 MiB at the median
 and at most 82, in runs of under 4 minutes.
 
-## Getting machines
+### Getting machines
 
 Two requests, for 12 and 15 machines, were refused; later ones were granted, 1,000 included. A second run on the
 1,000, with 48 nodes at peak, was lost because its command arrived after `--start-at`.
