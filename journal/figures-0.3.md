@@ -1,7 +1,7 @@
 # Targets and figures of release 0.3.0
 
-Every run behind [docs/performance.md](../docs/performance.md), at eacf504. Each section had a fresh 32-core AMD
-EPYC VM that ran nothing else. Waits are p50 / p99 in ms.
+Every run behind [docs/performance.md](../docs/performance.md), at eacf504. They ran on fresh 32-core AMD
+EPYC VMs that did nothing else. Waits are p50 / p99 in ms.
 
 ## Loopback
 
@@ -88,3 +88,80 @@ d101ca9's two violations was not recorded. This benchmark does not judge promise
 |---|---|---|---|---|
 | eacf504 | 6.5; 10.2; 6.5 | 21.5; 29.2; 25.1 | 18.4; 26.6; 17.9 | 196; 210; 201 |
 | d101ca9 | 7.1; 6.8; 7.1 | 98.6; 115; 120 | 16.7; 16.5; 20.4 | 167; 177; 200 |
+
+## Other links
+
+The small rig's `kvpact bench` command of [docs/bench.md](../docs/bench.md), with `--capacity 2GiB`. This judges
+promise 7 too. Rows with a star ran two at a time, on 16 cores each. An ideal cache hits 99.9%, or 99.6% at `--rate 4250`.
+
+| Options | Link used | Stored | Hits | Match | Reload | On time | Offload | Times sick | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| No cap * | | 100% | 99.5% | 5.6 / 13 | 16 / 87 | 99.5% | 20 / 37 | 0 | 0 |
+| `--buffer-ms 2` * | 81% | 100% | 99.1% | 8.9 / 24 | 74 / 338 | 98.6% | 238 / 987 | 0 | 0 |
+| `--loss 0.01` * | 81% | 100% | 99.1% | 13.8 / 233 | 109 / 504 | 96.7% | 422 / 1,075 | 0 | 0 |
+| `--mtu 1500` * | 81% | 100% | 99.1% | 9.5 / 20 | 79 / 342 | 100% | 280 / 1,052 | 0 | 0 |
+| `--workload agents --rate 2750 --warmup 15` * | 78% | 100% | 99.9% | 18.4 / 39 | 1,217 / 3,256 | 100% | 51 / 531 | 0 | 0 |
+| `--rate 4250` | 88.8% | 100% | 98.8% | 9.4 / 21 | 74 / 379 | 100% | 338 / 1,253 | 0 | 0 |
+| | 89.1% | 100% | 97.7% | 9.2 / 21 | 73 / 374 | 100% | 332 / 1,373 | 0 | 0 |
+| | 88.8% | 100% | 97.8% | 9.9 / 23 | 78 / 399 | 100% | 322 / 1,304 | 0 | 0 |
+| `--rate 4450` | 92.9% | 100% | 95.8% | 11.7 / 28 | 82 / 680 | 100% | 484 / 1,530 | 0 | 0 |
+| | 93.0% | 100% | 94.5% | 10.7 / 26 | 84 / 796 | 100% | 453 / 1,392 | 0 | 0 |
+| | 92.9% | 100% | 95.3% | 10.2 / 26 | 82 / 644 | 100% | 403 / 1,434 | 0 | 0 |
+| `--replica-mbit 600` * | 48% | 46.3% | 48.9% | 9.8 / 435 | 240 / 1,802 | 86% | 1,699 / 6,014 | 2 | 90 |
+| The same, alone | 45% | 43.2% | 44.1% | 7.6 / 187 | 124 / 1,624 | 89% | 992 / 3,694 | 0 | 79 |
+| The same at 4b10905 * | 79% | 99.0% | 72.0% | 37 / 677 | 437 / 3,581 | 64% | 1,995 / 6,861 | 5 | 25 |
+| `--replica-mbit 750` * | 63% | 97.2% | 76.9% | 15.8 / 279 | 282 / 2,002 | 84% | 1,702 / 4,216 | 0 | 9 |
+| `--replica-mbit 900` * | 54% | 99.7% | 98.5% | 9.6 / 194 | 271 / 1,383 | 94% | 696 / 1,884 | 1 | 9 |
+| The same at 4b10905 * | 54% | 99.9% | 98.7% | 9.6 / 144 | 280 / 1,418 | 95% | 572 / 1,899 | 1 | 3 |
+
+With the nodes' links as the limit, the targets are met: no node sick, and hits within 2 points of uncapped. At 93% use
+the rig still has 99% stored, 99% on time and an offload p99 under 3 s, though it loses 4-5 points of hits. The
+[scale model](../docs/scale.md) does not reach 99% on time.
+
+**With the replicas' links as the limit the target is missed, and at 600 Mbit/s it is a regression from 4b10905.** The load needs
+81% of those links, but over half of the offloads are shed as `overloaded`, and the links stay half empty. All the violations
+are of promise 7. The cause is not known. The run in [links.md](links.md) had 900 Mbit/s. The last five rows
+came from a further VM.
+
+## Overload
+
+`python -m benchmarks.links links` and `cores`, three runs each. On links the versions took turns. On cores they ran side by
+side, with the next section's runs on the other 24 cores. No run broke an epoch or had a violation; promise 7 is not judged.
+
+| | Carried | Goodput at 3x | At 10x | Hits at 3x | At 10x | Times sick |
+|---|---|---|---|---|---|---|
+| Links, eacf504 | 4,864 | 98.5; 98.7; 96.6% | 91.0; 90.9; 95.0% | 142; 139; 141% | 111; 111; 133% | 0 |
+| Links, d101ca9 | 4,864 | 63; 63; 69% | 69; 63; 58% | 88; 116; 142% | 132; 96; 73% | 83; 65; 79 |
+| Cores, eacf504 | 1,898; 2,708; 2,400 | 130; 82; 90% | 96; 60; 76% | 132; 71; 63% | 96; 66; 40% | 0 |
+| Cores, d101ca9 | 2,070; 2,393; 2,362 | 73; 63; 68% | 49; 52; 57% | 44; 42; 49% | 27; 17; 17% | 0; 2; 1 |
+
+The target is 90% of goodput and 100% of hits. It is met on links and **missed** on cores. The first ladder on cores
+understated the capacity, as a goodput of 130% shows. The other two runs lost 515 and 730 blocks as `node_unhealthy`,
+though no node was marked sick.
+
+## Deadlines, prefix hits and the scheduler
+
+`python benchmarks/calls.py deadline`: the longest call took 55.7, 57.3 and 54.6 ms, against a target of 70, and every block
+that was owed came. d101ca9's cancels ended by 55.3, 53.3 and 53.3 ms, and kept 0-100% of them, depending on the trouble.
+
+`python -m benchmarks.chains`, one run each, with `--rate 30000`:
+
+| Measure | Target | Measured |
+|---|---|---|
+| `away --every 3`: hits kept, mean and worst | 90%; 85% | Trace 93.2%; 90.4%. Agents 91.6%; 88.1% |
+| `balance`: the busiest node | 1.5 | Trace 1.26; forks 1.31; agents 1.507, a narrow **miss** |
+| `eviction --copies 2 --rate 20000` | d101ca9's 1.67 times an LRU's, not run again | 8.4% against 4.9%: 1.7 times |
+
+The forking agents write few new blocks, and their extra copies came to 3.2 times as many.
+
+`python benchmarks/scheduler.py --seconds 10`, three runs, with no wrong block, refusal or call over 1 ms of CPU:
+
+| µs | Median | 99.9th percentile | Longest |
+|---|---|---|---|
+| A submit beside spinning Python | 57; 43; 48 | 238; 169; 190 | 291; 367; 365 |
+| A submit of 4,096 keys | 383; 379; 399 | | 859; 793; 856 |
+| A submit while the executor is killed | | | 647; 719; 628 |
+| One block offloaded on an idle system | 2,290; 2,200; 2,320 | | |
+| One block reloaded | 2,100; 2,040; 2,140 | | |
+
+An executor had 22.4 MB, and used 0.9, 0.9 and 1.2% of a core when idle.
