@@ -120,7 +120,7 @@ the rig still has 99% stored, 99% on time and an offload p99 under 3 s, though i
 
 **With the replicas' links as the limit the target is missed, and at 600 Mbit/s it is a regression from 4b10905.** The load needs
 81% of those links, but over half of the offloads are shed as `overloaded`, and the links stay half empty. All the violations
-are of promise 7. The cause is not known. The run in [links.md](links.md) had 900 Mbit/s. The last five rows
+are of promise 7. The cause is [the window's ceiling](window.md#what-the-ceiling-costs). The run in [links.md](links.md) had 900 Mbit/s. The last five rows
 came from a further VM.
 
 ## Overload

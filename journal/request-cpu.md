@@ -66,7 +66,7 @@ of seven.
 ## Where it ended
 
 These gains did not survive the rest of the release. On the final code a request with deep queues took 1.15 times
-d101ca9's CPU on executors and nodes together (`figures-0.3.md`), although it still runs only 100,000
+d101ca9's CPU on executors and nodes together ([figures-0.3.md](figures-0.3.md)), although it still runs only 100,000
 bytecodes when nothing is batched. The schedulers' CPU rose by a tenth as well, which flatters the ratios above. We suspect smaller
 batches, and so more wake-ups, but have not shown it.
 

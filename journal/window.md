@@ -153,8 +153,17 @@ busiest node got 1.13 times the mean, so that gain is probably the placement's.
 
 Calls with `deadline_s=0.05` ended within 58 ms in `benchmarks/calls.py deadline`. No change here was aimed at that.
 
+## What the ceiling costs
+
+**It is a regression where the replicas' own links are the limit.** With `--replica-mbit 600` on the small rig (81% of those
+links), 43% of offloads are stored, against 99% at 4b10905 ([figures-0.3.md](figures-0.3.md)). In one run on a busy machine with the ceiling
+taken out, 94% were stored and the links were 79% used, but nodes were taken for sick 20 times. So the ceiling is the cause, and
+removing it is no cure. Our reading: a turn that waits at its replica's link looks like one that waits at the node's, so the node
+lets less in from everybody, and then takes itself for overloaded. A ceiling for each replica has not been tried.
+
 ## Wrong guesses
 
 - That the verdict needed only a longer wait. The window had caused the queue, and in the drill the losses.
 - That the quickest turn could size the whole window. On VMs the link then carried 81% where 89% was offered.
+- That a run at 900 Mbit/s, which fills only 54% of the replicas' links, said anything of fuller ones.
 - That a limit on delay is fair between the directions. Whichever came first kept all of it.
