@@ -1,4 +1,4 @@
-"""The client of one of kvpact's store nodes: its requests, and the checks on their answers."""
+"""The client of one of kvpact's store nodes: it sends requests, and acts on the answers."""
 
 from array import array
 from collections.abc import Callable, Sequence
@@ -13,7 +13,6 @@ from kvpact import codes
 from kvpact.backends.base import (
     CLAIM,
     GET,
-    LOOKUP,
     OFFER,
     PUT,
     WALK,
@@ -23,6 +22,7 @@ from kvpact.backends.base import (
     pick,
     salts,
 )
+from kvpact.backends.native_answers import answer_fits, reach_fits
 from kvpact.chains import PLACES
 from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEYS
@@ -256,8 +256,8 @@ class NativeClient:
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         tags, held = [task.offload.tag for task in tasks if task.offload], list[bool]()
-        still_s = [max(self._network.loop.now - task.moved_s, 0.0) for task in tasks]
         now = self._network.loop.now
+        still_s = [max(now - task.moved_s, 0.0) for task in tasks]
         long_s = [None if t.troubled else min(now - t.long_transfer_s, 1e12) for t in tasks]
 
         def answered(asked: int, answer: Answer) -> None:  # in the order of the requests
@@ -373,7 +373,7 @@ class NativeClient:
         elif isinstance(answer, Shed) and batch.step in (GET, PUT, OFFER, CLAIM):
             self._forget(batch)
             self._listener.shed(batch, codes.DEADLINE if answer.for_deadline else codes.OVERLOADED)
-        elif isinstance(answer, Reach) and _reach_fits(batch, answer):
+        elif isinstance(answer, Reach) and reach_fits(batch, answer):
             if not answer.pending:
                 self._forget(batch)
             self._listener.reached(batch, answer)
@@ -436,7 +436,7 @@ class NativeClient:
         elif batch.step is WALK:
             self._forget(batch)
             self._listener.reached(batch, None)
-        elif not _fits(batch, answer):
+        elif not answer_fits(batch, answer):
             raise ProtocolError("an answer that does not match its request")
         elif batch.step is GET:
             return self._on_slices(batch, answer, sums)
@@ -501,16 +501,6 @@ class NativeClient:
         self._finish(batch, answer)
 
 
-_NEGATIVE = bytes((*range(codes.ABSENT, codes.UNDECIDED), codes.OVERLOADED, codes.DEADLINE))
-_ALLOWED = {
-    CLAIM: _NEGATIVE + bytes((codes.STAGED, codes.HIT)),
-    PUT: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
-    OFFER: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
-    GET: _NEGATIVE + bytes((codes.HIT,)),
-    LOOKUP: _NEGATIVE + bytes((codes.HIT,)),
-}
-
-
 def _ticket(batch: Batch) -> int:
     """An id begins with its place, whose high bits are the same for all of a run. But a reload
     that is shed breaks no conversation, so each draws anew."""
@@ -520,22 +510,3 @@ def _ticket(batch: Batch) -> int:
 
 def _packed(positions: Sequence[int]) -> bytes:
     return array("H", pick(_SHORT_NUMBERS, positions)).tobytes()
-
-
-def _fits(batch: Batch, answer: Answer) -> bool:
-    blocks, stamped = len(answer.codes), batch.step is not PUT and batch.step is not LOOKUP
-    return (
-        answer.start >= 0
-        and 0 < blocks <= len(batch.positions) - max(answer.start, batch.answered)
-        and len(answer.stamps) == 8 * blocks * stamped
-        and not answer.codes.strip(_ALLOWED[batch.step])
-    )
-
-
-def _reach_fits(batch: Batch, reach: Reach) -> bool:
-    numbers = (*reach.forks, reach.shared, reach.viral)
-    return (
-        batch.step is WALK
-        and min(numbers) >= 0
-        and max(numbers) <= len(reach.held) == len(batch.positions)
-    )

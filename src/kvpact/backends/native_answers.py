@@ -1,0 +1,33 @@
+"""Whether a node's answer fits the batch that it speaks of. One that does not costs its link."""
+
+from kvpact import codes
+from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT, WALK, Batch
+from kvpact.wire.store_messages import Answer, Reach
+
+_NEGATIVE = bytes((*range(codes.ABSENT, codes.UNDECIDED), codes.OVERLOADED, codes.DEADLINE))
+_ALLOWED = {
+    CLAIM: _NEGATIVE + bytes((codes.STAGED, codes.HIT)),
+    PUT: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
+    OFFER: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
+    GET: _NEGATIVE + bytes((codes.HIT,)),
+    LOOKUP: _NEGATIVE + bytes((codes.HIT,)),
+}
+
+
+def answer_fits(batch: Batch, answer: Answer) -> bool:
+    blocks, stamped = len(answer.codes), batch.step is not PUT and batch.step is not LOOKUP
+    return (
+        answer.start >= 0
+        and 0 < blocks <= len(batch.positions) - max(answer.start, batch.answered)
+        and len(answer.stamps) == 8 * blocks * stamped
+        and not answer.codes.strip(_ALLOWED[batch.step])
+    )
+
+
+def reach_fits(batch: Batch, reach: Reach) -> bool:
+    numbers = (*reach.forks, reach.shared, reach.viral)
+    return (
+        batch.step is WALK
+        and min(numbers) >= 0
+        and max(numbers) <= len(reach.held) == len(batch.positions)
+    )
