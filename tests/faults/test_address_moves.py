@@ -12,7 +12,6 @@ from pathlib import Path
 import pytest
 from cluster import Cluster, eventually
 from durable import durable_node, restart, retired_copy_of, witness_of
-from msgspec import msgpack
 from proxy import Proxy
 from raw import RawClient, block_id
 
@@ -20,7 +19,7 @@ from kvpact import Reason, codes
 from kvpact.identity import digest
 from kvpact.store.witness import TOKEN_BYTES
 from kvpact.timing import SUSPECT_S, TERM_S
-from kvpact.wire.store_messages import LISTED, PLACED_IN_LIST, ListedCaller, Lookup
+from kvpact.wire.store_messages import PLACED_IN_LIST, ExecutorGreeting, Lookup, Serial
 
 KEYS = [b"%d" % n for n in range(24)]
 SLOTS = range(len(KEYS))
@@ -185,7 +184,7 @@ def test_a_node_that_cannot_dial_its_address_takes_no_plain_key(cluster):
     node = cluster.node()
     with socket.create_server(("127.0.0.1", 0)) as silent:
         address = f"127.0.0.1:{silent.getsockname()[1]}"
-        greeting = LISTED + msgpack.encode(ListedCaller(address, can_wait=False))
+        greeting = ExecutorGreeting(Serial(bytes(16), 1), address=address).encode()
         with RawClient(node.address, greeting=greeting) as client:
             time.sleep(1.5 * TERM_S)
             client.put(block_id("a"), b"plain")

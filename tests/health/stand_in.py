@@ -125,7 +125,7 @@ class Rank:
         self.reports, self.done_s = [], {}
         self.tracker = Tracker()
         self._names, self._steps = itertools.count(), itertools.count()
-        network = SimpleNamespace(loop=self.loop, rng=Random(seed))
+        network = SimpleNamespace(loop=self.loop, rng=Random(seed), clock=lambda: self.loop.now)
         slots = Slots(None, [(0, slice_bytes, slice_bytes)])
         with mock.patch.object(
             transfers, "open_backend", lambda _, c: Backend(self.nodes, grants_turns, c)

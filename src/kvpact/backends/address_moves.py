@@ -16,14 +16,12 @@ import struct
 from collections.abc import Sequence
 from functools import partial
 
-from msgspec import msgpack
-
 from kvpact.backends.base import Context
 from kvpact.backends.native_client import NativeClient
 from kvpact.backends.placement import FixedList
 from kvpact.timing import FRESH_GREETING_S, NODE_SILENCE_S, OVERDUE_S
 from kvpact.wire.links import Refusal
-from kvpact.wire.store_messages import LISTED, ListedCaller, Sightings
+from kvpact.wire.store_messages import ExecutorGreeting, Sightings
 
 NEIGHBOURS = 2
 
@@ -70,8 +68,9 @@ class AddressMoves:
 
     def client(self, node: str) -> NativeClient:
         self._has_work = self._has_work or any(client.used for client in self._clients.values())
-        introduction = LISTED + msgpack.encode(ListedCaller(node, can_wait=not self._has_work))
-        self._clients[node] = NativeClient(node, introduction, self._context, self)
+        serial = self._context.serials.draw(node)
+        greeting = ExecutorGreeting(serial, address=node, can_wait=not self._has_work)
+        self._clients[node] = NativeClient(node, greeting.encode(), self._context, self)
         return self._clients[node]
 
     def tick(self) -> None:

@@ -19,6 +19,7 @@ from msgspec import Struct, field
 from kvpact import codes
 from kvpact.backends._blocks import mix_salts
 from kvpact.backends.placement import Maps
+from kvpact.backends.serials import Serials
 from kvpact.chains import Groups
 from kvpact.identity import ID_BYTES, split_ids
 from kvpact.memory import Region
@@ -221,6 +222,7 @@ class Context:
     slots: Slots  # the rank's pool; every task's pool has slices of the same size
     listener: Listener
     notes: memoryview  # NOTES_BYTES that start as zeroes and outlive the executor's process
+    serials: Serials
 
 
 class NodeClient(Protocol):

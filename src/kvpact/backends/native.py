@@ -8,6 +8,7 @@ from kvpact.backends.native_client import NativeClient
 from kvpact.backends.placement import FixedList, Maps, Placement
 from kvpact.chains import WIDTH, Groups
 from kvpact.sizes import MIN_RANGES
+from kvpact.wire.store_messages import ExecutorGreeting
 
 
 class NativeBackend:
@@ -48,7 +49,8 @@ class NativeBackend:
     def client(self, node: str) -> NativeClient:
         if self._moves:
             return self._moves.client(node)
-        return NativeClient(node, self._placement.store_id, self._context)
+        greeting = ExecutorGreeting(self._context.serials.draw(node), self._placement.store_id)
+        return NativeClient(node, greeting.encode(), self._context)
 
     def tick(self) -> None:
         if self.maps:

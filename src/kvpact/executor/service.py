@@ -131,6 +131,7 @@ class Service:
             on_done=lambda task: self.operations.transferred(task),
             on_health=lambda report: self._health.report(report),
             notes=channel.notes,
+            scheduler=config.scheduler,
         )
         self._nodes = self._transfers.nodes
         self._health: SharedHealth = SharedHealth(rank, size, self._peers, self._nodes)

@@ -1,4 +1,5 @@
-"""Bounds on what all of a node's clients may hold together: descriptors and buffered answers."""
+"""Which clients' links a node keeps open: the latest of each rank, within bounds on descriptors
+and buffered answers."""
 
 import logging
 from collections import OrderedDict
@@ -7,6 +8,7 @@ from typing import TYPE_CHECKING
 
 from kvpact.linux import descriptor_limit
 from kvpact.timing import IDLE_LINK_S
+from kvpact.wire.store_messages import Serial
 
 if TYPE_CHECKING:
     from kvpact.store.session import Session
@@ -25,6 +27,8 @@ class Clients:
         self._backlog_bytes = 0  # their sum, which may count answers that have left since
         self._silent: OrderedDict[Session, None] = OrderedDict()  # those that may not have asked
         self._crowded = False
+        self._callers: dict[Session, bytes] = {}
+        self._numbers: dict[bytes, dict[Session, int]] = {}  # of each caller's links
 
     def __len__(self) -> int:
         return len(self._backlogs)
@@ -51,13 +55,26 @@ class Clients:
         idlest.link.close("idle the longest")
         return True
 
-    def add(self, session: "Session") -> None:
+    def add(self, session: "Session", serial: Serial | None = None) -> None:
+        """The caller's earlier links are closed, so that nothing on them arrives after what it
+        sends now. Nothing need be remembered of closed ones: a link that opens late carries no
+        request, since its caller has given it up before it could hear our greeting."""
+        if serial:
+            for other, number in list(self._numbers.get(serial.caller, {}).items()):
+                if number < serial.number:
+                    other.link.close("its rank has opened a newer link")
+            self._callers[session] = serial.caller
+            self._numbers.setdefault(serial.caller, {})[session] = serial.number
         self._backlogs[session] = 0
         self._silent[session] = None
 
     def remove(self, session: "Session") -> None:
         self._backlog_bytes -= self._backlogs.pop(session)
         self._silent.pop(session, None)
+        if caller := self._callers.pop(session, None):
+            del self._numbers[caller][session]
+            if not self._numbers[caller]:
+                del self._numbers[caller]
 
     def charge(self, session: "Session") -> None:
         """The session is in use, and its backlog may have grown."""

@@ -25,12 +25,12 @@ from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
 from kvpact.wire.address import split_address
 from kvpact.wire.links import Link, Network, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
-    LISTED,
+    FROM_EXECUTOR,
     MAX_MESSAGE_BYTES,
     OF_ANOTHER_STORE,
     PURPOSE,
     STARTING,
-    ListedCaller,
+    ExecutorGreeting,
     NodeGreeting,
     NodeStats,
     Seen,
@@ -69,14 +69,15 @@ class Fence(Source, Protocol):
         """What the index calls each block, or NOT_SERVED."""
 
 
-def _listed_caller(greeting: bytes) -> ListedCaller | None:
-    if not greeting.startswith(LISTED):
+def _from_executor(greeting: bytes) -> ExecutorGreeting | None:
+    if not greeting.startswith(FROM_EXECUTOR):
         return None
     try:
-        caller = msgpack.decode(greeting.removeprefix(LISTED), type=ListedCaller)
-        split_address(caller.address)
+        caller = msgpack.decode(greeting.removeprefix(FROM_EXECUTOR), type=ExecutorGreeting)
+        if not caller.store_id:
+            split_address(caller.address)
     except (DecodeError, ValueError):
-        raise ProtocolError("a greeting with no address") from None
+        raise ProtocolError("a greeting with no store and no address") from None
     return caller
 
 
@@ -223,8 +224,8 @@ class Node:
 
     def _admit(self, greeting: bytes) -> bytes | Refusal:
         """Callers with a fixed list, and tools, name no store."""
-        caller = _listed_caller(greeting)
-        store_id = b"" if caller else greeting
+        caller = _from_executor(greeting)
+        store_id = caller.store_id if caller else greeting
         if obstacle := self._why_closed():
             return Refusal(STARTING + obstacle, final=False)
         if store_id and self.fence and not self.fence.store_id:
@@ -238,10 +239,10 @@ class Node:
         return self._greeting
 
     def _opened(self, link: Link, greeting: bytes) -> None:
-        caller = _listed_caller(greeting)
+        caller = _from_executor(greeting)
         session = Session(self, link, caller.address if caller else "")
         link.handler, link.max_message = session, MAX_MESSAGE_BYTES
-        self.clients.add(session)
+        self.clients.add(session, caller.serial if caller else None)
 
     def _coming_bytes(self) -> int:
         """At most how much room the turns that are in flight, or granted next, will take."""

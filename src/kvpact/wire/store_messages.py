@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, msgpack
 
 from kvpact.identity import ID_BYTES
 from kvpact.layout_parts import MAX_PACKED_BYTES
@@ -11,7 +11,7 @@ from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
 PURPOSE = "store node"
 OF_ANOTHER_STORE = "it belongs to another store"
 STARTING = "it is starting: "  # opens the refusal of a node that is alive, but cannot serve yet
-LISTED = b"from a fixed list: "  # longer than a store's id
+FROM_EXECUTOR = b"from an executor: "  # longer than a store's id
 MAX_MESSAGE_BYTES = 80 << 10
 MAX_BATCH_BLOCKS = 256
 MAX_WALK_BLOCKS = 2 * MAX_BATCH_BLOCKS  # a lane, and the blocks of a narrow run
@@ -76,12 +76,24 @@ def first_stamp(tag: bytes) -> int:
     return int.from_bytes(tag[:8]) >> 2 | 1 << 62
 
 
-class ListedCaller(Plain):
-    """After LISTED, the greeting of an executor that has a fixed list. One that has a map greets
-    with its store's id, and a tool may say nothing."""
+class Serial(Plain):
+    """Where a link stands among those of one rank to one address."""
 
-    address: Address  # of the node, as the list has it
-    can_wait: bool  # it has no work yet, so the node refuses it if plain keys are about to work
+    caller: Id
+    number: int  # a later link has a higher one
+
+
+class ExecutorGreeting(Plain):
+    """Opens a link that carries blocks. Any other caller greets with its store's id, or with
+    nothing."""
+
+    serial: Serial
+    store_id: bytes = b""  # if it has a map
+    address: Address = ""  # of the node, if it has a fixed list
+    can_wait: bool = False  # it has no work yet, so it is refused if plain keys are about to work
+
+    def encode(self) -> bytes:
+        return FROM_EXECUTOR + msgpack.encode(self)
 
 
 class NodeGreeting(Plain):

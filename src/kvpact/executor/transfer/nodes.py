@@ -17,6 +17,7 @@ from typing import NamedTuple, Protocol
 
 from kvpact import codes
 from kvpact.backends.base import Backend, Batch, Context, Slots, Task
+from kvpact.backends.serials import Serials
 from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.health.contact import Contact
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
@@ -70,6 +71,7 @@ class Nodes:
         network: Network,
         slots: Slots,
         notes: memoryview,
+        scheduler: int,
         owner: Owner,
         report: Callable[[Trouble | Healed], None],
     ) -> None:
@@ -85,7 +87,8 @@ class Nodes:
         self._view = View({})
         self._sweep_s = 0.0
         self._ungreeted: list[str] = []  # of a large store, in random order
-        self.backend = open_backend(Context(network, slots, self, notes))
+        serials = Serials(scheduler, network.clock)
+        self.backend = open_backend(Context(network, slots, self, notes, serials))
         self.window_blocks = max(2, WINDOW_BYTES // slots.slice_bytes)
         self.nodes_changed()
 

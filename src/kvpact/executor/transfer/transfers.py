@@ -65,6 +65,7 @@ class Transfers:
         on_done: Callable[[Task], None],
         on_health: Callable[[Trouble | Healed], None],
         notes: memoryview | None = None,
+        scheduler: int = 0,
     ) -> None:
         self._loop = network.loop
         self._pool = slots
@@ -77,7 +78,7 @@ class Transfers:
         self._claims_won = 0  # in a row, for placed blocks
         notes = memoryview(bytearray(NOTES_BYTES)) if notes is None else notes
         self.nodes = Nodes(
-            partial(open_backend, store), rank, network, slots, notes, self, on_health
+            partial(open_backend, store), rank, network, slots, notes, scheduler, self, on_health
         )
         self.backend = self.nodes.backend
 

@@ -1,0 +1,64 @@
+"""A node obeys only the latest link of each rank."""
+
+import contextlib
+import os
+
+import pytest
+from raw import GENERATION, RawClient, block_id
+
+from kvpact import codes
+from kvpact.wire.store_messages import (
+    Answer,
+    ExecutorGreeting,
+    Offload,
+    Part,
+    Ping,
+    Put,
+    Serial,
+    Settle,
+)
+
+BLOCK = block_id("key")
+
+
+@pytest.fixture
+def link(cluster):
+    address = cluster.node().address
+
+    def link(number, caller=b"c" * 16):
+        greeting = ExecutorGreeting(Serial(caller, number), address=address).encode()
+        return cluster.enter_context(RawClient(address, greeting=greeting))
+
+    return link
+
+
+def arrives_late(link, request, slices=()):
+    with contextlib.suppress(ConnectionError):
+        link.send(request, slices)
+        link.receive(Answer)
+
+
+@pytest.mark.parametrize("size", [8, 1 << 20])
+@pytest.mark.parametrize("with_verdict", [False, True])
+def test_a_late_duplicate_neither_hides_nor_replaces_a_newer_write(link, size, with_verdict):
+    first, second = b"1" * size, b"2" * size
+    offload = Offload(os.urandom(16), GENERATION, 1, 1, size)
+    put = Put(1, 0, offload, Part(0, 0, size), bytes(2), BLOCK)
+    stuck_with_slices, stuck_with_verdict, latest = link(1), link(2), link(3)
+    assert latest.ask(put, [first]).codes == bytes([codes.STORED])
+    latest.settle(offload.tag)
+    latest.store(BLOCK, second)
+
+    arrives_late(stuck_with_slices, put, [first])
+    if with_verdict:
+        arrives_late(stuck_with_verdict, Settle(offload.tag, bytes([codes.STORED]), 1))
+    assert latest.get(BLOCK, size) == second
+
+
+def test_a_late_or_second_attempt_and_other_ranks_leave_the_latest_link_open(link):
+    latest = link(5)
+    link(4), link(5), link(6, caller=b"d" * 16)
+    assert latest.ask(Ping(7)).id == 7
+    link(6)
+    with pytest.raises(ConnectionError):
+        latest.ask(Ping(8))
