@@ -22,6 +22,12 @@ def durable_node(cluster, data, capacity="1MiB", **options):
     return node
 
 
+def put_header(data, text):
+    """As a node does."""
+    (data / "kvpact.new").write_bytes(text)
+    (data / "kvpact.new").rename(data / "kvpact.json")
+
+
 def restart(node):
     node.kill()
     node.start()

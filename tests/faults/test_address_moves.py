@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from cluster import Cluster, eventually
-from durable import durable_node, restart, retired_copy_of, witness_of
+from durable import durable_node, put_header, restart, retired_copy_of, witness_of
 from proxy import Proxy
 from raw import RawClient, block_id
 
@@ -138,7 +138,7 @@ def test_plain_keys_from_before_terms_are_kept_by_the_first_term_only(cluster, t
     node.kill()
     header = json.loads((tmp_path / "kvpact.json").read_text()) | {"kvpact_data_version": 2}
     del header["first_stamps"], header["fixed_address"]
-    (tmp_path / "kvpact.json").write_bytes(text := json.dumps(header).encode())
+    put_header(tmp_path, text := json.dumps(header).encode())
     witness = witness_of(node.address)
     witness.write_bytes(digest(text) + witness.read_bytes()[TOKEN_BYTES:])
     node.command.remove("--fixed-address")

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import pytest
 from cluster import StoreNode, eventually
-from durable import durable_node, flip, restart, retired_copy_of, witness_of
+from durable import durable_node, flip, put_header, restart, retired_copy_of, witness_of
 from indexes import served
 from raw import RawClient, block_id
 from xxhash import xxh3_64_intdigest
@@ -242,8 +242,7 @@ def copy(data, **options):
 
 
 def edit_header(data, **changes):
-    header = data / "kvpact.json"
-    header.write_text(json.dumps(json.loads(header.read_text()) | changes))
+    put_header(data, json.dumps(json.loads((data / "kvpact.json").read_text()) | changes).encode())
 
 
 DOUBTS = {
@@ -378,7 +377,7 @@ def test_format_version_3(data, listener):
         publish(opened.index, A)
         opened.index.retire(OLD)
     assert {p.name: (p.stat().st_mode & 0o777) for p in data.iterdir()} == {
-        f"kvpact.{name}": 0o600 for name in ("json", "blocks", "ledger", "retired")
+        f"kvpact.{name}": 0o600 for name in ("json", "blocks", "ledger", "retired", "terms")
     }
     text = (data / "kvpact.json").read_bytes()
     header = json.loads(text)
@@ -406,7 +405,7 @@ def test_format_version_3(data, listener):
     assert path.read_bytes() == token + digests
     header = json.loads(text) | {"kvpact_data_version": 2}  # the rest is as release 0.2 wrote it
     del header["first_stamps"], header["fixed_address"]
-    (data / "kvpact.json").write_bytes(text := json.dumps(header).encode())
+    put_header(data, text := json.dumps(header).encode())
     path.write_bytes(digest(text) + digests)
     assert served(reopen(data, listener), [A]) and path.read_bytes()[:16] != digest(text)
     assert served(reopen(data, listener), [A])

@@ -11,7 +11,6 @@ from typing import Any
 from kvpact.sizes import format_size, parse_size
 
 MAX_DEFAULT_THREADS = 8
-WORKING_BYTES = 16 << 20  # the least that a node needs beside its arena and its program
 
 
 def add_parser(subparsers: Any) -> None:
@@ -62,7 +61,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.logs import log_to_stderr
     from kvpact.memory import Region, available_bytes
     from kvpact.store.arena import GRAIN_BYTES
-    from kvpact.store.directory import DataDirectory
+    from kvpact.store.directory import WORKING_BYTES, DataDirectory
     from kvpact.store.index import Index
     from kvpact.store.node import Node
     from kvpact.store.own_addresses import OwnAddresses, first_stamps

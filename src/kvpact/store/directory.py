@@ -8,7 +8,7 @@ are the last that served this address, unchanged since.
     kvpact.blocks     the arena
     kvpact.ledger     as ledger.py describes
     kvpact.retired    16-byte generation ids, padded with zeros to 1 MiB; synced at each change
-    kvpact.terms      JSON, then spaces: a `SavedTerm` by address. Only behind a name or a proxy
+    kvpact.terms      JSON, then spaces: a `SavedTerm` by address
 
 The witness, /dev/shm/kvpact-witness-PORT-IP, is a 16-byte token and then the ledger digest twice,
 as u64. The two differ only during a change. The token is a digest of the header's file, digested
@@ -26,8 +26,10 @@ from array import array
 from contextlib import ExitStack, suppress
 from math import inf
 from pathlib import Path
+from resource import RLIMIT_AS, RLIMIT_FSIZE, getrlimit
 
 import msgspec
+import psutil
 
 from kvpact.identity import ID_BYTES, digest
 from kvpact.memory import HUGE_PAGE_BYTES, Region, available_bytes
@@ -56,9 +58,11 @@ HEADER, BLOCKS, LEDGER, RETIRED = FILES = (
     "kvpact.ledger",
     "kvpact.retired",
 )
-TERMS = "kvpact.terms"  # most directories lack it
+TERMS = "kvpact.terms"  # directories of earlier releases may lack it
 MAX_HEADER_BYTES = 4096
 TERMS_BYTES = 8192
+RENAME_NS = 20_000_000  # between the times that one rename sets; two of the kernel's longest ticks
+WORKING_BYTES = 16 << 20  # the least that a node needs beside its arena and its program
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 log = logging.getLogger(__name__)
@@ -112,7 +116,8 @@ class DataDirectory(ExitStack):
             self.enter_context(lock.pop_all())
 
     def save_terms(self, terms: dict[str, SavedTerm]) -> None:
-        """A failure only lets the saved ones run out."""
+        """Needs no new space, since the file is made with the others. A failure only lets the saved
+        ones run out."""
         with suppress(OSError), open(self._open(TERMS, os.O_CREAT), "r+b") as file:
             file.write(msgspec.json.encode(terms).ljust(TERMS_BYTES))
 
@@ -128,6 +133,7 @@ class DataDirectory(ExitStack):
             self.resumed, ledger = False, self._start_afresh()
             saved = Saved(array("I"), 0, inf, self._retired)
             log.warning("starting empty in %s: %s", self._path, why)
+        self.save_terms(self.terms)
         self._retired_copy.add(self._retired)
         self._retired_fd = self._open(RETIRED)
         self.callback(os.close, self._retired_fd)
@@ -155,7 +161,8 @@ class DataDirectory(ExitStack):
                 raise Unproven(f"the directory was damaged: {name} is missing or resized")
         if header.inodes != self._inodes():
             raise Unproven("the directory or one of its files is a copy")
-        ledger_digest = open_witness(self._listener, digest(text, size=TOKEN_BYTES))
+        token = digest(text, size=TOKEN_BYTES)
+        ledger_digest = open_witness(self._listener, token, self._header_is_untouched())
         self._allocate()  # a tool may have punched holes since
         ledger = self._map_ledger(ledger_digest)
         saved = ledger.load(self._retired)
@@ -169,6 +176,11 @@ class DataDirectory(ExitStack):
             header.kvpact_data_version = FORMAT_VERSION
             replace_token(self._listener, self._write_header(header))
         return ledger, saved
+
+    def _header_is_untouched(self) -> bool:
+        """A node renames it into place, which changes the directory too. A restore writes it."""
+        changed_ns = os.lstat(HEADER, dir_fd=self._fd).st_ctime_ns
+        return changed_ns <= os.fstat(self._fd).st_mtime_ns + RENAME_NS
 
     def _parse_header(self, text: bytes) -> Header:
         if self._is_new():
@@ -196,8 +208,8 @@ class DataDirectory(ExitStack):
         known = dict.fromkeys(self._retired) | self._retired_copy.generations
         self._retired = list(known)[:MAX_RETIRED]
         try:
-            self._replace(RETIRED, b"".join(self._retired).ljust(RETIRED_BYTES, b"\0"))
             self._remove_data()  # new files, since a hard-linked copy may share the old ones
+            self._replace(RETIRED, b"".join(self._retired).ljust(RETIRED_BYTES, b"\0"))
             self.use_huge_pages()
             self._allocate()
             boot_id, self.server = BOOT_ID.read_text().strip(), os.urandom(ID_BYTES)
@@ -229,7 +241,7 @@ class DataDirectory(ExitStack):
         """Before anything is removed, so that a mistyped capacity loses nothing."""
         statuses = [self._status(name) for name in self._sizes]
         held = sum(status.st_blocks * 512 for status in statuses if status)
-        needed = sum(self._sizes.values()) + RETIRED_BYTES + MAX_HEADER_BYTES
+        needed = sum(self._sizes.values()) + RETIRED_BYTES + TERMS_BYTES + MAX_HEADER_BYTES
         disk = os.fstatvfs(self._fd)
         free = disk.f_bavail * disk.f_frsize + held
         if disk.f_blocks and needed > free:
@@ -238,12 +250,22 @@ class DataDirectory(ExitStack):
                 f"{self._path} needs {format_size(needed)} of space, and its file system has "
                 f"{format_size(free)} free; lower --capacity or make room",
             )
+        needed += WORKING_BYTES
         if needed > (available := available_bytes() + held):
             raise OSError(
                 errno.ENOMEM,
                 f"{self._path} needs {format_size(needed)} of memory, and "
                 f"{format_size(available)} are available; lower --capacity",
             )
+        largest = max(self._sizes.values())
+        address_space = psutil.Process().memory_info().vms + needed
+        for limit, flag, size in [(RLIMIT_AS, "v", address_space), (RLIMIT_FSIZE, "f", largest)]:
+            if 0 <= getrlimit(limit)[0] < size:
+                raise OSError(
+                    errno.ENOMEM,
+                    f"{self._path} needs a `ulimit -{flag}` of {format_size(size)}; "
+                    "raise it, or lower --capacity",
+                )
 
     def _append_retired(self, generation: bytes) -> None:
         os.pwrite(self._retired_fd, generation, len(self._retired) * ID_BYTES)

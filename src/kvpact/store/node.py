@@ -30,6 +30,7 @@ from kvpact.wire.store_messages import (
     OF_ANOTHER_STORE,
     PURPOSE,
     STARTING,
+    WHO_ANSWERS,
     ExecutorGreeting,
     NodeGreeting,
     NodeStats,
@@ -224,6 +225,8 @@ class Node:
 
     def _admit(self, greeting: bytes) -> bytes | Refusal:
         """Callers with a fixed list, and tools, name no store."""
+        if greeting == WHO_ANSWERS:  # a refusal would pass for an address with nobody behind it
+            return self._greeting
         caller = _from_executor(greeting)
         store_id = caller.store_id if caller else greeting
         if obstacle := self._why_closed():
@@ -239,6 +242,9 @@ class Node:
         return self._greeting
 
     def _opened(self, link: Link, greeting: bytes) -> None:
+        if greeting == WHO_ANSWERS:
+            link.flush()
+            return link.close("answered", reset=False)
         caller = _from_executor(greeting)
         session = Session(self, link, caller.address if caller else "")
         link.handler, link.max_message = session, MAX_MESSAGE_BYTES

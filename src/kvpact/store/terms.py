@@ -31,7 +31,7 @@ from kvpact.store.segment import salted
 from kvpact.store.staging import NOT_SERVED
 from kvpact.timing import RECOVERY_S, SUSPECT_S, TERM_CHECK_S, TERM_S
 from kvpact.wire.links import REFUSED, Link, Network, Refusal
-from kvpact.wire.store_messages import CLOCK_TOLERANCE, PURPOSE
+from kvpact.wire.store_messages import CLOCK_TOLERANCE, PURPOSE, WHO_ANSWERS
 
 OPEN_DIALS = 4  # the oldest is given up when another begins
 MAX_ADDRESSES = 16  # a node is called by one in each list that names it
@@ -110,7 +110,7 @@ class _Dial:
         self._clock, self._own_greeting, self._term = network.clock, own_greeting, term
         self._dialled_s = network.clock()
         self._ended = self._refused = False
-        self._attempt = network.dial(address, PURPOSE, b"", self._opened, self._failed)
+        self._attempt = network.dial(address, PURPOSE, WHO_ANSWERS, self._opened, self._failed)
 
     @property
     def got_through(self) -> bool:

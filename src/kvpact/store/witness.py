@@ -6,7 +6,8 @@ its address's witness before it serves, whether or not it has a directory of its
 
 The witness could be restored too. But that moves its change time, which no tool can set back,
 while the node's own writes go through a mapping and leave it alone. So its token is sealed with
-that time.
+that time. Releases up to 0.2 left it unsealed, and such a witness counts only if the times of the
+files show that no tool has written them since.
 """
 
 import ipaddress
@@ -56,7 +57,7 @@ def create_witness(listener: socket.socket, token: bytes, ledger_digest: int) ->
         return _map_and_seal(fd, token)
 
 
-def open_witness(listener: socket.socket, token: bytes) -> memoryview:
+def open_witness(listener: socket.socket, token: bytes, may_be_unsealed: bool) -> memoryview:
     """The ledger digest, if `token` was the last to serve here. Raises Unproven."""
     path = witness_path(listener)
     try:
@@ -67,8 +68,10 @@ def open_witness(listener: socket.socket, token: bytes) -> memoryview:
         status = os.fstat(fd)
         if (status.st_uid, status.st_size) != (os.geteuid(), _BYTES):
             raise Unproven(f"{path} is not this node's")
-        # Releases up to 0.2 left the token unsealed.
-        if os.pread(fd, TOKEN_BYTES, 0) not in (_sealed(token, status), token):
+        tokens = [_sealed(token, status)]
+        if may_be_unsealed and status.st_mtime_ns == status.st_ctime_ns:  # nobody set it back
+            tokens.append(token)
+        if os.pread(fd, TOKEN_BYTES, 0) not in tokens:
             raise Unproven(
                 "another node has served this address since, "
                 f"or the directory or {path} is an earlier copy"

@@ -12,6 +12,7 @@ PURPOSE = "store node"
 OF_ANOTHER_STORE = "it belongs to another store"
 STARTING = "it is starting: "  # opens the refusal of a node that is alive, but cannot serve yet
 FROM_EXECUTOR = b"from an executor: "  # longer than a store's id
+WHO_ANSWERS = b"who answers here?"  # the greeting of a node that dials its own address
 MAX_MESSAGE_BYTES = 80 << 10
 MAX_BATCH_BLOCKS = 256
 MAX_WALK_BLOCKS = 2 * MAX_BATCH_BLOCKS  # a lane, and the blocks of a narrow run
