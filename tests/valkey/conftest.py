@@ -32,6 +32,10 @@ class ValkeyServer:
                 pytest.skip("atomic migrations came with Valkey 9")
             raise
 
+    def calls(self, command):
+        found = re.search(rf"_{re.escape(command)}:calls=(\d+)", self.ask("INFO", "all").decode())
+        return int(found[1]) if found else 0
+
     def __getattr__(self, name):
         return getattr(self._node, name)
 

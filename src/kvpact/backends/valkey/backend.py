@@ -1,13 +1,14 @@
 """One Valkey server or a cluster, behind the backend interface."""
 
 import logging
+import random
 from collections.abc import Sequence
 from functools import partial
 
 from kvpact.backends.base import Context, Task
 from kvpact.backends.valkey.client import ValkeyClient
 from kvpact.backends.valkey.follower import TopologyFollower
-from kvpact.backends.valkey.jobs import Check
+from kvpact.backends.valkey.jobs import Check, Open
 from kvpact.backends.valkey.keys import HASH_SLOTS, hash_slot
 from kvpact.backends.valkey.link import start_thread
 from kvpact.backends.valkey.location import ValkeyLocation
@@ -74,6 +75,7 @@ class ValkeyBackend:
         sightings = [self._visits.replaced_s(setup.process, setup.topology)]
         sightings += [other.replaced_s for other in setups]
         check = Check(max((at_s for at_s in sightings if at_s is not None), default=None))
+        client.links[0].add(Open(client.serial))
         client.links[0].add(check, partial(self._admit, client, setup, check))
 
     def _admit(self, client: ValkeyClient, setup: Setup, check: Check) -> None:
@@ -101,6 +103,8 @@ class ValkeyBackend:
     def _adopt(self, topology: Topology) -> None:
         if topology.unassigned:
             return
+        if self._topology:  # before that, an address may be a seed that leads to several servers
+            topology = topology.moved(self._answering())
         if self._topology is None and topology.clustered:
             start_thread(self._follower.run)
         if self._topology is None or topology.ranges != self._topology.ranges:
@@ -108,6 +112,12 @@ class ValkeyBackend:
             self._visits.follow(topology)
             self.context.listener.nodes_changed()
 
+    def _answering(self) -> dict[str, str]:
+        """Where each server has answered, by its name in the cluster. That outweighs what it says
+        of itself: it may have two addresses, and does not notice when it gets a new one."""
+        return {c.visit.member: node for node, c in list(self._clients.items()) if c.visit}
+
     def _worth_asking(self) -> list[str]:
-        answering = [node for node, client in list(self._clients.items()) if client.visit]
-        return answering or [*self.nodes, *self.location.seeds]
+        if answering := list(self._answering().values()):
+            return [random.choice(answering)]
+        return [*self.location.seeds, random.choice(self.nodes)]

@@ -5,7 +5,7 @@
 -- verdicts, which hide the published one. So evicting any one key loses a whole write, or a write
 -- together with the note that hid it, and never uncovers anything.
 
-local STAGING_LIFE_S = '60' -- since the last slice or hold
+local STAGING_LIFE_S = '60' -- of an incomplete write, since the last slice or hold
 local CLAIM_LIFE_S = '5'
 local BLOCK_LIFE_S = '315360000' -- ten years; the volatile-* policies evict only what expires
 local AWAITED_MS = 2250 -- of silence, after which no reader waits; an open offload holds each 1 s
@@ -58,6 +58,17 @@ local function position_in(in_doubt, stamp)
   end
 end
 
+-- A complete write may have been reported `stored`, so it lives as long as a block.
+local function keep(write)
+  local is_complete = call('HEXISTS', write, 'generation') == 1
+  return call('EXPIRE', write, is_complete and BLOCK_LIFE_S or STAGING_LIFE_S)
+end
+
+-- The writes that were in doubt before the one at `at` can never be served.
+local function remove_earlier(block, in_doubt, at)
+  for start = 1, at - 1, ENTRY do call('DEL', block .. sub(in_doubt, start, start + STAMP - 1)) end
+end
+
 -- Each step takes one block's key, a write's stamp and the call's arguments. It returns a code
 -- (STAGED if none) and perhaps a stamp.
 local steps = {}
@@ -66,6 +77,7 @@ function steps.publish(block, stamp)
   local write = block .. stamp
   local published, in_doubt = read_state(block)
   local at = position_in(in_doubt, stamp)
+  remove_earlier(block, in_doubt, at or 0)
   if not at then -- published before, replaced, or of another era
     call('DEL', write)
   elseif call('HEXISTS', write, 'generation') == 1 then
@@ -104,8 +116,8 @@ end
 -- An `if_absent` write is judged again here, since its claim may have been overtaken.
 function steps.put(block, stamp, arguments)
   local write = block .. stamp
-  call('EXPIRE', write, STAGING_LIFE_S)
   local missing = tonumber(arguments[4]) - call('HLEN', write)
+  call('EXPIRE', write, missing < 0 and BLOCK_LIFE_S or STAGING_LIFE_S)
   -- The rank that completed it may be asking again, having lost the answer with its link.
   if missing ~= 0 then return missing < 0 and arguments[7] and STORED or STAGED end
   if aborted.get(write) then
@@ -118,11 +130,12 @@ function steps.put(block, stamp, arguments)
   if code then return code end
   if #in_doubt >= MAX_IN_DOUBT * ENTRY then
     if age_ms(heard_ms, sub(in_doubt, 1, ENTRY)) < VERDICT_LOST_MS then return GIVE_UP end
+    remove_earlier(block, in_doubt, ENTRY + 1)
     published, in_doubt = NO_STAMP, sub(in_doubt, ENTRY + 1)
   end
-  has_written = true
   save(block, published, in_doubt .. stamp .. string.format('%013d', now_ms))
   call('HSET', write, 'generation', arguments[5])
+  call('EXPIRE', write, BLOCK_LIFE_S)
   written_ms.set(arguments[5], now_ms)
   return STORED
 end
@@ -149,8 +162,7 @@ end
 -- The offload is still open. ABSENT says that what was staged has expired or been evicted.
 function steps.hold(block, stamp)
   local claimed = call('EXPIRE', block .. stamp .. '?', STAGING_LIFE_S)
-  local staged = call('EXPIRE', block .. stamp, STAGING_LIFE_S)
-  if claimed + staged == 0 then return ABSENT end
+  if claimed + keep(block .. stamp) == 0 then return ABSENT end
 end
 
 -- The write failed its checksum.

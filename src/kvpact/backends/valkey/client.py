@@ -49,6 +49,7 @@ class ValkeyClient:
         self.node = node
         self.visit: Visit | None = None  # set once the server may be given work
         self.links: list[ValkeyLink] = []
+        self.serial = context.serials.draw(node)
         self._location = location
         self._context = context
         self._listener = context.listener
@@ -76,7 +77,7 @@ class ValkeyClient:
     def send(self, batch: Batch) -> None:
         task, waited_s = batch.task, self._context.network.loop.now - batch.queued_s
         slices = self._slices(task.pool or self._context.slots, task.part.rank)
-        job = self._jobs[batch] = JOBS[batch.step](batch, slices, waited_s)
+        job = self._jobs[batch] = JOBS[batch.step](batch, slices, waited_s, self.serial)
         self.links[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, job))
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:

@@ -14,13 +14,13 @@ local STAMP = 16 -- characters
 
 local era -- nil once it has ended, until the next call starts another
 local era_began_ms
-local eras, has_written = 0, false -- since the library was loaded
+local eras = 0 -- since the library was loaded
 local inherited_labels -- by hash slot, what stands for the era there; see upgrade.lua
 local now_ms -- as of the last `read_clock`
 
-local seen_replid -- what the last check found
+local seen_replid, had_backlog -- what the last check found
 local replicating = false -- true from the first sign of a replica until its backlog is gone
-local past_replications = 0 -- the commands that are known to have left no replica behind
+local past_syncs, past_turns = 0, 0 -- the commands that are known to have left no replica behind
 
 local function refuse(reason)
   error({err = 'REFUSED ' .. reason})
@@ -39,7 +39,8 @@ end
 
 -- The backlog outlasts a replica's link, so a primary that is cut off still knows of it. But a
 -- backup over SYNC also leaves a backlog and changes the replication id, and so does a restart from
--- a file. The commands that the server has run tell these apart.
+-- a file. The commands that the server has run tell these apart. The id changes again when a backlog
+-- is freed.
 local function check_replication(info)
   local replid = match(info, 'master_replid:(%x+)')
   local backlog = find(info, 'repl_backlog_active:1', 1, true)
@@ -47,18 +48,23 @@ local function check_replication(info)
   if replid == seen_replid and primary and not backlog and not replicating then return end
 
   local used = call('INFO', 'commandstats')
-  local replications = count_calls(used, 'psync') + count_calls(used, 'replicaof')
-    + count_calls(used, 'slaveof') + count_calls(used, 'cluster|replicate')
-  local replicated = replications ~= 0 and replications ~= past_replications
+  local syncs = count_calls(used, 'psync')
+  local turns = count_calls(used, 'replicaof') + count_calls(used, 'slaveof')
+    + count_calls(used, 'cluster|replicate')
+  -- A promotion keeps the old id as the second. A REPLICAOF that changes nothing leaves no sign.
+  local has_second_id = find(info, 'master_replid2:0*[1-9a-f]')
+  local replicated = (syncs ~= 0 and syncs ~= past_syncs)
+    or (has_second_id and turns ~= 0 and turns ~= past_turns)
   local has_replica = find(info, ',port=[1-9]') -- a backup's client names no port
   if not primary or has_replica or (backlog and replicated) then
     replicating = true
   elseif not backlog then
-    replicating, past_replications = false, replications
+    replicating, past_syncs, past_turns = false, syncs, turns
   end
-  local only_backups = not replicated and count_calls(used, 'sync') > 0
-  if replicating or (replid ~= seen_replid and not only_backups) then era = nil end
-  seen_replid = replid
+  local backlog_was_freed = had_backlog and not backlog and not has_second_id
+  local is_harmless = not replicated and (count_calls(used, 'sync') > 0 or backlog_was_freed)
+  if replicating or (replid ~= seen_replid and not is_harmless) then era = nil end
+  seen_replid, had_backlog = replid, backlog
   if replicating then
     refuse('it is, has or recently had a replica, and after a failover the old primary could '
       .. 'serve replaced blocks; use servers without replicas, and restart any that had one')

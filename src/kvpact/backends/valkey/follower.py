@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from queue import Empty, Full, Queue
@@ -22,10 +22,10 @@ class TopologyFollower:
         self,
         location: ValkeyLocation,
         loop: EventLoop,
-        servers: Callable[[], Sequence[str]],
+        servers: Callable[[], list[str]],
         adopt: Callable[[Topology], None],
     ) -> None:
-        """`servers` gives those that are worth asking. `adopt` is called on the loop's thread."""
+        """`servers` gives those to try in turn. `adopt` is called on the loop's thread."""
         self._location, self._call_loop = location, loop.call_from_thread
         self._servers, self._adopt = servers, adopt
         self._redirecting: Queue[str] = Queue(maxsize=1)
@@ -38,10 +38,12 @@ class TopologyFollower:
     def run(self) -> None:
         while True:
             try:
-                address = self._redirecting.get(timeout=random.uniform(*TOPOLOGY_GAP_S))
+                addresses = [self._redirecting.get(timeout=random.uniform(*TOPOLOGY_GAP_S))]
             except Empty:  # a server that is gone cannot say so itself
-                address = random.choice(self._servers())
-            with suppress(ServerError), Server(self._location, address) as server:
-                self._call_loop(partial(self._adopt, server.topology()))
-                reclaim_slots(server)
+                addresses = self._servers()
+            for address in addresses:
+                with suppress(ServerError), Server(self._location, address) as server:
+                    self._call_loop(partial(self._adopt, server.topology()))
+                    reclaim_slots(server)
+                    break
             time.sleep(SHORTEST_GAP_S)

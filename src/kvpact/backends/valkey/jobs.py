@@ -18,7 +18,7 @@ from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.slices import FIELDS_A_SLICE, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
 from kvpact.timing import NODE_SILENCE_S
-from kvpact.wire.store_messages import HELD, Reach, first_stamp
+from kvpact.wire.store_messages import HELD, Reach, Serial, first_stamp
 
 PATIENCE_S = 0.2  # of a writer, for a rival's verdict
 MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way
@@ -57,6 +57,20 @@ class Check(LinkJob):
         return True
 
 
+class Open(LinkJob):
+    """From now on the server completes no write for the rank's earlier links."""
+
+    def __init__(self, serial: Serial) -> None:
+        self._serial = serial
+
+    def send(self, stream: Stream) -> None:
+        stream.send([_call(b"open", *_words(self._serial))])
+
+    def receive(self, stream: Stream) -> bool:
+        stream.number(b":")
+        return True
+
+
 class WriteSteps(LinkJob):
     """Publishes, aborts, drops or holds some writes."""
 
@@ -75,8 +89,10 @@ class WriteSteps(LinkJob):
 
 
 class BatchJob(LinkJob):
-    def __init__(self, batch: Batch, slices: SliceFields, queued_for_s: float) -> None:
-        self.batch = batch
+    def __init__(
+        self, batch: Batch, slices: SliceFields, queued_for_s: float, serial: Serial
+    ) -> None:
+        self.batch, self._serial = batch, serial
         self.codes = bytearray(codes.whole(codes.RIVAL_WRITE) * len(batch.positions))
         self.stamps = [0] * len(batch.positions)
         self._task, self._slices = batch.task, slices
@@ -162,14 +178,21 @@ class ClaimJob(BatchJob):
 class GetJob(_Read):
     """While it waits for a verdict it fetches no slices, or each retry would carry them again."""
 
-    _fetching = True
+    _fetching, _abandoned = True, False
 
     def send(self, stream: Stream) -> None:
         keys = self._asked()[1]
+        # Replies that wait for this link count against the server's memory, and evict its blocks.
+        self._abandoned = self._slots_lock.locked()
+        if self._abandoned:
+            return
         fetches = map(self._slices.fetch, keys) if self._fetching else ()
         stream.send([_for_each_block(b"get", keys, []), *fetches])
 
     def receive(self, stream: Stream) -> bool:
+        if self._abandoned:
+            self.codes[:] = codes.whole(codes.CANCELLED) * len(self.codes)
+            return True
         self._read_answer(stream)
         if not self._fetching:
             self._fetching = any(self.codes[i] == codes.HIT for i in self._open)
@@ -217,7 +240,7 @@ class PutJob(BatchJob):
             fields = b"%d" % (FIELDS_A_SLICE * task.offload.ranks)
             manner = b"if_absent" if task.if_absent else b"replace"
             details = fields, task.offload.generation, manner, *[b"again"] * self.batch.repeated
-            put = _for_each_block(b"put", keys, stamps, *details)
+            put = _call(b"on_link", *_words(self._serial), b"put", *_writes(keys, stamps), *details)
             stream.send([put, self._ask_retirement()])
 
     def receive(self, stream: Stream) -> bool:
@@ -228,6 +251,7 @@ class PutJob(BatchJob):
         if self._sending:
             for i in self._open:
                 line = stream.line()
+                stream.line()  # about its life
                 if line.startswith(b"-OOM"):
                     refused[i] = codes.STORE_FULL
                 elif line.startswith(REDIRECTS):
@@ -283,7 +307,15 @@ def _call(*arguments: bytes) -> bytes:
 
 
 def _for_each_block(step: bytes, keys: list[bytes], stamps: list[int], *more: bytes) -> bytes:
-    return _call(step, b" ".join(keys), hexlify(struct.pack(f">{len(stamps)}Q", *stamps)), *more)
+    return _call(step, *_writes(keys, stamps), *more)
+
+
+def _writes(keys: list[bytes], stamps: list[int]) -> tuple[bytes, bytes]:
+    return b" ".join(keys), hexlify(struct.pack(f">{len(stamps)}Q", *stamps))
+
+
+def _words(serial: Serial) -> tuple[bytes, bytes]:
+    return serial.caller, b"%d" % serial.number
 
 
 @lru_cache(maxsize=4)

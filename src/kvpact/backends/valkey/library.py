@@ -4,7 +4,10 @@ from hashlib import blake2b
 from importlib.resources import files
 
 # Each may use the names that earlier ones define.
-_FILES = ("era", "slots", "upgrade", "rivals", "blocks", "walk")
+_FILES = ("era", "slots", "upgrade", "rivals", "blocks", "links", "walk")
+
+# Those of releases 0.3 and 0.2, the latest first. A library has the name of its first function.
+EARLIER_FUNCTIONS = (b"kvpact_1a4d93356449", b"kvpact_d9457a2ce3ec")
 
 # Valkey lets a library call nothing while it loads, so the files run at the first call. Their
 # local variables then last from call to call. The function is not declared read-only even for
@@ -16,16 +19,16 @@ local function start()
 return requests
 end
 local requests
-redis.register_function{
-  function_name = '%(name)b',
-  flags = {'allow-oom', 'allow-cross-slot-keys'},
-  callback = function(_, arguments)
-    calls = calls + 1
-    requests = requests or start()
-    return requests[arguments[1]](arguments)
-  end,
-}"""
+local function serve(_, arguments)
+  calls = calls + 1
+  requests = requests or start()
+  return requests[arguments[1]](arguments)
+end
+local names, flags = {'%(name)b', '%(earlier)b'}, {'allow-oom', 'allow-cross-slot-keys'}
+for i = 1, #names do
+  redis.register_function{function_name = names[i], flags = flags, callback = serve}
+end"""
 
 _CODE = b"\n".join(files(__package__).joinpath(f"{name}.lua").read_bytes() for name in _FILES)
 FUNCTION = b"kvpact_" + blake2b(_FRAME + _CODE, digest_size=6).hexdigest().encode()
-LIBRARY = _FRAME % {b"name": FUNCTION, b"code": _CODE}
+LIBRARY = _FRAME % {b"name": FUNCTION, b"earlier": b"', '".join(EARLIER_FUNCTIONS), b"code": _CODE}

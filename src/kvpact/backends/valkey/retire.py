@@ -6,6 +6,7 @@ from typing import TypeVar
 from kvpact.backends.valkey.keys import KEY_PATTERN, retirement
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.slices import STAGING_LIFE_S
 from kvpact.identity import generation_id
 
 KEYS_A_SCAN = 500
@@ -14,6 +15,7 @@ _SWEEP = """#!lua flags=allow-oom,allow-cross-slot-keys
 local found = redis.call('SCAN', ARGV[1], 'MATCH', ARGV[2], 'COUNT', ARGV[3], 'TYPE', 'hash')
 for _, key in ipairs(found[2]) do
   if redis.call('HGET', key, 'generation') == ARGV[4] then redis.call('UNLINK', key) end
+  redis.call('EXPIRE', key, ARGV[5], 'NX') -- a sender died between a slice and its life
 end
 return found[1]"""
 
@@ -69,6 +71,7 @@ def _retire_on(server: Server, generation: bytes) -> None:
 def _sweep(server: Server, generation: bytes) -> None:
     cursor = b"0"
     while True:
-        cursor = server.ask("EVAL", _SWEEP, 0, cursor, KEY_PATTERN, KEYS_A_SCAN, generation)
+        details = KEY_PATTERN, KEYS_A_SCAN, generation, STAGING_LIFE_S
+        cursor = server.ask("EVAL", _SWEEP, 0, cursor, *details)
         if cursor == b"0":
             return

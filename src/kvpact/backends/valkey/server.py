@@ -14,7 +14,7 @@ from valkey import Connection, exceptions
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.topology import Topology
-from kvpact.backends.valkey.upgrade import inherit_blocks
+from kvpact.backends.valkey.upgrade import replace_earlier_libraries
 from kvpact.wire.address import split_address
 
 PASSWORD_VARIABLE = "KVPACT_VALKEY_PASSWORD"
@@ -139,7 +139,6 @@ class Server:
         topology = self.topology()
         self.load_library()
         self.call("check")
-        inherit_blocks(self.ask, topology)
         process = self.process()
         return Setup(
             topology, process, self._eviction_advice(), self._ask_witnesses(topology, process)
@@ -153,7 +152,9 @@ class Server:
 
     def load_library(self) -> None:
         """Never with REPLACE, which would end the server's era."""
-        if not self.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION):
+        if self.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION):
+            return
+        if not replace_earlier_libraries(self):
             try:
                 self.ask("FUNCTION", "LOAD", LIBRARY)
             except ServerError as error:

@@ -11,10 +11,11 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 
 from kvpact import codes
 from kvpact.backends.base import Slots
-from kvpact.backends.valkey.stream import Stream
+from kvpact.backends.valkey.stream import Stream, command
 
 FIELDS_A_SLICE = 2
 TAIL_BYTES = 32
+STAGING_LIFE_S = b"60"  # as in blocks.lua
 SEND_FILE_BYTES = 32 << 10  # a span, on average
 TRAILER = struct.Struct("<QQ")  # the stamp and the checksum
 
@@ -37,14 +38,17 @@ class SliceFields:
         self._set_tail = b"\r\n%b$%d\r\n" % (tail, self._tail_bytes)
 
     def write(self, stream: Stream, key: bytes, slot: int, stamp: int, salt: int) -> None:
+        """Leads to two replies."""
         trailer = TRAILER.pack(stamp, salt ^ self._checksum(slot))
+        # In the packet that ends the slice, since the sender may die before it calls the library.
+        expire = command(b"EXPIRE", key, STAGING_LIFE_S, b"NX")
         stream.send([self._set % (len(key), key)])
         if self._from_file:
             extents = [(at + slot * step, length) for at, length, step in self._body]
             stream.send_file(self._region.fd, extents)
         else:
             stream.send(self._views(self._body, slot))
-        stream.send([self._set_tail, *self._views(self._tail, slot), trailer, b"\r\n"])
+        stream.send([self._set_tail, *self._views(self._tail, slot), trailer, b"\r\n", expire])
 
     def fetch(self, key: bytes) -> bytes:
         """The command whose reply `read` takes."""

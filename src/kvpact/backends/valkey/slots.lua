@@ -13,10 +13,13 @@ local SIGNS = { -- the commands by which slots or keys change hands
   'cluster|delslots', 'cluster|delslotsrange', 'cluster|flushslots', 'migrate', 'restore-asking',
 }
 
+local ENDED = {success = true, failed = true, cancelled = true} -- states of an atomic migration
+
 local served -- true by slot; nil on a server that stands alone
 local any_leaving = false -- until one is, Valkey itself refuses every slot that is not served
 local migrations, reclaimed = {}, {} -- atomic ones, by name
 local seen_signs
+local seen_states, seen_starts, any_running -- of those migrations
 local uncounted_calls = 0 -- this library's calls less the server's count of all, at the last check
 
 local CRC = {}
@@ -61,11 +64,12 @@ local function read_migrations()
   local jobs, states = redis.pcall('CLUSTER', 'GETSLOTMIGRATIONS'), {}
   -- Before Valkey 9 there is neither the command nor such a migration.
   if jobs.err and not find(string.lower(jobs.err), 'unknown', 1, true) then error(jobs) end
-  migrations = {}
+  migrations, any_running = {}, false
   for i, job in ipairs(jobs) do
     local fields = {}
     for at = 1, #job, 2 do fields[job[at]] = job[at + 1] end
     migrations[fields.name], states[i] = fields, fields.name .. fields.state
+    any_running = any_running or not ENDED[fields.state]
   end
   return table.concat(states)
 end
@@ -87,17 +91,25 @@ local function read_served()
 end
 
 function follow_slots(look_anyway)
-  local states, info = read_migrations(), call('CLUSTER', 'INFO')
+  local info = call('CLUSTER', 'INFO')
   if not find(info, 'cluster_state:ok', 1, true) then
     error({err = 'ERR the cluster is starting, or is down as this server sees it'})
   end
   local used = call('INFO', 'commandstats')
-  local signs = {states, match(info, 'cluster_my_epoch:(%d+)')}
+  local signs = {match(info, 'cluster_my_epoch:(%d+)')}
   for _, command in ipairs(SIGNS) do signs[#signs + 1] = count_calls(used, command) end
   signs = table.concat(signs, ' ')
   -- After CONFIG RESETSTAT those counts may climb back to what they were. This one falls behind.
   local uncounted = calls - count_calls(used, 'fcall')
   if signs ~= seen_signs or uncounted > uncounted_calls then era = nil end
+  -- The log keeps 1,000 ended migrations, which take milliseconds to read. A new one shows as a
+  -- MIGRATESLOTS on its source, and as a SYNCSLOTS on its target.
+  local starts = count_calls(used, 'cluster|syncslots')
+  if look_anyway or not era or any_running or starts ~= seen_starts then
+    local states = read_migrations()
+    if states ~= seen_states then era = nil end
+    seen_states, seen_starts = states, starts
+  end
   if look_anyway or not era then read_served() end
   seen_signs, uncounted_calls = signs, uncounted
 end

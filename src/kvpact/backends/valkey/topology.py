@@ -1,8 +1,8 @@
 """Which server holds each hash slot. A wrong topology costs misses only: servers refuse what is
 not theirs."""
 
-from collections.abc import Iterable
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
 
 from kvpact.backends.valkey.keys import HASH_SLOTS
 from kvpact.wire.address import join_address, split_address
@@ -39,6 +39,13 @@ class Topology:
             ranges += [(*_first_and_last(item), address) for item in slots]
             masks[name], addresses[name] = slot_mask(slots), address
         return cls(tuple(sorted(ranges)), True, tuple(replicas), myself, masks, addresses)
+
+    def moved(self, addresses: Mapping[str, str]) -> "Topology":
+        """With other addresses for the servers that are named."""
+        new = {old: addresses.get(name, old) for name, old in self.addresses.items()}
+        ranges = tuple((first, last, new.get(old, old)) for first, last, old in self.ranges)
+        by_name = {name: new[old] for name, old in self.addresses.items()}
+        return replace(self, ranges=ranges, addresses=by_name)
 
     @property
     def servers(self) -> list[str]:

@@ -1,31 +1,23 @@
--- Takes over the labels under which kvpact 0.2's library keeps blocks. See upgrade.py.
---
--- Only the first era does, and only until its first write, which a later change of label would lose.
+-- Takes over the labels under which an earlier release's library kept blocks. See upgrade.py.
 
-local function is_inheriting()
-  check_setup()
-  return eras == 1 and not has_written
-end
-
--- Answers 1 if the slot `arguments[2]` may still be given a label, and 0 if it has one. Answers -1
--- if no slot may.
-function requests.lacks_label(arguments)
-  if not is_inheriting() then return -1 end
-  return inherited_labels[tonumber(arguments[2])] and 0 or 1
-end
-
--- `arguments[2]` is the keys of blocks on which the old library has just begun write `arguments[3]`.
+-- `arguments[2]` is the keys of blocks on which that library has just begun write `arguments[3]`.
 function requests.inherit(arguments)
-  local is_open = is_inheriting()
+  local is_first = calls == 1 -- or else this library began those writes itself
+  check_setup()
   for block in string.gmatch(arguments[2], '%S+') do
-    local slot, state = slot_of(block), redis.pcall('HGET', block, 'state')
-    if is_open and not inherited_labels[slot] then
-      inherited_labels[slot] = type(state) == 'string' and sub(state, 1, STAMP) or era
+    local state = redis.pcall('HGET', block, 'state')
+    if is_first and type(state) == 'string' then
+      inherited_labels[slot_of(block)] = sub(state, 1, STAMP)
     end
     redis.pcall('DEL', block, block .. arguments[3]) -- fails if the slot has just left
   end
-  if is_open then -- those blocks may be as old as the process
+  if is_first then -- those blocks may be as old as the process
     era_began_ms = now_ms - 1000 * (match(call('INFO', 'server'), 'uptime_in_seconds:(%d+)') + 1)
   end
   return 0
+end
+
+-- Release 0.3 asks this while it sees the library of 0.2. No slot is given a label that way.
+function requests.lacks_label()
+  return -1
 end

@@ -1,37 +1,70 @@
-"""Keeps the blocks that kvpact 0.2 stored on a server.
+"""Puts this release's Lua library on a server, in place of earlier ones, and keeps their blocks.
 
-A block counts only if it carries its hash slot's current label, which only the old Lua library
-knows. One library cannot call another, and the old one has no request that returns a label. So it
-is made to begin an empty write in each slot, and `upgrade.lua` reads the label from that write.
-From then on both libraries serve the same blocks, so replicas can be upgraded one at a time.
+Each library has an era of its own, so two side by side would disagree on which blocks count. One
+transaction therefore swaps them, and the new one also answers to the old functions' names.
+
+A block counts only if it carries its hash slot's current label, which only the old library knows.
+It has no request that returns a label. So it is made to begin an empty write in each slot, and
+`upgrade.lua` reads the label from that write.
 """
 
 import os
-import random
-from collections.abc import Callable
-from typing import Any
+import time
+from typing import Any, Protocol
 
 from kvpact.backends.valkey.keys import HASH_SLOTS, key_in_slot
-from kvpact.backends.valkey.library import FUNCTION
+from kvpact.backends.valkey.library import EARLIER_FUNCTIONS, FUNCTION, LIBRARY
 from kvpact.backends.valkey.topology import Topology
 
-OLD_FUNCTION = b"kvpact_d9457a2ce3ec"
-SLOTS_A_CALL = 256  # about 10 ms of the server's time
+TURN_S = 5  # for one executor to make the swap
+TURN_POLL_S = 0.02
+
+Command = tuple[bytes | str | int, ...]
 
 
-def inherit_blocks(ask: Callable[..., Any], topology: Topology) -> None:
-    if not ask("FUNCTION", "LIST", "LIBRARYNAME", OLD_FUNCTION):
-        return
+class Server(Protocol):
+    def ask(self, *words: bytes | str | int) -> Any: ...
+
+    def ask_all(self, commands: list[Command]) -> list[Any]: ...
+
+    def topology(self) -> Topology: ...
+
+
+def replace_earlier_libraries(server: Server) -> bool:
+    """False if there were none."""
+    if not _earlier_libraries(server):
+        return False
+    # A rehearsal. If MULTI alone were refused, the rest would run one by one.
+    server.ask_all([("MULTI",), ("FUNCTION", "DELETE", "kvpact_none"), ("EXEC",)])
+    topology, stamp = server.topology(), os.urandom(8).hex().encode()
     own = topology.slots[topology.myself] if topology.clustered else 1
     slots = [slot for slot in range(HASH_SLOTS) if own >> slot & 1]
-    groups = [slots[at : at + SLOTS_A_CALL] for at in range(0, len(slots), SLOTS_A_CALL)]
-    random.shuffle(groups)  # so that ranks which start together share the work
-    for group in groups:
-        lacks_label = ask("FCALL", FUNCTION, 0, "lacks_label", group[0])
-        if lacks_label < 0:
-            return
-        if lacks_label:
-            stamp = os.urandom(8).hex().encode()
-            keys = b" ".join(key_in_slot(slot, stamp) for slot in group)
-            ask("FCALL", OLD_FUNCTION, 0, "put", keys, stamp * len(group), 0, "upgrade")
-            ask("FCALL", FUNCTION, 0, "inherit", keys, stamp)
+    # The swap takes 40 us a slot, and every rank that starts now would repeat it.
+    turn = [key_in_slot(slot, b"swap") for slot in slots[:1]]
+    while turn and not server.ask("SET", *turn, 1, "NX", "EX", TURN_S):
+        time.sleep(TURN_POLL_S)
+        if not _earlier_libraries(server):
+            return True
+    if earlier := _earlier_libraries(server):
+        # An error inside a transaction does not stop it, so the server must be serving now.
+        server.ask("FCALL", earlier[0], 0, "check")
+        keys = b" ".join(key_in_slot(slot, stamp) for slot in slots)
+        server.ask_all(
+            [
+                ("MULTI",),
+                ("FCALL", earlier[0], 0, "put", keys, stamp * len(slots), 0, "upgrade"),
+                *[("FUNCTION", "DELETE", name) for name in earlier],
+                ("FUNCTION", "LOAD", LIBRARY),
+                ("FCALL", FUNCTION, 0, "inherit", keys, stamp),
+                ("EXEC",),
+            ]
+        )
+    if turn:
+        server.ask("DEL", *turn)
+    return True
+
+
+def _earlier_libraries(server: Server) -> list[bytes]:
+    """The latest first, which has inherited from the others."""
+    lists = server.ask_all([("FUNCTION", "LIST", "LIBRARYNAME", n) for n in EARLIER_FUNCTIONS])
+    return [name for name, found in zip(EARLIER_FUNCTIONS, lists, strict=True) if found]

@@ -1,0 +1,101 @@
+"""An operator's ordinary steps cost no block that they need not, and put no server out of use."""
+
+import subprocess
+
+import pytest
+from cluster import eventually
+from proxy import Proxy
+
+from kvpact.backends.valkey.library import FUNCTION, LIBRARY
+
+pytestmark = [pytest.mark.valkey, pytest.mark.slow]
+KEYS = [b"%d" % n for n in range(16)]
+
+
+def stores(replica):
+    return all(replica.run("offload", KEYS, range(16)).ok)
+
+
+def finds(replica):
+    return all(replica.run("lookup", KEYS).ok)
+
+
+@pytest.fixture
+def back_up(binary, tmp_path):
+    def back_up(server):
+        command = [
+            binary.with_name("valkey-cli"),
+            "-p",
+            str(server.port),
+            "--rdb",
+            tmp_path / "rdb",
+        ]
+        subprocess.run(command, check=True, capture_output=True)
+
+    return back_up
+
+
+@pytest.mark.parametrize("then", ["restart", "reset"])
+def test_the_end_of_a_backups_backlog_costs_no_block(cluster, start, back_up, then):
+    store = (server,) = start(1, "--repl-diskless-sync-delay", 0)
+    replica = cluster.replica(ranks=1, store=store.url)
+    back_up(server)
+    assert stores(replica)
+    if then == "restart":
+        eventually(lambda: b"rdb_bgsave_in_progress:0" in server.ask("INFO", "persistence"))
+        server.ask("SAVE")
+        server.kill()
+        server.start()
+    else:
+        server.ask("CONFIG", "RESETSTAT")
+    eventually(lambda: stores(replica))
+    assert finds(replica)
+    assert b"repl_backlog_active:1" in server.ask("INFO", "replication")
+    server.ask("CONFIG", "SET", "repl-backlog-ttl", 1)
+    eventually(lambda: b"repl_backlog_active:0" in server.ask("INFO", "replication"))
+    assert finds(replica)
+
+
+def test_a_backup_after_a_replicaof_that_changed_nothing_costs_no_block(cluster, start, back_up):
+    store = (server,) = start(1, "--repl-diskless-sync-delay", 0)
+    replica = cluster.replica(ranks=1, store=store.url)
+    assert stores(replica)
+    server.ask("REPLICAOF", "NO", "ONE")
+    back_up(server)
+    assert finds(replica)
+
+
+def test_the_log_of_ended_migrations_is_not_read_at_each_call(start):
+    source, target = store = start(2)
+    for server in store:
+        server.ask("FUNCTION", "LOAD", LIBRARY)
+    source.ask("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, 0, "NODE", target.ask("CLUSTER", "MYID"))
+    for server in store:
+        eventually(lambda s=server: b"success" in s.ask("CLUSTER", "GETSLOTMIGRATIONS")[0])
+        before = server.calls("cluster|getslotmigrations")
+        for _ in range(50):
+            server.ask("FCALL", FUNCTION, 0, "check")
+        assert server.calls("cluster|getslotmigrations") - before <= 3
+
+
+def test_a_server_is_used_where_it_answers_whatever_address_is_announced(cluster, start):
+    """A server that has moved, or has two addresses, names another than the one that is in use."""
+    _, second = store = start(2)
+    replica = cluster.replica(ranks=1, store=store.url)
+    eventually(lambda: stores(replica))
+    second.ask("CONFIG", "SET", "cluster-announce-port", cluster.address().rpartition(":")[2])
+    asked = sum(server.calls("cluster|nodes") for server in store)
+    while sum(server.calls("cluster|nodes") for server in store) < asked + 3:
+        assert stores(replica)
+    assert finds(replica)
+
+
+def test_a_cluster_that_is_replaced_behind_its_seed_is_found_in_time(cluster, start):
+    old, new = start(8), start(2)
+    seed = cluster.enter_context(Proxy(old[0].address))
+    replica = cluster.replica(ranks=4, store=f"valkey://{seed.address}")
+    eventually(lambda: stores(replica))
+    for server in old:
+        server.kill()
+    seed.target = new[0].address
+    eventually(lambda: stores(replica), timeout_s=10)
