@@ -2,12 +2,16 @@
  *
  * The seal is one step here, because seal.pml checks it. A message stays in a variable once
  * sent, so it may arrive late, twice or never. Each rank has two incarnations, 0 and 1, so a
- * bitmap says which ones a rank knows.
+ * bitmap says which ones a rank knows. Both incarnations of rank TWIN live at once: they take
+ * their steps in any order, and each peer may hear either.
  *
  * Checked: no rank acts on the empty Sealed reply in an epoch that every rank joined, which is
  * the only kind that can hold a positive verdict; and no rank drops an epoch's log while
  * another is in doubt about it.
  */
+#ifndef TWIN
+#define TWIN N
+#endif
 #define ALL ((1 << N) - 1)
 #define IN(set, r) ((set) >> (r) & 1)
 #define ADD(set, r) set = set | 1 << (r)
@@ -20,16 +24,21 @@ mtype = { SETTLED, RUNNING, SEALING };
 
 mtype phase[N] = SETTLED;
 byte epoch[N], serial[N], known[N];
+byte kept[N];                  /* the past epochs whose ending it has */
 byte reborn, crashes;
 byte offers[N * 2 * SERIALS];  /* for each ticket, the `known` bitmaps that it was sent with */
 byte unused[N];                /* the leader's: the least serial that it may still take */
+
+/* The incarnation of TWIN that is not taking steps just now. */
+mtype idle_phase = SETTLED;
+byte idle_epoch, idle_serial, idle_known = 1 << TWIN, idle_kept;
 
 /* An epoch, numbered from 1. */
 byte formed, incarnations[EPOCHS + 1], tickets[(EPOCHS + 1) * N];
 byte joined[EPOCHS + 1], dropped[EPOCHS + 1];
 bit empty_sent[EPOCHS + 1], emptied[EPOCHS + 1];
 
-hidden byte i;
+hidden byte i, j, follows, spare;
 
 inline offer(r) {
   if
@@ -43,20 +52,31 @@ inline offer(r) {
 inline check() {
   for (i : 1 .. EPOCHS) { assert(!(emptied[i] && joined[i] == ALL)) }
   for (i : 0 .. N - 1) { assert(phase[i] == SETTLED || !dropped[epoch[i]]) }
-  skip
+  assert(idle_phase == SETTLED || !dropped[idle_epoch])
 }
 
 inline join(r, e) {
-  dropped[epoch[r]] = 1;
+  if :: epoch[r] -> ADD(kept[r], epoch[r]) :: else fi;
+  for (i : 1 .. EPOCHS) {
+    follows = IN(kept[r], i);
+#ifndef ANY_EPOCH_ENDS_DOUBT
+    follows = follows && incarnations[i] == incarnations[e];
+    for (j : 0 .. N - 1) { follows = follows && TICKET(e, j) > TICKET(i, j) }
+#endif
+    if :: follows -> dropped[i] = 1; kept[r] = kept[r] & ~(1 << i) :: else fi
+  }
   phase[r] = RUNNING; epoch[r] = e; serial[r]++; ADD(joined[e], r);
   check()
 }
 
 inline crash(r) {
-  crashes++; ADD(reborn, r); serial[r] = 0; known[r] = 1 << r;
+  crashes++; ADD(reborn, r); serial[r] = 0; known[r] = 1 << r; kept[r] = 0;
   if :: r == 0 -> for (i : 0 .. N - 1) { unused[i] = 0 } :: else fi;
   offer(r)
 }
+
+#define SWAP(a, b) spare = a; a = b; b = spare
+#define MAY_CRASH(r) (crashes < CRASHES && !IN(reborn, r) && r != TWIN)
 
 proctype rank(byte r) {
   d_step { offer(r) }
@@ -67,19 +87,24 @@ end:
   :: d_step { phase[r] != SETTLED && empty_sent[epoch[r]] ->
        emptied[epoch[r]] = 1; check(); phase[r] = SETTLED; offer(r) }
   /* The rank restarts with nothing. */
-  :: d_step { crashes < CRASHES && !IN(reborn, r) -> phase[r] = SETTLED; epoch[r] = 0; crash(r) }
+  :: d_step { MAY_CRASH(r) -> phase[r] = SETTLED; epoch[r] = 0; crash(r) }
   /* Its executor alone dies, and the successor inherits the epoch. */
-  :: d_step { crashes < CRASHES && !IN(reborn, r) && phase[r] != SETTLED ->
-       phase[r] = SEALING; crash(r) }
+  :: d_step { MAY_CRASH(r) && phase[r] != SETTLED -> phase[r] = SEALING; crash(r) }
+  :: d_step { r == TWIN ->
+       reborn = reborn ^ 1 << r;
+       SWAP(phase[r], idle_phase); SWAP(epoch[r], idle_epoch); SWAP(serial[r], idle_serial);
+       SWAP(known[r], idle_known); SWAP(kept[r], idle_kept);
+       if :: r == 0 -> for (i : 0 .. N - 1) { unused[i] = 0 } :: else fi;
+       offer(r) }
   od
 }
 
-/* Rank r meets rank p's second incarnation. */
+/* Rank r meets rank p's other incarnation. */
 proctype link(byte r; byte p) {
 end:
   do
-  :: d_step { IN(reborn & ~known[r], p) ->
-       ADD(known[r], p);
+  :: d_step { IN(reborn ^ known[r], p) ->
+       known[r] = known[r] ^ 1 << p;
        if :: r == 0 -> unused[p] = 0 :: else fi;
        if :: phase[r] == RUNNING && (r == 0 || p == 0) -> phase[r] = SEALING :: else fi;
        offer(r) }
@@ -94,7 +119,7 @@ end:
 
 /* Rank r hears a Status of epoch e, which is not its own. */
 proctype gossip(byte r; byte e) {
-#define HEARS (e <= formed && e != epoch[r] && NAMED(e, r))
+#define HEARS (e <= formed && e != epoch[r] && !IN(kept[r], e) && NAMED(e, r))
 #define FRESH (phase[r] == SETTLED && serial[r] == TICKET(e, r))
 end:
   do

@@ -44,6 +44,7 @@ inline report(stored) {
 #define COMMIT_QUORUM MAJORITY
 #endif
 
+/* A rank that has been replaced on another seat may live on, and any half may look replaced. */
 #ifdef HALF_WITHOUT_PROOF
 #define HALF_IS_ENOUGH (N % 2 == 0)
 #else
@@ -62,6 +63,8 @@ end:
   :: d_step { r == 0 && RUNNING(r) && SIZE(acknowledged) >= COMMIT_QUORUM && !committed ->
        committed = 1; report(1) }
   :: d_step { RUNNING(r) -> ADD(frozen, r); if :: !IN(voted, r) -> report(0) :: else fi }
+  /* A leader with no entry in doubt needs no quorum. */
+  :: d_step { r == 0 && SEALING(r) && !IN(forgot, r) && appended == committed -> report(committed) }
   :: d_step { !IN(dead | forgot, r) ->
        ADD(dead, r); REMOVE(holds, r); promised[r] = 0; accepted[r] = 0 }
 #ifdef RESTARTED_RANK_VOTES

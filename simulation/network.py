@@ -70,6 +70,7 @@ class Network:
         self.clock = clock
         self.delay_s = delay_s
         self.listeners = {}  # by host
+        self.leads_to = {}  # the hosts whose address has been given to another
         self.uptimes_s = defaultdict(lambda: clock.rng.uniform(10, 1000))  # no two clocks agree
         self.spy = None  # is shown each link and frame as it is sent
         self.tap = tap  # is told of each frame as it is sent, and as it is read
@@ -182,7 +183,8 @@ class Endpoint:
         return self.network.clock.now + self.network.uptimes_s[self.loop.host]
 
     def dial(self, address, purpose, greeting, opened, failed):
-        return _Dial(self, host_of(address), purpose, greeting, opened, failed)
+        host = host_of(address)
+        return _Dial(self, self.network.leads_to.get(host, host), purpose, greeting, opened, failed)
 
     def accept(self, listener, purpose, admit, opened, addresses=()):
         self._admit, self._opened = admit, opened

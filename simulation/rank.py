@@ -47,10 +47,10 @@ class Replica:
 
 
 class Rank:
-    def __init__(self, replica, index):
+    def __init__(self, replica, index, host=None):
         self.replica = replica
         self.index = index
-        self.name = f"{replica.name}-{index}"
+        self.name = host or f"{replica.name}-{index}"
         self.shard = replica.world.setup.shard_of(index)
         self._world = world = replica.world
         self._clock, self._checks, self._setup = world.clock, world.checks, world.setup

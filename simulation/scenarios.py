@@ -11,6 +11,7 @@ from simulation.clock import Clock
 from simulation.deadlines import deadlines
 from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import Faults
+from simulation.replacements import replacements
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
 from simulation.starved import starved
@@ -128,7 +129,8 @@ def stragglers(clock, ranks):
 
 # In percent of the seeds. Those with none run only by name.
 SCENARIOS = {
-    race: 64.8,
+    race: 61.8,
+    replacements: 3,
     starved: 1,
     rollbacks: 1,
     deadlines: 2,

@@ -34,6 +34,7 @@ class Replica:
         self.blocked = set()
         self.lost = ()  # kinds of message that never arrive
         self.members = {}
+        self.seats = [b"%d" % rank for rank in range(size)]
         self._rng = Random(0)
         self._queues = {}
         self._said = []
@@ -47,12 +48,13 @@ class Replica:
     def running(self):
         return all(member.phase is Phase.RUNNING for member in self.members.values())
 
-    def start(self, rank, **inheritance):
+    def start(self, rank, elsewhere=False, **inheritance):
         member = Member(rank, self.size, 1.0, self._rng, **inheritance)
+        self.seats[rank] += b"'" * elsewhere
         for peer, other in self.members.items():
             self._queues[rank, peer], self._queues[peer, rank] = deque(), deque()
-            member.link_up(peer, other.incarnation, self.now)
-            other.link_up(rank, member.incarnation, self.now)
+            member.link_up(peer, other.incarnation, self.seats[peer], self.now)
+            other.link_up(rank, member.incarnation, self.seats[rank], self.now)
         self.members[rank] = member
 
     def kill(self, rank):

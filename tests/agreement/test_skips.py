@@ -26,7 +26,7 @@ def test_a_skip_is_found_although_an_older_call_has_yet_to_vote():
                     members[1 - member.rank].receive(member.rank, message, now)
 
     for member in members:
-        member.link_up(1 - member.rank, members[1 - member.rank].incarnation, now)
+        member.link_up(1 - member.rank, members[1 - member.rank].incarnation, b"seat", now)
     run(1)
     for member, calls in zip(members, ([LONG, SKIPPED, LATER], [LONG, LATER]), strict=True):
         for call in calls:

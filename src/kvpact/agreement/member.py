@@ -6,6 +6,9 @@ next epoch takes a fresh ticket from every rank, which a rank issues only after 
 last one. So a rank is in doubt about one epoch at most, and its peers keep that epoch's log for
 as long as it is.
 
+A rank may have two live processes, and peers may hear either. So a new process shows that the old
+one is dead only if it has the same *seat*, which two processes cannot hold at once.
+
 | Phase   | The rank                             | Leaves it when                    | For     |
 |---------|--------------------------------------|-----------------------------------|---------|
 | SETTLED | refuses calls, and offers a ticket   | the leader names a roster with it | RUNNING |
@@ -23,6 +26,7 @@ from random import Random
 
 from kvpact import codes
 from kvpact.agreement.calls import Calls
+from kvpact.agreement.endings import Endings
 from kvpact.agreement.lag import Contact
 from kvpact.agreement.log import LEADER, Leader, Log, majority
 from kvpact.agreement.messages import (
@@ -36,6 +40,7 @@ from kvpact.agreement.messages import (
     Decided,
     Entry,
     Event,
+    Forgotten,
     Frozen,
     Held,
     Joined,
@@ -99,7 +104,13 @@ class Member:
         self._log = Log()
         self._leader: Leader | None = None  # on the leading rank, while RUNNING
         self._seal: Seal | None = None  # while SEALING, unless the epoch is a predecessor's
-        self._sealed: Sealed | None = None  # the last epoch's final log, for peers still in doubt
+        self._endings = Endings(rank, self.incarnation)
+        self._seats = [b""] * size  # of the processes in `_incarnations`
+        self._member_seats = [b""] * size  # of those in the roster
+        # The ranks whose process in the roster cannot help to seal, as far as this one knows.
+        self._replaced = {rank} if inherited else set()  # another process speaks for the rank
+        self._dead: set[int] = set()
+        self._forgetful: set[int] = set()
         self._statuses: dict[int, tuple[Status, float]] = {}  # each peer's last, and when it came
         self._contacts: dict[int, Contact] = {}  # with the watched ranks, in this epoch
         self._called_s = inf  # when it took the first call that the leader has not been told of
@@ -160,9 +171,9 @@ class Member:
         if self.phase is RUNNING:
             self._calls.hasten(handle)
 
-    def link_up(self, peer: int, incarnation: int, now: float) -> None:
+    def link_up(self, peer: int, incarnation: int, seat: bytes, now: float) -> None:
         self.link_down(peer, now)
-        self._incarnations[peer] = incarnation
+        self._incarnations[peer], self._seats[peer] = incarnation, seat
         self.heartbeat_s = now
 
     def link_down(self, peer: int, now: float) -> None:
@@ -181,6 +192,10 @@ class Member:
         elif type(message) is Report or type(message) is Held:
             if self._leader:
                 self._on_report(self._leader, peer, message, now)
+        elif isinstance(message, Forgotten):
+            self._freeze(f"rank {peer} has given the epoch up", now)
+            if self._incarnations[peer] == self.roster[peer][0]:
+                self._forgetful.add(peer)
         else:
             if self._contradicts_seal(message):
                 self._reject(message)
@@ -324,14 +339,26 @@ class Member:
 
     def _on_status(self, peer: int, status: Status, now: float) -> None:
         self._statuses[peer] = (status, now)
+        if self.phase is not SETTLED:
+            self._note_speaker(peer, status.ticket[0])
         if len(status.roster) != self.size:
             return
-        if status.roster != self.roster:
+        if ending := self._endings.get(status.roster):
+            if status.phase is SEALING:
+                self.outbox.append(((peer,), ending))
+        elif status.roster != self.roster:
             self._on_other_epoch(peer, status, now)
-        elif self.phase is RUNNING and status.phase is not RUNNING:
+        elif status.phase is not RUNNING:
             self._freeze(f"rank {peer} is sealing the epoch", now)
-        elif self._sealed and status.phase is SEALING:
-            self.outbox.append(((peer,), self._sealed))
+
+    def _note_speaker(self, peer: int, incarnation: int) -> None:
+        """A link alone would prove nothing: a dead process's last dial can arrive late."""
+        if incarnation == self.roster[peer][0]:
+            self._replaced.discard(peer)
+        else:
+            self._replaced.add(peer)
+            if self._seats[peer] == self._member_seats[peer]:
+                self._dead.add(peer)
 
     def _on_other_epoch(self, peer: int, status: Status, now: float) -> None:
         incarnation, serial = status.roster[self.rank]
@@ -344,10 +371,15 @@ class Member:
                 return
             self._serial += 1
             self.heartbeat_s = now
-        if status.phase is not SETTLED:
-            # This rank never voted in that epoch, so nothing in it is positive. (Or it has since
-            # moved on, which took a later ticket from the peer: then the peer ignores this.)
-            self.outbox.append(((peer,), Sealed(epoch_id(status.roster), Tail(0, []))))
+        if status.phase is SETTLED:
+            return
+        epoch = epoch_id(status.roster)
+        if self._endings.may_have_forgotten(serial):
+            self.outbox.append(((peer,), Forgotten(epoch)))
+        else:
+            # This process never joined that epoch, so nothing in it is positive. (Or every member
+            # has offered a later ticket: then the peer has settled it, and ignores this.)
+            self.outbox.append(((peer,), Sealed(epoch, Tail(0, []))))
 
     def _fresh_statuses(self, now: float) -> dict[int, Status]:
         return {p: s for p, (s, at_s) in self._statuses.items() if now - at_s < GOSSIP_S}
@@ -372,7 +404,10 @@ class Member:
         assert not self._calls.opened_s, "no call outlives its epoch"
         self.phase, self.roster, self.epoch = RUNNING, roster, epoch_id(roster)
         self._serial += 1
-        self._log, self._sealed = Log(), None
+        self._log = Log()
+        self._endings.release(roster)
+        self._member_seats = self._seats[:]
+        self._replaced, self._dead, self._forgetful = set(), set(), set()
         self.applied, self._asked = 0, False
         self._contacts = {peer: Contact(now) for peer in self._watched}
         self._called_s = inf
@@ -393,14 +428,11 @@ class Member:
         self._calls.fail_unvoted()
 
     def _pursue_seal(self, now: float) -> None:
-        members = [
-            rank
-            for rank, known in enumerate(self._incarnations)
-            if known in (0, self.roster[rank][0])
-        ]
-        if 2 * len(members) < self.size:
-            # A lone rank has no peer that could have reported what it has not.
-            self._settle(Tail(self.applied, []) if self.size == 1 else None, now)
+        members = set(range(self.size)) - self._replaced - self._forgetful
+        # A successor does not know who is dead, so it leaves a half to decide for itself.
+        half_will_do = self._seal is None or 2 * len(self._dead) == self.size
+        if len(members) < ((self.size + 1) // 2 if half_will_do else majority(self.size)):
+            self._settle(self._certain_tail(), now)
             return
         if self._seal is None or now < self._propose_s:
             return
@@ -412,6 +444,16 @@ class Member:
             self._retry_s = min(self._retry_s * 1.25, SUSPECT_S)
             above = max((status.promised for status in heard), default=NO_BALLOT)
             self._tell_all(self._seal.propose(above, quorum), now)
+
+    def _certain_tail(self) -> Tail | None:
+        """The final log, if this rank can tell it without a quorum."""
+        if self.size == 1:  # it has no peer that could have reported what it has not
+            return Tail(self.applied, [])
+        if self.rank != LEADER or self._seal is None:
+            return None
+        # Any seal keeps all that is committed, and nothing that the leader has not written.
+        uncommitted = self._log.between(self.applied, self._log.end)
+        return None if any(codes.any_yes(e.codes) for e in uncommitted) else self._log.tail()
 
     def _tell_all(self, message: Message, now: float) -> None:
         self.outbox.append((self._peers, message))
@@ -442,12 +484,14 @@ class Member:
         assert self.phase is SEALING
         if tail is not None:
             assert tail.base <= self.applied, "an entry is kept until every rank has applied it"
-            self._sealed = Sealed(self.epoch, tail)
             entries = tail.entries[self.applied - tail.base :]
             if self._seal:
                 self._apply(entries)
             else:
                 self.events += [Learned(self.epoch, e) for e in entries if codes.any_yes(e.codes)]
+        self._endings.add(
+            self.roster, Forgotten(self.epoch) if tail is None else Sealed(self.epoch, tail)
+        )
         code = codes.UNDECIDED if tail is None else codes.REPLICA_INCOMPLETE
         self._calls.end_epoch(code)
         self.phase, self._seal, self.heartbeat_s = SETTLED, None, now

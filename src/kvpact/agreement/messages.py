@@ -179,8 +179,14 @@ class Sealed(Tagged, tag=7):
     tail: Tail
 
 
+class Forgotten(Tagged, tag=9):
+    """The sender does not know the epoch's final log, and takes no part in sealing it."""
+
+    epoch: int
+
+
 SealMessage = Prepare | Promise | Accept | Accepted
-Message = Status | Report | Append | Held | SealMessage | Sealed
+Message = Status | Report | Append | Held | SealMessage | Sealed | Forgotten
 Outbox = list[tuple[tuple[int, ...], Message]]
 
 

@@ -5,7 +5,8 @@ majority, so the longest log among any majority of promises contains it. Only th
 members take part: a restarted rank has forgotten its promises.
 
 A quorum is a majority, or exactly half once the other half is known to be dead. That half meets
-every majority, and two halves cannot each have outlived the other.
+every majority, and two halves cannot each have outlived the other. A process that has only been
+replaced may live on, so that is not enough.
 """
 
 from kvpact.agreement.log import Log

@@ -15,7 +15,7 @@ from pathlib import Path
 from msgspec import msgpack
 
 from kvpact.client.pool import HostPool
-from kvpact.client.rendezvous import find_peers
+from kvpact.client.rendezvous import find_peers, seat_of
 from kvpact.client.system import Options
 from kvpact.ipc.bells import Bell, EventBell, wait_readable
 from kvpact.ipc.channel import MAX_RECORD_BYTES, RINGS_AT, Channel, channel_bytes
@@ -57,6 +57,7 @@ class ExecutorProcess:
                 config.rank, options.ranks, options.exchange, options.listen, config.secret
             )
             held.enter_context(listener)
+            config.seat, config.opened_ns = seat_of(listener), time.time_ns()
             held.callback(os.close, pool_fd := os.dup(pool.fileno()))
             held.callback(os.close, channel_fd := memfd_create("kvpact-channel"))
             held.callback((request_bell := EventBell()).close)

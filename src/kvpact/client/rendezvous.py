@@ -1,11 +1,14 @@
 """Where this rank listens, and where its peers do."""
 
 import errno
+import os
 import socket
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
+from pathlib import Path
 
+from kvpact.identity import digest
 from kvpact.sizes import MAX_RANKS
 from kvpact.timing import SUSPECT_S, TICK_S
 from kvpact.wire import address
@@ -31,6 +34,13 @@ def find_peers(
         addresses = _checked(rank, exchange(address.bound_address(listen, listener)))
         undo.pop_all()
     return listener, addresses
+
+
+def seat_of(listener: socket.socket) -> bytes:
+    """Names the socket's kernel, network and address. An executor holds its rank's socket until it
+    dies, so whoever has the same seat has outlived it."""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text()
+    return digest(boot, os.stat("/proc/thread-self/ns/net").st_ino, repr(listener.getsockname()))
 
 
 def _listen(own_address: str, secret: bytes) -> socket.socket:

@@ -15,6 +15,7 @@ from kvpact.agreement.log import LEADER
 from kvpact.agreement.member import ContradictionError, Member
 from kvpact.agreement.messages import (
     RUNNING,
+    SETTLED,
     Append,
     Decided,
     Due,
@@ -120,6 +121,8 @@ class Service:
             config.scheduler,
             slots.slice_bytes,
             config.shard,
+            config.seat,
+            config.opened_ns,
         )
         self._greetings = {rank: own}
         self._peers = Peers(network, listener, own, self)
@@ -185,7 +188,7 @@ class Service:
     def link_up(self, greeting: Greeting) -> None:
         self._greetings[greeting.rank] = greeting
         self._names.tell(greeting.rank)
-        self.member.link_up(greeting.rank, greeting.incarnation, self._loop.now)
+        self.member.link_up(greeting.rank, greeting.incarnation, greeting.seat, self._loop.now)
         self._health.link_up(greeting.rank)
         if self.member.rank == LEADER:
             self._peers.send((greeting.rank,), self._load_news)
@@ -233,6 +236,7 @@ class Service:
             # While an epoch runs, only links to the leader carry anything.
             if now - self._frozen_s > GOSSIP_S:
                 self._peers.drop_silent(now - SUSPECT_S)
+        self._peers.note_settled(member.phase is SETTLED)
 
     def _advance(self) -> None:
         """Send what the agreement has to say. The log's position goes to shared memory first, so

@@ -1,4 +1,9 @@
-"""The links between a replica's ranks. Each rank dials those below it."""
+"""The links between a replica's ranks. Each rank dials those below it.
+
+Two live processes may claim one rank. The agreement is safe whichever of them each peer hears, but
+it gets on only if all hear the same one. So a process never takes a rank back from a later one that
+is linked, and a newcomer waits while another process answers at the rank's address.
+"""
 
 from array import array
 from collections.abc import Sequence
@@ -39,6 +44,8 @@ class Greeting(Struct):
     scheduler: int
     slice_bytes: int
     shard: int
+    seat: bytes
+    opened_ns: int
 
 
 class PeerListener(Protocol):
@@ -48,11 +55,12 @@ class PeerListener(Protocol):
 
 
 class _PeerLink:
-    def __init__(self, peers: "Peers", peer: int, connection: Link) -> None:
+    def __init__(self, peers: "Peers", greeting: Greeting, connection: Link) -> None:
         self.connection = connection
+        self.greeting = greeting
         self.heard_s = peers.loop.now
         self._peers = peers
-        self._peer = peer
+        self._peer = greeting.rank
         connection.handler, connection.max_message = self, MAX_MESSAGE_BYTES
 
     def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
@@ -80,8 +88,10 @@ class Peers:
         self._greeting = _encode(own)
         self._dials: dict[int, Attempt] = {}
         self._redial_s = [0.0] * own.rank
-        self._found: dict[int, int] = {}  # the incarnation last found at a peer's address
+        self._found: dict[int, Greeting] = {}  # who answered at a peer's address, when last asked
+        self._latest_ns = [0] * self.size  # the highest `opened_ns` that each rank has linked with
         self._checked: set[int] = set()  # incarnations that were looked for there
+        self._stuck_s = self.loop.now  # since when all are linked, and yet no epoch forms
         self._rng = network.rng
         network.accept(sock, PURPOSE, self._admit, self._called, [own.ranks[own.rank]])
 
@@ -105,6 +115,17 @@ class Peers:
         for link in [link for link in self.links.values() if link.heard_s < since_s]:
             link.connection.close("silent")
 
+    def note_settled(self, settled: bool) -> None:
+        """If no epoch forms though all are linked, a link may lead to a process whose address has
+        gone to another. Such a link is closed."""
+        now = self.loop.now
+        if not (settled and self.complete):
+            self._stuck_s = now
+        elif now - self._stuck_s > SUSPECT_S:
+            self._stuck_s = now
+            for peer in range(self._own.rank):
+                self._dial(peer, b"")
+
     def tick(self) -> None:
         if self.complete and not self._dials:
             return
@@ -121,16 +142,21 @@ class Peers:
 
     def _dial(self, peer: int, greeting: bytes) -> None:
         if peer not in self._dials:
-            opened, failed = partial(self._opened, peer), partial(self._failed, peer)
+            opened = partial(self._opened if greeting else self._answered, peer)
+            failed = partial(self._failed, peer)
             address = self._own.ranks[peer]
             self._dials[peer] = self._network.dial(address, PURPOSE, greeting, opened, failed)
 
+    def _answered(self, peer: int, connection: Link, data: bytes) -> None:
+        found = self._found[peer] = msgpack.decode(data, type=Greeting)
+        self._dials.pop(peer).abandon()
+        link = self.links.get(peer)
+        if link and peer < self._own.rank and link.greeting.scheduler != found.scheduler:
+            link.connection.close("replaced")
+
     def _opened(self, peer: int, connection: Link, data: bytes) -> None:
         greeting = msgpack.decode(data, type=Greeting)
-        if peer > self._own.rank:
-            self._found[peer] = greeting.incarnation
-            self._dials.pop(peer).abandon()
-        elif greeting.rank == peer:
+        if greeting.rank == peer:
             del self._dials[peer]
             self._link(greeting, connection)
         else:
@@ -139,6 +165,7 @@ class Peers:
 
     def _failed(self, peer: int, refusal: Refusal) -> None:
         self._dials.pop(peer, None)
+        self._found.pop(peer, None)
         if peer < self._own.rank:
             self.troubles[peer] = refusal
             self._redial_s[peer] = self.loop.now + self._rng.uniform(TICK_S, HEARTBEAT_S)
@@ -146,7 +173,8 @@ class Peers:
     def _link(self, greeting: Greeting, connection: Link) -> None:
         if old := self.links.get(greeting.rank):
             old.connection.close("replaced")
-        self.links[greeting.rank] = _PeerLink(self, greeting.rank, connection)
+        self.links[greeting.rank] = _PeerLink(self, greeting, connection)
+        self._latest_ns[greeting.rank] = max(self._latest_ns[greeting.rank], greeting.opened_ns)
         self.troubles.pop(greeting.rank, None)
         self.listener.link_up(greeting)
 
@@ -154,7 +182,7 @@ class Peers:
         if not data:  # a peer only checks who listens here
             return self._greeting
         greeting = msgpack.decode(data, type=Greeting)
-        if refusal := self._mismatch(greeting) or self._vouch(greeting):
+        if refusal := self._mismatch(greeting) or self._vouch(greeting) or self._rival(greeting):
             if self._own.rank < greeting.rank < len(self._own.ranks):
                 self.troubles[greeting.rank] = Refusal(f"turned away: {refusal.reason}", False)
             return refusal
@@ -188,7 +216,8 @@ class Peers:
     def _vouch(self, other: Greeting) -> Refusal | None:
         """Ranks may know each other by different names, so their lists of ranks may differ. Such a
         caller is admitted once we have dialled our own address for its rank and found it there."""
-        if other.ranks == self._own.ranks or self._found.get(other.rank) == other.incarnation:
+        found = self._found.get(other.rank)
+        if other.ranks == self._own.ranks or (found and found.incarnation == other.incarnation):
             return None
         checked = other.incarnation in self._checked and other.rank not in self._dials
         if len(self._checked) > MAX_CHECKED:
@@ -197,3 +226,16 @@ class Peers:
         self._dial(other.rank, b"")
         expects = f"expects its rank {other.rank} at {self._own.ranks[other.rank]}"
         return Refusal(f"another replica: rank {self._own.rank} {expects}", final=checked)
+
+    def _rival(self, other: Greeting) -> Refusal | None:
+        """Why the caller may not take its rank from another process, for now."""
+        rank, link = other.rank, self.links.get(other.rank)
+        if link and link.greeting.scheduler == other.scheduler:
+            return None  # its executor has been restarted, or the link is dead
+        if link and other.opened_ns < link.greeting.opened_ns:
+            return Refusal(f"replaced: a process that opened later is rank {rank}", final=False)
+        holder = self._found.get(rank) or (link.greeting if link else other)
+        if holder.scheduler == other.scheduler or other.opened_ns == self._latest_ns[rank]:
+            return None
+        self._dial(rank, b"")
+        return Refusal(f"another process is rank {rank}, at {self._own.ranks[rank]}", final=False)
