@@ -16,6 +16,7 @@ class ShardLayout:
         self.sizes = [slice_sizes[shards.index(name)] for name in names]  # one for each shard
         self.block_bytes = sum(self.sizes)
         self.reloaded_bytes = sum(slice_sizes)  # of one block; twins each read their slice
+        self._numbers = shards  # as the ranks gave them
         self._shards = [names.index(shard) for shard in shards]
         own = self._shards[rank]
         self.part = Part(own, sum(self.sizes[:own]), self.sizes[own])
@@ -33,9 +34,10 @@ class ShardLayout:
     def scope(self, namespace: Sequence[str], generation: bytes, store: str) -> bytes:
         """A digest of the whole identity, from which every block's id is derived."""
         scope = digest("blocks", *namespace, generation, store, *self.sizes)
-        one_each = self._shards == list(range(len(self._shards)))
-        return scope if one_each else digest("shards", scope, *self._shards)
+        default = list(self._numbers) == list(range(len(self._numbers)))
+        return scope if default else digest("shards", scope, *self._numbers)
 
     def __str__(self) -> str:
         sizes = self.sizes if len(set(self.sizes)) > 1 else self.sizes[0]
-        return f"{len(self._shards)} ranks, {len(self.sizes)} slices of {sizes} bytes"
+        text = f"{len(self._shards)} ranks, {len(self.sizes)} slices of {sizes} bytes"
+        return text if list(self._numbers) == self._shards else f"{text}, shards {self._numbers}"
