@@ -149,6 +149,7 @@ class Batch(Struct, eq=False, gc=False):
     step: Step
     positions: Sequence[int]  # rising, and a range where they have no gap
     queued_s: float = 0.0
+    clock_lead_s: float = 0.0  # of the network's clock over the loop's, then
     moved_s: float = 0.0  # when it was queued, or last had an answer
     repeated: bool = False  # it was on a link that the executor closed, and went again
     answered: int = 0  # blocks; a node that grants turns answers a few at a time

@@ -4,33 +4,40 @@ A node drops a staged write that nobody has spoken of for a long time. An offloa
 than that on another node, so each rank asks the nodes to hold its writes until the verdict. If
 a node has not confirmed that for DOUBT_S, the rank votes no on its blocks, since they may be gone.
 
-`Task.held_s` has, for each node with a staged write, when the node last confirmed it.
+`Task.held_s` has, for each node with a staged write, when the node last confirmed it. All times
+here are on the network's clock: the node's time goes on while this rank is paused.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from math import inf
 
 from kvpact import codes
 from kvpact.backends.base import Task
-from kvpact.timing import DOUBT_S, OVERDUE_S
+from kvpact.timing import DOUBT_S, ORPHANED_S, OVERDUE_S
 
 LOST = -inf
 
 
 class Holds:
-    def __init__(self) -> None:
+    def __init__(self, clock: Callable[[], float]) -> None:
         self.tasks: dict[Task, None] = {}  # undecided, with a staged write somewhere
+        self._clock = clock
         self._review_s = 0.0
 
-    def staged(self, task: Task, node: str, now: float) -> None:
-        self.tasks[task] = None
-        if task.held_s.get(node) != LOST:
-            task.held_s[node] = now
+    def confirmed(self, task: Task, node: str, at_s: float) -> None:
+        """The node had the task's writes at that time, or later. That does not make up for a gap
+        in which it may have let a rival overtake them."""
+        held_s = task.held_s.get(node, at_s)
+        task.held_s[node] = max(held_s, at_s) if self._clock() - held_s < ORPHANED_S else LOST
 
-    def due(self, now: float) -> dict[str, list[Task]]:
+    def staged(self, task: Task, node: str, at_s: float) -> None:
+        self.tasks[task] = None
+        self.confirmed(task, node, at_s)
+
+    def due(self) -> dict[str, list[Task]]:
         """By node, the offloads that it should be asked to hold."""
         due: dict[str, list[Task]] = {}
-        if now < self._review_s:
+        if (now := self._clock()) < self._review_s:
             return due
         self._review_s = now + OVERDUE_S
         for task in self.tasks:
@@ -41,13 +48,15 @@ class Holds:
 
     def answered(self, node: str, tasks: Sequence[Task], asked_s: float, held: list[bool]) -> None:
         for task, is_held in zip(tasks, held, strict=True):
-            if task.held_s[node] != LOST:
-                task.held_s[node] = max(task.held_s[node], asked_s) if is_held else LOST
+            if is_held:
+                self.confirmed(task, node, asked_s)
+            else:
+                task.held_s[node] = LOST
 
-    def withdraw_doubtful(self, task: Task, now: float) -> None:
+    def withdraw_doubtful(self, task: Task) -> None:
         """Before the vote: turn each yes that a node may no longer back into a no."""
         for node, held_s in task.held_s.items():
-            if now - held_s > DOUBT_S:
+            if self._clock() - held_s > DOUBT_S:
                 for position in task.nodes[node]:
                     if task.codes[position] <= codes.STORED:
                         task.codes[position] = codes.NODE_UNHEALTHY

@@ -67,10 +67,10 @@ class Transfers:
         notes: memoryview | None = None,
         scheduler: int = 0,
     ) -> None:
-        self._loop = network.loop
+        self._loop, self._clock = network.loop, network.clock
         self._pool = slots
         self._on_done = on_done
-        self._holds = Holds()
+        self._holds = Holds(network.clock)
         self._walks: dict[Batch, Callable[[Reach | None], None]] = {}
         self._awaiting_map: list[Batch] = []
         self._identity: Identify | None = None
@@ -89,20 +89,19 @@ class Transfers:
 
     def tick(self, verdicts_can_come: bool) -> None:
         """A replica that cannot reach verdicts holds no writes, so that others may write them."""
-        now = self._loop.now
         self.nodes.tick()
         waiting, self._awaiting_map = self._awaiting_map, []
         for unrouted in waiting:
             if unrouted in unrouted.task.batches:
                 self._start_batches(unrouted)
         if verdicts_can_come:
-            for node, tasks in self._holds.due(now).items():
+            for node, tasks in self._holds.due().items():
                 self._hold(node, tasks)
 
     def _hold(self, node: str, tasks: list[Task]) -> None:
         for task in tasks:
             self.moved_s(task)
-        self.nodes.hold(node, tasks, partial(self._holds.answered, node, tasks, self._loop.now))
+        self.nodes.hold(node, tasks, partial(self._holds.answered, node, tasks, self._clock()))
 
     def identify(self, identity: bytes, generation: bytes, description: str, parts: bytes) -> None:
         """What the nodes are told of the tasks and walks that start from now on."""
@@ -239,7 +238,8 @@ class Transfers:
         if step is not PUT and step is not LOOKUP:
             put_at(task.stamps, positions, array("Q", stamps))
         if (step is PUT or step is OFFER) and min(block_codes) <= codes.STORED:
-            self._holds.staged(task, batch.node, now)
+            # If this rank has been paused meanwhile, the answer may have lain unread that long.
+            self._holds.staged(task, batch.node, now + batch.clock_lead_s)
         contested = codes.RIVAL_WRITE in block_codes
         task.troubled |= batch.final or now - task.moved_s > QUIET_S
         task.moved_s = max(task.moved_s, now - batch.rival_still_s if contested else now)
@@ -283,7 +283,7 @@ class Transfers:
         del task.batches[batch]
         if not task.batches:
             if task.held_s:
-                self._holds.withdraw_doubtful(task, self._loop.now)
+                self._holds.withdraw_doubtful(task)
             self._on_done(task)
 
     # Routing.
@@ -354,6 +354,7 @@ class Transfers:
 
     def _submit(self, batch: Batch) -> None:
         batch.task.batches[batch] = None
+        batch.clock_lead_s = self._clock() - self._loop.now
         if self._is_up(batch.node):
             self.nodes.submit(batch)
         else:

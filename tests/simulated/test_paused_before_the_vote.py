@@ -1,0 +1,31 @@
+"""A rank's own pause counts towards its doubt, since the node's time has gone on."""
+
+import pytest
+
+from kvpact import Kind
+from simulation.clock import Clock
+from simulation.world import Setup, running
+
+
+@pytest.mark.parametrize("pause_s", [8, 17])
+@pytest.mark.parametrize("answer_read", [False, True])
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_an_absent_block_is_not_stored_by_a_paused_replica_and_its_rival(
+    ranks, answer_read, pause_s
+):
+    clock = Clock(0)
+    with running(clock, Setup(ranks=ranks, replicas=2, nodes=2)) as world:
+        world.wait_healthy()
+        (paused, rival), (first, last) = world.replicas, world.nodes
+        keys = world.keys_on(first, 1) + world.keys_on(last, 1) * answer_read
+        last.process.pause(0.2)  # keeps the vote back
+        offload = world.start(paused, Kind.OFFLOAD, keys, if_absent=True)
+        while not world.history.deliveries.hosts_of(offload):
+            clock.step()
+        clock.run(clock.now + 0.1 * answer_read)
+        for rank in paused.ranks:
+            rank.executor.pause(pause_s)
+        world.checks.throttled_until_s = clock.now + pause_s
+        clock.run(clock.now + pause_s - 0.5)
+        assert world.finish(world.start(rival, Kind.OFFLOAD, keys[:1], if_absent=True)).ok
+        assert not world.finish(offload).first.ok[0]
