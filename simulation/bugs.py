@@ -24,7 +24,6 @@ from kvpact.client.generations import Generations
 from kvpact.client.names import UsedNames
 from kvpact.executor.matching.answers import Answers
 from kvpact.executor.matching.walk import Walk
-from kvpact.executor.operations.life import Operations
 from kvpact.executor.operations.offload_order import OffloadOrder
 from kvpact.executor.replica.peers import Peers
 from kvpact.executor.replica.roll_call import RollCall
@@ -32,6 +31,7 @@ from kvpact.executor.scheduler import SchedulerLink
 from kvpact.executor.transfer.holds import Holds
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.transfers import Transfers
+from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.records import Cancel, Inherited, Named
 from kvpact.store import eviction
 from kvpact.store.claims import Claims
@@ -197,23 +197,31 @@ def long_offload_expires():
 def verdict_is_sent_once():
     def forget(send_verdict, nodes, state, task, verdict):
         send_verdict(nodes, state, task, verdict)
-        nodes._loop.before_sleep.append(lambda: state.owed.pop(task, None))
+        nodes._loop.before_sleep.append(lambda: nodes._acknowledged(state, task))
 
     return _wrap(Nodes, "_send_verdict", forget)
 
 
-def nobody_republishes():
-    return _disable(Operations, "republish")
+def only_the_leader_publishes():
+    def reticent(give, verdicts, task, verdict):
+        if not (verdicts._nodes._rank and codes.any_yes(verdict)):
+            give(verdicts, task, verdict)
+
+    return _wrap(Verdicts, "give", reticent)
+
+
+def successor_tells_no_node():
+    return _edit(Verdicts, "tick", "list(self._entries[tag].nodes)", "[]")
 
 
 def only_the_sender_aborts():
     """Of ranks that share a shard, those that sent no slices keep a failure to themselves."""
 
-    def reticent(settle, transfers, task, verdict):
-        if task.identity or codes.any_yes(verdict):
-            settle(transfers, task, verdict)
+    def reticent(give, verdicts, task, verdict):
+        if not task.sent_by_twin or codes.any_yes(verdict):
+            give(verdicts, task, verdict)
 
-    return _wrap(Transfers, "settle", reticent)
+    return _wrap(Verdicts, "give", reticent)
 
 
 def sender_does_not_wait_for_its_twins():

@@ -88,11 +88,8 @@ class Excuses:
         delivery = whole.delivery
         path = {executor.host, delivery.node.host}
         faults = [fault for fault in self._history.faults if fault.hosts <= path]
-        if executor.died_s < until_s and executor.killed:
+        if executor.died_s < until_s and executor.killed:  # a successor is a knower of its own
             return True
-        if executor.died_s < until_s and not executor.survived:  # it closed, so had one chance only
-            from_s, to_s = whole.since_s - AFTERMATH_S, executor.died_s
-            return any(f.from_s < to_s and from_s < f.to_s and not f.orderly for f in faults)
         peers = {rank.name for rank in delivery.shipment.replica.ranks}
         spans = [(fault.from_s, min(fault.to_s, delivery.verdict_s)) for fault in faults]
         spans += [

@@ -113,7 +113,7 @@ class Faults:
         """An orderly restart."""
         if rank.up:
             rank.soon(self._clock.now, rank.restart, seconds)
-            self._mark([rank], seconds + 3.5, [rank], orderly=True)
+            self._mark([rank], seconds + 3.5, [rank])
 
     def leave_behind(self, rank, seconds):
         """A bare majority gets the next verdicts, and then suffers."""
@@ -197,6 +197,18 @@ class Faults:
 
         self._verdict_ambushes.append(strike)
 
+    def crash_after_report(self, rank, seconds):
+        """A replica gives up waiting for its node, reports, and dies before the node hears."""
+
+        def strike(link, sender):
+            self._reset(link)
+            for victim in sender.replica.ranks:
+                self._network.cut(victim.name, link.other.process.host, 1.5)
+                self._mark([victim, self._ends(link)[1]], 1.5)
+                self._clock.after(1, self._ambush_with, ["crash_now"], victim, seconds)
+
+        self._verdict_ambushes.append(strike)
+
     def _spy(self, link, frame):
         """Strike at moments that a fault at a random time would seldom hit."""
         tag = frame.tag
@@ -271,7 +283,7 @@ class Faults:
         hosts = {host.name: host for host in (*self._world.ranks, *self._world.nodes)}
         return hosts[link.process.host], hosts[link.other.process.host]
 
-    def _mark(self, hosts, seconds, impaired=(), orderly=False):
+    def _mark(self, hosts, seconds, impaired=()):
         """The `impaired` ranks may not reach their peers."""
         checks, history, now = self._world.checks, self._world.history, self._clock.now
         for replica in self._world.replicas:
@@ -279,7 +291,7 @@ class Faults:
                 checks.last_fault_s[replica] = now
         names = sorted({host.name for host in hosts})
         self._clock.note("FAULT", "touches", *names, f"until {now + seconds:.4f} s")
-        history.faults.append(Fault(set(names), now, now + seconds, orderly))
+        history.faults.append(Fault(set(names), now, now + seconds))
         self.end_s = max(self.end_s, now + seconds)
         for rank in impaired:
             checks.impaired_until_s[rank] = max(checks.impaired_until_s[rank], now + seconds)
@@ -313,4 +325,5 @@ KINDS = [
     "reset_at_verdict",
     "cut_at_verdict",
     "crash_at_verdict",
+    "crash_after_report",
 ]

@@ -136,7 +136,6 @@ class Fault(NamedTuple):
     hosts: set[str]  # one that suffers, or several that cannot reach each other
     from_s: float
     to_s: float
-    orderly: bool = False  # a rank closes
 
 
 class History:

@@ -50,8 +50,8 @@ def stuck_replica(clock, ranks):
 
 
 def failed_rival(clock, ranks):
-    """Ranks share a shard, so one alone makes a rewrite complete. Its executor dies at that moment,
-    however late the others are, and they fail the rewrite. The node must hear of that."""
+    """Ranks share a shard, so one alone makes a rewrite complete. It or its executor dies at that
+    moment, however late the others are, and they fail the rewrite. The node must hear of that."""
     rng, ranks = clock.rng, min(max(ranks, 3), 8)
     setup = Setup(ranks, replicas=2, nodes=clock.draw("nodes", (1, 2)), ranks_a_shard=ranks)
     with running(clock, setup) as world:
@@ -60,6 +60,7 @@ def failed_rival(clock, ranks):
         world.wait_healthy()
         keys = world.fresh_keys(3)
         world.store_plain(rng.choice(world.replicas), keys)
+        death = clock.draw("death", ("crash_executor_now", "crash_now"))
         for early in writer.ranks:
             rival = world.history.new(writer, Kind.OFFLOAD, next(writer.ids), keys)
             early.submit(rival)
@@ -69,7 +70,7 @@ def failed_rival(clock, ranks):
                     clock.at(late_s, rank.submit, rival)
             while not (rival.first or world.history.deliveries.hosts_of(rival)):
                 clock.step()
-            faults.strike("crash_executor_now", writer.ranks[0], 0)  # it sends all plain keys
+            faults.strike(death, writer.ranks[0], 0)  # it sends all plain keys
             if not world.finish(rival).ok:
                 world.history.counts["failed rivals"] += 1
                 break

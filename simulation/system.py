@@ -110,6 +110,7 @@ class Keeper:
         memory = new_region(channel_bytes(limit)).view
         self.channel = Channel(memory, Bell(self._rouse), Bell(system.rank.on_results), limit)
         self.channel.config.put(msgpack.encode(config))
+        self.earlier = []  # the executors that have started
         self.executor = ExecutorProcess(self, 0)
         self._gone = Bell()
         self._revive_s = self._clock.now + SUSPECT_S
@@ -219,6 +220,15 @@ class ExecutorProcess(Process):
         )
         self._member, operations = self._service.member, self._service.operations
         operations.decide = partial(self._decide, operations.decide)
+        self._inherit()
+
+    def _inherit(self):
+        """From now on, it is for this executor to tell the nodes what its predecessors have not."""
+        earlier = self._keeper.earlier
+        for knowers in self.rank.replica.knowers.values() if earlier else ():
+            if known_s := [knowers[executor] for executor in earlier if executor in knowers]:
+                knowers[self] = known_s[0]
+        earlier.append(self)
 
     def _decide(self, decide, verdict):
         operation = self._service.operations.open[verdict.handle]

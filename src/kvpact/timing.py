@@ -39,6 +39,8 @@ PROPOSER_STAGGER_S: Final = 0.01
 OPENING_S: Final = 6.0
 """Processes that are started or closed together may be this far apart. `wait_ready` waits for such
 nodes, and the log does not report such ranks."""
+CLOSING_S: Final = 11.5
+"""`close` waits this long for the nodes to acknowledge a verdict, so that it outlasts a break."""
 RETRY_AFTER_S: Final = 0.25
 """What a refusal advises where nothing says how long its cause will last."""
 
@@ -46,6 +48,8 @@ RETRY_AFTER_S: Final = 0.25
 
 STILL_S: Final = 1.3
 """An operation that has got no further for this long is voted on, whatever it waits for."""
+BRIEF_WAIT_S: Final = 0.1
+"""After a fault, `stored` waits only this long for the nodes to acknowledge the verdict."""
 NODE_SILENCE_S: Final = 0.8
 """A node that owes an answer and says nothing for this long is away. TCP resends twice in it."""
 PROBE_GAP_S: Final = 0.6
@@ -102,5 +106,7 @@ assert VERDICT_WAIT_S + QUIET_S + OVERDUE_S < STILL_S, "a read outlasts its wait
 assert DOUBT_S + RECOVERY_S + PROBE_GAP_S < EXPIRY_S, "a broken link loses no agreed write"
 assert 3 + 2 * TERM_CHECK_S < TERM_S, "a node's pause of 3 s ends no term"
 assert TERM_S + 2 * PROBE_GAP_S + SUSPECT_S < OPENING_S, "`wait_ready` waits for a first one"
+assert RECOVERY_S + 2 * PROBE_GAP_S < CLOSING_S, "a verdict gets over a link that has healed"
+assert STILL_S + OVERDUE_S + BRIEF_WAIT_S < VERDICT_S, "the nodes' word delays no result too long"
 assert VERDICT_S + ORPHANED_S < RECOVERY_S, "a stuck replica keeps no other out for longer"
 assert NODE_SILENCE_S + 4 * PROBE_GAP_S + RAMP_S < RECOVERY_S, "a node is in full use in time"

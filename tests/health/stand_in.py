@@ -13,6 +13,7 @@ from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, OFFER, PUT, Slots, Task
 from kvpact.executor.transfer import transfers
 from kvpact.health.tracker import Healed, Tracker
+from kvpact.ipc.table import Table
 from kvpact.wire.store_messages import Offload, Part
 
 STEP_S = 0.005
@@ -38,7 +39,7 @@ class Node:
 class Backend:
     """With `grants_turns` it is like kvpact's own nodes, and otherwise like Valkey."""
 
-    obstacle, scope, maps = "", "", None
+    obstacle, scope, maps, settles_by_id = "", "", None, False
 
     def __init__(self, nodes, grants_turns, context):
         self.grants_turns = grants_turns
@@ -97,7 +98,7 @@ class Client:
         self._queue(size, batch, lambda: self._listener.finished(*answer), writes)
 
     def settle(self, task, verdict, done):
-        self._queue(0, None, lambda: (self._backend.settled.append(task), done()))
+        self._queue(0, None, lambda: (self._backend.settled.append(task.offload), done()))
 
     def hold(self, tasks, done):
         self._queue(0, None, lambda: done([self._model.holds] * len(tasks)))
@@ -130,7 +131,9 @@ class Rank:
         with mock.patch.object(
             transfers, "open_backend", lambda _, c: Backend(self.nodes, grants_turns, c)
         ):
-            self.transfers = transfers.Transfers("", 0, network, slots, self._done, self._report)
+            table = Table(memoryview(bytearray(4 << 20)))
+            told = self._done, self._report, lambda handle: None
+            self.transfers = transfers.Transfers("", 0, network, slots, *told, table)
         self.backend = self.transfers.backend
         self.run(0.1)
 
@@ -139,7 +142,7 @@ class Rank:
         stops = list(itertools.accumulate((count for _, count in runs), initial=0))
         count = stops[-1]
         blocks = [next(self._names).to_bytes(16) for _ in range(count)]
-        offload = Offload(bytes(16), bytes(16), count, 1, 1) if step in (PUT, CLAIM) else None
+        offload = Offload(blocks[0], bytes(16), count, 1, 1) if step in (PUT, CLAIM) else None
         zeroes, unhealthy = array("Q", bytes(8 * count)), bytearray([codes.NODE_UNHEALTHY]) * count
         ids = b"".join(block.ljust(16) for block in blocks)
         task = Task(0, Part(0, 0, 1), ids, zeroes, range(count), offload, unhealthy, zeroes[:])

@@ -244,11 +244,10 @@ def test_no_verdict_is_lost_while_a_link_is_broken_for_nine_seconds():
     rank.nodes["n0"].paused = True
     for task in tasks:
         rank.transfers.settle(task, bytes([codes.STORED]))
-        rank.transfers.decided(task)
     rank.run(9)
     rank.nodes["n0"].paused = False
     rank.run(5)
-    assert rank.backend.settled == tasks and rank.transfers.idle
+    assert rank.backend.settled == [task.offload for task in tasks] and rank.transfers.idle
 
 
 def test_a_node_that_has_left_the_store_is_owed_no_verdict():
@@ -258,9 +257,8 @@ def test_a_node_that_has_left_the_store_is_owed_no_verdict():
     rank.backend.nodes = rank.backend.owners = ["n1"]
     rank.transfers.nodes.nodes_changed()
     rank.transfers.settle(task, bytes([codes.STORED]))
-    rank.transfers.decided(task)
     rank.run(0.2)
-    assert rank.backend.settled == [task] and rank.transfers.idle
+    assert rank.backend.settled == [task.offload] and rank.transfers.idle
 
 
 def test_slices_go_with_their_claim_only_if_they_are_few_and_claims_are_being_won():

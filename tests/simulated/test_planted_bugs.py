@@ -80,7 +80,8 @@ CASES = {
     ),
     bugs.long_offload_expires: ("saved means readable", {"scenario": long, "ranks": 1}),
     bugs.verdict_is_sent_once: ("saved means readable", under("reset_at_verdict")),
-    bugs.nobody_republishes: ("saved means readable", under("crash_at_verdict")),
+    bugs.only_the_leader_publishes: ("saved means readable", under("crash_at_verdict")),
+    bugs.successor_tells_no_node: ("saved means readable", under("crash_executor", ranks=1)),
     bugs.silent_node_goes_unnoticed: (
         "completion",
         under("stall_link", slice_sizes=LARGE, ranks=1, longest_gap_s=0.1, fault_clusters=1),
@@ -92,7 +93,6 @@ CASES = {
         RACING_CHAINS | {"split_share": 0.8},
     ),
     bugs.later_doubt_hides_a_prefix: ("saved means readable", CHAINS_IN_DOUBT),
-    bugs.walk_leaves_a_home_that_awaits_a_verdict: ("saved means readable", CHAINS_IN_DOUBT),
     bugs.only_the_sender_aborts: ("saved means readable", SHARED_SHARD),
     bugs.sender_does_not_wait_for_its_twins: ("saved means readable", {"scenario": failed_rival}),
     bugs.stuck_replica_holds_its_writes: ("saved means readable", {"scenario": stuck_replica}),
@@ -102,7 +102,7 @@ CASES = {
         under("crash_now", without_id=1, keys=8, own_keys=0, replicas=2, skew_s=0.01, delay_s=0.02),
     ),
     bugs.served_before_publish: ("one write", CALM | {"mischief": 0.3, "replicas": 2}),
-    bugs.expiry_uncovers_old_write: ("one write", under("crash_at_verdict", keys=8, replicas=2)),
+    bugs.expiry_uncovers_old_write: ("one write", under("crash_after_report", keys=8, replicas=2)),
 }
 
 

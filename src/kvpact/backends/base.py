@@ -32,8 +32,6 @@ NOTES_BYTES = 64 << 10
 
 T = TypeVar("T")
 
-_NO_NUMBERS, _NO_CODES = array("Q"), bytearray()
-
 
 class Step(IntEnum):
     """What a batch asks of its node. Each comment gives the answers that are not negative."""
@@ -86,6 +84,7 @@ class Task(Struct, eq=False, gc=False):
     deadline_s: float = inf  # the caller's, on the loop's clock
     taken_s: float = 0.0  # when the executor took the call
     map_ids: bytes = b""  # that its keys name, end to end; empty for the executor's own
+    operation: tuple[int, int, int] = (0, 0, 0)  # an offload's epoch, series and id
     successors: bytes = b""  # for a walk
 
     # The rest belongs to `executor.transfer`.
@@ -97,6 +96,7 @@ class Task(Struct, eq=False, gc=False):
     long_transfer_s: float = -inf  # when it, or a rival ahead of it, last had one under way
     troubled: bool = False  # it has lost blocks, or stood still for QUIET_S
     if_absent: bool = False  # its slices follow a claim
+    sent_by_twin: bool = False  # another rank of its shard sends the slices
     patient: bool = True  # still willing to wait for rivals' verdicts
     stopped: int = 0  # why it was stopped early, as a code
     batches: "dict[Batch, None]" = field(default_factory=dict)  # that the task still waits for
@@ -122,14 +122,6 @@ class Task(Struct, eq=False, gc=False):
         """The ids one by one, which costs an object for each."""
         self._blocks = self._blocks or split_ids(self.packed_ids)
         return self._blocks
-
-    def for_verdict(self, with_ids: bool) -> "Task":
-        """Only what `NodeClient.settle` needs. Whole tasks, kept for seconds, would leave the
-        next ones no memory that is still in a cache."""
-        ids, none = self.packed_ids if with_ids else b"", _NO_NUMBERS
-        kept = Task(self.handle, self.part, ids, none, (), self.offload, _NO_CODES, none)
-        kept.placed, kept.nodes = self.placed, self.nodes
-        return kept
 
     def ids_at(self, positions: Sequence[int]) -> bytes:
         """End to end."""

@@ -26,6 +26,7 @@ from kvpact.ipc.channel import (
     HEARTBEAT_NS,
     LOAD,
     OUTCOMES,
+    OWES_VERDICTS,
     QUEUED,
     REFUSALS,
     REQUESTS_READ,
@@ -47,7 +48,7 @@ from kvpact.ipc.records import (
     Submit,
 )
 from kvpact.sizes import MAX_KEYS
-from kvpact.timing import HEARTBEAT_S, RETRY_AFTER_S, SUSPECT_S
+from kvpact.timing import CLOSING_S, HEARTBEAT_S, RETRY_AFTER_S, SUSPECT_S
 
 MAX_POLL_CALLS = 32
 MAX_POLL_BLOCKS = MAX_KEYS
@@ -250,6 +251,7 @@ class OpenCalls:
 
     def stop(self, timeout_s: float) -> None:
         """Let the executor deliver its last verdicts to the store and its peers, and end."""
+        self.wait(lambda: not self.words[OWES_VERDICTS], CLOSING_S)
         with self.lock:
             self._process.wait_gone(0)
             self.send(Stop())

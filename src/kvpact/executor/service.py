@@ -51,6 +51,7 @@ from kvpact.ipc.channel import (
     APPLIED,
     HEARTBEAT_NS,
     LOAD,
+    OWES_VERDICTS,
     RETRY_AFTER_US,
     SHARES,
     TURNED_AWAY,
@@ -68,6 +69,7 @@ from kvpact.ipc.records import (
     Stop,
     Submit,
 )
+from kvpact.ipc.table import Table
 from kvpact.memory import Region
 from kvpact.timing import GOSSIP_S, HEARTBEAT_S, NODE_SILENCE_S, SUSPECT_S, TICK_S
 from kvpact.wire.links import Network, ProtocolError
@@ -133,10 +135,12 @@ class Service:
             slots,
             on_done=lambda task: self.operations.transferred(task),
             on_health=lambda report: self._health.report(report),
+            on_told=lambda handle: self.operations.stop_waiting_for_nodes(handle),
+            offloads=Table(channel.offloads),
             notes=channel.notes,
             scheduler=config.scheduler,
         )
-        self._nodes = self._transfers.nodes
+        self._nodes, self._verdicts = self._transfers.nodes, self._transfers.verdicts
         self._health: SharedHealth = SharedHealth(rank, size, self._peers, self._nodes)
         self._roll_call = RollCall(rank, size, self._peers.send)
         self._announce(LoadNews())  # clear what a dead executor told the scheduler
@@ -162,6 +166,7 @@ class Service:
         has_joined = bool(self.scheduler.readiness.epoch)
         self._break_log = BreakLog(rank, self._peers, has_joined)
         if not roster:
+            self._verdicts.end_inherited(codes.EXECUTOR_DOWN)
             self.scheduler.recover(codes.EXECUTOR_DOWN)
         self._read_token()
 
@@ -179,6 +184,7 @@ class Service:
             self._act()  # so that a call whose deadline has passed already still gets its keys
             operations.work()
         self._advance()
+        self._note_debts()
         # The store must have this rank's verdicts before the links go.
         if self._stop_by_s is not None and (now >= self._stop_by_s or not self._nodes.owes):
             return None
@@ -288,11 +294,11 @@ class Service:
                 self._break_log.broken(event.cause)
                 self._announce(structs.replace(self._load_news, short_of_cores=False))
                 self._frozen_s, self._readiness_stale = self._loop.now, True
-                self.operations.republish()
             case Settled():
+                self._verdicts.end_inherited(event.code)
+                self._note_debts()
                 self.scheduler.recover(event.code)
                 self._channel.roster.put(_encode(()))
-                self.operations.republish()
 
     def _join(self, roster: Roster) -> None:
         self._words[APPLIED] = 0
@@ -326,13 +332,13 @@ class Service:
                 else:
                     self.member.decline((kind, op_id))
             case Cancel():
-                for call in self.operations.open if request.handle is None else [request.handle]:
+                for call in [*self.operations.open] if request.handle is None else [request.handle]:
                     self.member.cancel(call)
+                    self.operations.stop_waiting_for_nodes(call)
             case Stop():
                 self._stop_by_s = self._loop.now + NODE_SILENCE_S / 2
                 self._peers.send(list(self._peers.links), Leaving())
                 self._advance()
-                self.operations.republish()
             case _:
                 self._read_token()
 
@@ -358,7 +364,12 @@ class Service:
         if token := self.scheduler.token():
             self._names.own_changed(token)
 
+    def _note_debts(self) -> None:
+        """Before a result too, since the scheduler may close as soon as it has that."""
+        self._words[OWES_VERDICTS] = self._verdicts.worth_staying_for
+
     def _deliver(self, result: Result) -> None:
+        self._note_debts()
         self.scheduler.deliver(result)
         if self.observer and isinstance(result, Done):
             self.observer.done(result.handle)

@@ -39,11 +39,12 @@ class Contact:
         """Make one attempt soon, although the node is presumed well."""
         self._greet = True
 
-    def due(self, now: float) -> bool:
-        """Whether to connect, if need be, and ping now. Follow with `answered` or `failed`."""
+    def due(self, now: float, alone: bool = False) -> bool:
+        """Whether to connect, if need be, and ping now. Follow with `answered` or `failed`.
+        A rank that is `alone` cannot count on the prober."""
         wanted = self._greet or not self.connected
         if self._prober is not None:
-            wanted = self._prober == self._rank
+            wanted = self._prober == self._rank or (alone and not self.connected)
         if not wanted or self._next_s is None or now < self._next_s:
             return False
         self._next_s = None

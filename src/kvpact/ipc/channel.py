@@ -14,6 +14,7 @@ LOAD = 7  # in thousandths: how near the replica is to shedding work
 RETRY_AFTER_US = 8  # for an operation that was shed
 TURNED_AWAY = 9  # of SHARES: how many new requests every rank is to refuse
 SHARES = 1 << 16
+OWES_VERDICTS = 10  # 1 while `close` should wait for the nodes to acknowledge some
 # The scheduler's side writes these:
 RESULTS_READ, REQUEST_BYTES = 12, 13
 GENERATION_PRIVATE, GENERATION_RETIRED = 14, 15  # 0 or 1
@@ -27,7 +28,9 @@ _WORDS_BYTES = 4 << 10
 _SMALL_CELL_BYTES = 4 << 10
 _LARGE_CELL_BYTES = 512 << 10
 _NOTES_BYTES = 64 << 10
-_PARTS = (_WORDS_BYTES, *[_SMALL_CELL_BYTES] * 3, *[_LARGE_CELL_BYTES] * 2, _NOTES_BYTES)
+OFFLOADS_BYTES = 32 << 20  # of which only the pages in use take memory
+_CELLS = (*[_SMALL_CELL_BYTES] * 3, *[_LARGE_CELL_BYTES] * 2)
+_PARTS = (_WORDS_BYTES, *_CELLS, _NOTES_BYTES, OFFLOADS_BYTES)
 RINGS_AT = sum(_PARTS)
 _REQUEST_BYTES_A_BLOCK = 128
 # Three kinds can each have a call open for every block of the limit, and a call has up to three
@@ -56,7 +59,8 @@ class Channel:
         for size in _PARTS:
             parts.append(memory[:size])
             memory = memory[size:]
-        words, roster, token, private_name, config, readiness, self.notes = parts
+        words, roster, token, private_name, config, readiness, self.notes, offloads = parts
+        self.offloads = offloads  # the executor's `Table` of those whose nodes lack the verdict
         self.words = words.cast("Q")
         self.config = Cell(config)
         self.token = Cell(token)  # the scheduler's `Token`

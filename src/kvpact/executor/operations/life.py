@@ -5,8 +5,9 @@
 | WAITING | an offload only: its id, earlier offloads of  | its I/O begins                    |
 |         | its keys, and the roll call                   |                                   |
 | WORKING | the nodes, and the checksums of shared slices | the rank has its vote             |
-| VOTED   | its id, to send the vote; then the verdict    | the result goes to the scheduler, |
-|         |                                               | and the verdict to the nodes      |
+| VOTED   | its id, to send the vote; then the verdict;   | the result goes to the scheduler  |
+|         | for `stored`, the nodes' word that they have  |                                   |
+|         | it too, unless they are away                  |                                   |
 
 A verdict can come at any stage, since another rank may have voted no. The result still waits until
 no I/O can write to the slots.
@@ -22,7 +23,7 @@ At the deadline the rank votes for what it has. After the vote, only the agreeme
 
 import itertools
 from array import array
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from enum import Enum, auto
 from functools import partial
@@ -37,7 +38,7 @@ from kvpact.agreement import messages
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, RUNNING, Decided, Offer, Operation, Started, Vote
 from kvpact.backends.base import Slots, Step, Task
-from kvpact.chains import NO_MAP
+from kvpact.chains import NO_MAP, Plan
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import Walk
@@ -59,7 +60,7 @@ from kvpact.ipc.records import (
     Result,
     Submit,
 )
-from kvpact.timing import HEARTBEAT_S, OVERDUE_S, STILL_S, VERDICT_S
+from kvpact.timing import BRIEF_WAIT_S, HEARTBEAT_S, LONGEST_WAIT_S, OVERDUE_S, STILL_S
 from kvpact.wire.links import EventLoop
 
 _encode = msgpack.Encoder().encode
@@ -113,7 +114,7 @@ class Operations:
         self.longest_bytes = 0  # that one call moves, since the caller last cleared this
         self.welcome = Welcome()
         self._member = member
-        self._transfers = transfers
+        self._transfers, self._verdicts = transfers, transfers.verdicts
         self._roll_call = roll_call
         self._loop = loop
         self._pool = pool
@@ -127,9 +128,9 @@ class Operations:
         self._walks: dict[int, Walk] = {}
         self._prompts = Prompts()
         self._summing: OrderedDict[int, Iterator[None]] = OrderedDict()
-        # Recent verdicts that another rank gives to the nodes, kept in case it dies first.
-        self._stored: deque[tuple[float, Task, bytes]] = deque()
+        self._unacknowledged: dict[int, float] = {}  # until when each result waits for the nodes
         self._review_s = 0.0
+        self._verdicts.report_inherited(lambda handle, verdict: deliver(Done(handle, verdict)))
 
     def join(self, layout: ShardLayout) -> None:
         self._tasks.join(layout)
@@ -199,11 +200,13 @@ class Operations:
 
     def _prepare_offload(self, operation: _Operation) -> None:
         task, operation.step = self._build(operation, operation.id)
-        layout = self._tasks.layout
+        task.operation, layout = (operation.epoch, *operation.id), self._tasks.layout
         if layout.shared:
-            self._transfers.route(task)
-            if self._sender(operation, task, layout.part.rank) != layout.rank:
+            # Plain keys keep to one sender, so that their offloads stay in order.
+            draw = operation.digest[0] if task.placed else 0
+            if layout.sender(layout.part.rank, draw) != layout.rank:
                 operation.step = None
+                self._transfers.route(task)
             if len(layout.twins) > 1:
                 operation.sums = array("Q")
                 steps = checksums(task.pool or self._pool, task.slots, operation.sums)
@@ -211,10 +214,6 @@ class Operations:
             self._roll_call.answer(operation.id, partial(self._all_present, operation))
         else:
             self._offload_if_ready(operation)
-
-    def _sender(self, operation: _Operation, task: Task, shard: int) -> int:
-        """Plain keys keep to one sender, so that their offloads stay in order."""
-        return self._tasks.layout.sender(shard, operation.digest[0] if task.placed else 0)
 
     def _all_present(self, operation: _Operation) -> None:
         operation.moved_s = self._loop.now
@@ -302,7 +301,7 @@ class Operations:
     # The deadline.
 
     def meet_deadline(self, handle: int) -> None:
-        if operation := self.open.get(handle):
+        if not self.stop_waiting_for_nodes(handle) and (operation := self.open.get(handle)):
             self._give_up(operation, codes.DEADLINE)
 
     def _set_deadline(self, operation: _Operation, deadline_s: float) -> None:
@@ -315,7 +314,10 @@ class Operations:
         now = self._loop.now
         for walk in list(self._walks.values()):
             walk.tick(now)
-        self._republish_to_troubled(now)
+        for handle, until_s in list(self._unacknowledged.items()):
+            task = self.open[handle].task
+            if now > until_s or not (task and self._verdicts.awaits(task)):
+                self.stop_waiting_for_nodes(handle)
         if now < self._review_s:
             return
         self._review_s = now + HEARTBEAT_S / 2
@@ -380,25 +382,23 @@ class Operations:
         """Pass on a verdict that this rank's dead executor may not have delivered."""
         entry = learned.entry
         series, op_id = entry.operation
+        self._verdicts.learn((learned.epoch, series, op_id), entry.codes)
         if series != COPY_SERIES:
             epoch = learned.epoch if series > COPY_SERIES else 0
             plan = decode_match_result(entry.plan).plan if entry.plan else None
             self._deliver(Inherited((epoch, series, op_id), entry.codes, plan))
 
     def _finish(self, operation: _Operation, verdict: Decided) -> None:
-        del self.open[verdict.handle]
-        if not self.open:
-            self._deadlines.clear()
-        call, task, positive = operation.call, operation.task, codes.any_yes(verdict.codes)
+        call, task = operation.call, operation.task
         result = decode_match_result(verdict.plan) if verdict.plan else None
-        if isinstance(call, Submit):
-            if positive:
-                crashpoints.reach("committed")
-            self._deliver(Done(verdict.handle, verdict.codes, result.plan if result else None))
-            if positive:
-                crashpoints.reach("reported")
+        if isinstance(call, Submit) and codes.any_yes(verdict.codes):
+            crashpoints.reach("committed")
         if task and task.offload:
-            self._tell_store(operation, task, verdict)
+            self._transfers.settle(task, verdict.codes)
+        if (until_s := self._wait_for_nodes_until_s(operation, verdict)) > self._loop.now:
+            self._unacknowledged[verdict.handle] = until_s
+        else:
+            self._report(operation, verdict, result.plan if result else None)
         self._order.leave(verdict.handle, -inf)
         same_epoch = operation.epoch == self._member.epoch
         if isinstance(call, CopyStep):
@@ -407,40 +407,33 @@ class Operations:
             names, widest = self._tasks.chain(call)[1], max(self._tasks.layout.sizes)
             self._copier.start(verdict.index, call.generation, names, result.copies, widest)
 
-    # Publishing.
+    def _wait_for_nodes_until_s(self, operation: _Operation, verdict: Decided) -> float:
+        """Once the nodes have the verdict, any reload hits, even if the whole replica dies."""
+        task, now = operation.task, self._loop.now
+        stores = task and task.offload and operation.handle > 0 and codes.STORED in verdict.codes
+        if not (task and stores and self._verdicts.awaits(task)):
+            return -inf
+        # A fault that has held the verdict up has left little of the promised time.
+        calm = self._member.phase is RUNNING and max(verdict.codes) <= codes.HIT
+        wait_s = LONGEST_WAIT_S if calm and not task.troubled else BRIEF_WAIT_S
+        return now + wait_s if now < operation.deadline_s else -inf
 
-    def _tell_store(self, operation: _Operation, task: Task, verdict: Decided) -> None:
-        self._transfers.decided(task)
-        if verdict.codes[0] == codes.UNDECIDED:
-            return
-        layout = self._tasks.layout
-        publisher = (verdict.index or 0) % len(layout.sizes)
-        if layout.shared:  # a rank that sent nothing may first have to open its links
-            publisher = self._sender(operation, task, publisher)
-        # Every rank aborts for itself, since the others may never have seen the operation.
-        # And once the epoch is ending, the publisher may be gone.
-        alone = self._member.phase is not RUNNING or not codes.any_yes(verdict.codes)
-        if alone or publisher == self._member.rank:
-            self._transfers.settle(task, verdict.codes)
-        else:
-            kept = task.for_verdict(self._transfers.backend.settles_by_id)
-            self._stored.append((self._loop.now, kept, verdict.codes))
+    def stop_waiting_for_nodes(self, handle: int) -> bool:
+        """Report an offload whose result waits only for that. The verdict stays as it is."""
+        if self._unacknowledged.pop(handle, None) is None:
+            return False
+        operation = self.open[handle]
+        assert operation.verdict
+        self._report(operation, operation.verdict, None)
+        return True
 
-    def republish(self) -> None:
-        """The rank that was to publish these may be gone."""
-        while self._stored:
-            _, task, verdict = self._stored.popleft()
-            self._transfers.settle(task, verdict)
-
-    def _republish_to_troubled(self, now: float) -> None:
-        """Forget old verdicts that another rank was to publish, but first send them ourselves if
-        one of their nodes is in trouble.
-
-        Had the publisher died, the epoch would have ended by now. But it may be unable to reach
-        that node, and may die before it can.
-        """
-        troubled = self._transfers.nodes.shares.keys()
-        while self._stored and now - self._stored[0][0] > 1.25 * VERDICT_S:
-            _, task, verdict = self._stored.popleft()
-            if not troubled.isdisjoint(task.nodes):
-                self._transfers.settle(task, verdict)
+    def _report(self, operation: _Operation, verdict: Decided, plan: Plan | None) -> None:
+        del self.open[verdict.handle]
+        if not self.open:
+            self._deadlines.clear()
+        if isinstance(operation.call, Submit):
+            self._deliver(Done(verdict.handle, verdict.codes, plan))
+            if codes.any_yes(verdict.codes):
+                crashpoints.reach("reported")
+        if operation.task and operation.task.offload:
+            self._verdicts.reported(operation.task)

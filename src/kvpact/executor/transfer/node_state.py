@@ -52,7 +52,7 @@ class NodeState:
     questions: Line = field(default_factory=Line)
     reloads: Line = field(default_factory=Line)
     offloads: Line = field(default_factory=Line)
-    owed: OrderedDict[Task, tuple[bytes, float]] = field(default_factory=OrderedDict)  # until when
+    owed: dict[Task, bytes] = field(default_factory=dict)  # verdicts
     # Batches that should have left their slots: since when, and the grace that each has.
     unwanted: dict[Batch, tuple[float, float]] = field(default_factory=dict)
     linked: bool = False  # a probe has succeeded since a link last closed, so batches may go
@@ -62,6 +62,7 @@ class NodeState:
     cause: str = ""  # of the last failure, while it lasts
     turned_away: bool = False  # that failure was final
     shown: tuple[bool, str] = (False, "")  # `greeting` and `cause`, as last announced
+    sick_s: float = inf  # since when it has been, in the replica's view
     keep_until_s: float = 0.0  # its link may be closed after this
     heard_s: float = -inf  # the last sign of life
     awaited_s: float = 0.0  # since when it has owed an answer

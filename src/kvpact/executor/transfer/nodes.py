@@ -22,7 +22,6 @@ from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.health.contact import Contact
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.timing import (
-    EXPIRY_S,
     HEARTBEAT_S,
     IDLE_LINK_S,
     LONGEST_WAIT_S,
@@ -62,6 +61,9 @@ class Owner(Protocol):
     def lost(self, batch: Batch, code: int) -> None:
         """It will get no more answers, and touches no slot any more."""
 
+    def settled(self, node: str, task: Task) -> None:
+        """The node has acknowledged the task's verdict, or has left the store."""
+
 
 class Nodes:
     def __init__(
@@ -100,6 +102,15 @@ class Nodes:
     def owes(self) -> bool:
         """Whether a node that is reachable has yet to acknowledge a verdict."""
         return any(node.owed and node.contact.connected for node in self._watched.values())
+
+    def is_up(self, address: str) -> bool:
+        """It may have left, or fallen sick, since a task was routed to it."""
+        shares = self.shares.get(address)
+        return address in self.members and (shares is None or shares[0] > 0)
+
+    def is_sick(self, address: str, since_s: float) -> bool:
+        """Whether the whole replica has taken it for sick from that time on."""
+        return address in self.in_use and self.in_use[address].sick_s < since_s
 
     def troubles(self) -> dict[str, NodeTrouble]:
         """The nodes that are not sent all their blocks, or are still being greeted."""
@@ -178,7 +189,7 @@ class Nodes:
         if address in self.members:
             node = self._use(address)
             self._expect_answer(node)
-            node.owed[task] = (verdict, self._loop.now + 2 * EXPIRY_S)
+            node.owed[task] = verdict
             if node.linked:
                 self._send_verdict(node, task, verdict)
             else:
@@ -205,15 +216,14 @@ class Nodes:
                     batches = [b for line in node.lines for b in (*line.waiting, *line.flying)]
                     self._lose([batch for batch in batches if self.withdraw(batch, TICK_S)])
 
-    def tick(self) -> None:
+    def tick(self, alone: bool) -> None:
+        """While the rank is `alone`, it may never hear from its peers that a node has healed."""
         now = self._loop.now
         self.backend.tick()
         for node in list(self._watched.values()):
-            while node.owed and now > next(iter(node.owed.values()))[1]:
-                node.owed.popitem(last=False)
             if node.waiting:
                 self._check(node, now)
-            elif node.contact.due(now):
+            elif node.contact.due(now, alone and bool(node.owed)):
                 self._probe(node)
             elif node.address not in self.shares:
                 del self._watched[node.address]
@@ -252,7 +262,7 @@ class Nodes:
         if not node.linked:
             node.linked, node.greeting, node.cause, node.turned_away = True, False, "", False
             self._note_standing(node)
-            for task, (verdict, _) in node.owed.items():
+            for task, verdict in node.owed.items():
                 self._send_verdict(node, task, verdict)
         self._feed(node)
 
@@ -362,7 +372,8 @@ class Nodes:
 
     def _acknowledged(self, node: NodeState, task: Task) -> None:
         node.heard_s = self._loop.now
-        node.owed.pop(task, None)
+        if node.owed.pop(task, None):
+            self._owner.settled(node.address, task)
 
     def _probe(self, node: NodeState) -> None:
         self._expect_answer(node)
@@ -446,6 +457,8 @@ class Nodes:
         self._watched.pop(node.address, None)
         self.shares.pop(node.address, None)
         self._lose(self._unqueue(node) + self._close(node))
+        while node.owed:
+            self._owner.settled(node.address, node.owed.popitem()[0])
 
     def _close(self, node: NodeState) -> list[Batch]:
         """Returns the batches that were on its links."""
@@ -476,5 +489,6 @@ class Nodes:
         else:
             shares = (contact.read_share, contact.share)
             self.shares[node.address] = shares if contact.connected else (0, 0)
+        node.sick_s = inf if contact.share else min(node.sick_s, self._loop.now)
         node.shown = (node.greeting, node.cause)
         self.changed |= before != (self.shares.get(node.address), node.shown)

@@ -33,8 +33,10 @@ from kvpact.backends.base import (
 from kvpact.chains import NO_MAP, Groups, owner
 from kvpact.executor.transfer.holds import Holds
 from kvpact.executor.transfer.nodes import Nodes
+from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.health.tracker import Healed, Trouble, admits
 from kvpact.identity import ID_BYTES
+from kvpact.ipc.table import Table
 from kvpact.sizes import MAX_KEYS
 from kvpact.store_option.opener import open_backend
 from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S, QUIET_S, SHORT_WAIT_S, TICK_S
@@ -64,6 +66,8 @@ class Transfers:
         slots: Slots,
         on_done: Callable[[Task], None],
         on_health: Callable[[Trouble | Healed], None],
+        on_told: Callable[[int], object],
+        offloads: Table,
         notes: memoryview | None = None,
         scheduler: int = 0,
     ) -> None:
@@ -81,15 +85,18 @@ class Transfers:
             partial(open_backend, store), rank, network, slots, notes, scheduler, self, on_health
         )
         self.backend = self.nodes.backend
+        self.verdicts = Verdicts(offloads, self.nodes, self._loop, on_told)
 
     @property
     def idle(self) -> bool:
         """Whether `tick` can wait."""
-        return self.nodes.idle and not (self._holds.tasks or self._awaiting_map)
+        busy = self._holds.tasks or self._awaiting_map
+        return self.nodes.idle and self.verdicts.idle and not busy
 
     def tick(self, verdicts_can_come: bool) -> None:
         """A replica that cannot reach verdicts holds no writes, so that others may write them."""
-        self.nodes.tick()
+        self.verdicts.tick()
+        self.nodes.tick(alone=not verdicts_can_come)
         waiting, self._awaiting_map = self._awaiting_map, []
         for unrouted in waiting:
             if unrouted in unrouted.task.batches:
@@ -160,9 +167,10 @@ class Transfers:
     # A task's life.
 
     def route(self, task: Task) -> None:
-        """For an offload that this rank may not send, so that it can give the nodes the verdict."""
+        """For an offload that another rank sends, so that this one can give the verdict too."""
         if self.backend.owners:
-            task.nodes = self._group(task, shares={})
+            task.nodes, task.sent_by_twin = self._group(task, shares={}), True
+            self.verdicts.enter(task)
 
     def start(self, task: Task, step: Step) -> None:
         """Ends in `on_done`, with a code for each block, once nothing writes to its slots."""
@@ -181,7 +189,9 @@ class Transfers:
         groups = self._group(task, self.nodes.shares) if self.backend.owners else {}
         self._note_tenures(task, groups)
         if task.offload:
-            task.nodes = task.nodes | groups
+            task.nodes = groups
+            if not self.verdicts.enter(task):
+                return self.stop(task, codes.OVERLOADED)
         if step is CLAIM:
             task.troubled = sum(map(len, groups.values())) < len(task.codes)
             for node in sorted(groups):
@@ -219,13 +229,12 @@ class Transfers:
                 self._fail_rest(batch, task.stopped)
 
     def settle(self, task: Task, verdict: bytes) -> None:
-        """Give an offload's verdict to its nodes, now or once they can be reached."""
-        for node in task.nodes:
-            self.nodes.settle(node, task, verdict)
-
-    def decided(self, task: Task) -> None:
-        """The task's operation has ended, with a verdict or without."""
+        """The offload has ended. Give its verdict to its nodes, now or once they can be reached."""
         self._holds.tasks.pop(task, None)
+        self.verdicts.give(task, verdict)
+
+    def settled(self, node: str, task: Task) -> None:
+        self.verdicts.acknowledged(node, task)
 
     # What becomes of batches. One that is not among its task's has been given up already.
 
@@ -355,15 +364,10 @@ class Transfers:
     def _submit(self, batch: Batch) -> None:
         batch.task.batches[batch] = None
         batch.clock_lead_s = self._clock() - self._loop.now
-        if self._is_up(batch.node):
+        if self.nodes.is_up(batch.node):
             self.nodes.submit(batch)
         else:
             self.lost(batch, codes.NODE_UNHEALTHY)
-
-    def _is_up(self, node: str) -> bool:
-        """It may have left, or fallen sick, since a task was routed to it."""
-        shares = self.nodes.shares
-        return node in self.nodes.members and (node not in shares or shares[node][0] > 0)
 
     # Claims.
 
@@ -409,7 +413,7 @@ class Transfers:
         """Those of nodes that have gone fail at once."""
         while task.unclaimed:
             batch = task.unclaimed.popleft()
-            if self._is_up(batch.node):
+            if self.nodes.is_up(batch.node):
                 task.claim, batch.step = batch, OFFER if self._worth_offering(batch) else CLAIM
                 return self._submit(batch)
             task.fail(batch.positions, codes.NODE_UNHEALTHY)

@@ -1,0 +1,21 @@
+# K55: `close()` loses a block that was reported `stored`
+
+**Found by** independent tests of the core and of the store node.
+
+**How it showed.** A replica closed right after `stored`, while its link was busy or the node was paused for 2 s.
+Others then missed the block, and the write before it was gone too.
+
+**Cause.** A closing executor gave its verdicts 0.4 s, and none at all to a node that it could not reach.
+
+**Fix.** The executor says in shared memory whether it owes a verdict that is under 11.5 s old, and `close()`
+waits while it does. That outlasts the 10 s for which promise 2 lets a link be broken. An executor that is
+killed meanwhile is replaced as usual. A sick node is probed by one rank only, which may have closed already, so a
+rank that owes a verdict and has no running epoch now probes by itself.
+
+**Test.** `tests/simulated/test_verdict_delivery.py`. The simulation no longer excuses a loss because the writer
+closed during a short fault.
+
+**Cost.** `close()` can take 11.5 s longer if a node has just gone away.
+
+**What no fix can reach.** If a node stays out of reach for longer than its writer lives, nobody is left who knows
+the verdict. The node cannot tell that run from one in which the offload was cancelled, so it serves neither write.

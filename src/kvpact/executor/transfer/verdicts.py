@@ -1,0 +1,204 @@
+"""Sees to it that an offload's nodes get its verdict, whatever becomes of this executor.
+
+A complete write hides the block's earlier one until its node has the verdict. So every rank gives
+the verdict to the nodes itself, and owes it until they acknowledge it, with no time limit.
+
+An offload is entered in a table in shared memory before its first slice is sent, and its verdict
+before anybody hears of that from this rank. A successor finds there what it has yet to report to
+the scheduler, and to tell the nodes.
+"""
+
+from array import array
+from collections.abc import Callable
+
+from msgspec import Struct, field, msgpack
+
+from kvpact import codes
+from kvpact.backends.base import Task
+from kvpact.executor.transfer.nodes import Nodes
+from kvpact.ipc.table import Table
+from kvpact.timing import CLOSING_S
+from kvpact.wire.links import EventLoop
+from kvpact.wire.store_messages import Offload, Part
+
+
+class _Entry(Struct, array_like=True, gc=False):
+    """An offload in the table. It never grows."""
+
+    offload: Offload
+    operation: tuple[int, int, int]  # its epoch, series and id
+    handle: int  # of the call, until that has its result; 0 or less if there is nothing to report
+    part: Part
+    placed: bool
+    ids: bytes  # of its blocks, if the backend's verdicts name them
+    nodes: dict[str, bytes]  # with the packed positions on each, likewise
+    verdict: bytes  # zeroes until it is known
+
+    def task(self) -> Task:
+        """Only what `NodeClient.settle` needs. A whole task would take far more memory."""
+        none = array("Q")
+        task = Task(0, self.part, self.ids, none, (), self.offload, bytearray(), none)
+        task.placed = self.placed
+        task.nodes = {node: array("H", positions) for node, positions in self.nodes.items()}
+        return task
+
+
+class _Debt(Struct, gc=False):
+    """A verdict that some nodes have yet to acknowledge."""
+
+    since_s: float
+    nodes: set[str] = field(default_factory=set)
+
+
+_encode = msgpack.Encoder().encode
+_decode = msgpack.Decoder(_Entry).decode
+
+
+class Verdicts:
+    def __init__(
+        self, table: Table, nodes: Nodes, loop: EventLoop, on_told: Callable[[int], object]
+    ) -> None:
+        """`on_told` is given a call's handle once all its nodes have acknowledged its verdict."""
+        self._table = table
+        self._nodes = nodes
+        self._loop = loop
+        self._on_told = on_told
+        # All of these are by tag.
+        self._entries = {tag: _decode(value) for tag, value in table.entries.items()}
+        self._debts: dict[bytes, _Debt] = {}  # the oldest first
+        self._unsent: list[bytes] = []  # a predecessor's, until the store's nodes are known
+        # The tags of a predecessor's offloads that have no verdict, by operation.
+        self._inherited = {e.operation: t for t, e in self._entries.items() if not e.verdict[0]}
+        for tag, entry in self._entries.items():
+            if entry.verdict[0]:
+                self._owe_later(tag)
+
+    @property
+    def idle(self) -> bool:
+        return not self._unsent
+
+    @property
+    def worth_staying_for(self) -> bool:
+        """Whether a verdict is owed that a short fault may be keeping from its node."""
+        latest = next(reversed(self._debts.values()), None)
+        return latest is not None and self._loop.now - latest.since_s < CLOSING_S
+
+    def tick(self) -> None:
+        if self._unsent and any(node.linked for node in self._nodes.in_use.values()):
+            unsent, self._unsent = self._unsent, []
+            for tag in unsent:
+                self._send(tag, list(self._entries[tag].nodes))
+
+    # This executor's offloads.
+
+    def enter(self, task: Task) -> bool:
+        """Once the task has its nodes. False if there is no room, and nothing may be sent."""
+        assert task.offload
+        by_id, tag = self._nodes.backend.settles_by_id, task.offload.tag
+        nodes = {n: array("H", at).tobytes() if by_id else b"" for n, at in task.nodes.items()}
+        what = task.part, task.placed, task.packed_ids if by_id else b"", nodes
+        entry = _Entry(task.offload, task.operation, task.handle, *what, bytes(len(task.codes)))
+        value = _encode(entry)
+        if not self._table.has_room(value):
+            # A node that never returns must not stop all offloads. This process still owes them.
+            for old in self._debts:
+                if not self._entries[old].handle:
+                    self._table.remove(old)
+                    if self._table.has_room(value):
+                        break
+            else:
+                return False
+        self._entries[tag] = entry
+        self._table.put(tag, value)
+        return True
+
+    def give(self, task: Task, verdict: bytes) -> None:
+        """Record the verdict and send it. `reported` must follow."""
+        assert task.offload
+        if (entry := self._entries.get(tag := task.offload.tag)) is None:
+            return
+        if verdict[0] == codes.UNDECIDED:
+            return self._remove(tag)
+        self._save(entry, verdict)
+        nodes = list(entry.nodes)
+        if task.sent_by_twin:
+            # The sender had the leader's view before the roll call ended, and left these out.
+            nodes = [node for node in nodes if not self._nodes.is_sick(node, task.taken_s)]
+        self._debts[tag] = _Debt(self._loop.now)
+        self._send(tag, nodes)
+
+    def awaits(self, task: Task) -> bool:
+        """Whether a node that is up has yet to acknowledge the task's verdict."""
+        assert task.offload
+        debt = self._debts.get(task.offload.tag)
+        return debt is not None and any(map(self._nodes.is_up, debt.nodes))
+
+    def reported(self, task: Task) -> None:
+        assert task.offload
+        if entry := self._entries.get(task.offload.tag):
+            self._note_reported(entry)
+
+    def acknowledged(self, node: str, task: Task) -> None:
+        assert task.offload
+        debt = self._debts[tag := task.offload.tag]
+        debt.nodes.discard(node)
+        if not debt.nodes:
+            del self._debts[tag]
+            if (handle := self._entries[tag].handle) > 0:
+                self._on_told(handle)
+            else:
+                self._remove(tag)
+
+    # A predecessor's offloads.
+
+    def report_inherited(self, report: Callable[[int, bytes], None]) -> None:
+        """Give `report` each handle and verdict that the scheduler may not have had."""
+        for entry in self._entries.values():
+            if entry.verdict[0] and entry.handle > 0:
+                report(entry.handle, entry.verdict)
+                self._note_reported(entry)
+
+    def learn(self, operation: tuple[int, int, int], verdict: bytes) -> None:
+        """The peers say how an operation ended. The scheduler is told separately."""
+        if tag := self._inherited.pop(operation, None):
+            if verdict[0] == codes.UNDECIDED:
+                return self._remove(tag)
+            self._entries[tag].handle = 0
+            self._save(self._entries[tag], verdict)
+            self._owe_later(tag)
+
+    def end_inherited(self, code: int) -> None:
+        """The verdict of all that `learn` has not been told of."""
+        for operation in list(self._inherited):
+            self.learn(operation, codes.whole(code))
+
+    def _owe_later(self, tag: bytes) -> None:
+        self._debts[tag] = _Debt(self._loop.now)
+        self._unsent.append(tag)
+
+    def _send(self, tag: bytes, nodes: list[str]) -> None:
+        entry, debt = self._entries[tag], self._debts[tag]
+        task = entry.task()
+        debt.nodes = {node for node in nodes if node in self._nodes.members}
+        for node in nodes:
+            self._nodes.settle(node, task, entry.verdict)
+        if not debt.nodes:
+            del self._debts[tag]
+            if entry.handle <= 0:
+                self._remove(tag)
+
+    def _note_reported(self, entry: _Entry) -> None:
+        entry.handle = 0
+        if entry.offload.tag in self._debts:
+            self._save(entry, entry.verdict)
+        else:
+            self._remove(entry.offload.tag)
+
+    def _save(self, entry: _Entry, verdict: bytes) -> None:
+        entry.verdict = verdict
+        if entry.offload.tag in self._table.entries:
+            self._table.put(entry.offload.tag, _encode(entry))
+
+    def _remove(self, tag: bytes) -> None:
+        del self._entries[tag]
+        self._table.remove(tag)

@@ -1,0 +1,188 @@
+"""An offload's verdict reaches its nodes, whatever becomes of the ranks and the links."""
+
+from contextlib import contextmanager, nullcontext
+from itertools import count
+
+import pytest
+
+from kvpact import Kind, crashpoints
+from kvpact.wire.store_messages import PURPOSE
+from simulation import bugs
+from simulation.clock import Clock
+from simulation.deliveries import SETTLE_TAG
+from simulation.faults import Faults
+from simulation.history import Write
+from simulation.world import Setup, running
+
+KEYS = (b"key",)
+
+
+@contextmanager
+def key_stored(seed=0, **setup):
+    """Yields the world, the replica that is to write the key again, and the first write."""
+    with running(Clock(seed, given={"seal_ambushes": 0}), Setup(replicas=2, **setup)) as world:
+        world.wait_healthy()
+        first = world.store_plain(world.replicas[1], KEYS)
+        world.clock.run(world.clock.now + 0.1)
+        yield world, world.replicas[0], first
+
+
+def served(world):
+    """The offload whose write the other replica gets."""
+    reload = world.finish(world.start(world.replicas[1], Kind.RELOAD, KEYS))
+    return reload.ok and world.history.hits[reload, 0].operation
+
+
+def until(world, condition):
+    while not condition():
+        world.clock.step()
+
+
+def at_first_verdict(world, action):
+    def spy(link, frame):
+        if link.purpose == PURPOSE and frame.tag == SETTLE_TAG:
+            world.network.spy = None
+            action()
+
+    world.network.spy = spy
+
+
+def cut_from_node(world, replica, seconds):
+    for rank in replica.ranks:
+        world.network.cut(rank.name, world.nodes[0].name, seconds)
+
+
+def test_a_reload_right_after_stored_hits_though_a_rank_hears_the_verdict_late():
+    with key_stored(ranks=3, backs_off=False) as (world, writer, _):
+        for _ in range(6):  # whichever rank the log's position would choose
+            world.network.cut(writer.ranks[0].name, writer.ranks[2].name, 0.45)
+            offload = world.run(writer, Kind.OFFLOAD, KEYS)
+            assert offload.ok and served(world) is offload
+            world.finish(offload)
+            world.clock.run(world.clock.now + 0.5)
+
+
+@pytest.mark.parametrize("ranks_a_shard", [1, 3])
+def test_a_replica_that_dies_as_it_reports_stored_loses_nothing(ranks_a_shard):
+    with key_stored(ranks=3, ranks_a_shard=ranks_a_shard, poll_lags_s=(0,)) as (world, writer, _):
+        at_first_verdict(world, lambda: cut_from_node(world, writer, 0.1))
+        offload = world.run(writer, Kind.OFFLOAD, KEYS)
+        for rank in writer.ranks:
+            for link in list(rank.executor.links):
+                link.reset()
+            rank.crash(60)
+        assert offload.ok and served(world) is offload
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_an_executor_killed_at_any_step_leaves_the_reported_write_readable(ranks):
+    outcomes = set()
+    steps = count(1, 12)
+    while True:
+        with key_stored(ranks=ranks) as (world, writer, first):
+            step = next(steps)
+            executors = [rank.executor for rank in writer.ranks]
+            faults = Faults(world)
+            offload = world.start(writer, Kind.OFFLOAD, KEYS)
+            executors[0].doom = step, lambda f=faults, r=writer.ranks[0]: f.crash_executor_now(r, 0)
+            world.finish(offload)
+            if executors[0].alive:
+                break
+            world.clock.run(world.clock.now + 2)
+            assert served(world) is (offload if offload.ok else first), step
+            outcomes.add(offload.ok)
+    assert outcomes == {False, True}
+
+
+@pytest.mark.parametrize("point", [p for p in crashpoints.EXECUTOR_POINTS if p != "taken"])
+def test_a_lone_successor_tells_a_node_that_was_cut_off(point):
+    with key_stored(ranks=1) as (world, writer, first):
+        faults, [rank] = Faults(world), writer.ranks
+        offload = world.start(writer, Kind.OFFLOAD, KEYS)
+        until(world, lambda: world.history.deliveries.hosts_of(offload))
+        cut_from_node(world, writer, 2)
+        rank.executor.doom = point, lambda: faults.crash_executor_now(rank, 0)
+        world.clock.run(world.clock.now + 4)
+        assert rank.api.stats().executor_restarts == 1
+        assert served(world) is (offload if Write(offload, 0).stored else first)
+
+
+@pytest.mark.parametrize("broken_s", [1, 9.5])
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_close_outlasts_a_broken_link(ranks, broken_s):
+    with key_stored(ranks=ranks) as (world, writer, _):
+        at_first_verdict(world, lambda: cut_from_node(world, writer, broken_s))
+        offload = world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
+        for rank in writer.ranks:
+            rank.restart(None)
+        world.clock.run(world.clock.now + broken_s + 1)
+        assert not any(rank.up for rank in writer.ranks)
+        assert offload.ok and served(world) is offload
+
+
+def test_close_gives_up_on_a_node_that_stays_away():
+    with key_stored(ranks=1) as (world, writer, _):
+        at_first_verdict(world, lambda: cut_from_node(world, writer, 60))
+        world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
+        writer.ranks[0].restart(None)
+        world.clock.run(world.clock.now + 12)
+        assert not writer.ranks[0].up
+
+
+def test_a_rank_that_outlives_the_prober_tells_the_node():
+    with key_stored(ranks=3) as (world, writer, _):
+        at_first_verdict(world, lambda: cut_from_node(world, writer, 6))
+        offload = world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
+        world.clock.run(world.clock.now + 4)
+        [standing] = writer.ranks[0].executor._service._nodes._view.nodes.values()
+        for index in {0, standing.prober}:
+            writer.ranks[index].crash(60)
+        world.clock.run(world.clock.now + 4)
+        assert offload.ok and served(world) is offload
+
+
+@pytest.mark.parametrize("pause_s", [35, 100])
+def test_a_verdict_waits_for_a_paused_node_however_long(pause_s):
+    with key_stored() as (world, writer, _):
+
+        def pause():
+            world.nodes[0].process.pause(pause_s)
+            cut_from_node(world, writer, pause_s)
+
+        at_first_verdict(world, pause)
+        offload = world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
+        world.clock.run(world.clock.now + pause_s + 2)
+        assert offload.ok and served(world) is offload
+
+
+@pytest.mark.parametrize("how", ["deadline", "cancel"])
+def test_a_caller_can_end_the_wait_for_the_nodes(how):
+    with key_stored(ranks=1) as (world, writer, _):
+        at_first_verdict(world, lambda: world.nodes[0].process.pause(0.7))
+        deadline_s = 0.05 if how == "deadline" else None
+        offload = world.start(writer, Kind.OFFLOAD, KEYS, deadline_s=deadline_s)
+        if how == "cancel":
+            world.clock.after(0.05, writer.ranks[0].cancel, offload.calls[0])
+        assert world.finish(offload).ok and offload.ended_s - offload.began_s < 0.06
+
+
+@pytest.mark.parametrize("bug", [None, bugs.walk_leaves_a_home_that_awaits_a_verdict])
+def test_a_match_waits_for_a_verdict_that_was_reported_before_its_node_had_it(bug):
+    with (bug or nullcontext)(), key_stored(ranks=1) as (world, writer, _):
+        chain = world.fresh_keys(3)
+        keys = world.match(writer, chain).first.completion.keys
+        at_first_verdict(world, lambda: cut_from_node(world, writer, 0.15))
+        assert world.finish(world.start(writer, Kind.OFFLOAD, keys, deadline_s=0.02)).ok
+        assert world.match(world.replicas[1], chain).ok == (bug is None)
+
+
+def test_ranks_that_share_a_shard_keep_no_verdicts_for_a_node_that_was_sent_nothing():
+    with key_stored(ranks=3, ranks_a_shard=3, nodes=2) as (world, writer, _):
+        node, clock = world.nodes[0], world.clock
+        node.process.pause(20.5)
+        healed_s, owed = clock.now + 20.5, []
+        while clock.now < healed_s - 0.5:
+            world.start(writer, Kind.OFFLOAD, world.fresh_keys(4))
+            clock.run(clock.now + 0.1)
+            owed.append(sum(len(r.executor._service._verdicts._debts) for r in writer.ranks))
+        assert max(owed[50:]) <= max(owed[:50]) + len(writer.ranks)
