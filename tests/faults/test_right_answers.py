@@ -65,6 +65,7 @@ def test_one_ranks_refusal_fails_the_operation_on_all(cluster):
     replica.ranks[3].close()
     replica.ranks[3] = replica.open_rank(3, max_queued_blocks=1)
     eventually(lambda: replica.run("lookup", [b"a"]).reasons == (Reason.ABSENT,))
+    replica.wait_ready()  # one rank's `absent` ends a lookup, even if another has refused it
     first = replica.submit("offload", [b"a"], [0])
     assert agreed(first[:3]).ok == (True,)  # rank 3 has not taken its completion
     second = replica.submit("offload", [b"b"], [1])
