@@ -377,7 +377,8 @@ def test_format_version_3(data, listener):
         publish(opened.index, A)
         opened.index.retire(OLD)
     assert {p.name: (p.stat().st_mode & 0o777) for p in data.iterdir()} == {
-        f"kvpact.{name}": 0o600 for name in ("json", "blocks", "ledger", "retired", "terms")
+        f"kvpact.{name}": 0o600
+        for name in ("json", "blocks", "ledger", "retired", "checks", "terms")
     }
     text = (data / "kvpact.json").read_bytes()
     header = json.loads(text)

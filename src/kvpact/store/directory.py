@@ -8,6 +8,8 @@ are the last that served this address, unchanged since.
     kvpact.blocks     the arena
     kvpact.ledger     as ledger.py describes
     kvpact.retired    16-byte generation ids, padded with zeros to 1 MiB; synced at each change
+    kvpact.checks     the CRC-32 of each of those, as u32, padded to 256 KiB; for a start without
+                      the ledger digest
     kvpact.terms      JSON, then spaces: a `SavedTerm` by address
 
 The witness, /dev/shm/kvpact-witness-PORT-IP, is a 16-byte token and then the ledger digest twice,
@@ -37,7 +39,15 @@ from kvpact.sizes import format_size
 from kvpact.store.index import MAX_RETIRED, Index
 from kvpact.store.ledger import Ledger, Unproven, digest_retired, ledger_bytes
 from kvpact.store.own_addresses import first_stamps
-from kvpact.store.retired import RETIRED_BYTES, RetiredCopy, parse_retired
+from kvpact.store.retired import (
+    CHECK_BYTES,
+    CHECKS_BYTES,
+    RETIRED_BYTES,
+    RetiredCopy,
+    checks_of,
+    parse_retired,
+    undamaged,
+)
 from kvpact.store.segment import Saved
 from kvpact.store.terms import SavedTerm
 from kvpact.store.witness import (
@@ -59,6 +69,7 @@ HEADER, BLOCKS, LEDGER, RETIRED = FILES = (
     "kvpact.retired",
 )
 TERMS = "kvpact.terms"  # directories of earlier releases may lack it
+CHECKS = "kvpact.checks"  # likewise
 MAX_HEADER_BYTES = 4096
 TERMS_BYTES = 8192
 RENAME_NS = 20_000_000  # between the times that one rename sets; two of the kernel's longest ticks
@@ -93,9 +104,17 @@ class DataDirectory(ExitStack):
     first_stamps: list[int]
 
     def __init__(
-        self, path: Path, capacity_bytes: int, listener: socket.socket, fixed_address: bool = False
+        self,
+        path: Path,
+        capacity_bytes: int,
+        listener: socket.socket,
+        fixed_address: bool = False,
+        in_etcd: bool = False,
     ) -> None:
+        """Its retired generations are a fixed list's. A node `in_etcd` neither obeys them nor adds
+        to them, since its directory may have served another store, or may yet."""
         super().__init__()
+        self._in_etcd = in_etcd
         self._path = path
         self._capacity_bytes = capacity_bytes
         self._listener = listener
@@ -135,12 +154,13 @@ class DataDirectory(ExitStack):
             log.warning("starting empty in %s: %s", self._path, why)
         self.save_terms(self.terms)
         self._retired_copy.add(self._retired)
+        self._save_checks()
         self._retired_fd = self._open(RETIRED)
         self.callback(os.close, self._retired_fd)
         self.region = Region(self._open(BLOCKS))
         self.callback(self.region.close)
         self.index = Index(self._capacity_bytes, ledger)
-        self.index.restore(saved)
+        self.index.restore(saved._replace(retired=[]) if self._in_etcd else saved)
 
     def _resume(self) -> tuple[Ledger, Saved]:
         text = self._read(HEADER, MAX_HEADER_BYTES)
@@ -205,7 +225,9 @@ class DataDirectory(ExitStack):
         revoke_witnesses(self._listener)
         if self._is_new():  # it begins another store, which owes nothing to the last one here
             self._retired_copy.clear()
-        known = dict.fromkeys(self._retired) | self._retired_copy.generations
+        if len(checks := self._read(CHECKS, CHECKS_BYTES)) == CHECKS_BYTES:
+            self._retired = undamaged(self._retired, checks)
+        known = self._retired_copy.generations | dict.fromkeys(self._retired)
         self._retired = list(known)[:MAX_RETIRED]
         try:
             self._remove_data()  # new files, since a hard-linked copy may share the old ones
@@ -241,7 +263,8 @@ class DataDirectory(ExitStack):
         """Before anything is removed, so that a mistyped capacity loses nothing."""
         statuses = [self._status(name) for name in self._sizes]
         held = sum(status.st_blocks * 512 for status in statuses if status)
-        needed = sum(self._sizes.values()) + RETIRED_BYTES + TERMS_BYTES + MAX_HEADER_BYTES
+        needed = sum(self._sizes.values()) + RETIRED_BYTES + CHECKS_BYTES
+        needed += TERMS_BYTES + MAX_HEADER_BYTES
         disk = os.fstatvfs(self._fd)
         free = disk.f_bavail * disk.f_frsize + held
         if disk.f_blocks and needed > free:
@@ -267,7 +290,17 @@ class DataDirectory(ExitStack):
                     "raise it, or lower --capacity",
                 )
 
+    def _save_checks(self) -> None:
+        """In place, so it needs no new space. A file that is cut short counts as none."""
+        with suppress(OSError), open(self._open(CHECKS, os.O_CREAT), "r+b") as file:
+            file.write(checks_of(self._retired).ljust(CHECKS_BYTES, b"\0"))
+            file.flush()
+            os.fdatasync(file.fileno())
+
     def _append_retired(self, generation: bytes) -> None:
+        with suppress(OSError), open(self._open(CHECKS), "r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), checks_of([generation]), len(self._retired) * CHECK_BYTES)
+            os.fdatasync(file.fileno())
         os.pwrite(self._retired_fd, generation, len(self._retired) * ID_BYTES)
         self._retired.append(generation)
         os.fdatasync(self._retired_fd)
@@ -277,7 +310,7 @@ class DataDirectory(ExitStack):
         return not any(map(self._status, FILES))
 
     def _check_names(self) -> None:
-        for name in (*FILES, TERMS):
+        for name in (*FILES, TERMS, CHECKS):
             status = self._status(name)
             if status and not (stat.S_ISREG(status.st_mode) and status.st_uid == os.geteuid()):
                 raise ValueError(
@@ -295,7 +328,7 @@ class DataDirectory(ExitStack):
 
     def _map_ledger(self, ledger_digest: memoryview) -> Ledger:
         region = Region(self._open(LEDGER))
-        ledger = Ledger(region.view, ledger_digest, self._append_retired)
+        ledger = Ledger(region.view, ledger_digest, None if self._in_etcd else self._append_retired)
         region.close()
         return ledger
 
@@ -332,7 +365,7 @@ class DataDirectory(ExitStack):
         region.close()
 
     def _remove_data(self) -> None:
-        for name in (*self._sizes, TERMS, "kvpact.new"):
+        for name in (*self._sizes, TERMS, CHECKS, "kvpact.new"):
             with suppress(FileNotFoundError):
                 os.unlink(name, dir_fd=self._fd)
 

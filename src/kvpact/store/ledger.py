@@ -120,7 +120,10 @@ class Ledger:
     is two 64-bit words; `append_retired` adds a generation to the list that `load` is given."""
 
     def __init__(
-        self, memory: memoryview, ledger_digest: memoryview, append_retired: Callable[[bytes], None]
+        self,
+        memory: memoryview,
+        ledger_digest: memoryview,
+        append_retired: Callable[[bytes], None] | None,
     ) -> None:
         self._count = len(memory) // (1 + CELL_BYTES)
         self._marks, self._cells = memory[: self._count], memory[self._count :]
@@ -205,9 +208,10 @@ class Ledger:
         self._change(record, record.shown, record.forks | 1 << at)
 
     def retire(self, generation: bytes) -> None:
-        self.begin_change(digest_retired([generation]))
-        self._append_retired(generation)
-        self.end_change()
+        if self._append_retired:  # or they are kept elsewhere
+            self.begin_change(digest_retired([generation]))
+            self._append_retired(generation)
+            self.end_change()
 
     def set_stale(self, stale: bool) -> None:
         if stale != self._stale:

@@ -1,12 +1,15 @@
-"""A second list of a node's retired generations, outside its data directory.
+"""A list of a node's retired generations, outside its data directory.
 
-A backup of the directory lacks whatever was retired after it was made. This list is kept beside
-the witness, and is only ever added to, so the node still knows those after a restore.
+A backup of the directory lacks whatever was retired after it was made, and a node may have no
+directory. This list is kept beside the witness, and is only ever added to, so the node still knows
+those after a restore or a restart. Each store in etcd has a list of its own.
 """
 
 import logging
 import os
 import socket
+import zlib
+from collections.abc import Iterable
 from contextlib import suppress
 from io import FileIO
 from pathlib import Path
@@ -16,6 +19,8 @@ from kvpact.store.index import MAX_RETIRED
 from kvpact.store.witness import witness_path
 
 RETIRED_BYTES = MAX_RETIRED * ID_BYTES
+CHECK_BYTES = 4
+CHECKS_BYTES = MAX_RETIRED * CHECK_BYTES
 
 log = logging.getLogger(__name__)
 
@@ -26,14 +31,25 @@ def parse_retired(data: bytes) -> list[bytes]:
     return [generation for generation in dict.fromkeys(ids) if any(generation)]
 
 
-def retired_copy_path(listener: socket.socket) -> Path:
-    witness = witness_path(listener)
-    return witness.with_name(witness.name.replace("witness", "retired"))
+def checks_of(generations: Iterable[bytes]) -> bytes:
+    return b"".join(zlib.crc32(name).to_bytes(CHECK_BYTES, "little") for name in generations)
+
+
+def undamaged(generations: list[bytes], checks: bytes) -> list[bytes]:
+    """Damage can make so many ids that no room is left for true ones."""
+    sound = {checks[at : at + CHECK_BYTES] for at in range(0, len(checks), CHECK_BYTES)}
+    return [name for name in generations if checks_of([name]) in sound]
+
+
+def retired_copy_path(listener: socket.socket, store: str = "") -> Path:
+    witness, kind = witness_path(listener), f"retired-{store}" if store else "retired"
+    return witness.with_name(witness.name.replace("witness", kind))
 
 
 class RetiredCopy:
-    def __init__(self, listener: socket.socket) -> None:
-        self._path = retired_copy_path(listener)
+    def __init__(self, listener: socket.socket, store: str = "") -> None:
+        """`store` names one in etcd."""
+        self._path = retired_copy_path(listener, store)
         self.generations: dict[bytes, None] = {}  # in the order of the file
         with suppress(OSError), self._open(os.O_RDONLY) as file:
             self.generations = dict.fromkeys(parse_retired(file.read(RETIRED_BYTES)))
@@ -43,13 +59,13 @@ class RetiredCopy:
         with suppress(OSError):  # there is none, or it is another user's and so is never read
             self._path.unlink()
 
-    def add(self, generations: list[bytes]) -> None:
+    def add(self, generations: Iterable[bytes]) -> None:
         if not (new := [name for name in generations if name not in self.generations]):
             return
         try:
             with self._open(os.O_RDWR | os.O_CREAT) as file:
                 os.pwrite(file.fileno(), b"".join(new), len(self.generations) * ID_BYTES)
-        except OSError as error:  # the directory has them, and the next start tries again
+        except OSError as error:  # a directory or etcd has them, and the next start tries again
             log.warning("cannot copy the retired generations to %s: %s", self._path, error)
         else:
             self.generations.update(dict.fromkeys(new))

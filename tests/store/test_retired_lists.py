@@ -1,0 +1,41 @@
+"""A retirement outlasts a restart with no data directory, and damage to a directory's list."""
+
+import random
+
+import pytest
+from durable import durable_node, restart, retired_copy_of
+from raw import RawClient
+
+from kvpact import codes
+from kvpact.store.retired import RETIRED_BYTES
+from kvpact.wire.store_messages import Retire
+
+FIRST, SECOND, THIRD = (letter * 16 for letter in (b"x", b"y", b"z"))
+
+
+def retire(node, generation):
+    with RawClient(node.address) as client:
+        client.ask(Retire(1, generation))
+
+
+def is_retired(node, generation):
+    with RawClient(node.address) as client:
+        client.put(b"a" * 16, b"old", generation=generation)
+        return client.last.codes == bytes([codes.RETIRED])
+
+
+@pytest.mark.parametrize("copy", ["kept", "lost"])
+def test_noise_in_the_list_takes_no_room_from_true_retirements(cluster, tmp_path, copy):
+    node = durable_node(cluster, tmp_path)
+    retire(node, FIRST)
+    retire(node, SECOND)
+    node.kill()
+    noise = random.Random(0).randbytes(RETIRED_BYTES - len(FIRST))
+    (tmp_path / "kvpact.retired").write_bytes(FIRST + noise)
+    if copy == "lost":
+        retired_copy_of(node.address).unlink()
+    node.start()
+    retire(node, THIRD)
+    restart(node)
+    assert is_retired(node, FIRST) and is_retired(node, THIRD)
+    assert is_retired(node, SECOND) == (copy == "kept")
