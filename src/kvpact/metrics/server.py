@@ -1,4 +1,4 @@
-"""Answers scrapes on a few threads of its own, so that no scraper can hold up the loop."""
+"""Answers scrapes on threads of its own, so that no scraper can hold up the loop."""
 
 import socket
 import threading
@@ -10,7 +10,7 @@ from wsgiref.simple_server import WSGIRequestHandler, WSGIServer
 from prometheus_client import CollectorRegistry, ProcessCollector, make_wsgi_app
 from prometheus_client.registry import Collector
 
-THREADS = 4
+MAX_CALLERS = 16
 SILENCE_S = 2.0
 ACCEPT_RETRY_S = 0.1
 
@@ -31,16 +31,43 @@ def serve_scrapes(listener: socket.socket, collector: Collector) -> None:
     server.server_name, server.server_port = listener.getsockname()[:2]
     server.setup_environ()
     server.set_app(make_wsgi_app(registry, disable_compression=True))
-    for _ in range(THREADS):
-        threading.Thread(target=_work, args=(listener, server), name="metrics", daemon=True).start()
+    threading.Thread(
+        target=_Callers(server).accept, args=[listener], name="metrics", daemon=True
+    ).start()
 
 
-def _work(listener: socket.socket, server: WSGIServer) -> None:
-    while True:
+class _Callers:
+    """A thread each. When they are too many the oldest gives way, so slow ones keep nobody out."""
+
+    def __init__(self, server: WSGIServer) -> None:
+        self._server = server
+        self._open: list[socket.socket] = []
+        self._changed = threading.Condition()
+
+    def accept(self, listener: socket.socket) -> None:
+        while True:
+            try:
+                connection, caller = listener.accept()
+            except OSError:  # out of descriptors, for now
+                time.sleep(ACCEPT_RETRY_S)
+                continue
+            with self._changed:
+                if len(self._open) == MAX_CALLERS:
+                    with suppress(OSError):  # it has left
+                        self._open[0].shutdown(socket.SHUT_RDWR)
+                    self._changed.wait_for(lambda: len(self._open) < MAX_CALLERS)
+                self._open.append(connection)
+            try:
+                threading.Thread(target=self._serve, args=(connection, caller), daemon=True).start()
+            except RuntimeError:  # the process may start no more threads
+                self._serve(connection, caller)
+
+    def _serve(self, connection: socket.socket, caller: Any) -> None:
         try:
-            connection, caller = listener.accept()
-        except OSError:  # out of descriptors, for now
-            time.sleep(ACCEPT_RETRY_S)
-            continue
-        with connection, suppress(OSError, ValueError):  # the caller left, or spoke no HTTP
-            server.finish_request(connection, caller)
+            with suppress(OSError, ValueError):  # the caller left, or spoke no HTTP
+                self._server.finish_request(connection, caller)
+        finally:
+            with self._changed:
+                self._open.remove(connection)
+                connection.close()
+                self._changed.notify()
