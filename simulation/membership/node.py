@@ -16,8 +16,9 @@ CUTS = ("held", "lost", "reset")  # what becomes of a call that is made during a
 
 
 class DataDirectory:
-    def __init__(self):
+    def __init__(self, arena_id):
         self.blocks, self.retired, self.memory = {}, set(), Memory()
+        self.arena_id = arena_id
 
     def retire(self, generation):
         self.retired.add(generation)
@@ -29,19 +30,21 @@ class Node:
     def __init__(self, world, applicant: Applicant, directory=None, note=None):
         """`note` is a `Memory` that a process without the blocks finds."""
         self.world, self.applicant, self.address = world, applicant, applicant.address
-        self.directory = directory or DataDirectory()
+        self.directory = directory or DataDirectory(f"arena {len(world.nodes)}")
         self.alive, self.paused_until_s, self.cut_until_s, self.slow_until_s = True, 0.0, 0.0, 0.0
         self.stale, self.stale_until_s = None, 0.0
-        self.cut_kind = "held"
+        self.cut_kind, self.delay_s = "held", 0.0  # of every call
         self.machine_is_up = True  # and so refuses connections once the process is gone
         self.cut_after_next_s = 0.0  # one more snapshot reaches it, as late as can be
         self._rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
         self.fence = MapFence(self.directory, self.now)
         memory = note or self.directory.memory
+        applicant = applicant._replace(arena_id=self.directory.arena_id)
         self.keeper = LeaseKeeper(applicant, memory, bool(directory), world.rng)
         self.directory.memory = self.keeper.memory
         if last := self.keeper.remembered:
             held = self.keeper.permit, last.retired, last.map.store_id(NAME)
+            self.keeper.resumes_s = self.now() + ROUND_S
             self.soon(ROUND_S, self.fence.resume, *held)
         self._thread = greenlet(self._run)
         self.soon(0, self._thread.switch)
@@ -107,7 +110,7 @@ class Node:
         """A call that timed out may still take effect, much later."""
         world, clock, rng, replies = self.world, self.world.clock, self.world.rng, [None]
         world.counts["calls to etcd"] += 1
-        there_s, back_s = rng.uniform(0, 0.003), rng.uniform(0, 0.003)
+        there_s, back_s = self.delay_s + rng.uniform(0, 0.003), rng.uniform(0, 0.003)
         if clock.now < self.cut_until_s and self.cut_kind != "held":
             self._sleep(CALL_TIMEOUT_S if self.cut_kind == "lost" else there_s)
             raise EtcdError("no answer")

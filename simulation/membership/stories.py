@@ -171,6 +171,27 @@ def undone(world):
     _require_service(world, "the store did not come back after a restore")
 
 
+def stand_in(world):
+    """Another node serves at a node's socket for a while, and then the first one is back."""
+    clock, rng = world.clock, world.rng
+    clock.run(FORMED_S)
+    world.traffic(STORM_S, writes=True)
+    clock.run(FORMED_S + 3)
+    first, backup = rng.choice(world.living()), world.etcd.backup()
+    first.stop_for_restart()
+    world.start(first, with_blocks=False)
+    clock.run(clock.now + rng.uniform(2, 6))
+    world.nodes[-1].stop_for_restart()
+    if clock.chance(0.5):
+        world.restore(backup, rng.uniform(6, 8))
+    else:
+        world.return_to(first)
+    clock.run(clock.now + 8)
+    world.return_to(first)
+    clock.run(STORM_S)
+    _require_service(world, "the store did not come back")
+
+
 def nuisance(world):
     """Faults that must neither change the map nor lose a block, even if every probe is refused."""
     clock, rng = world.clock, world.rng
@@ -381,6 +402,6 @@ STORIES = {
     story.__name__: story
     for story in (
         *(storm, restore, undone, nuisance, breaks, comeback),
-        *(straggler, blackout, restart_in_blackout),
+        *(straggler, blackout, restart_in_blackout, stand_in),
     )
 }

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 from kvpact.identity import generation_id
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.lease import Applicant
-from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, RETIRED, Change
+from kvpact.membership.registry import DRAIN, NODES, Change, retire
 from kvpact.membership.timing import LEASE_OVER_S
 from simulation.checks import Violation
 from simulation.clock import Clock
@@ -72,6 +72,11 @@ class World:
             found = (node.directory, None) if with_blocks else (None, self._any_note(node.address))
             self.nodes.append(Node(self, node.applicant, *found))
 
+    def return_to(self, node):
+        """An earlier process's directory resumes: its successors could not see its witness."""
+        if not any(other.applicant == node.applicant for other in self.living()):
+            self.nodes.append(Node(self, node.applicant, node.directory))
+
     def _any_note(self, address):
         """A cache directory may be shared, or out of date."""
         notes = self.notes[address]
@@ -87,8 +92,7 @@ class World:
         self.operator.commit(Change(put={DRAIN + node.address: b""}))
 
     def retire(self):
-        key = RETIRED + generation_id(str(self.generation)).hex()
-        self.operator.commit(Change(put={key: b"", LAST_RETIRED: b""}))
+        self.operator.commit(retire(self.snapshot(), generation_id(str(self.generation)), b""))
         self.retired_s[self.generation] = self.clock.now + LEASE_OVER_S
         self.generation += 1
 

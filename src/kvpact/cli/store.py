@@ -57,6 +57,7 @@ def add_parser(subparsers: Any) -> None:
 
 def run(arguments: argparse.Namespace) -> None:
     from kvpact import crashpoints
+    from kvpact.identity import ID_BYTES
     from kvpact.lifetime import exit_with_parent
     from kvpact.logs import log_to_stderr
     from kvpact.memory import Region, available_bytes
@@ -65,6 +66,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.store.index import Index
     from kvpact.store.node import Node
     from kvpact.store.own_addresses import OwnAddresses, first_stamps
+    from kvpact.store.retired import RetiredCopy
     from kvpact.store.terms import NO_SALT
     from kvpact.store.witness import revoke_witnesses
     from kvpact.timing import TICK_S
@@ -102,7 +104,9 @@ def run(arguments: argparse.Namespace) -> None:
         agent = Agent(location, listener, arguments.advertise or name, capacity_bytes, data_dir)
     directory, server, resumed = None, None, False
     if data_dir:
-        directory = DataDirectory(data_dir, capacity_bytes, listener, arguments.fixed_address)
+        directory = DataDirectory(
+            data_dir, capacity_bytes, listener, arguments.fixed_address, bool(agent)
+        )
         region, index = directory.region, directory.index
         server, resumed, stamps = directory.server, directory.resumed, directory.first_stamps
     else:
@@ -125,7 +129,12 @@ def run(arguments: argparse.Namespace) -> None:
     node = Node(network, listener, region, index, network.clock, addresses, server, own, directory)
     index.stats.started_s = time.time()
     if agent:
-        agent.start(node, network, resumed)
+        agent.start(node, network, server or os.urandom(ID_BYTES), resumed)
+    elif not directory:
+        retired = RetiredCopy(listener)
+        for generation in retired.generations:
+            index.retire(generation)
+        node.note_retired = lambda generation: retired.add([generation])
     print(f"listening on {name}", flush=True)
     if scrapes:
         from kvpact.metrics.node import NodeMetrics

@@ -9,6 +9,7 @@
     editor     when the map changes
     fence      checks each block against the lease or the tenure
     etcd       snapshots and transactions, over the calls of `client`
+    retired    its copy of the retired generations
     rounds     a node's loop over all of these; `agent` runs it on a thread
     follower   an executor's copy of the map, which it has from the nodes
     finder     how an executor finds those

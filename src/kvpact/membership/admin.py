@@ -3,14 +3,15 @@
 import time
 from collections.abc import Callable
 from functools import partial
+from math import inf
 from typing import TypeVar
 
 from kvpact.identity import generation_id
-from kvpact.membership import storemap
+from kvpact.membership import registry, storemap
 from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import Location
-from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, RETIRED, Change, Snapshot
+from kvpact.membership.registry import DRAIN, NODES, Change, Snapshot
 from kvpact.membership.timing import LEASE_S, ROUND_S
 from kvpact.store.index import MAX_RETIRED
 from kvpact.wire.query import ask_nodes
@@ -56,24 +57,35 @@ class Admin:
         """Returns why some nodes have not confirmed. They may go on serving its placed keys until
         they reach etcd. So may an evicted node, even if its process must first start again."""
         retired, name = generation_id(generation), generation.encode(errors="replace")
-        if len(self.existing().retired | {retired}) > MAX_RETIRED:
-            raise ValueError(f"a store remembers up to {MAX_RETIRED} retired generations")
-        self._commit(Change(put={RETIRED + retired.hex(): name, LAST_RETIRED: b""}))
-        snapshot = self.existing()
+        while retired not in (snapshot := self.existing()).retired:
+            if len(snapshot.retired) >= MAX_RETIRED:
+                raise ValueError(f"a store remembers up to {MAX_RETIRED} retired generations")
+            self._commit(registry.retire(snapshot, retired, name))
         nodes, greeting = [*snapshot.nodes, *snapshot.missing], self.store_id(snapshot)
-        outcomes = ask_nodes(nodes, Retire(1, retired), None, LEASE_S, greeting)
-        return [outcome for outcome in outcomes if isinstance(outcome, ConnectionError)]
+        # A node that was drained while it could not reach etcd may still serve. Only its operator
+        # can know that it is gone, so it is asked, but need not confirm.
+        drained = sorted(snapshot.unwanted.difference(nodes))
+        outcomes = ask_nodes([*nodes, *drained], Retire(1, retired), None, LEASE_S, greeting)
+        return [error for error in outcomes[: len(nodes)] if isinstance(error, ConnectionError)]
 
     def start_drain(self, address: str) -> None:
         """The node stays out until `end_drain`. One that was evicted is no longer missed."""
+        deadline_s = inf
         while True:
             snapshot = self.existing()
             if address not in (*snapshot.nodes, *snapshot.missing, *snapshot.unwanted):
                 nodes = ", ".join(snapshot.nodes)
                 raise ValueError(f"{address} is not in the store, which has {nodes}")
-            if address in snapshot.nodes and not snapshot.alive - snapshot.unwanted - {address}:
-                raise ValueError(f"no other node could take the share of {address}; add one first")
-            if self._commit(Change(snapshot.unchanged(NODES + address), {DRAIN + address: b""})):
+            others = set(snapshot.nodes) - snapshot.unwanted - {address}
+            if address in snapshot.nodes and not others & snapshot.alive:
+                # After a pause etcd drops all keys under ALIVE, just before the nodes renew them.
+                deadline_s = min(deadline_s, time.monotonic() + LEASE_S)
+                if not others or time.monotonic() > deadline_s:
+                    raise ValueError(
+                        f"no other node could take the share of {address}; add one first"
+                    )
+                time.sleep(ROUND_S / 4)
+            elif self._commit(Change(snapshot.unchanged(NODES + address), {DRAIN + address: b""})):
                 return
 
     def end_drain(self, address: str) -> None:

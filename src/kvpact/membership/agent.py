@@ -6,6 +6,7 @@ import signal
 import socket
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -18,21 +19,23 @@ from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.fence import Lease, MapFence, PlacedPermit
 from kvpact.membership.history import Memory
-from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges
+from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges, keep_while_loading
 from kvpact.membership.location import Location
 from kvpact.membership.notes import cache_path, write_note
 from kvpact.membership.probes import connect_over
-from kvpact.membership.registry import Snapshot
+from kvpact.membership.registry import Change, Snapshot
 from kvpact.membership.rounds import Rounds
 from kvpact.membership.threads import start_beside
 from kvpact.membership.timing import (
     ALIVE_TTL_S,
     CALL_TIMEOUT_S,
     HURRIED_ROUND_S,
+    LEAVE_S,
     RESTART_S,
     ROUND_S,
 )
 from kvpact.store.node import Node
+from kvpact.store.retired import RetiredCopy
 from kvpact.wire.address import join_address, split_address
 from kvpact.wire.tcp import TcpNetwork
 
@@ -53,11 +56,11 @@ def _dialable(address: str) -> str:
     return join_address(host, port)
 
 
-def _socket_id(listener: socket.socket) -> str:
+def _socket_id(listener: socket.socket, host_name: str) -> str:
     """Whoever holds this socket knows that its last holder is dead."""
     boot = Path("/proc/sys/kernel/random/boot_id").read_text()
     network = os.stat("/proc/self/ns/net").st_ino
-    return digest(socket.gethostname(), boot, network, str(listener.getsockname())).hex()
+    return digest(host_name, boot, network, str(listener.getsockname())).hex()
 
 
 class Agent:
@@ -70,66 +73,77 @@ class Agent:
         data_dir: Path | None = None,
     ) -> None:
         """Make it before loading `data_dir`: the node keeps its ranges however long that takes."""
-        self._location = location
-        self._node = Applicant(_dialable(address), _socket_id(listener), capacity_bytes)
-        self._keeps_blocks = data_dir is not None
-        cached = cache_path("node", str(location), self._node.address)
+        self._location, self._listener = location, listener
+        address, self._keeps_blocks = _dialable(address), data_dir is not None
+        cached = cache_path("node", str(location), address)
         self._memory_path = data_dir / MEMORY_FILE if data_dir else cached
-        self._saved: Memory | None = None
+        # A machine that is renamed is still the one that has the directory's blocks.
+        self._host_name = (data_dir and self._load_memory().host_name) or socket.gethostname()
+        socket_id = _socket_id(listener, self._host_name)
+        self._node = Applicant(address, socket_id, capacity_bytes, "", self._keeps_blocks)
+        self._client = Client(location)  # for the loading thread, and then for the rounds
+        self._saved = Memory()
+        self._save_failed = False
         self._saving = threading.Lock()
         self._confirmed: frozenset[bytes] = frozenset()  # retired, perhaps since the last snapshot
+        self._origin = ""  # of the store whose retirements are in force
+        self._retired_copy: RetiredCopy | None = None  # of that store
+        self._copied: frozenset[bytes] | None = None
         self._fence: MapFence | None = None
         self._loaded, self._left = threading.Event(), False
         self._loading = threading.Thread(target=self._keep_while_loading, name="etcd", daemon=True)
         self._loading.start()
 
-    def start(self, node: Node, network: TcpNetwork, resumed: bool = False) -> None:
-        """`resumed` says that the node has the blocks of the last process at its socket."""
+    def start(self, node: Node, network: TcpNetwork, arena_id: bytes, resumed: bool) -> None:
+        """`arena_id` is new whenever the node starts empty, and `resumed` says that it has not."""
         self._loaded.set()
-        self._keeper = LeaseKeeper(self._node, self._load_memory(), resumed, SystemRandom())
-        self._started_with = self._keeper.memory
-        etcd, address = self._open_etcd(), self._node.address
+        self._node = self._node._replace(arena_id=arena_id.hex())
+        self._saved = self._load_memory()
+        self._keeper = LeaseKeeper(self._node, self._saved, resumed, SystemRandom())
+        self._save_memory(self._keeper.memory)  # so that no later process believes more of the old
+        etcd, address = Etcd(self._client, self._location.name, lease_clock), self._node.address
         connect = partial(connect_over, network)
         self._rounds = Rounds(etcd, self._keeper, address, lease_clock, self._enforce, connect)
         self._loop, self._fence = node.loop, MapFence(node.index, lease_clock)
         node.fence_with(self._fence, self._obstacle)
         node.note_retired = self._note_retired
         if (last := self._keeper.remembered) and last.map:
+            self._follow_retirements(last)
             held = self._keeper.permit, last.retired, last.map.store_id(self._location.name)
+            self._keeper.resumes_s = lease_clock() + ROUND_S
             network.loop.call_later(ROUND_S, partial(self._fence.resume, *held))
         start_beside(self._loop, self._run)
 
     def leave(self) -> None:
-        """Stops serving for good, on the loop's thread. A node with a data directory is taken to
-        be restarting, and asks to keep its ranges."""
+        """Stops serving for good, on the loop's thread. The node is taken to be restarting, and
+        asks to keep its ranges."""
         self._left = True
         self._loaded.set()
         etcd_is_away = self._fence and not self._fence.leased and self._rounds.failing
         if self._fence:
             self._fence.lease, self._fence.permit = Lease(), PlacedPermit()
-        if self._keeps_blocks and self._fence and not (self._keeper.drained or etcd_is_away):
-            etcd, deadline_s = self._open_etcd(), lease_clock() + 2 * CALL_TIMEOUT_S
-            while not self._keep_ranges(etcd, RESTART_S):
+        if self._fence and not (self._keeper.drained or etcd_is_away):
+            etcd, deadline_s = self._for_record(self._client.copy()), lease_clock() + LEAVE_S
+            while not self._tell(etcd, partial(keep_ranges, node=self._node, away_s=RESTART_S)):
                 if lease_clock() > deadline_s:
                     log.warning("etcd did not answer, so this counts as a crash, not a restart")
                     return
                 time.sleep(HURRIED_ROUND_S)
 
-    def _open_etcd(self) -> Etcd:
-        return Etcd(Client(self._location), self._location.name, lease_clock)
+    def _for_record(self, client: Client) -> Etcd:
+        return Etcd(client, self._location.name, lease_clock, with_retired=False)
 
-    def _keep_ranges(self, etcd: Etcd, away_s: float) -> bool:
+    def _tell(self, etcd: Etcd, propose: Callable[[Snapshot], Change | None]) -> bool:
         with suppress(EtcdError):
-            change = keep_ranges(etcd.snapshot(self._node.address), self._node, away_s)
+            change = propose(etcd.snapshot(self._node.address))
             return change is None or etcd.commit(change)
         return False
 
     def _keep_while_loading(self) -> None:
-        """Keep the node from being evicted while it loads. The first call comes only after a wait,
-        or a node that fails at every start would keep its ranges for ever."""
-        etcd = self._open_etcd()
+        """Keep the node from being evicted while it loads. Most loads end before the first call."""
+        etcd, load = self._for_record(self._client), os.urandom(12).hex()
         while self._keeps_blocks and not self._loaded.wait(ALIVE_TTL_S / 2):
-            self._keep_ranges(etcd, 0)
+            self._tell(etcd, partial(keep_while_loading, node=self._node, load=load))
 
     def _obstacle(self) -> str:
         if self._fence and self._fence.leased:
@@ -165,15 +179,33 @@ class Agent:
 
     def _apply(self, snapshot: Snapshot, applied: threading.Event) -> None:
         if self._fence and not self._left:
+            self._follow_retirements(snapshot)
             store_id = snapshot.map.store_id(self._location.name) if snapshot.map else b""
             self._fence.apply(self._keeper.lease, self._keeper.permit, snapshot.retired, store_id)
             applied.set()
 
+    def _follow_retirements(self, snapshot: Snapshot) -> None:
+        """The copy has what a backup of etcd or of the node's memory may lack."""
+        assert self._fence
+        if snapshot.map and snapshot.map.origin != self._origin:
+            if self._origin:
+                self._fence.forget_retired()
+                self._confirmed = frozenset()
+            self._origin, self._copied = snapshot.map.origin, None
+            store = digest(self._location.name, self._origin, size=8).hex()
+            self._retired_copy = RetiredCopy(self._listener, store)
+            self._fence.retire(self._retired_copy.generations)
+        if self._retired_copy and snapshot.retired is not self._copied:
+            self._copied = snapshot.retired
+            self._retired_copy.add(snapshot.retired)
+
     def _note_retired(self, generation: bytes) -> None:
         """Or a process that starts while etcd is away would serve that generation again."""
+        if self._retired_copy:
+            self._retired_copy.add([generation])
         with self._saving:
             self._confirmed |= {generation}
-            self._save_memory(self._saved or self._started_with)
+            self._save_memory(self._saved)
 
     def _load_memory(self) -> Memory:
         """A node without it cannot answer a roll call, and waits for etcd to serve at all."""
@@ -187,18 +219,28 @@ class Agent:
 
     def _save_memory(self, memory: Memory) -> None:
         """Not synced: after a reboot the blocks are gone, and the socket is another."""
+        memory = structs.replace(memory, host_name=self._host_name)
         if last := memory.last:
             last = structs.replace(last, retired=last.retired | self._confirmed)
             memory = structs.replace(memory, last=last)
-        if memory != self._saved:
-            try:
-                write_note(self._memory_path, {self._location.name: memory})
-            except OSError as error:
-                log.warning(
-                    "cannot write %s (%s), so this node could not restart while etcd is away",
-                    self._memory_path,
-                    error.strerror,
-                )
-                if self._keeps_blocks:  # an old one would vouch wrongly, and misname them
-                    self._memory_path.unlink(missing_ok=True)
-            self._saved = memory
+        if memory == self._saved and not self._save_failed:
+            return
+        self._saved, failed_before = memory, self._save_failed
+        error = self._write_memory()
+        if error and self._keeps_blocks:  # an old one would vouch wrongly, and misname them
+            self._memory_path.unlink(missing_ok=True)
+            error = self._write_memory()  # into the room that this has made
+        self._save_failed = error is not None
+        if error and not failed_before:
+            log.warning(
+                "cannot write %s (%s), so for now this node could not restart while etcd is away",
+                self._memory_path,
+                error.strerror,
+            )
+
+    def _write_memory(self) -> OSError | None:
+        try:
+            write_note(self._memory_path, {self._location.name: self._saved})
+        except OSError as error:
+            return error
+        return None

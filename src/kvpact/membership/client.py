@@ -3,6 +3,7 @@
 Whatever goes wrong, and whatever answers in etcd's place, the caller sees an `EtcdError`.
 """
 
+import copy
 import http.client
 import random
 import socket
@@ -20,6 +21,11 @@ from kvpact.wire.address import split_address
 
 MAX_REPLY_BYTES = 64 << 20
 MAX_CAUSE_CHARACTERS = 400
+LONGEST_LOGIN_S = 4 * LEASE_S
+
+# How etcd's versions say that a call has no user, or a token that no longer counts.
+_NO_USER = "user name is empty"
+_NEEDS_LOGIN = (_NO_USER, "auth token", "auth store", "revision in header is old")
 
 _HANG_UPS = (ssl.SSLError, BrokenPipeError, ConnectionResetError)
 _FAILURES = (OSError, http.client.HTTPException, DecodeError, ValueError, RecursionError)
@@ -78,8 +84,8 @@ class Gateway(Protocol):
     def call(self, path: str, request: Request, reply: type[R]) -> R: ...
 
 
-class _TokenError(http.client.HTTPException):
-    """etcd has forgotten the token, or its users have changed since."""
+class _LoginNeededError(http.client.HTTPException):
+    """etcd wants a token, has forgotten this one, or has changed its users since."""
 
 
 class _Endpoint:
@@ -153,14 +159,25 @@ class Client:
         self._answered = False  # on this connection
         self._login = login()
         self._token = ""
+        self._token_in_doubt = False  # a call has failed since it last worked
+        self._login_s = LEASE_S  # how long the next login may take
+
+    def copy(self) -> "Client":
+        """For another thread. It starts at the member that this one uses, and needs no login."""
+        other = copy.copy(self)
+        other._connection = None
+        return other
 
     def call(self, path: str, request: Request, reply: type[R]) -> R:
         with self._member():
-            try:
-                response = self._post_as_user(path, request)
-            except _TokenError:
-                response = self._post_as_user(path, request)
+            response = self._post_as_user(path, request)
             return json.decode(response.read(MAX_REPLY_BYTES), type=reply, strict=False)
+
+    def move_on(self) -> None:
+        """The next call goes to another member."""
+        self.close()
+        self._endpoints[0].move_on()
+        self._endpoints = [*self._endpoints[1:], self._endpoints[0]]
 
     def close(self) -> None:
         """The next call connects again."""
@@ -169,14 +186,40 @@ class Client:
         self._connection = None
 
     def _post_as_user(self, path: str, request: Request) -> http.client.HTTPResponse:
-        if self._login and not self._token:
-            user = {"name": self._login[0], "password": self._login[1]}
-            # etcd hashes the password slowly, and a fleet may log in at once.
-            reply = self._post("auth/authenticate", user, LEASE_S).read(MAX_REPLY_BYTES)
-            self._token = json.decode(reply, type=_LoggedIn).token
-        return self._post(path, request, CALL_TIMEOUT_S)
+        """Logs in only when a member has just asked for it. A login is waited for long and costs
+        etcd a slow hash, so it must not go to one that is frozen or swamped. And etcd refuses it
+        while authentication is off."""
+        if self._token and self._token_in_doubt:
+            with suppress(_LoginNeededError):
+                return self._post(path, request)
+        try:
+            response = self._post(path, request, self._token)
+        except _LoginNeededError:
+            self._log_in()
+            response = self._post(path, request, self._token)
+        except TimeoutError:
+            # The member has just answered without it. etcd holds a call until its log has reached
+            # the place where the token was made, and a restore starts the log again.
+            if self._token_in_doubt:
+                self._token = ""
+            raise
+        self._token_in_doubt = False
+        return response
 
-    def _post(self, path: str, request: Request, timeout_s: float) -> http.client.HTTPResponse:
+    def _log_in(self) -> None:
+        """etcd goes on hashing for a caller that has given up, so each try waits longer."""
+        assert self._login
+        self._token, user = "", {"name": self._login[0], "password": self._login[1]}
+        try:
+            reply = self._post("auth/authenticate", user, "", self._login_s).read(MAX_REPLY_BYTES)
+        except TimeoutError:
+            self._login_s = min(2 * self._login_s, LONGEST_LOGIN_S)
+            raise
+        self._token, self._login_s = json.decode(reply, type=_LoggedIn).token, LEASE_S
+
+    def _post(
+        self, path: str, request: Request, token: str = "", timeout_s: float = CALL_TIMEOUT_S
+    ) -> http.client.HTTPResponse:
         if not (self._connection and self._connection.sock):
             for endpoint in self._endpoints:
                 endpoint.prepare()
@@ -184,16 +227,17 @@ class Client:
             self._connection = self._endpoints[0].connect()
         connection = self._connection
         connection.sock.settimeout(timeout_s)
-        headers = {"Authorization": self._token} if self._token else {}
+        headers = {"Authorization": token} if token else {}
+        if self._login:  # or etcd would take the gateway's own certificate for this user's
+            headers["Accept"] = "application/json"
         connection.request("POST", f"/v3/{path}", json.encode(request), headers)
         response = connection.getresponse()
         self._answered = True
         if response.status == http.HTTPStatus.OK:
             return response
         message = _message(response)
-        if self._token and ("auth token" in message or "auth store" in message):
-            self._token = ""
-            raise _TokenError(message)
+        if self._login and any(sign in message for sign in _NEEDS_LOGIN):
+            raise _LoginNeededError(message)
         raise http.client.HTTPException(_explain_reply(response.status, message))
 
     @contextmanager
@@ -202,7 +246,8 @@ class Client:
             yield
         except _FAILURES as error:
             endpoint = self._endpoints[0].address
-            self._next_member()
+            self._token_in_doubt = True
+            self.move_on()
             cause = getattr(error, "strerror", None) or str(error)
             if isinstance(error, DecodeError):
                 cause = f"its reply is not etcd's ({cause})"
@@ -210,11 +255,6 @@ class Client:
                 cause = _explain_hang_up(error, cause)
             cause = "".join(filter(str.isprintable, cause))[:MAX_CAUSE_CHARACTERS]
             raise EtcdError(f"etcd at {endpoint}: {cause}") from None
-
-    def _next_member(self) -> None:
-        self.close()
-        self._endpoints[0].move_on()
-        self._endpoints.append(self._endpoints.pop(0))
 
 
 def _open_socket(host: str, port: int) -> socket.socket:
@@ -243,7 +283,7 @@ def _message(response: http.client.HTTPResponse) -> str:
 
 def _explain_reply(status: int, message: str) -> str:
     """`etcdctl` speaks gRPC, so it works with several set-ups in which the gateway does not."""
-    if "user name is empty" in message:
+    if _NO_USER in message:
         return "it wants a user: set KVPACT_ETCD_USER and KVPACT_ETCD_PASSWORD"
     if message.startswith("etcdserver:"):
         return message

@@ -16,7 +16,7 @@ from kvpact.membership import storemap
 from kvpact.membership.registry import MAP, NODES, OPENED, Change, Snapshot
 from kvpact.membership.silences import Silences
 from kvpact.membership.storemap import StoreMap
-from kvpact.membership.timing import CALL_TIMEOUT_S, ROUND_S
+from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, ROUND_S
 
 MAX_VICTIMS = 100  # etcd allows 128 operations in a transaction
 MAX_NAMED = 8  # nodes in one line of the log
@@ -70,7 +70,13 @@ class MapEditor:
     def _evict(
         self, snapshot: Snapshot, current: StoreMap, wanted: dict[str, int]
     ) -> Change | None:
-        planned = {n: r.away_s for n, r in snapshot.records.items() if n not in snapshot.unwanted}
+        # A node that will be back empty gets only the time that its key would have lasted. Its
+        # `away_s` is for a roll call, when the whole store is being restarted.
+        planned = {
+            node: record.away_s if record.keeps_blocks else min(record.away_s, ALIVE_TTL_S)
+            for node, record in snapshot.records.items()
+            if node not in snapshot.unwanted
+        }
         stopped = self._silences.stopped()
         # Only a member that is to stay has blocks worth waiting for.
         awaited = self._silences.awaited().intersection(current.nodes) - snapshot.unwanted

@@ -7,6 +7,8 @@ That changes nothing and tells the true revision, and a read is believed only if
 """
 
 from collections.abc import Callable, Sequence
+from dataclasses import replace
+from functools import partial
 from math import inf
 from typing import Any
 
@@ -21,20 +23,34 @@ from kvpact.membership.client import (
     Request,
     Transacted,
 )
-from kvpact.membership.registry import ALIVE, MAP, RETIRED, WAITING, Change, Entries, Snapshot
-from kvpact.membership.timing import ALIVE_TTL_S
+from kvpact.membership.registry import (
+    ALIVE,
+    LAST_RETIRED,
+    MAP,
+    RETIRED,
+    WAITING,
+    Change,
+    Entries,
+    Snapshot,
+)
+from kvpact.membership.retired import Page, RetiredReader
+from kvpact.membership.timing import ALIVE_TTL_S, SLOW_S
 
 NEVER = "never"
 
 
 class Etcd:
-    def __init__(self, gateway: Gateway, name: str, clock: Callable[[], float]) -> None:
+    def __init__(
+        self, gateway: Gateway, name: str, clock: Callable[[], float], with_retired: bool = True
+    ) -> None:
+        """Without `with_retired`, its snapshots lack the retired generations, which may be many."""
+        self._retired = RetiredReader() if with_retired else None
         self._gateway, self._clock = gateway, clock
         self._prefix = f"/kvpact/{name}/".encode()
         self._lease = 0
         self._heard_s = -inf
         self._last: tuple[ReplyHeader, str | None, Snapshot] | None = None
-        self._bulk: Entries = {}  # the map and the retired generations, which are large
+        self._bulk: Entries = {}  # the map, which is large
 
     def snapshot(self, node: str | None = None) -> Snapshot:
         """The keys as they were at some moment of this call: all of them, or what `node` needs
@@ -48,13 +64,16 @@ class Etcd:
             header, snapshot, bulk = self._read(node, bulk)
             if not self._is_current(header, current):
                 raise EtcdError("etcd answered with old keys")
+            if self._retired:
+                retired = self._retired.read(snapshot, partial(self._read_after, header))
+                snapshot = replace(snapshot, retired=retired)
             last = header, node, snapshot
         self._last, self._bulk, self._heard_s = last, bulk, self._clock()
         return last[2]
 
     def commit(self, change: Change) -> bool:
         """Whether the keys were as expected. A key under ALIVE needs `keep_alive` calls."""
-        registers = any(key.startswith(ALIVE) for key in change.put)
+        registers, began_s = any(key.startswith(ALIVE) for key in change.put), self._clock()
         if registers:
             self._lease = self._gateway.call("lease/grant", {"TTL": ALIVE_TTL_S}, Granted).ID
         operations: list[Request] = []
@@ -65,7 +84,10 @@ class Etcd:
             operations.append({"request_put": put})
         operations += [{"request_delete_range": {"key": self._key(key)}} for key in change.delete]
         compare = [self._is_at(key, revision) for key, revision in change.expect.items()]
-        return self._transact({"compare": compare, "success": operations}).succeeded
+        succeeded = self._transact({"compare": compare, "success": operations}).succeeded
+        if registers and succeeded and self._clock() - began_s > SLOW_S:
+            self.keep_alive()  # or the key would end before the next round has
+        return succeeded
 
     def keep_alive(self) -> None:
         if self._lease:
@@ -91,12 +113,11 @@ class Etcd:
 
     def _read(self, node: str | None, bulk: Entries) -> tuple[ReplyHeader, Snapshot, Entries]:
         small = [self._get(key, limit) for key, limit in registry.small_keys(node)]
-        known = {key: bulk.get(key, (b"", 0))[1] for key in registry.BULK_MARKERS}
         reply = self._transact(
             {
-                "compare": [self._is_at(key, revision) for key, revision in known.items()],
+                "compare": [self._is_at(MAP, bulk.get(MAP, (b"", 0))[1])],
                 "success": small,
-                "failure": [*small, *map(self._get, (*known, RETIRED))],
+                "failure": [*small, self._get(MAP)],
             }
         )
         ranges = _ranges(reply)
@@ -110,6 +131,17 @@ class Etcd:
         except ValueError as error:
             raise EtcdError(str(error)) from None
         return reply.header, snapshot, bulk
+
+    def _read_after(self, before: ReplyHeader, start: str, limit: int) -> Page:
+        span = {"key": self._key(RETIRED + start), "range_end": self._key(RETIRED[:-1] + "0")}
+        page = {"request_range": span | {"limit": limit, "keys_only": True}}
+        reply = self._transact({"success": [page, self._get(LAST_RETIRED)]})
+        if len(ranges := _ranges(reply)) < 2:
+            raise EtcdError("etcd's reply is not whole")
+        if not self._is_current(reply.header, before):
+            raise EtcdError("etcd answered with old keys")
+        names = [key.removeprefix(RETIRED) for key in self._entries(ranges[:1])]
+        return Page(names, ranges[0].count, self._entries(ranges[1:]).get(LAST_RETIRED, (b"", 0)))
 
     def _entries(self, ranges: Sequence[Range]) -> Entries:
         start = len(self._prefix)

@@ -10,7 +10,7 @@ kept its blocks on disk: the old blocks have no name left, and are evicted.
 """
 
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache
 from math import inf
 from typing import NamedTuple
@@ -110,9 +110,18 @@ class MapFence:
     ) -> None:
         self._applied = True
         if retired is not self._retired:
-            for generation in sorted(retired - self._retired):
-                self._index.retire(generation)
+            self.retire(sorted(retired - self._retired))
         self.lease, self.permit, self._retired, self.store_id = lease, permit, retired, store_id
+
+    def retire(self, generations: Iterable[bytes]) -> None:
+        for generation in generations:
+            self._index.retire(generation)
+
+    def forget_retired(self) -> None:
+        """For a node that finds itself in another store. Blocks that it has yet to drop have names
+        that nobody can ask for there."""
+        self._retired = frozenset()
+        self._index.published.retired.clear()
 
     def resume(self, permit: PlacedPermit, retired: frozenset[bytes], store_id: bytes) -> None:
         """Go on as the last process did, unless etcd has answered by now. Call it a round after the

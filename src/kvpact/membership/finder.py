@@ -77,12 +77,13 @@ class Finder:
                 self._gap_s = LEASE_S / 2
             else:
                 report = partial(self._not_found, f"no node has joined {self._location}", None)
+            self._client.move_on()  # a member that is cut off from its peers answers too
         except EtcdError as error:
             report = partial(self._not_found, str(error), self._read_seeds())
         except ValueError as error:
             cause = f"the map in etcd is not a kvpact store's: {error}"
             report = partial(self._not_found, cause, None)
-        self._client.close()
+            self._client.move_on()
         self._look_s = time.monotonic() + self._gap_s * random.uniform(0.5, 1.5)
         self._loop.call_from_thread(report)
 

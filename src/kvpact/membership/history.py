@@ -16,7 +16,7 @@ from collections.abc import Collection
 from dataclasses import replace
 from random import Random
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from kvpact.membership import storemap
 from kvpact.membership.registry import (
@@ -32,9 +32,10 @@ from kvpact.membership.registry import (
 )
 from kvpact.membership.silences import Silences
 from kvpact.membership.storemap import StoreMap
-from kvpact.membership.timing import LEASE_OVER_S, RESTART_S
+from kvpact.membership.timing import LEASE_OVER_S, RESTART_S, ROLL_CALL_S
 
 MAX_ERAS = 16
+MAX_OTHER_STORES = 8
 
 
 class LastServed(Struct, frozen=True):
@@ -45,6 +46,7 @@ class LastServed(Struct, frozen=True):
     contents_id: str
     packed_map: bytes
     retired: frozenset[bytes]
+    arena_id: str = ""  # that the node's record named
 
     def snapshot(self) -> Snapshot:
         """It has only the map and the retired generations. Raises ValueError."""
@@ -58,15 +60,56 @@ class Memory(Struct, frozen=True):
     stamp: int = 0
     retired: int = 0  # how many generations
     last: LastServed | None = None  # the only part that a process without the blocks inherits
+    arena_id: str = ""  # of the blocks that it was saved with; empty up to release 0.3
+    origin: str = ""  # of the store that all this is about; likewise
+    others: "tuple[Memory, ...]" = ()  # of stores with the same name, in other etcds
+    strayed: bool = False  # the node has served in one of those since it served in this one
+    host_name: str = ""  # that its socket's id was made with
+
+    def inherited(self, arena_id: str, resumed: bool) -> "Memory":
+        """What a new process may believe. A memory that was saved with other blocks may be a
+        backup, which says nothing of what the node has seen since."""
+        origin = self.origin
+        if self.last and not origin:
+            origin = storemap.unpack_map(self.last.packed_map).origin
+        is_own = resumed and self.arena_id in ("", arena_id)
+        own = self if is_own else Memory(last=self.last)
+        return structs.replace(own, arena_id=arena_id, origin=origin)
+
+    def about(self, current: StoreMap | None) -> "Memory":
+        """The memory of this map's store. The history of one store says nothing of another's."""
+        if current is None or not current.era or not self.origin or self._is_about(current):
+            return self
+        found = next((other for other in self.others if other._is_about(current)), Memory())
+        others = [other for other in self.others if other is not found]
+        if self.eras:
+            others.append(structs.replace(self, last=None, others=()))
+        kept = tuple(others[-MAX_OTHER_STORES:])
+        return structs.replace(found, arena_id=self.arena_id, origin=current.origin, others=kept)
+
+    def _is_about(self, current: StoreMap) -> bool:
+        return current.origin == self.origin or current.era in self.eras
 
     def after(self, snapshot: Snapshot, address: str, record: NodeRecord) -> "Memory":
         current = snapshot.map
         if current is None or not current.era:
             return self
-        eras = tuple(dict.fromkeys((*self.eras, current.era)))[-MAX_ERAS:]
         who = record.socket_id, address, record.contents_id
-        last = LastServed(*who, snapshot.packed_map, snapshot.retired)
-        return Memory(eras, current.version, current.stamps[-1], len(snapshot.retired), last)
+        return Memory(
+            tuple(dict.fromkeys((*self.eras, current.era)))[-MAX_ERAS:],
+            current.version,
+            current.stamps[-1],
+            len(snapshot.retired),
+            LastServed(*who, snapshot.packed_map, snapshot.retired, record.arena_id),
+            self.arena_id,
+            current.origin,
+            tuple(structs.replace(other, strayed=True) for other in self.others),
+        )
+
+    def vouches_for(self, era: str) -> bool:
+        """The other store that a node has served in may have been this one's successor, in an etcd
+        that was emptied and has been restored since."""
+        return self.eras[-1:] == (era,) and not self.strayed
 
     def contradicts(self, snapshot: Snapshot) -> bool:
         """Whether etcd lacks something that the node has seen in it. An era that is new to the
@@ -110,7 +153,7 @@ def close_roll_call(
     absent = [node for node in members if node not in answers]
     # The members of a map with no era could not announce their restart.
     patience_s = RESTART_S if current and not current.era else LEASE_OVER_S
-    if not answers.keys() >= snapshot.alive:
+    if not answers.keys() >= snapshot.alive and waited_s <= ROLL_CALL_S:
         return None
     if (absent or snapshot.restored) and waited_s <= patience_s:
         return None
@@ -141,7 +184,8 @@ def _awaits(
     """Whether the absent members get more time than a lease."""
     answers = snapshot.waiting.values()
     # Short breaks alone must lose no block. After more than those, plain keys are due back.
-    if silences.awaited().intersection(absent) and not any(a.saw_outage for a in answers):
+    only_breaks = waited_s <= ROLL_CALL_S and not any(answer.saw_outage for answer in answers)
+    if only_breaks and silences.awaited().intersection(absent):
         return True
     # Waiting for one node's planned restart must not become the outage of those that were serving.
     if any(answer.interrupted for answer in answers):

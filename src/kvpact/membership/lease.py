@@ -11,6 +11,7 @@ snapshot until it has a lease by another, and so does the next process at its so
 """
 
 from collections.abc import Container
+from dataclasses import replace
 from math import inf
 from random import Random
 from typing import NamedTuple
@@ -34,10 +35,11 @@ from kvpact.membership.registry import (
     Waiting,
 )
 from kvpact.membership.silences import Silences
-from kvpact.membership.timing import ALIVE_TTL_S, LEASE_S, PROBATION_S, ROUND_S
+from kvpact.membership.timing import ALIVE_TTL_S, LEASE_S, PROBATION_S, ROUND_S, SLOW_S
 from kvpact.timing import RECOVERY_S
 
 MAX_HURRIED = 4  # while more nodes wait to be vouched for, they ask etcd at their usual pace
+MAX_LOADS = 3  # starts in a row that keep a node's ranges, if none gets as far as serving
 
 
 class Applicant(NamedTuple):
@@ -46,12 +48,15 @@ class Applicant(NamedTuple):
     address: str
     socket_id: str
     capacity_bytes: int
+    arena_id: str = ""  # random, and new whenever the node starts empty
+    keeps_blocks: bool = True
 
 
 class LeaseKeeper:
     def __init__(self, node: Applicant, memory: Memory, resumed: bool, rng: Random) -> None:
-        """`resumed` says that the node has its predecessor's blocks, and `memory` is then that
-        process's last. Otherwise it may be any earlier one."""
+        """`resumed` says that the node has an earlier process's blocks. `memory` may be any
+        earlier one."""
+        memory = memory.inherited(node.arena_id, resumed)
         last = memory.last
         if last and (last.socket_id, last.address) != (node.socket_id, node.address):
             last = None  # a tenure belongs to one socket, which no two processes have at once
@@ -60,7 +65,7 @@ class LeaseKeeper:
         if last and self.remembered:
             self.permit = permit_of(self.remembered, node.address, last.contents_id)
         # It must be saved before the lease and the permit are put into force.
-        self.memory = structs.replace(memory if resumed else Memory(), last=last)
+        self.memory = structs.replace(memory, last=last)
         self.obstacle = "it has not reached etcd"  # why the last snapshot gave no lease
         self.registered = False  # its key under ALIVE should be kept alive
         self.busy = False  # the next snapshot is wanted soon
@@ -68,11 +73,15 @@ class LeaseKeeper:
         self.reads_all = False  # the next snapshot should be whole
         self.leaving = False  # it was drained while this process ran
         self.drained = False  # and etcd has been told, so the process should end
+        self.resumes_s = inf  # when it serves by `remembered`, if etcd has not answered
+        self._served_unasked = False
         self._node, self._resumed, self._rng = node, resumed, rng
         self._silences = Silences()
         self._editor = MapEditor(self._silences, rng)
         self._incarnation = ""  # of a registration since which the node has stayed in touch
         self._has_served = self._saw_outage = False
+        self._slow_snapshots = 0  # in a row
+        self._is_slow = False  # when it registered
         self._asked_s = -inf
         self._restored_revision = 0
         self._salted: tuple[object, ...] = ()  # what the salts below were made from
@@ -90,7 +99,11 @@ class LeaseKeeper:
         """Put `lease` into force before making the change. `refusing` is what probes found."""
         address, record = self._node.address, snapshot.records.get(self._node.address)
         self._silences.note(snapshot, refusing, now)
+        self._served_unasked |= self.permit.tenure > 0 and now >= self.resumes_s
         restored_revision = snapshot.revisions.get(RESTORED, 0)
+        if (memory := self.memory.about(snapshot.map)) is not self.memory:
+            self.memory, self.permit = memory, PlacedPermit()
+            self._incarnation, self.lease = "", Lease()
         gone_back = self.memory.contradicts(snapshot) and not restored_revision
         if (
             now - self._asked_s > LEASE_S
@@ -102,8 +115,9 @@ class LeaseKeeper:
         longest_break_s = LEASE_S if address in snapshot.alive else RECOVERY_S + ALIVE_TTL_S
         self._saw_outage |= self._has_served and now - self._asked_s > longest_break_s
         self._asked_s, self._restored_revision = asked_s, restored_revision
+        self._slow_snapshots = self._slow_snapshots + 1 if now - asked_s > SLOW_S else 0
         self.registered = self.busy = False
-        self.reads_all = address in snapshot.editors or address == min(snapshot.waiting, default="")
+        self.reads_all = address in snapshot.editors or address == snapshot.first_waiting
         if gone_back:
             self.obstacle = "etcd has gone back in time"
             cause = "etcd has gone back in time, so the store stops"
@@ -131,13 +145,13 @@ class LeaseKeeper:
         return None
 
     def _register(self, snapshot: Snapshot, old: NodeRecord | None, now: float) -> Change | None:
-        address, socket_id, capacity_bytes = self._node
+        address, socket_id = self._node.address, self._node.socket_id
         takes_over = old is not None and old.socket_id != socket_id
         if takes_over and address not in self._silences.stopped():
             self.obstacle = f"a node on another machine or socket is registered as {address}"
             self._give_up_tenure()
             return None
-        starts_anew = takes_over or (old is not None and self._has_undone_blocks(snapshot))
+        why_anew = self._why_anew(snapshot, old) if old else ""
         self.obstacle = "it is registering in etcd"
         self._silences.forget()
         put = {ALIVE + address: b""}
@@ -145,22 +159,58 @@ class LeaseKeeper:
             record = old  # etcd dropped the key too soon; the node serves on meanwhile
         else:
             self._incarnation, self.lease = self._rng.randbytes(12).hex(), Lease()
-            # A data directory resumes only if it was the last to serve this socket.
-            contents_id = old.contents_id if old and not starts_anew else self._incarnation
+            contents_id = old.contents_id if old and not why_anew else self._incarnation
             version = snapshot.map.version if snapshot.map else 0
-            record = NodeRecord(self._incarnation, socket_id, contents_id, version, capacity_bytes)
-            if snapshot.map and address in snapshot.map.lost:
-                record = structs.replace(record, on_probation=True)
-            put[WAITING + address] = json.encode(self._answer("", snapshot))
+            record = NodeRecord(
+                self._incarnation,
+                socket_id,
+                contents_id,
+                version,
+                self._node.capacity_bytes,
+                on_probation=snapshot.map is not None and address in snapshot.map.lost,
+                arena_id=self._node.arena_id,
+                keeps_blocks=self._node.keeps_blocks,
+            )
+            # It answers a roll call at once, since its key may not last until its next round.
+            first = snapshot.waiting.get(snapshot.first_waiting)
+            self._is_slow = self._slow_snapshots > 1
+            put[WAITING + address] = json.encode(
+                self._answer(first.caller if first else "", snapshot)
+            )
         put[NODES + address] = json.encode(record)
         self.probation_ends_s = now + PROBATION_S if record.on_probation else -inf
-        if starts_anew and snapshot.map:  # which also lets a backup from before it be noticed
+        expect = snapshot.unchanged(MAP, NODES + address)
+        # A new map also lets a backup from before it be noticed.
+        if snapshot.map and why_anew:
             new = storemap.begin_tenure(snapshot.map, address, self._rng)
-            put[MAP] = storemap.encode_map(new)
-            why = "is another machine" if takes_over else "served by a map that etcd has lost"
-            cause = f"map {new.version}: {address} {why}, so it starts empty"
-            return Change(snapshot.unchanged(MAP, NODES + address), put, cause=cause)
-        return Change(snapshot.unchanged(MAP, NODES + address), put)
+            cause = f"{address} {why_anew}, so it starts empty"
+        elif snapshot.map and old and self._replaces_directory(snapshot, old):
+            new = storemap.next_version(snapshot.map, self._rng)
+            cause = f"{address} has other blocks than before"
+        else:
+            return Change(expect, put)
+        put[MAP] = storemap.encode_map(new)
+        return Change(expect, put, cause=f"map {new.version}: {cause}")
+
+    def _why_anew(self, snapshot: Snapshot, old: NodeRecord) -> str:
+        """Why the node may not go on in the tenure of this record; empty if it may."""
+        if old.socket_id != self._node.socket_id:
+            return "is another machine"
+        # A node that started empty and has had no lease yet still finds its predecessor's record.
+        known = ("", self._node.arena_id, self.memory.last.arena_id if self.memory.last else "")
+        if self._resumed and old.arena_id not in known:
+            self._give_up_tenure()
+            return "was served by another node meanwhile"
+        # That directory may return, and serve in its tenure before it has reached etcd. Only blocks
+        # that this node has taken in the same way are worth the risk of two writes under one key.
+        if self._replaces_directory(snapshot, old) and not (self._resumed or self._served_unasked):
+            self._give_up_tenure()
+            return "is back without its data directory's blocks"
+        return "served by a map that etcd has lost" if self._has_undone_blocks(snapshot) else ""
+
+    def _replaces_directory(self, snapshot: Snapshot, old: NodeRecord) -> bool:
+        is_member = snapshot.map is not None and self._node.address in snapshot.map.nodes
+        return is_member and old.keeps_blocks and old.arena_id not in ("", self._node.arena_id)
 
     def _has_undone_blocks(self, snapshot: Snapshot) -> bool:
         has_blocks = self._resumed or self._has_served or self.memory.last is not None
@@ -171,7 +221,7 @@ class LeaseKeeper:
 
     def _wait(self, snapshot: Snapshot) -> Change | None:
         """The first waiting node calls the roll once nobody is left to vouch; the others answer."""
-        address, first = self._node.address, min(snapshot.waiting)
+        address, first = self._node.address, snapshot.first_waiting
         # One node in a hurry is enough to end a roll call. All of them would swamp a weak etcd.
         self.lease, self.registered = Lease(), True
         self.busy = address == first or len(snapshot.waiting) <= MAX_HURRIED
@@ -187,9 +237,10 @@ class LeaseKeeper:
         return None
 
     def _answer(self, caller: str, snapshot: Snapshot) -> Waiting:
-        era = snapshot.map.era if snapshot.map else None
-        remembers = self._resumed if era == "" else self.memory.eras[-1:] == (era,)
-        return Waiting(caller, remembers, self._has_served, self._saw_outage)
+        remembers = False
+        if current := snapshot.map:
+            remembers = self.memory.vouches_for(current.era) if current.era else self._resumed
+        return Waiting(caller, remembers, self._has_served, self._saw_outage, self._is_slow)
 
     def _serve(
         self, snapshot: Snapshot, record: NodeRecord, asked_s: float, now: float
@@ -229,10 +280,28 @@ def _vouch(snapshot: Snapshot) -> Change | None:
 
 def keep_ranges(snapshot: Snapshot, node: Applicant, away_s: float) -> Change | None:
     """Starts the count towards the node's eviction again, and makes it `away_s` longer. No process
-    may be serving at the node's socket. A node that is to be drained gets no more time."""
-    key, record = NODES + node.address, snapshot.records.get(node.address)
-    if not record or record.socket_id != node.socket_id or node.address in snapshot.unwanted:
+    may be serving at the node's socket."""
+    if not (record := _record_to_keep(snapshot, node)):
         return None
     record = structs.replace(record, incarnation="stopped", away_s=max(record.away_s, away_s))
-    gone = (ALIVE + node.address, WAITING + node.address)
-    return Change(snapshot.unchanged(key), {key: json.encode(record)}, gone)
+    return _step_aside(snapshot, node.address, record)
+
+
+def keep_while_loading(snapshot: Snapshot, node: Applicant, load: str) -> Change | None:
+    """Starts that count again, unless the node fails at every start. `load` names this one."""
+    if not (record := _record_to_keep(snapshot, node)):
+        return None
+    loads = record.loads + (record.incarnation != load)
+    record = structs.replace(record, incarnation=load, loads=loads)
+    return _step_aside(snapshot, node.address, record) if loads <= MAX_LOADS else None
+
+
+def _record_to_keep(snapshot: Snapshot, node: Applicant) -> NodeRecord | None:
+    """A node that is to be drained gets no more time."""
+    record = snapshot.records.get(node.address)
+    is_own = record is not None and record.socket_id == node.socket_id
+    return record if is_own and node.address not in snapshot.unwanted else None
+
+
+def _step_aside(snapshot: Snapshot, address: str, record: NodeRecord) -> Change:
+    return replace(_rewrite(snapshot, address, record), delete=(ALIVE + address, WAITING + address))

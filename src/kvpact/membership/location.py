@@ -34,7 +34,8 @@ def tls_files() -> list[str | None]:
         raise ValueError("set both KVPACT_ETCD_CERT and KVPACT_ETCD_KEY, or neither")
     for name, path in zip(names, paths, strict=True):
         if path and not os.access(path, os.R_OK):
-            raise ValueError(f"{name} names {path}, which cannot be read")
+            # Its value is left out, since it may be the key itself.
+            raise ValueError(f"{name} must be the path of a file that can be read")
     return paths
 
 

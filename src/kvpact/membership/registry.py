@@ -6,6 +6,7 @@ from functools import cached_property, lru_cache
 
 from msgspec import DecodeError, Struct, json
 
+from kvpact.identity import ID_BYTES
 from kvpact.membership.storemap import StoreMap, decode_map
 
 MAP = "map"
@@ -16,9 +17,9 @@ ALIVE = "alive/"  # vanishes with an etcd lease, about two seconds after its nod
 WAITING = "waiting/"  # the node is alive, but nobody has vouched for this etcd to it yet
 DRAIN = "drain/"  # the node must leave, and stay out until an operator removes the key
 RETIRED = "retired/"  # a generation's id in hex; the value is its name
-LAST_RETIRED = "last-retired"  # rewritten with each of those, so that they need not be read again
+LAST_RETIRED = "last-retired"  # the latest ids of those, so that the rest need not be read again
 
-BULK_MARKERS = (MAP, LAST_RETIRED)
+MAX_LAST_RETIRED = 16
 EDITORS = 3  # the first living nodes by address read every key, and change the map
 MAX_VOUCHED = 32  # nodes in one transaction; etcd allows it 128 operations
 
@@ -33,6 +34,9 @@ class NodeRecord(Struct, frozen=True, rename={"socket_id": "seat", "contents_id"
     capacity_bytes: int = 0
     away_s: float = 0  # it has stopped for a planned restart, and keeps its ranges this much longer
     on_probation: bool = False  # it was evicted, and has not yet lived long enough to be let in
+    arena_id: str = ""  # of the blocks that last served the address; empty up to release 0.3
+    keeps_blocks: bool = True  # they are in a data directory, and so may outlive the process
+    loads: int = 0  # how many processes have been slow to load them since one last registered
 
 
 class Waiting(Struct, frozen=True):
@@ -40,6 +44,7 @@ class Waiting(Struct, frozen=True):
     remembers: bool  # it has served in this era, and finds nothing missing from etcd
     interrupted: bool = False  # this process has served, so it is not just starting
     saw_outage: bool = False  # it lost its lease to more than a short break of its own link
+    slow: bool = False  # so slow to reach etcd that it could not call the roll
 
 
 @dataclass(frozen=True)
@@ -57,7 +62,8 @@ class Snapshot:
     alive_count: int
     waiting: Mapping[str, Waiting]
     unwanted: frozenset[str]  # the nodes under DRAIN, whether or not they have left
-    retired: frozenset[bytes]
+    last_retired: bytes
+    retired: frozenset[bytes] = frozenset()
 
     def unchanged(self, *keys: str) -> dict[str, int]:
         return {key: self.revisions.get(key, 0) for key in keys}
@@ -87,6 +93,11 @@ class Snapshot:
         return sorted(set(lost) - self.records.keys() - self.unwanted)
 
     @cached_property
+    def first_waiting(self) -> str:
+        """Who calls the roll; empty if none waits."""
+        return min(self.waiting, key=lambda node: (self.waiting[node].slow, node), default="")
+
+    @cached_property
     def editors(self) -> list[str]:
         return sorted(self.alive)[:EDITORS]
 
@@ -107,18 +118,25 @@ class Change:
     cause: str = ""  # for the log
 
 
+def retire(snapshot: Snapshot, generation: bytes, name: bytes) -> Change:
+    latest = (generation + snapshot.last_retired)[: MAX_LAST_RETIRED * ID_BYTES]
+    put = {RETIRED + generation.hex(): name, LAST_RETIRED: latest}
+    return Change(snapshot.unchanged(LAST_RETIRED), put)
+
+
 def small_keys(node: str | None) -> list[tuple[str, int]]:
     """What to read beside the map and the retired generations, with the most keys under each
     prefix (0 for all). ALIVE comes first, since its count is wanted."""
+    shared = OPENED, RESTORED, LAST_RETIRED
     if node is None:
-        return [(key, 0) for key in (ALIVE, WAITING, NODES, DRAIN, OPENED, RESTORED)]
+        return [(key, 0) for key in (ALIVE, WAITING, NODES, DRAIN, *shared)]
     own = [prefix + node for prefix in (ALIVE, WAITING, NODES, DRAIN)]
-    return [(ALIVE, EDITORS), (WAITING, MAX_VOUCHED), *((k, 0) for k in (*own, OPENED, RESTORED))]
+    return [(ALIVE, EDITORS), (WAITING, MAX_VOUCHED), *((k, 0) for k in (*own, *shared))]
 
 
 def read_snapshot(entries: Entries, whole: bool, alive_count: int) -> Snapshot:
     """Raises ValueError if the entries are not a store's."""
-    under: dict[str, dict[str, bytes]] = {p: {} for p in (NODES, ALIVE, WAITING, DRAIN, RETIRED)}
+    under: dict[str, dict[str, bytes]] = {p: {} for p in (NODES, ALIVE, WAITING, DRAIN)}
     for key, (value, _) in entries.items():
         prefix, slash, name = key.partition("/")
         if slash:
@@ -135,7 +153,7 @@ def read_snapshot(entries: Entries, whole: bool, alive_count: int) -> Snapshot:
             alive_count,
             {n: json.decode(value, type=Waiting) for n, value in sorted(under[WAITING].items())},
             frozenset(under[DRAIN]),
-            frozenset(map(bytes.fromhex, under[RETIRED])),
+            entries.get(LAST_RETIRED, (b"", 0))[0],
         )
     except (DecodeError, ValueError) as error:
         raise ValueError(f"its keys in etcd are not a kvpact store's: {error}") from None

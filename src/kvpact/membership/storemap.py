@@ -52,6 +52,7 @@ class StoreMap(Struct, frozen=True):
     named_before_eras: bool = True  # the era began with the blocks of such a map, and kept them
     kept_era: Era | None = None  # an earlier one, whose placed keys live on
     tenures: tuple[int, ...] = ()  # one for each of `nodes`
+    first_era: str = ""  # see `origin`
 
     def __post_init__(self) -> None:
         count = len(self.owners)
@@ -76,6 +77,11 @@ class StoreMap(Struct, frozen=True):
     @property
     def placed_era(self) -> Era:
         return self.kept_era or self.plain_era
+
+    @property
+    def origin(self) -> str:
+        """Tells the store from one of the same name in another etcd. It outlasts every era."""
+        return self.first_era or self.placed_era.name
 
     def descends_from(self, version: int, stamp: int) -> bool:
         """Whether that map is this one, or one of the recent ones that led to it."""
@@ -138,7 +144,7 @@ def begin_era(old: StoreMap, rng: Random, keep_blocks: bool = False) -> StoreMap
     """The same owners, with every range empty. Only a map that has no era can `keep_blocks`."""
     assert not (keep_blocks and old.era)
     era = rng.randbytes(12).hex()
-    new = next_version(old, rng)
+    new = structs.replace(next_version(old, rng), first_era=old.origin or era)
     return structs.replace(new, era=era, named_before_eras=keep_blocks, kept_era=None)
 
 

@@ -24,6 +24,13 @@ PROBATION_S: Final = 5.0
 """An evicted node must stay alive this long to be let back in, so one that flaps stays out."""
 RESTART_S: Final = 60.0
 """A node that stops for a planned restart keeps its ranges this much longer."""
+LEAVE_S: Final = 2.5 * CALL_TIMEOUT_S
+"""It tries this long to say so, which takes it past two silent members of etcd."""
+SLOW_S: Final = ALIVE_TTL_S / 3
+"""A node whose snapshots take longer may lose its key between two rounds."""
+ROLL_CALL_S: Final = 2 * RECOVERY_S
+"""A roll call waits no longer for a node that keeps turning up and never answers. Two short breaks
+in a row fit in it."""
 
 assert LONGEST_ROUND_S < CALL_TIMEOUT_S, "every node has read a new map within a call's time"
 assert CALL_TIMEOUT_S < ALIVE_TTL_S - LONGEST_ROUND_S, "a call lost as a break ends evicts no node"

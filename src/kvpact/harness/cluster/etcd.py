@@ -6,7 +6,7 @@ import socket
 import sys
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -65,12 +65,15 @@ class LocalEtcd:
 
         return Admin(parse_location(self.url))
 
-    def wait_formed(self, nodes: int) -> None:
-        """Waits until this many nodes serve equal shares."""
+    def wait_formed(self, nodes: int, among: Collection[str] = ()) -> None:
+        """Waits until this many nodes serve equal shares, less those `among` them that stay out
+        because they were drained."""
         deadline_s = time.monotonic() + START_TIMEOUT_S
         while time.monotonic() < deadline_s and all(m.alive for m in self.members.values()):
             with contextlib.suppress(TimeoutError, ConnectionError):
-                return self.admin().wait_even(nodes, timeout_s=0)
+                admin = self.admin()
+                drained = admin.snapshot().unwanted.intersection(among)
+                return admin.wait_even(nodes - len(drained), timeout_s=0)
             time.sleep(POLL_GAP_S)
         raise HarnessError(f"the store did not form in etcd:\n{self._context.log_tail()}")
 

@@ -62,14 +62,14 @@ class LocalStore(contextlib.ExitStack):
             join = ["--join", self.etcd.url] if self.etcd and "--join" not in flags else []
             node = Node(address, capacity, *flags, *join, context=self.context)
         self.nodes.append(node)
-        self.callback(node.kill)
+        self.callback(node.discard)
         return node
 
     def start(self) -> None:
         """Returns when every node serves its share."""
         start_all(self.processes)
         if self.etcd:
-            self.etcd.wait_formed(len(self.nodes))
+            self.etcd.wait_formed(len(self.nodes), [node.address for node in self.nodes])
 
 
 @contextlib.contextmanager
