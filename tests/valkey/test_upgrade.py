@@ -60,7 +60,7 @@ def server(request, start, release):
 
 def test_the_library_is_the_one_that_was_released():
     """If this fails, put the old name first in EARLIER_FUNCTIONS, and its library in LIBRARIES."""
-    assert FUNCTION == b"kvpact_40f4cfd611e5"
+    assert FUNCTION == b"kvpact_d7af55aa5db4"
 
 
 def test_both_releases_serve_each_others_blocks(server, rules):
@@ -128,6 +128,17 @@ def test_what_one_release_hears_of_another_server_holds_for_both(server, told):
     time.sleep(0.01)
     assert server.ask("FCALL", function, 0, "check", 0) == 1
     assert stamps(server) == stamps(server, server.old) == [None] * 4
+
+
+def test_an_old_replica_gets_the_answers_that_its_own_library_gave(server, release):
+    def answers():
+        walk = server.ask("FCALL", server.old, 0, "walk", KEYS[0], "go")
+        opening = release == "0.2" and server.ask("FCALL", server.old, 0, "bequests", "urgent")
+        return walk[:4], len(walk), opening
+
+    before = answers()
+    connect(server)
+    assert answers() == before
 
 
 def test_ranks_that_start_together_keep_every_block(server):

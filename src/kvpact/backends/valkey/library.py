@@ -11,7 +11,8 @@ EARLIER_FUNCTIONS = (b"kvpact_1a4d93356449", b"kvpact_d9457a2ce3ec")
 
 # Valkey lets a library call nothing while it loads, so the files run at the first call. Their
 # local variables then last from call to call. The function is not declared read-only even for
-# reads, so that the pause before a hash slot's handover holds those back too.
+# reads, so that the pause before a hash slot's handover holds those back too. A request may have a
+# form of its own for one of the names.
 _FRAME = b"""#!lua name=%(name)b
 local calls = 0 -- of the function, with the present one
 local function start()
@@ -19,13 +20,13 @@ local function start()
 return requests
 end
 local requests
-local function serve(_, arguments)
-  calls = calls + 1
-  requests = requests or start()
-  return requests[arguments[1]](arguments)
-end
 local names, flags = {'%(name)b', '%(earlier)b'}, {'allow-oom', 'allow-cross-slot-keys'}
 for i = 1, #names do
+  local function serve(_, arguments)
+    calls = calls + 1
+    requests = requests or start()
+    return (requests[names[i] .. ' ' .. arguments[1]] or requests[arguments[1]])(arguments)
+  end
   redis.register_function{function_name = names[i], flags = flags, callback = serve}
 end"""
 

@@ -17,7 +17,12 @@ function requests.inherit(arguments)
   return 0
 end
 
--- Release 0.3 asks this while it sees the library of 0.2. No slot is given a label that way.
-function requests.lacks_label()
-  return -1
+-- Replicas of 0.2 must get through their opening questions, or they could not report a move.
+requests['kvpact_d9457a2ce3ec bequests'] = function() return {0} end
+
+-- They expect the server's load and capacity after the fourth number.
+requests['kvpact_d9457a2ce3ec walk'] = function(arguments)
+  local answer = requests.walk(arguments)
+  for _ = 1, #answer > 1 and 2 or 0 do table.insert(answer, 5, 0) end
+  return answer
 end

@@ -39,7 +39,7 @@ def replace_earlier_libraries(server: Server) -> bool:
     topology, stamp = server.topology(), os.urandom(8).hex().encode()
     own = topology.slots[topology.myself] if topology.clustered else 1
     slots = [slot for slot in range(HASH_SLOTS) if own >> slot & 1]
-    # The swap takes 40 us a slot, and every rank that starts now would repeat it.
+    # The swap takes 25 us a slot, and every rank that starts now would repeat it.
     turn = [key_in_slot(slot, b"swap") for slot in slots[:1]]
     while turn and not server.ask("SET", *turn, 1, "NX", "EX", TURN_S):
         time.sleep(TURN_POLL_S)
