@@ -15,7 +15,8 @@ numbers before it reads the new one. It needs no memory of closed links, since a
 after the node has admitted it. Tombstones for stored offloads were not used: 65,536 of them may last under a
 minute.
 
-**Test.** `tests/store/test_old_links.py`; all five cases fail without the fix. The first script now fails in
+**Test.** `tests/simulated/test_old_links.py`, with a new kind of fault that the random runs draw too, and
+`tests/store/test_old_links.py`, where all five cases fail without the fix. The first script now fails in
 its own proxy, which writes to a link that the node has closed. With that error ignored it passes, with two
 late links and with one.
 

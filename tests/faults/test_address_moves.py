@@ -17,7 +17,8 @@ from raw import RawClient, block_id
 
 from kvpact import Reason, codes
 from kvpact.identity import digest
-from kvpact.store.witness import TOKEN_BYTES
+from kvpact.store import directory
+from kvpact.store.witness import TOKEN_BYTES, witness_path
 from kvpact.timing import SUSPECT_S, TERM_S
 from kvpact.wire.store_messages import PLACED_IN_LIST, ExecutorGreeting, Lookup, Serial
 
@@ -128,7 +129,8 @@ def test_a_short_pause_or_restart_behind_a_proxy_loses_no_plain_key(cluster, tmp
 
 
 @pytest.mark.slow
-def test_plain_keys_from_before_terms_are_kept_by_the_first_term_only(cluster, tmp_path):
+@pytest.mark.parametrize("moved", [False, True])
+def test_plain_keys_from_before_terms_are_kept_only_on_the_operators_word(cluster, tmp_path, moved):
     """With --fixed-address a node names its plain keys as release 0.2 did."""
     node = cluster.node("1MiB", "--data-dir", tmp_path, "--fixed-address")
     for path in (witness_of(node.address), retired_copy_of(node.address)):
@@ -141,13 +143,29 @@ def test_plain_keys_from_before_terms_are_kept_by_the_first_term_only(cluster, t
     put_header(tmp_path, text := json.dumps(header).encode())
     witness = witness_of(node.address)
     witness.write_bytes(digest(text) + witness.read_bytes()[TOKEN_BYTES:])
-    node.command.remove("--fixed-address")
+    if moved:
+        node.command.remove("--fixed-address")
+        move(proxy, cluster.node())
+        assert visit(cluster, proxy.address, "new") == "new"
+        move(proxy, node)
     node.start()
-    assert visit(cluster, proxy.address) == "old"
-    node.pause()
-    time.sleep(TERM_S)
-    node.resume()
-    assert visit(cluster, proxy.address) is None
+    assert visit(cluster, proxy.address) == (None if moved else "old")
+
+
+def test_an_address_that_came_after_a_directory_of_0_2_was_made_counts_as_moved(
+    tmp_path, monkeypatch
+):
+    now = round(100 * time.monotonic())  # as the kernel stamps an address
+    monkeypatch.setattr(directory, "first_stamps", lambda _: [now - 500, now + 500])
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        directory.DataDirectory(tmp_path, 4096, listener).close()
+        header = json.loads((tmp_path / "kvpact.json").read_text()) | {"kvpact_data_version": 2}
+        put_header(tmp_path, text := json.dumps(header).encode())
+        witness = witness_path(listener)
+        witness.write_bytes(digest(text) + witness.read_bytes()[TOKEN_BYTES:])
+        with directory.DataDirectory(tmp_path, 4096, listener) as opened:
+            witness.unlink()
+            assert opened.resumed and opened.first_stamps == [now - 500]
 
 
 def test_a_link_that_outlives_a_move_gets_no_replaced_write_and_is_closed(cluster):

@@ -38,7 +38,7 @@ from kvpact.memory import HUGE_PAGE_BYTES, Region, available_bytes
 from kvpact.sizes import format_size
 from kvpact.store.index import MAX_RETIRED, Index
 from kvpact.store.ledger import Ledger, Unproven, digest_retired, ledger_bytes
-from kvpact.store.own_addresses import first_stamps
+from kvpact.store.own_addresses import first_stamps, stamped_before
 from kvpact.store.retired import (
     CHECK_BYTES,
     CHECKS_BYTES,
@@ -121,7 +121,6 @@ class DataDirectory(ExitStack):
         self._fixed_address = fixed_address
         self.first_stamps = first_stamps(listener)
         self.terms: dict[str, SavedTerm] = {}
-        self.predates_terms = False
         self._sizes = {BLOCKS: capacity_bytes, LEDGER: ledger_bytes(capacity_bytes)}
         self._fd = _lock(path)
         with ExitStack() as lock:
@@ -172,7 +171,9 @@ class DataDirectory(ExitStack):
         if header.capacity_bytes != self._capacity_bytes:
             raise Unproven(f"its capacity was {header.capacity_bytes} bytes")
         if header.kvpact_data_version < 3:
-            header.first_stamps, header.fixed_address = self.first_stamps, self._fixed_address
+            made_s = os.lstat(HEADER, dir_fd=self._fd).st_mtime
+            header.first_stamps = stamped_before(self.first_stamps, made_s)
+            header.fixed_address = self._fixed_address
         if header.fixed_address != self._fixed_address:
             raise Unproven("--fixed-address was added or taken away")
         for name, size in (self._sizes | {RETIRED: RETIRED_BYTES}).items():
@@ -188,9 +189,8 @@ class DataDirectory(ExitStack):
         saved = ledger.load(self._retired)
         revoke_witnesses(self._listener, keep_own=True)
         self.server, self.first_stamps = bytes.fromhex(header.nonce), header.first_stamps
-        self.predates_terms = header.kvpact_data_version < 3
         with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            saved_terms = b"{}" if self.predates_terms else self._read(TERMS, TERMS_BYTES)
+            saved_terms = self._read(TERMS, TERMS_BYTES)
             self.terms = msgspec.json.decode(saved_terms, type=dict[str, SavedTerm])
         if header.kvpact_data_version < FORMAT_VERSION:
             header.kvpact_data_version = FORMAT_VERSION

@@ -19,6 +19,7 @@ from kvpact.store.terms import NO_SALT
 from kvpact.timing import TICK_S
 from kvpact.wire.address import split_address
 
+STAMPS_A_SECOND = 100  # since the boot
 MAX_FIRST_STAMPS = 64  # they must fit in a data directory's header
 
 # From rtnetlink(7) and linux/if_addr.h.
@@ -35,6 +36,12 @@ def first_stamps(listener: socket.socket) -> list[int]:
     if ip_address(listener.getsockname()[0]).is_loopback:
         return []
     return sorted(set(_read_stamps().values()))[:MAX_FIRST_STAMPS]
+
+
+def stamped_before(stamps: list[int], unix_s: float) -> list[int]:
+    """Those of addresses that the machine has had ever since then."""
+    since_boot_s = time.monotonic() - (time.time() - unix_s)
+    return [stamp for stamp in stamps if stamp / STAMPS_A_SECOND <= since_boot_s]
 
 
 class OwnAddresses:

@@ -52,7 +52,6 @@ class Keeper(Protocol):
     """Keeps terms beside the blocks. One that it gives back late or stale has simply run out."""
 
     terms: dict[str, SavedTerm]  # of the last process, by address
-    predates_terms: bool  # the blocks were written by a release that had none
 
     def save_terms(self, terms: dict[str, SavedTerm]) -> None: ...
 
@@ -60,10 +59,9 @@ class Keeper(Protocol):
 class Term:
     """What the dials of one address have shown. Times are on a clock that counts pauses."""
 
-    def __init__(self, rng: Random, saved: SavedTerm | None, keeps_old_keys: bool) -> None:
+    def __init__(self, rng: Random, saved: SavedTerm | None) -> None:
         self._rng = rng
         self._salt, self._until_s = saved or (NO_SALT, -inf)
-        self._keeps_old_keys = keeps_old_keys  # the first term takes over the unsalted names
         self._first_s = inf  # since when the node has found itself without a gap
         self._last_s = self._until_s - TERM_S  # when it began the latest dial that did
         self._other_s = -inf  # when it last found another node
@@ -91,8 +89,7 @@ class Term:
         if now >= self._until_s:
             if dialled_s - self._first_s < TERM_S * CLOCK_TOLERANCE:
                 return
-            self._salt = NO_SALT if self._keeps_old_keys else self._rng.randbytes(ID_BYTES)
-            self._keeps_old_keys = False
+            self._salt = self._rng.randbytes(ID_BYTES)
         self._until_s = self._last_s + TERM_S
 
     def found_nobody(self, dialled_s: float, now: float) -> None:
@@ -102,7 +99,6 @@ class Term:
     def found_another(self, now: float) -> None:
         self._until_s, self._last_s, self._other_s = -inf, -inf, now
         self.elsewhere_s = min(self.elsewhere_s, now)
-        self._keeps_old_keys = False
 
 
 class _Dial:
@@ -186,21 +182,17 @@ class Terms:
         self._network, self._own_greeting, self._own_salt = network, own_greeting, own_salt
         self._addresses: OrderedDict[str, _Address] = OrderedDict()  # the last one called is last
         self._keeper = keeper
-        self._called: set[str] = set()  # the first MAX_ADDRESSES
         self._due_s = -inf
         for address, saved in keeper.terms.items() if keeper else ():
             if network.clock() < saved.until_s:
-                self._watch(address, Term(network.rng, saved, keeps_old_keys=False))
+                self._watch(address, Term(network.rng, saved))
 
     def called_at(self, address: str) -> bool:
         """A caller has dialled this address. True if a term there is about to begin."""
-        if is_first := address not in self._called and len(self._called) < MAX_ADDRESSES:
-            self._called.add(address)
         if self._own_salt(address) is not None:
             return False
         if address not in self._addresses:
-            keeps_old_keys = is_first and self._keeper is not None and self._keeper.predates_terms
-            self._watch(address, Term(self._network.rng, None, keeps_old_keys))
+            self._watch(address, Term(self._network.rng, None))
         self._addresses.move_to_end(address)
         if len(self._addresses) > MAX_ADDRESSES:
             self._addresses.popitem(last=False)[1].close()
