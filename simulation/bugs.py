@@ -35,6 +35,7 @@ from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.records import Cancel, Inherited, Named
 from kvpact.store import eviction
 from kvpact.store.claims import Claims
+from kvpact.store.clients import Clients
 from kvpact.store.index import Index
 from kvpact.store.turns import Turns
 from kvpact.wire.store_messages import PENDING
@@ -200,6 +201,10 @@ def verdict_is_sent_once():
         nodes._loop.before_sleep.append(lambda: nodes._acknowledged(state, task))
 
     return _wrap(Nodes, "_send_verdict", forget)
+
+
+def old_links_are_obeyed():
+    return _edit(Clients, "add", "number < serial.number", "False")
 
 
 def only_the_leader_publishes():

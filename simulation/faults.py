@@ -5,7 +5,7 @@ from typing import get_args
 from kvpact import crashpoints
 from kvpact.agreement.messages import SealMessage
 from kvpact.wire.store_messages import PURPOSE
-from simulation.deliveries import SETTLE_TAG
+from simulation.deliveries import PUT_TAG, SETTLE_TAG
 from simulation.history import Fault
 
 DURATIONS_S = (0.01, 0.1, 0.4, 0.8, 1.05, 1.3, 2.0, 3.5)
@@ -27,6 +27,7 @@ class Faults:
         self._may_last_long = clock.draw("long_faults", (False, False, True))
         self._verdict_ambushes = []
         self._corruptions = 0
+        self._strandings = []
         self._armed = True
         self._network.spy = self._spy
 
@@ -172,6 +173,10 @@ class Faults:
     def corrupt_slice(self, rank, seconds):
         self._corruptions += 1
 
+    def strand_link(self, rank, seconds):
+        """Slices that are about to be sent arrive long after their link has been replaced."""
+        self._strandings.append(seconds)
+
     def reset_at_verdict(self, rank, seconds):
         def strike(link, sender):
             self._reset(link)
@@ -220,6 +225,11 @@ class Faults:
         elif self._corruptions and frame.sums:
             self._corruptions -= 1
             self._corrupt(link, frame)
+        elif self._strandings and tag == PUT_TAG:
+            seconds = self._strandings.pop()
+            self._clock.note("FAULT", "strands a link of", link.process.host, f"{seconds:.3f} s")
+            link.strand(seconds)
+            self._mark(self._ends(link), 0.3)
         elif self._verdict_ambushes and tag == SETTLE_TAG and self._clock.chance(0.5):
             strike = self._verdict_ambushes.pop()
             self._clock.note("FAULT", "strikes as", link.process.host, "sends a verdict")
@@ -320,6 +330,7 @@ KINDS = [
     "restart_node",
     "cut_from_node",
     "stall_link",
+    "strand_link",
     "throttle_node",
     "corrupt_slice",
     "reset_at_verdict",

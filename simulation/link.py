@@ -75,6 +75,7 @@ class Link:
         self._frames = deque()  # sent, and not yet read in full
         self._last_arrival_s = 0.0
         self._lost_from_s = inf
+        self._stranded = False
         self._receiving = None  # where the slices of the other end's first frame go
         process.links[self] = None
 
@@ -143,6 +144,7 @@ class Link:
     def shut(self, lossy, reset=False, silent_s=0.0):
         """The kernel's part in closing. With `lossy`, some of what is on its way never arrives."""
         clock, other = self._clock, self.other
+        lossy, reset = lossy and not self._stranded, reset and not self._stranded
         self.closed = True
         del self.process.links[self]
         for frame in self._frames:
@@ -164,6 +166,12 @@ class Link:
     def stall(self, seconds):
         """Nothing more that this end sends arrives for so long. Other links go on."""
         self._last_arrival_s = max(self._last_arrival_s, self._clock.now + seconds)
+
+    def strand(self, seconds):
+        """As a proxy that resets this end, and yet delivers what it has taken, so much later."""
+        self._stranded = True
+        self.stall(seconds)
+        self._clock.after(0.002, self._broken, True)
 
     def depart(self, count, queued_s=0.0):
         self._left += count

@@ -1,0 +1,41 @@
+"""Slices that a proxy delivers late, after they were repeated and then replaced."""
+
+from functools import partial
+
+import pytest
+from planted import assert_caught
+
+from kvpact import Kind
+from simulation import bugs
+from simulation.ending import conclude
+from simulation.faults import Faults
+from simulation.scenarios import simulate
+from simulation.world import Setup, running
+
+
+def late_slices(clock, ranks):
+    with running(clock, Setup(ranks, replicas=2)) as world:
+        (writer, other), faults, keys = world.replicas, Faults(world), world.fresh_keys(2)
+        world.wait_healthy()
+        world.store_plain(writer, keys)
+        clock.run(clock.now + 2)  # a rank repeats what it sent on a link that had been idle
+        faults.strike("strand_link", writer.ranks[0], 3)
+        world.finish(world.run(writer, Kind.OFFLOAD, keys))
+        world.store_plain(other, keys)
+        clock.run(clock.now + 5)
+        faults.disarm()
+        reload = world.finish(world.run(other, Kind.RELOAD, keys))
+        world.checks.require(reload.ok, "saved means readable", "late slices hid a write", reload)
+        return conclude(world)
+
+
+run = partial(simulate, scenario=late_slices, seal_ambushes=0)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_late_slices_hide_no_newer_write(seed):
+    assert run(seed, ranks=1 + seed % 3).counts["faults"]
+
+
+def test_they_do_if_a_node_obeys_old_links():
+    assert_caught(bugs.old_links_are_obeyed, "saved means readable", partial(run, ranks=1), 5)
