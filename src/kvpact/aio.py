@@ -1,9 +1,9 @@
 """An executor for schedulers that run on asyncio."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
-from typing import Self
+from typing import Any, Self
 
 from kvpact.client.allocator import SlotAllocator
 from kvpact.client.arguments import Label
@@ -25,7 +25,8 @@ class AsyncExecutor:
         self._allocator = SlotAllocator(executor.pool)
         self._first_in_line = asyncio.Lock()
         self._freed = asyncio.Event()
-        self._open: dict[Submission, asyncio.Event] = {}
+        self._open: dict[Submission, asyncio.Future[Completion]] = {}
+        self._fileno = -1
 
     async def __aenter__(self) -> Self:
         """Waits until the replica has formed and the store answers."""
@@ -34,12 +35,20 @@ class AsyncExecutor:
         except BaseException:
             self.executor.close()
             raise
-        asyncio.get_running_loop().add_reader(self.executor.fileno(), self._poll)
+        self._fileno = self.executor.fileno()
+        asyncio.get_running_loop().add_reader(self._fileno, self._poll)
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        asyncio.get_running_loop().remove_reader(self.executor.fileno())
-        self._wake(await asyncio.to_thread(self.executor.close))
+        """A cancel takes effect once the executor is closed, and every call has ended."""
+        loop = asyncio.get_running_loop()
+        loop.remove_reader(self._fileno)
+        closed = loop.run_in_executor(None, self.executor.close)
+        try:
+            await asyncio.shield(closed)
+        finally:
+            await _outlast_cancels(closed)
+            self._wake(closed.result())
 
     @asynccontextmanager
     async def slots(self, count: int) -> AsyncIterator[list[int]]:
@@ -111,33 +120,43 @@ class AsyncExecutor:
             self.executor.lookup(None, keys, label=label, deadline_s=deadline_s)
         )
 
-    async def switch_generation(
-        self, name: str | None, timeout_s: float = 10, *, same_weights: bool = False
-    ) -> None:
+    def switch_generation(
+        self, name: str | None, timeout_s: float | None = 10, *, same_weights: bool = False
+    ) -> Coroutine[Any, Any, None]:
         """Open calls end first. One whose hit is from the old weights raises GenerationError."""
+        # Work is refused from this call on, since its task may be cancelled before it has begun.
+        return self._switch(self.executor._ask_switch(), name, timeout_s, same_weights)
+
+    async def _switch(
+        self, number: int, name: str | None, timeout_s: float | None, same_weights: bool
+    ) -> None:
         loop = asyncio.get_running_loop()
 
         def switch() -> None:  # it goes on, and wakes those calls, even if this task is cancelled
-            loop.call_soon_threadsafe(
-                self._wake,
-                self.executor.switch_generation(name, timeout_s, same_weights=same_weights),
-            )
+            earlier = self.executor._switch(number, name, timeout_s, same_weights)
+            loop.call_soon_threadsafe(self._wake, earlier)
 
-        await asyncio.to_thread(switch)
+        try:
+            await asyncio.to_thread(switch)
+        except asyncio.CancelledError:
+            # The caller cannot know whether it will go on, so it must not let work in if it does.
+            if number == self.executor._asked:
+                self.executor._ask_switch()
+            raise
 
     async def _result(self, submission: Submission) -> Completion:
-        if submission.accepted:
-            ended = self._open[submission] = asyncio.Event()
-            try:
-                await ended.wait()
-            except asyncio.CancelledError:
-                # The slots are the executor's until the completion, so the task cannot end before.
-                submission.cancel()
-                while not ended.is_set():
-                    with suppress(asyncio.CancelledError):
-                        await ended.wait()
-                raise
-        return submission.result()
+        if not submission.accepted:
+            return submission.result()
+        ended = self._open[submission] = asyncio.Future[Completion]()
+        try:
+            completion = await asyncio.shield(ended)
+        except asyncio.CancelledError:
+            # The slots are the executor's until the completion, so the task cannot end before.
+            submission.cancel()
+            await _outlast_cancels(ended)
+            raise
+        submission.result()  # which raises for a hit from before a switch
+        return completion
 
     def _poll(self) -> None:
         self._wake(self.executor.poll())
@@ -145,5 +164,11 @@ class AsyncExecutor:
     def _wake(self, completions: list[Completion]) -> None:
         for completion in completions:
             if ended := self._open.pop(completion.submission, None):
-                ended.set()
+                ended.set_result(completion)
             self._freed.set()  # its slots may have been given back already
+
+
+async def _outlast_cancels(future: asyncio.Future[Any]) -> None:
+    while not future.done():
+        with suppress(asyncio.CancelledError):
+            await asyncio.wait([future])

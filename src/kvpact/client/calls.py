@@ -2,12 +2,16 @@
 
 One lock guards all of it, and is never held while waiting. No step does work in proportion to the
 number of open calls, except switching and closing, which may wait anyway.
+
+A signal handler may raise between any two calls. So the three tables of calls and the rings are
+changed in an order that leaves them right, and `mend` works out everything else from those.
 """
 
 import math
 import threading
 from collections import OrderedDict
 from collections.abc import Callable
+from itertools import chain
 
 from msgspec import msgpack
 
@@ -36,6 +40,7 @@ from kvpact.ipc.channel import (
     WATCHING_NS,
 )
 from kvpact.ipc.records import (
+    CANCEL_BYTES,
     Cancel,
     Done,
     Inherited,
@@ -47,8 +52,9 @@ from kvpact.ipc.records import (
     Stop,
     Submit,
 )
+from kvpact.ipc.ring import HEADER_BYTES
 from kvpact.sizes import MAX_KEYS
-from kvpact.timing import CLOSING_S, HEARTBEAT_S, RETRY_AFTER_S, SUSPECT_S
+from kvpact.timing import CLOSING_S, HEARTBEAT_S, RETRY_AFTER_S, SUSPECT_S, TICK_S
 
 MAX_POLL_CALLS = 32
 MAX_POLL_BLOCKS = MAX_KEYS
@@ -62,7 +68,7 @@ _HIT = codes.whole(codes.HIT)
 
 class OpenCalls:
     def __init__(self, system: System, process: Process, slots: int) -> None:
-        self.lock = threading.Lock()
+        self._lock = threading.RLock()  # which knows its holder; see `lock`
         self.channel = process.channel
         self.words = self.channel.words
         self.slots = SlotClaims(slots)
@@ -71,6 +77,8 @@ class OpenCalls:
         )
         self.open_matches = 0
         self.closed = False
+        self.halted = False  # the executor process has been ended
+        self._torn = False  # `mend` was itself interrupted
         # An accepted call is in `undecided` until its verdict, then in `_ready` until it is taken.
         self.undecided: OrderedDict[int, Submission] = OrderedDict()
         self._ready: OrderedDict[int, Submission] = OrderedDict()
@@ -87,41 +95,93 @@ class OpenCalls:
         self._ready_bell: Bell | None = None
         self._fileno = -1
 
+    @property
+    def reentered(self) -> bool:
+        """Whether this thread is in the middle of another call, as a signal handler may be."""
+        return self._lock._is_owned()  # type: ignore[attr-defined, no-any-return]
+
+    @property
+    def lock(self) -> threading.RLock:
+        if self.reentered:
+            raise RuntimeError("a signal handler that interrupts the executor may only close it")
+        return self._lock
+
     def state(self) -> int:
         if self._now_ns() - self.words[HEARTBEAT_NS] < SUSPECT_S * 1e9:
             return self.words[STATE]
         self._process.revive()
         return records.DOWN
 
-    def send(self, request: Request, urgent: bool = True) -> int | None:
-        """The record's handle, or None if the ring is full. One that is not `urgent` waits until
-        the executor is next awake."""
+    def send(self, request: Request, urgent: bool = True) -> bool:
+        """False if the ring is full. A record that is not `urgent` waits until the executor is next
+        awake."""
         record = _encode(request)
-        end = self.channel.requests.write(self._written, record, self.words[REQUESTS_READ])
-        if end is not None:
-            self._written = end
+        if fits := self._fits(record):
+            self._write(record, urgent)
+        return fits
+
+    def _fits(self, record: bytes) -> bool:
+        """Room is kept for a `Cancel` of each call and for a `Stop`, so those are never dropped."""
+        kept = (len(self.undecided) + 4) * CANCEL_BYTES
+        unread = self._written - self.words[REQUESTS_READ]
+        return unread + len(record) + 2 * HEADER_BYTES + kept <= self.channel.requests.size
+
+    def _write(self, record: bytes, urgent: bool = True) -> None:
+        try:
+            end = self.channel.requests.write(self._written, record, self.words[REQUESTS_READ])
+            assert end is not None or self.halted, "room was kept"
+            self._written = end or self._written
             if urgent and self._now_ns() >= self.words[WATCHING_NS]:
-                self._rung = end
+                self._rung = self._written
                 self.channel.request_bell.ring()
-        return end
+        except BaseException:
+            self.mend()
+            raise
 
     def accept(self, submission: Submission, submit: Submit) -> bool:
         """False if the ring is full."""
-        handle = self.send(submit)
-        if handle is None:
+        record = _encode(submit)
+        if not self._fits(record):
             return False
-        submission._handle, submission._packed_slots = handle, submit.slots
-        submission._after = submit.after
+        submission._handle = handle = self._written + HEADER_BYTES + len(record)
+        submission._packed_slots, submission._after = submit.slots, submit.after
+        submission._name = submit.name
         self.undecided[handle] = submission
+        self._write(record)
         self.open_matches += submit.kind == records.MATCH
         self.words[QUEUED + submit.kind] += len(submit.lengths)
         return True
+
+    def mend(self) -> None:
+        """Call it, under the lock, if an exception has cut a change short."""
+        if self.closed:
+            return
+        self._torn = True
+        self._written = self.channel.requests.end(self._written)
+        for handle, submission in list(self.undecided.items()):
+            if submission._codes:
+                self._make_ready(submission)
+            elif handle > self._written:
+                del self.undecided[handle]
+        calls = set(chain(self.undecided.values(), self._ready.values(), self._awaited.values()))
+        self.slots.reset((call._packed_slots, call.kind is Kind.RELOAD) for call in calls)
+        self.open_matches = sum(call.kind is Kind.MATCH for call in calls)
+        for index, kind in enumerate(KINDS):
+            self.words[QUEUED + index] = sum(len(call.keys) for call in calls if call.kind is kind)
+        self.words[RESULTS_READ] = self._read
+        self.generations.publish()
+        self.channel.request_bell.ring()
+        self.channel.result_bell.ring()
+        self._wake_waiters()
+        self._announce()
+        self._torn = False
 
     def refuse(self, submission: Submission, refusal: Refused, pressure: Pressure) -> None:
         submission.pressure, submission._retry_after_s = pressure, self._retry_after_s(pressure)
         submission._codes = codes.whole(codes.REFUSED) * len(submission.keys)
         self.words[REFUSALS + _PRESSURES.index(pressure)] += 1
-        if pressure is not Pressure.EXECUTOR_DOWN:
+        # A later id tells the peers of a skipped one, but nothing else tells them of a name.
+        if pressure is not Pressure.EXECUTOR_DOWN or refusal.name:
             refusal.by_all = pressure is Pressure.OVERLOADED
             self.send(refusal, urgent=not refusal.by_all)
 
@@ -152,11 +212,17 @@ class OpenCalls:
         return completions
 
     def take_all(self) -> list[Completion]:
-        """Every completion not yet taken, also those that a thread waits for in `result`."""
-        decided = [*self._ready.values(), *(s for s in self._awaited.values() if s._codes)]
+        """Every completion not yet taken, except those that a waiting `result` will return."""
+        decided = [*self._ready.values(), *filter(self._is_old_hit, self._awaited.values())]
         completions = [self._take(submission) for submission in decided]
+        for submission in decided:
+            submission._handed_out = True
         self._announce()
         return completions
+
+    def _is_old_hit(self, submission: Submission) -> bool:
+        hit = submission.kind is not Kind.OFFLOAD and codes.HIT in submission._codes
+        return hit and self.generations.has_left(submission.generation, submission._visit)
 
     def done(self, submission: Submission) -> bool:
         if not submission._codes:
@@ -170,42 +236,64 @@ class OpenCalls:
 
     def result(self, submission: Submission, timeout_s: float | None) -> Completion:
         handle = submission._handle
-        with self.lock:
-            if handle in self.undecided:
-                self._awaited[handle] = submission
         try:
+            with self.lock:
+                if not submission._codes:
+                    self._awaited[handle] = submission
+                elif completion := self._result(submission):
+                    return completion
             if not submission._codes and not self.wait(lambda: bool(submission._codes), timeout_s):
                 raise TimeoutError(f"{submission!r} has no verdict after {timeout_s:g} s")
+            with self.lock:
+                if completion := self._result(submission):
+                    return completion
+            raise GenerationError(
+                f"{submission!r} hit under generation {submission.generation!r}, which has been "
+                "left; switch_generation returned its completion"
+            )
         except BaseException:
             with self.lock:
                 if self._awaited.pop(handle, None) and submission._codes:
                     self._ready[handle] = submission
                     self._announce()
             raise
-        with self.lock:
-            if handle in self._ready or handle in self._awaited:
-                self._take(submission)
-                self._announce()
-            stale = self.generations.has_left(submission.generation, submission._visit)
-        if stale and submission.kind is not Kind.OFFLOAD and codes.HIT in submission._codes:
-            raise GenerationError(
-                f"{submission!r} hit under generation {submission.generation!r}, which has been "
-                "left; switch_generation returned its completion"
-            )
-        return Completion(submission)
+
+    def _result(self, submission: Submission) -> Completion | None:
+        """None for an old hit, which is the switch's to return."""
+        if self._is_old_hit(submission):
+            return None
+        if submission._handle in self._ready or submission._handle in self._awaited:
+            self._take(submission)
+            self._announce()
+        completion = Completion(submission)
+        if submission._handed_out:  # or two threads would each free them
+            completion.slots = ()
+        return completion
 
     def cancel(self, submission: Submission) -> None:
         with self.lock:
-            if submission._handle in self.undecided:
-                self.send(Cancel(submission._handle))
+            self._cancel(submission)
 
-    def cancel_all(self, timeout_s: float) -> bool:
+    def cancel_offload(self, op_id: int | None, name: bytes, keys: tuple[bytes, ...]) -> None:
+        """Under the lock. It cancels the open offload of those keys with that id or name."""
+        for call in self.undecided.values():
+            if call.op_id == op_id and call._name == name and call.kind is Kind.OFFLOAD:
+                if call.keys == keys:
+                    self._cancel(call)
+                return
+
+    def _cancel(self, submission: Submission) -> None:
+        if submission._handle in self.undecided and not submission._cancelled:
+            self._write(_encode(Cancel(submission._handle)))
+            submission._cancelled = True
+
+    def cancel_all(self, timeout_s: float | None) -> bool:
         """Whether every call has its verdict in time. The caller keeps new calls out."""
         sent = False
 
         def all_decided() -> bool:
             nonlocal sent
-            sent = sent or not self.undecided or self.send(Cancel(None)) is not None
+            sent = sent or not self.undecided or self.send(Cancel(None))
             return not self.undecided
 
         return self.wait(all_decided, timeout_s)
@@ -251,20 +339,41 @@ class OpenCalls:
 
     def stop(self, timeout_s: float) -> None:
         """Let the executor deliver its last verdicts to the store and its peers, and end."""
-        self.wait(lambda: not self.words[OWES_VERDICTS], CLOSING_S)
+        self.wait(lambda: self.halted or not self.words[OWES_VERDICTS], CLOSING_S)
         with self.lock:
             self._process.wait_gone(0)
-            self.send(Stop())
+            self._write(_encode(Stop()))
         self._process.wait_gone(timeout_s)
+
+    def halt(self) -> None:
+        """End the executor process from inside another call. The tables may be half changed, so
+        they are left to that call, and to the next poll or `close`."""
+        if not self.halted:
+            self._write_after_last(Cancel(None))
+            until_ns = self._now_ns() + CLOSING_S * 1e9
+            while self.words[OWES_VERDICTS] and self._now_ns() < until_ns:
+                self._system.wait((), TICK_S)
+            self._write_after_last(Stop())
+            self._process.wait_gone(SUSPECT_S)
+        self._process.kill()
+        self.halted = True
+        if not self.closed:
+            self.channel.result_bell.ring()
+
+    def _write_after_last(self, request: Request) -> None:
+        requests = self.channel.requests
+        requests.write(requests.end(self._written), _encode(request), self.words[REQUESTS_READ])
+        self.channel.request_bell.ring()
 
     def close(self) -> list[Completion]:
         with self.lock:
             self._process.kill()
+            self.halted = True
             while self._collect():
                 pass
-            for handle in list(self.undecided):
-                self._decide(handle, codes.whole(codes.UNDECIDED))
             completions = self.take_all()
+            for submission in list(self._awaited.values()):
+                self._take(submission)  # its slots are free now, though its thread has yet to wake
             self.closed = True
             self._wake_waiters()
             if self._ready_bell:
@@ -277,7 +386,7 @@ class OpenCalls:
 
     def disown(self) -> None:
         """Called in a forked child, to leave the executor and its open calls to the parent."""
-        self.lock, self.closed, self._ready_bell = threading.Lock(), True, None
+        self._lock, self.closed, self._ready_bell = threading.RLock(), True, None
         self.words = memoryview(bytearray(self.words)).cast("Q")
         for calls in (self.undecided, self._ready, self._awaited):
             calls.clear()
@@ -287,6 +396,15 @@ class OpenCalls:
         """Act on some results. True if more may be waiting."""
         if self.closed:
             return False
+        try:
+            if self._torn:
+                self.mend()
+            return self._collect_some()
+        except BaseException:
+            self.mend()
+            raise
+
+    def _collect_some(self) -> bool:
         channel = self.channel
         channel.result_bell.clear()
         count = 0
@@ -294,8 +412,10 @@ class OpenCalls:
             if self._recovering:
                 self._recover_one(self._recovering)
             elif found := channel.results.read(self._read):
-                record, self._read = found
-                self._on_result(_decode(record))
+                self._on_result(_decode(found[0]))
+                self._read = found[1]
+            elif self.halted and self.undecided:
+                self._decide(next(iter(self.undecided)), codes.whole(codes.UNDECIDED))
             else:
                 break
             count += 1
@@ -329,19 +449,19 @@ class OpenCalls:
         """End the oldest call that a dead executor had taken."""
         submission = next(iter(self.undecided.values()), None)
         if submission is None or submission._handle > recovered.handle:
-            self._recovering = None
             self._learned.clear()
+            self._recovering = None
             return
         operation = submission._operation
         if submission.op_id is not None:
             operation = (0, _KIND_INDEX[submission.kind], submission.op_id)
-        if operation and (learned := self._learned.pop(operation, None)):
+        if operation and (learned := self._learned.get(operation)):
             self._decide(submission._handle, learned.codes, learned.plan)
         else:
             self._decide(submission._handle, codes.whole(recovered.code))
 
     def _decide(self, handle: int, verdict: bytes, plan: Plan | None = None) -> None:
-        submission = self.undecided.pop(handle, None)
+        submission = self.undecided.get(handle)
         if submission is None:
             return
         count = len(submission.keys)
@@ -352,11 +472,15 @@ class OpenCalls:
             verdict[0] in (codes.PEER_REFUSED, codes.PEER_SKIPPED) and self.words[LOAD] == 1000
         ):
             submission._retry_after_s = self._retry_after_s(Pressure.OVERLOADED)
-        submission._codes = verdict if len(verdict) == count else verdict[:1] * count
         if codes.RETIRED in verdict:
             self.words[GENERATION_RETIRED] = 1
-        if handle not in self._awaited:
-            self._ready[handle] = submission
+        submission._codes = verdict if len(verdict) == count else verdict[:1] * count
+        self._make_ready(submission)
+
+    def _make_ready(self, submission: Submission) -> None:
+        if submission._handle not in self._awaited:
+            self._ready[submission._handle] = submission
+        del self.undecided[submission._handle]
 
     def _take_ready(self) -> list[Completion]:
         completions: list[Completion] = []
@@ -372,6 +496,14 @@ class OpenCalls:
         return completions
 
     def _take(self, submission: Submission) -> Completion:
+        try:
+            self._release(submission)
+        except BaseException:
+            self.mend()
+            raise
+        return Completion(submission)
+
+    def _release(self, submission: Submission) -> None:
         self._ready.pop(submission._handle, None)
         self._awaited.pop(submission._handle, None)
         kind, verdict, words = _KIND_INDEX[submission.kind], submission._codes, self.words
@@ -383,7 +515,6 @@ class OpenCalls:
             rest = verdict.translate(None, verdict[:1])
             words[OUTCOMES + kind * CODES + verdict[0]] += len(verdict) - len(rest)
             verdict = rest
-        return Completion(submission)
 
     def _announce(self) -> None:
         """Keep `fileno` readable for as long as `poll` has something to return."""

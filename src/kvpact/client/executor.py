@@ -37,6 +37,7 @@ from kvpact.client.results import (
     Submission,
 )
 from kvpact.client.shedding import Conversations, lot
+from kvpact.client.slots import SlotInUseError
 from kvpact.client.stats import Stats, read_stats
 from kvpact.client.system import Options, System
 from kvpact.identity import Namespace
@@ -142,7 +143,10 @@ class Executor:
         self._generations = self._calls.generations
         self._generations.switch(generation)
         self._switch_lock = threading.Lock()
-        self._switching = False
+        self._close_lock = threading.RLock()
+        # Switches are numbered as they are asked for. Work is refused until the last has succeeded.
+        self._asked = self._switched = 0
+        self._unused_switch: tuple[str | None, bool] | None = None  # made, with no work since
         self._last_ids: list[int | None] = [None] * len(KINDS)
         self._used_names = UsedNames()
         self._conversations = Conversations()
@@ -155,6 +159,10 @@ class Executor:
         """The current generation. None while a private one has not formed."""
         with self._calls.lock:
             return self._generations.name
+
+    @property
+    def _switching(self) -> bool:
+        return self._switched < self._asked
 
     def wait_ready(self, timeout_s: float | None = 30) -> None:
         """Wait until the replica has formed and the store answers."""
@@ -273,7 +281,7 @@ class Executor:
         return self._calls.fileno()
 
     def switch_generation(
-        self, name: str | None, timeout_s: float = 10, *, same_weights: bool = False
+        self, name: str | None, timeout_s: float | None = 10, *, same_weights: bool = False
     ) -> list[Completion]:
         """Move to new weights, and return the completions of all earlier operations.
 
@@ -281,13 +289,26 @@ class Executor:
         means the weights that it meant before. After a switch that was refused or timed out, work
         is refused until one succeeds.
         """
+        return self._switch(self._ask_switch(), name, timeout_s, same_weights)
+
+    def _ask_switch(self) -> int:
+        """Refuse work from now on: however the switch ends, the weights may have changed."""
+        with self._calls.lock:
+            self._asked += 1
+            return self._asked
+
+    def _switch(
+        self, number: int, name: str | None, timeout_s: float | None, same_weights: bool
+    ) -> list[Completion]:
         check_name(name)
         calls, generations = self._calls, self._generations
         with self._switch_lock:
             with calls.lock:
                 self._require_open()
-                self._switching = True  # even if the name is refused, the weights may have changed
-                if not same_weights:
+                if number < self._switched:
+                    return []  # a later switch has overtaken it
+                repeated = name is not None and (name, same_weights) == self._unused_switch
+                if not (same_weights or repeated):
                     generations.check_fresh(name)
             if not calls.cancel_all(timeout_s):
                 raise TimeoutError(
@@ -296,15 +317,20 @@ class Executor:
                 )
             with calls.lock:
                 self._require_open()
-                generations.switch(name, same_weights)
+                if not repeated:
+                    generations.switch(name, same_weights)
+                    self._unused_switch = (name, same_weights)
             # Once the last rank's switch has returned, every rank then knows the private name.
             calls.wait(
                 lambda: generations.announced or calls.state() < records.UNHEALTHY,
-                min(timeout_s, GOSSIP_S),
+                GOSSIP_S if timeout_s is None else min(timeout_s, GOSSIP_S),
             )
             with calls.lock:
-                self._switching = False
-                return calls.take_all()
+                completions = calls.take_all()
+                self._switched = number
+                if number == self._asked:
+                    self._unused_switch = None
+                return completions
 
     def stats(self) -> Stats:
         with self._calls.lock:
@@ -314,7 +340,15 @@ class Executor:
 
     def close(self) -> list[Completion]:
         """Cancel what is open and end the executor process. Returns the completions not taken."""
-        return self._close() or []
+        if self._calls.reentered:
+            self._calls.halt()
+            return []
+        with self._close_lock:  # no caller may return while another is still closing
+            if self._close.alive:
+                return self._close() or []
+            if not self._calls.closed:  # this is a signal handler, or the interpreter is exiting
+                self._calls.halt()
+            return []
 
     def __enter__(self) -> Self:
         return self
@@ -343,38 +377,58 @@ class Executor:
         calls, words, generations = self._calls, self._calls.words, self._generations
         with calls.lock:
             self._require_open()
-            if op_id is not None:
-                op_id = checked_id(op_id, self._last_ids[kind])
-            elif label is not None:
-                self._used_names.check(name)
-            calls.slots.take(packed, kind == RELOAD)
-            # From here on the id or the name is used up, whether the call is accepted or refused.
-            if op_id is not None:
-                self._last_ids[kind] = op_id
-            elif label is not None:
-                self._used_names.add(name)
-            generation = generations.in_use if self._switching else generations.use()
-            visit = generations.visit
-            submission = Submission(calls, KINDS[kind], op_id, keys, slots, generation or "", visit)
-            pressure = self._pressure() or (None if generation else Pressure.REPLICA_INCOMPLETE)
-            if pressure is None:
-                pressure = self._objection(placed_under, computed_under)
-            # Under overload new requests are turned away, so that those begun are served whole.
-            if words[TURNED_AWAY] and kind in (MATCH, OFFLOAD) and placed_under is None:
-                block = self._conversations.identify(keys) if kind == MATCH else None
-                if lot(block or name or b"%d" % (op_id or 0)) < words[TURNED_AWAY]:
-                    pressure = pressure or Pressure.OVERLOADED
-            if pressure is None and self._has_room(kind, len(keys)):
-                call = (generations.id, lengths, joined, pieces, packed, if_absent, after)
-                submit = Submit(
-                    kind, op_id, name, *call, visit if kind == MATCH else 0, deadline_ns, map_ids
+            try:
+                if op_id is not None:
+                    op_id = checked_id(op_id, self._last_ids[kind])
+                elif label is not None:
+                    self._used_names.check(name)
+            except ValueError:
+                # A peer that skipped the first attempt would pair its second with that one.
+                if kind == OFFLOAD and len(self.ranks) > 1:
+                    calls.cancel_offload(op_id, name, keys)
+                raise
+            try:
+                calls.slots.take(packed, kind == RELOAD)
+                # From here on the id or the name is used up, even if the call is refused.
+                if op_id is not None:
+                    self._last_ids[kind] = op_id
+                elif label is not None:
+                    self._used_names.add(name)
+                generation = generations.in_use if self._switching else generations.use()
+                visit = generations.visit
+                submission = Submission(
+                    calls, KINDS[kind], op_id, keys, slots, generation or "", visit
                 )
-                if calls.accept(submission, submit):
-                    return submission
-            calls.slots.release(packed, kind == RELOAD)
-            refusal = Refused(kind, op_id, name)
-            calls.refuse(submission, refusal, pressure or Pressure.QUEUE_FULL)
-            return submission
+                pressure = self._pressure() or (None if generation else Pressure.REPLICA_INCOMPLETE)
+                if pressure is None:
+                    pressure = self._objection(placed_under, computed_under)
+                # Under overload new requests are turned away, so that those begun are served whole.
+                if words[TURNED_AWAY] and kind in (MATCH, OFFLOAD) and placed_under is None:
+                    block = self._conversations.identify(keys) if kind == MATCH else None
+                    if lot(block or name or b"%d" % (op_id or 0)) < words[TURNED_AWAY]:
+                        pressure = pressure or Pressure.OVERLOADED
+                if pressure is None and self._has_room(kind, len(keys)):
+                    call = (generations.id, lengths, joined, pieces, packed, if_absent, after)
+                    submit = Submit(
+                        kind,
+                        op_id,
+                        name,
+                        *call,
+                        visit if kind == MATCH else 0,
+                        deadline_ns,
+                        map_ids,
+                    )
+                    if calls.accept(submission, submit):
+                        return submission
+                calls.slots.release(packed, kind == RELOAD)
+                refusal = Refused(kind, op_id, name)
+                calls.refuse(submission, refusal, pressure or Pressure.QUEUE_FULL)
+                return submission
+            except SlotInUseError:
+                raise
+            except BaseException:
+                calls.mend()
+                raise
 
     def _name(self, kind: int, op_id: int | None, label: Label, keys: Keys) -> bytes:
         """A digest of the kind, the keys and the label. It is empty for a call with an id."""
@@ -408,7 +462,7 @@ class Executor:
         return not queued or queued + blocks <= limit
 
     def _require_open(self) -> None:
-        if not self._close.alive:
+        if self._calls.halted or not self._close.alive:
             raise RuntimeError("the executor is closed, or belongs to this process's parent")
 
     def _pressure(self) -> Pressure | None:
@@ -424,7 +478,7 @@ class Executor:
 
     def _obstacle(self) -> str:
         """Why work would be refused or fail, in words. Empty if the rank is ready."""
-        if self._calls.closed:
+        if self._calls.closed or self._calls.halted:
             return "the executor is closed"
         if self._calls.words[GENERATION_RETIRED]:
             return f"the store has retired generation {self._generations.name!r}; switch to another"
@@ -457,6 +511,7 @@ def _disown_executors() -> None:
     for executor in list(_open_executors):
         if executor._close.detach():
             executor._calls.disown()
+        executor._close_lock = threading.RLock()
 
 
 os.register_at_fork(after_in_child=_disown_executors)

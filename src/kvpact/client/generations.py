@@ -115,12 +115,15 @@ class Generations:
         self._enter(name, structs.replace(self._token, own=own, visit=visit))
 
     def _enter(self, name: str | None, token: Token) -> None:
-        self.in_use, self.id = name, generation_id(name or "")
+        name_id = generation_id(name or "")
         token.name = (name or "")[:200].encode(errors="replace").decode()
-        token.visited = b"" if token.own else self.id
-        self._token = token
-        self._channel.token.put(msgpack.encode(token))
+        token.visited = b"" if token.own else name_id
+        self.in_use, self.id, self._token = name, name_id, token
+        self.publish()
         self._changed()
+
+    def publish(self) -> None:
+        self._channel.token.put(msgpack.encode(self._token))
 
     def _peers_visit(self) -> int:
         self._read_private()

@@ -4,6 +4,7 @@ import operator
 import os
 import weakref
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple, Protocol, Self
 
 from kvpact.client.slots import SlotClaims
@@ -88,11 +89,11 @@ class HostPool:
 
     def in_use(self, slots: Sequence[int]) -> set[int]:
         """Those of the slots that belong to an operation whose completion has not been taken."""
-        living = [claims for reference in self._claims if (claims := reference())]
-        return {slot for claims in living for slot in claims.taken(slots)}
+        return {slot for claims in _living(self._claims) for slot in claims.taken(slots)}
 
     def _watch(self, claims: SlotClaims) -> None:
-        self._claims.append(weakref.ref(claims))
+        self._claims.append(own := weakref.ref(claims))
+        claims.others = partial(_living, self._claims, own)
 
     def __getitem__(self, slot: int) -> memoryview:
         if len(self.spans) > 1:
@@ -111,6 +112,10 @@ class HostPool:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _living(references: list[weakref.ref[SlotClaims]], but: object = None) -> list[SlotClaims]:
+    return [claims for each in references if each is not but and (claims := each())]
 
 
 def _check_layout(slots: int, spans: Sequence[Span], file_bytes: int) -> None:

@@ -29,6 +29,12 @@ from kvpact.wire.address import listen_for_scrapes
 _RUN_KEEPER = """try: from kvpact.executor.__main__ import main; main()
 except Exception as error: print(type(error).__name__ + ":", *str(error).split()); raise"""
 
+# A child that was forked while a keeper starts would hold its pipes open, as if it were the keeper.
+_no_fork = threading.RLock()
+os.register_at_fork(
+    before=_no_fork.acquire, after_in_parent=_no_fork.release, after_in_child=_no_fork.release
+)
+
 
 class Linux:
     def now_ns(self) -> int:
@@ -98,8 +104,10 @@ class ExecutorProcess:
             return
         if self._keeper.gone(0):
             self._revive_s = time.monotonic() + SUSPECT_S
-            self._reviver = threading.Thread(target=self._replace_keeper, name="kvpact-revive")
-            self._reviver.start()
+            reviver = threading.Thread(target=self._replace_keeper, name="kvpact-revive")
+            with suppress(RuntimeError):  # no thread can be had now, so a later call tries again
+                reviver.start()
+                self._reviver = reviver
 
     def wait_gone(self, timeout_s: float) -> None:
         self._stop_reviving()
@@ -123,11 +131,11 @@ class ExecutorProcess:
     def _replace_keeper(self) -> None:
         dead = self._keeper
         report_exit(self.channel, *dead.last_words())
+        self.channel.note_executor_death()  # first, or it could undo what the new one says
         try:
             self._start_keeper()
         except OSError as error:  # the next call tries again
             return report_failure(self.channel, str(error), final=True)
-        self.channel.note_executor_death()
         self._epoll.unregister(dead.lifeline)
         dead.kill()
 
@@ -141,10 +149,22 @@ class _Keeper:
     """The keeper and the executor that it forks. They form a process group, out of Ctrl-C's way."""
 
     def __init__(self, fds: Sequence[int], cpus: set[int] | None) -> None:
+        self._closed = False
+        with _no_fork:
+            self._start(fds)
+        if cpus is not None:
+            try:
+                os.sched_setaffinity(self._process.pid, cpus)
+            except OSError as error:  # as when the container may use none of them
+                self.kill()
+                raise OSError(error.errno, f"cannot run on cpus {sorted(cpus)}") from error
+
+    def _start(self, fds: Sequence[int]) -> None:
         self.lifeline, held = os.pipe()
         """Readable once both processes are gone."""
         self._output = memfd_create("kvpact-keeper-output")
-        paths = [str(Path(__file__).parents[2]), *filter(None, sys.path)]
+        paths = [str(Path(__file__).parents[2])]
+        paths += [path for path in sys.path if path and isinstance(path, str)]  # as imports do
         arguments = map(str, (os.getpid(), *fds))
         try:
             self._process = subprocess.Popen(
@@ -160,23 +180,19 @@ class _Keeper:
             raise
         finally:
             os.close(held)
-        if cpus is not None:
-            try:
-                os.sched_setaffinity(self._process.pid, cpus)
-            except OSError as error:  # as when the container may use none of them
-                self.kill()
-                raise OSError(error.errno, f"cannot run on cpus {sorted(cpus)}") from error
 
     def gone(self, timeout_s: float | None) -> bool:
-        return wait_readable([self.lifeline], timeout_s)
+        return self._closed or wait_readable([self.lifeline], timeout_s)
 
     def kill(self) -> None:
         if not self.gone(0):
             with suppress(ProcessLookupError):
                 os.killpg(self._process.pid, signal.SIGKILL)
             self.gone(None)
-        self._process.wait()
-        self._close()
+        if not self._closed:
+            self._closed = True
+            self._process.wait()
+            self._close()
 
     def last_words(self) -> tuple[int, bytes]:
         """Once it is gone: its exit status, and what it printed."""

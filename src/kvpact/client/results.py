@@ -237,8 +237,11 @@ class Submission:
     __slots__ = (
         "_after",
         "_calls",
+        "_cancelled",
         "_codes",
+        "_handed_out",
         "_handle",
+        "_name",
         "_operation",
         "_packed_slots",
         "_plan",
@@ -271,6 +274,9 @@ class Submission:
         self._calls = calls
         self._visit = visit
         self._handle = 0
+        self._name = b""  # as in `Submit`
+        self._cancelled = False
+        self._handed_out = False  # a switch or `close` has returned its completion
         self._packed_slots = b""
         self._operation: tuple[int, int, int] | None = None  # as `Named` gave it
         self._codes = b""  # one a block, once there is a verdict

@@ -233,6 +233,7 @@ class Service:
         self._peers.tick()
         self._transfers.tick(verdicts_can_come=member.phase is RUNNING)
         self._health.tick()
+        self._read_token()  # a full ring has no room for a `TokenChanged`
         self.operations.tick()
         if member.rank == LEADER and self.operations.welcome.due(now):
             self._review_load(now)

@@ -12,10 +12,12 @@ OFFLOAD, RELOAD, LOOKUP, MATCH = range(4)
 
 DOWN, INCOMPLETE, UNHEALTHY, READY = range(4)
 """The executor's state. Only READY takes work."""
+CANCEL_BYTES = 24
+"""The most that a `Cancel` or a `Stop` takes of a ring."""
 
 
 def keys_digest(lengths: bytes, keys: bytes, pieces: bytes, label: bytes = b"") -> bytes:
-    sizes = len(lengths).to_bytes(2) + len(label).to_bytes(1)
+    sizes = len(lengths).to_bytes(2) + len(label).to_bytes(4)
     return xxh3_128_digest(b"".join((sizes, label, lengths, xxh3_128_digest(keys), pieces)))
 
 
@@ -55,7 +57,7 @@ class Stop(RingRecord, tag=3):
 
 
 class TokenChanged(RingRecord, tag=4):
-    """The channel's `token` cell is worth reading."""
+    """The channel's `token` cell is worth reading now. It is read at each tick too."""
 
 
 class Done(RingRecord, tag=10):

@@ -10,6 +10,8 @@ from functools import partial
 
 from kvpact.ipc._ring import read_record, write_record
 
+HEADER_BYTES = 12
+
 
 class Ring:
     def __init__(self, memory: memoryview) -> None:

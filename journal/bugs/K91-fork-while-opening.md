@@ -1,0 +1,11 @@
+# K91: a fork while an executor opened made `close()` hang
+
+**Found by** an independent test of the client. It hung for as long as the child lived.
+
+**Cause.** The child inherited the pipe whose closing says that the keeper is gone.
+
+**Fix.** Forks wait while a keeper is being started.
+
+**Test.** `tests/client/test_interruptions.py`.
+
+**Cost.** A fork may wait a few milliseconds.

@@ -1,0 +1,42 @@
+"""What the scheduler asks for while its executor is held up, and its ring is full."""
+
+import os
+import signal
+from contextlib import contextmanager
+from unittest.mock import patch
+
+from cluster import agreed, eventually
+
+from kvpact.ipc.records import Cancel
+
+
+@contextmanager
+def full_ring(executor):
+    os.kill(pid := executor.stats().executor_pid, signal.SIGSTOP)
+    try:
+        while executor._calls.send(Cancel(0)):  # it cancels nothing
+            pass
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def test_every_cancel_gets_through(cluster):
+    replica = cluster.replica(2, peer_timeout_s=60)
+    first, second = replica.ranks
+    calls = [first.offload(None, [b"%d" % n], [0], label=n) for n in range(100)]
+    with full_ring(first):
+        for call in calls * 2:
+            call.cancel()
+    for n, call in enumerate(calls):
+        assert call.result(10).ok == (False,)
+        assert agreed([call, second.offload(None, [b"%d" % n], [0], label=n)]).ok == (False,)
+
+
+def test_a_private_switch_gets_through(cluster):
+    replica = cluster.replica(1, generation=None)
+    [executor] = replica.ranks
+    assert all(replica.run("offload", [b"key"], [0]).ok)
+    with full_ring(executor), patch.object(executor._calls, "send", lambda *_: False):
+        executor.switch_generation(None)
+    eventually(lambda: all(replica.run("offload", [b"key"], [0]).ok))
