@@ -128,7 +128,7 @@ def test_a_request_for_prompt_log_probabilities_reloads_nothing(start):
 
 
 def adapter(name, **options):
-    return LoRARequest(name, 1, f"/adapters/{name}", **options)
+    return LoRARequest(name, ord(name), f"/adapters/{name}", **options)
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import math
 import random
 import signal
 import time
+from collections import Counter
 from functools import partial
 from unittest import mock
 
@@ -16,7 +17,7 @@ from vllm.lora.request import LoRARequest
 from kvpact import Kind
 from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, MAX_RECOMPUTE_S
 from kvpact.adapters.vllm.line import SchedulerEnd, WorkerEnd
-from kvpact.adapters.vllm.messages import WorkerGreeting
+from kvpact.adapters.vllm.messages import DROPPED, Generation, Match, WorkerGreeting
 from kvpact.adapters.vllm.pace import Pace
 from kvpact.adapters.vllm.resting import Resting
 
@@ -77,8 +78,12 @@ def test_a_match_starts_when_its_request_arrives(start):
 @pytest.mark.parametrize("cache", [{}, {"windows": [3 * BLOCK, None]}], ids=["full", "windows"])
 def test_a_long_prompt_with_a_short_answer_is_stored_whole(start, overlap, cache):
     engine = start(overlap=overlap, cache=cache)
-    engine.generate(PROMPT)
-    assert engine.counts == {"offloaded": 32 * len(cache.get("windows", "a"))}
+    operations = engine.planner._operations
+    with mock.patch.object(operations, "offload", wraps=operations.offload) as offload:
+        engine.generate(PROMPT)
+    fillers = sum(call.args[2].count(DROPPED) for call in offload.call_args_list)
+    real = 32 * len(cache.get("windows", "a")) - fillers
+    assert engine.counts == +Counter(offloaded=real, dropped=fillers)
     assert start(cache=cache).generate(PROMPT) == PREFIX
 
 
@@ -242,8 +247,8 @@ def test_only_who_has_a_workers_key_can_speak_on_its_line():
         plain.send_pyobj("with no key")
         assert not worker.socket.poll(500)
         scheduler.connect(WorkerGreeting(worker.address, worker.key, 1, 1, 1))
-        scheduler.send("from the scheduler")
+        scheduler.send(match := Match(1, Generation(0, "g"), [b"from the scheduler"], None, None))
         assert worker.socket.poll(10_000)
-        assert list(worker.receive()) == ["from the scheduler"]
+        assert list(worker.receive()) == [match]
     for end in (worker, scheduler, stranger):
         end.close()

@@ -22,6 +22,9 @@ import msgspec
 from kvpact.identity import digest
 from kvpact.layout_parts import hidden
 
+# Counts as a setting. It rises when an earlier release may have stored wrong blocks, since a key is
+# written once and nothing else would keep them from being served.
+EDITION = 2
 SETTINGS_FOLDER = "~/.cache/kvpact/settings"
 # Values that hold no free text: numbers, switches, tensor types, classes and enum members.
 _PLAIN = re.compile(r"-?\d[\d.e+-]*|True|False|None|torch\.\w+|<[\w.]+>|<\w+\.\w+: '?\w+'?>")

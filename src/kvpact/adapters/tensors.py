@@ -40,6 +40,8 @@ _NOT_MODEL = (
     *(f"sglang.srt.{part}" for part in ("compilation", "configs", "distributed", "eplb")),
     *(f"sglang.srt.{part}" for part in ("managers", "mem_cache", "model_executor")),
 )
+# vLLM's stand-in for a part that it neither loads nor calls. It keeps that part's empty shell.
+_UNUSED_LAYER = "StageMissingLayer"
 _MODULE_INTERNALS = frozenset(vars(torch.nn.Module()))
 # A layer that has all attributes of one row has at least their product as its number of weights.
 _SHAPES = (
@@ -92,6 +94,8 @@ class _Search:
                 yield f"{prefix}.{name}", value
                 yield from self._in_attributes(f"{prefix}.{name}", vars(value))
         others = vars(layer).keys() - _MODULE_INTERNALS
+        if type(layer).__name__ == _UNUSED_LAYER:
+            others -= {"module"}
         yield from self._in_attributes(prefix, {name: vars(layer)[name] for name in others})
 
     def _in_attributes(self, path: str, attributes: Mapping[str, Any]) -> Found:

@@ -41,6 +41,7 @@ class Chain:
     hits: int = 0  # leading blocks that the store had
     filled: int = 0  # leading blocks that vLLM has filled, or fills in a planned step
     offloaded: int = 0  # leading blocks that need no offload any more
+    fillers: list[int] = field(default_factory=list)  # positions that need their spare key filled
     given_up: bool = False  # nothing more is offloaded
 
 
@@ -117,6 +118,10 @@ class Chains:
         if blocks > len(chain.keys):
             keys, chain.end = chain.end.grow(self._hashes(chain, len(chain.keys), blocks))
             chain.keys += keys
+
+    def spare_key(self, chain: Chain, position: int) -> bytes:
+        """A plain key, for a block whose placed key is taken by a filler."""
+        return self._hashes(chain, position, position + 1)[0] + b"s"
 
     def _note_match(self, chain: Chain, outcome: Outcome) -> None:
         if outcome.end is None:  # no keys, so offloads would leave a gap that nothing fills

@@ -10,6 +10,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorTransferResults,
     SupportsHMA,
 )
+from vllm.lora.request import LoRARequest
 from vllm.v1.core.kv_cache_manager import KVCacheBlocks, KVCacheManager
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.core.sched.scheduler import Scheduler
@@ -19,7 +20,6 @@ from vllm.v1.request import Request
 
 from kvpact.adapters.vllm import hooks
 from kvpact.adapters.vllm.counts import BlockCounts, BlockMetrics
-from kvpact.adapters.vllm.foreign import ForeignBlocks
 from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import StepPlan, StepReport
 from kvpact.adapters.vllm.model import LoadedModel
@@ -77,11 +77,9 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         check_scheduler(scheduler)
         config, parallel = self._vllm_config, self._vllm_config.parallel_config
         ranks = parallel.tensor_parallel_size * parallel.pipeline_parallel_size
-        caches = hooks.LocalCaches(scheduler, on_reset=self.doubt_weights)
+        caches = hooks.LocalCaches(scheduler, on_reset=self._prepare_reset)
         weights = Weights(self._settings.generation, ranks, caches)
-        alone = len(hooks.connectors_of(scheduler)) == 1
-        foreign = None if alone else ForeignBlocks(scheduler.kv_cache_manager)
-        self._planner = Planner(config, self._settings, self._layout, weights, foreign)
+        self._planner = Planner(config, self._settings, self._layout, weights, scheduler)
         self._weights = weights
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: object) -> None:
@@ -142,6 +140,14 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
     def doubt_weights(self) -> None:
         if self._weights is not None:
             self._weights.doubt()
+
+    def _prepare_reset(self) -> None:
+        """vLLM resets its cache only if no request holds a block."""
+        self.doubt_weights()
+        self._planner.take_back_reloads()
+
+    def note_adapter(self, adapter: LoRARequest) -> None:
+        self._planner.inputs.note_adapter(adapter)
 
     def name_weights(self, name: str) -> None:
         self.doubt_weights()

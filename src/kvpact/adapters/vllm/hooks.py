@@ -1,7 +1,7 @@
-"""Wrappers that let the connector hear of weight changes, which vLLM does not tell it about.
+"""Wrappers that let the connector hear of weight changes, which vLLM does not tell it about, and
+keep waiting requests off the blocks of other weights.
 
-Each one calls the original method unchanged. With `foreign.py`, this is all that the connector
-alters in vLLM.
+With `provenance.py`, this is all that the connector alters in vLLM.
 """
 
 import functools
@@ -9,10 +9,13 @@ from collections.abc import Callable
 from typing import Any
 
 from vllm.config import VllmConfig
+from vllm.lora.request import LoRARequest
 from vllm.model_executor.model_loader import get_model_architecture
 from vllm.utils.import_utils import resolve_obj_by_qualname
+from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCore
+from vllm.v1.request import Request, RequestStatus
 
 # A worker's methods that write weights. Releases differ in which of them they have.
 _WORKER_UPDATES = (
@@ -33,6 +36,12 @@ _READ_ONLY_CALLS = (
     "notify_kv_cache_ready",
     "set_kv_cache_reclaimable",
     "synchronize_device",
+)
+# What releases after 0.31 call when a waiting request lets go of its blocks, with the arguments.
+_LATER_ACCOUNTS = (
+    ("_unreserve_parked",),
+    ("_set_kv_fetch_stage", None),
+    ("_refresh_queued_workload",),
 )
 
 
@@ -94,6 +103,9 @@ def watch_engine() -> None:
     def on_version(engine: EngineCore, weight_version: str) -> None:
         tell(engine.scheduler, "name_weights", weight_version)
 
+    def on_adapter(engine: EngineCore, lora_request: LoRARequest) -> None:
+        tell(engine.scheduler, "note_adapter", lora_request)
+
     clear_caches = EngineCore._reset_caches
 
     @functools.wraps(clear_caches)
@@ -108,6 +120,7 @@ def watch_engine() -> None:
     # The engine asks for the connector before its first step.
     _before(Scheduler, "get_kv_connector", lambda it: tell(it, "bind_scheduler", it))
     _before(EngineCore, "collective_rpc", on_call)
+    _before(EngineCore, "add_lora", on_adapter)
     _before(EngineCore, "set_weight_version", on_version)
 
 
@@ -130,6 +143,51 @@ class LocalCaches:
         if not self._unwatched_reset():
             raise RuntimeError("kvpact: vLLM would not clear the prefix cache of an idle engine")
         self._scheduler.reset_encoder_cache()
+
+
+class WaitingRequests:
+    """vLLM's queues of requests that do not run yet."""
+
+    def __init__(self, scheduler: Scheduler, before_step: Callable[[], None]) -> None:
+        # It gets no blocks. The answer "not known yet" is not enough, since vLLM overrules it for
+        # a request that reads no cache, such as one for its prompt's log-probabilities.
+        self.held: Request | None = None
+        self._scheduler = scheduler
+        allocate = scheduler.kv_cache_manager.allocate_slots
+
+        @functools.wraps(allocate)
+        def allocate_unless_held(request: Request, *args: Any, **kwargs: Any) -> Any:
+            return None if request is self.held else allocate(request, *args, **kwargs)
+
+        scheduler.kv_cache_manager.allocate_slots = allocate_unless_held
+        _before(scheduler, "schedule", lambda *_, **__: before_step())
+
+    def are_paused(self) -> bool:
+        return self._scheduler.pause_state is not PauseState.UNPAUSED
+
+    def start_again(self, request: Request) -> bool:
+        """Free the blocks of a request whose reload has ended, and queue it as if it were new.
+
+        False if vLLM has not heard of that end yet, so that the workers may still be copying.
+        """
+        scheduler, request_id = self._scheduler, request.request_id
+        loading = request.status == RequestStatus.WAITING_FOR_REMOTE_KVS
+        if loading and request_id not in scheduler.finished_recving_kv_req_ids:
+            return False
+        scheduler.finished_recving_kv_req_ids.discard(request_id)
+        scheduler.failed_recving_kv_req_ids.discard(request_id)
+        scheduler.kv_cache_manager.free(request)
+        scheduler._inflight_prefills.discard(request)
+        request.num_computed_tokens = 0
+        request.status = (
+            RequestStatus.PREEMPTED if request.num_preemptions else RequestStatus.WAITING
+        )
+        scheduler.kv_holding_waiting.remove_requests([request])
+        scheduler.waiting.prepend_request(request)
+        for name, *arguments in _LATER_ACCOUNTS:
+            if hasattr(scheduler, name):
+                getattr(scheduler, name)(request, *arguments)
+        return True
 
 
 def _worker_class(config: VllmConfig) -> Any:

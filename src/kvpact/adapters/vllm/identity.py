@@ -1,20 +1,24 @@
 """The namespace of an engine: all of its resolved configuration, but for what is harmless."""
 
 import dataclasses
+import importlib.metadata
 import logging
 import os
+from pathlib import Path
 from typing import Any
 
 import torch
 import vllm
 from huggingface_hub import ResolvedRevision
 from vllm import envs
-from vllm.config import VllmConfig
+from vllm.config import ModelConfig, VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
 from vllm.platforms import current_platform
+from vllm.transformers_utils.repo_utils import get_hf_file_bytes
 
 from kvpact import Namespace
 from kvpact.adapters.identity import (
+    EDITION,
     digest_settings,
     join_ranks,
     list_settings,
@@ -74,6 +78,14 @@ _HARMLESS = {
         environment.{*_DEBUG,VLLM_DEBUG_*,*_FOR_PROFILING,VLLM_TRACE_FUNCTION,VLLM_KV_EVENTS_*}
     """,
 }
+# They say how media become tokens. vLLM's configuration holds only the part on images.
+_PROCESSOR_FILES = (
+    "audio_tokenizer_config.json",
+    "preprocessor_config.json",
+    "processor_config.json",
+    "tekken.json",
+    "video_preprocessor_config.json",
+)
 
 
 def describe_rank(config: VllmConfig) -> dict[str, Any]:
@@ -89,7 +101,9 @@ def describe_rank(config: VllmConfig) -> dict[str, Any]:
 def namespace_of(config: VllmConfig, settings: Settings, rank: object) -> Namespace:
     """One rank's share of the identity. `rank` describes its device and its cache."""
     everything = vars(config) | {
+        "kvpact": EDITION,
         "vllm": vllm.__version__,
+        "model_files": _describe_files(config.model_config),
         # vLLM's variables, less addresses and secrets, and the seed of its block hashes.
         "environment": envs.compile_factors() | {"PYTHONHASHSEED": os.getenv("PYTHONHASHSEED")},
         "rank": rank,
@@ -117,6 +131,18 @@ def namespace_of_replica(ranks: list[Namespace]) -> Namespace:
     logger.info("kvpact: this replica's settings have digest %s", layout)
     parts = join_ranks([rank.layout_parts for rank in ranks])
     return dataclasses.replace(ranks[0], layout=f"vllm-{layout}", layout_parts=parts)
+
+
+def _describe_files(model: ModelConfig) -> dict[str, str]:
+    """What shapes a block, and is neither in vLLM's configuration nor among the weights."""
+    names = list(_PROCESSOR_FILES) if model.is_multimodal_model else []
+    if model.trust_remote_code:  # on a hub, `code_revision` and the commit name the code
+        names += [file.name for file in Path(model.model).glob("*.py")]
+    files = {name: get_hf_file_bytes(name, model.model, model.revision) for name in names}
+    described = {name: digest(data).hex() for name, data in files.items() if data is not None}
+    if model.is_multimodal_model or model.using_transformers_backend():
+        described["transformers"] = importlib.metadata.version("transformers")
+    return described
 
 
 def _harmless_paths() -> list[str]:

@@ -1,39 +1,102 @@
 """A line between the scheduler and each worker, for what should not wait for the engine's steps.
 
-It carries pickles, so nobody else may speak on it. ZeroMQ's CURVE handshake admits only a peer that
-knows the worker's public key, and that key reaches the scheduler alone, in the worker's greeting.
+ZeroMQ's CURVE handshake admits only a peer that knows the worker's public key, and that key reaches
+the scheduler alone, in the worker's greeting.
+
+ZeroMQ connects again after a reset, but loses what was on its way. So messages are numbered, and
+kept until the other end has confirmed them. The scheduler checks from time to time, and then each
+end repeats what the other lacks. Every message arrives once, and in order.
 """
 
 import math
-import pickle
+import time
+from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
-from typing import Any
+from typing import Any, Generic, TypeVar
 
+import msgspec
 import zmq
 from vllm.utils.network_utils import get_tcp_uri
 
 from kvpact.adapters.vllm.messages import Doubt, Match, Outcome, WorkerGreeting
 
+CHECK_S = 0.1  # between checks, while the scheduler waits for something
+QUEUED_FRAMES = 1 << 14  # more are dropped, and repeated after the next check
+SILENCE_MS = 5000  # a connection that answers no heartbeat for so long is made again
+
 # Plain numbers, since arithmetic on ZeroMQ's enums costs more than a message does.
 _EVENTS, _READABLE = int(zmq.EVENTS), int(zmq.POLLIN)
+
+Incoming = TypeVar("Incoming")
+
+
+class _Frame(msgspec.Struct, Generic[Incoming], array_like=True):
+    received: int  # how many messages its sender has
+    number: int = 0
+    message: Incoming | None = None  # None in a check, and in the answer to one
+
+
+class _Link(Generic[Incoming]):
+    def __init__(self, incoming: Any) -> None:
+        self.socket = zmq.Context.instance().socket(zmq.DEALER)
+        self.socket.linger = 0
+        self.socket.hwm = QUEUED_FRAMES
+        self.socket.heartbeat_ivl, self.socket.heartbeat_timeout = SILENCE_MS // 5, SILENCE_MS
+        self._decoder = msgspec.msgpack.Decoder(_Frame[incoming])
+        self._sent = self._received = 0
+        # The scheduler's limits on open operations bound these.
+        self._unconfirmed: deque[tuple[int, bytes]] = deque()
+
+    def send(self, message: object) -> None:
+        self._sent += 1
+        data = msgspec.msgpack.encode(_Frame(self._received, self._sent, message))
+        self._unconfirmed.append((self._sent, data))
+        self._write(data)
+
+    def check(self) -> None:
+        self._write(msgspec.msgpack.encode(_Frame[None](self._received)))
+
+    def receive(self) -> tuple[list[Incoming], bool]:
+        """The new messages, and whether a check came too."""
+        messages, checked = [], False
+        while self.socket.getsockopt(_EVENTS) & _READABLE:
+            frame = self._decoder.decode(self.socket.recv())
+            while self._unconfirmed and self._unconfirmed[0][0] <= frame.received:
+                self._unconfirmed.popleft()
+            if frame.message is None:
+                checked = True
+            elif frame.number == self._received + 1:
+                self._received += 1
+                messages.append(frame.message)
+        if checked:
+            for _, data in self._unconfirmed:
+                self._write(data)
+        return messages, checked
+
+    def _write(self, data: bytes) -> None:
+        with suppress(zmq.Again):
+            self.socket.send(data, zmq.NOBLOCK)
 
 
 class WorkerEnd:
     def __init__(self, host: str) -> None:
+        self._link = _Link[Match](Match)
         self.key, secret = zmq.curve_keypair()
-        self.socket = _new_socket()
+        self.socket = self._link.socket
         self.socket.ipv6 = ":" in host
         self.socket.curve_secretkey, self.socket.curve_server = secret, True
         self.socket.bind(get_tcp_uri(host, 0))
         self.address: str = self.socket.last_endpoint.decode()
 
     def send(self, message: Outcome | Doubt) -> None:
-        with suppress(zmq.Again):  # the scheduler has gone, and this worker is about to
-            self.socket.send_pyobj(message, zmq.NOBLOCK)
+        self._link.send(message)
 
-    def receive(self) -> Iterator[Match]:
-        return _received(self.socket)
+    def receive(self) -> list[Match]:
+        matches, checked = self._link.receive()
+        if checked:
+            self._link.check()
+        return matches
 
     def close(self) -> None:
         self.socket.close()
@@ -41,43 +104,37 @@ class WorkerEnd:
 
 class SchedulerEnd:
     def __init__(self) -> None:
-        self._sockets: list[Any] = []
+        self._links: list[_Link[Outcome | Doubt]] = []
         self._poller = zmq.Poller()
+        self._check_at = 0.0
 
     def connect(self, worker: WorkerGreeting) -> None:
-        socket = _new_socket()
+        link = _Link[Outcome | Doubt](Outcome | Doubt)
+        socket = link.socket
         socket.ipv6 = "[" in worker.address
         socket.curve_publickey, socket.curve_secretkey = zmq.curve_keypair()
         socket.curve_serverkey = worker.key
         socket.connect(worker.address)
-        self._sockets.append(socket)
+        self._links.append(link)
         self._poller.register(socket, _READABLE)
 
     def send(self, match: Match) -> None:
-        data = pickle.dumps(match)
-        for socket in self._sockets:
-            socket.send(data)
+        for link in self._links:
+            link.send(match)
 
     def receive(self, timeout_s: float = 0) -> Iterator[Outcome | Doubt]:
         """What has come, after waiting up to `timeout_s` for the first."""
         if timeout_s:
-            self._poller.poll(math.ceil(timeout_s * 1000))
-        for socket in self._sockets:
-            yield from _received(socket)
+            self._poller.poll(math.ceil(min(timeout_s, CHECK_S) * 1000))
+        if checking := time.monotonic() >= self._check_at:
+            self._check_at = time.monotonic() + CHECK_S
+        for link in self._links:
+            messages, _ = link.receive()
+            if checking:
+                link.check()
+            yield from messages
 
     def close(self) -> None:
-        while self._sockets:
-            self._sockets.pop().close()
+        while self._links:
+            self._links.pop().socket.close()
         self._poller = zmq.Poller()
-
-
-def _new_socket() -> Any:
-    socket = zmq.Context.instance().socket(zmq.DEALER)
-    socket.linger = 0
-    socket.hwm = 0  # a send never waits; the scheduler's limits on open operations bound the queue
-    return socket
-
-
-def _received(socket: Any) -> Iterator[Any]:
-    while socket.getsockopt(_EVENTS) & _READABLE:
-        yield pickle.loads(socket.recv())

@@ -74,7 +74,7 @@ class StepPlan(KVConnectorMetadata):
     abandoned: dict[str, list[int] | None] = field(default_factory=dict)
 
 
-class Outcome(Struct):
+class Outcome(Struct, tag=True):
     """One rank is done with an operation."""
 
     op_id: int
@@ -83,13 +83,14 @@ class Outcome(Struct):
     blocks: int = 0
     decisive: bool = True  # no other rank's outcome can change the answer
     late: bool = False  # a reload's deadline cut it short
+    fillers: Sequence[int] = ()  # which of a reload's `blocks` are no real ones
     retry_after_s: float = 0.0
     # Of a match that placed its chain. Only rank 0 sends them, since all ranks have the same.
     keys: Sequence[bytes] = ()
     end: ChainEnd | None = None
 
 
-class Doubt(Struct):
+class Doubt(Struct, tag=True):
     """A worker has seen an update, which no step has reported yet. It says so before it matches,
     so that the request is not admitted on top of vLLM's own blocks of the old weights."""
 

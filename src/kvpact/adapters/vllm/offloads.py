@@ -13,7 +13,7 @@ from functools import partial
 
 from kvpact.adapters.vllm.chains import Chain, Chains
 from kvpact.adapters.vllm.layout import CachedBlock, ChainLayout
-from kvpact.adapters.vllm.messages import Page
+from kvpact.adapters.vllm.messages import DROPPED, Page
 from kvpact.adapters.vllm.operations import OpenOperations
 
 GATHERED_TOKENS = 128  # of an answer go together: offloading 8 blocks costs little more than 1
@@ -63,6 +63,8 @@ class OffloadPlanner:
             chain = self._chains.current(request)
         chain.admitted = True
         chain.filled = layout.filled_blocks(request, computed_tokens)
+        if chain.fillers and not (chain.given_up or self._operations.sheds_offloads()):
+            self._replace_fillers(chain)
         waiting = chain.filled - chain.offloaded
         gathering = gather and chain.end is not None and waiting < self._gathered_blocks
         if waiting > 0 and not (chain.given_up or gathering):
@@ -96,6 +98,17 @@ class OffloadPlanner:
             self._counts["dropped"] += max(chain.filled - chain.offloaded, 0)
             self._tails.popleft()
         return issued
+
+    def _replace_fillers(self, chain: Chain) -> None:
+        """Offload, under their spare keys, the blocks that were recomputed because of fillers."""
+        while chain.fillers and (position := chain.fillers[0]) < chain.filled:
+            pages = self._layout.pages(chain.request.request_id, position, position + 1)
+            if pages != [DROPPED]:
+                if not (slots := self._operations.free_slots(1)):
+                    return
+                keys = [self._chains.spare_key(chain, position)]
+                self._operations.offload(chain.generation, keys, pages, slots.start, spare=True)
+            del chain.fillers[0]
 
     def _issue(self, chain: Chain, find_pages: Callable[[int, int], list[Page]]) -> bool:
         if chain.end is None or chain.matching:

@@ -7,7 +7,7 @@ import math
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from kvpact import ChainEnd
 from kvpact.adapters.vllm.line import SchedulerEnd
 from kvpact.adapters.vllm.messages import (
+    DROPPED,
     Doubt,
     Generation,
     Match,
@@ -43,9 +44,10 @@ class _Open:
     on_answer: OnAnswer | None  # None once it has been called
     ranks_left: int
     step: int
-    started_at: float
+    stalls_at: float
     blocks: int  # the fewest that any rank has reported
     late: bool = False  # on any rank
+    fillers: set[int] = field(default_factory=set)  # likewise
 
 
 class _Batch(NamedTuple):
@@ -53,6 +55,7 @@ class _Batch(NamedTuple):
 
     generation: Generation
     first_slot: int
+    spare: bool  # plain and placed keys cannot share a call
     pages: dict[bytes, Page]  # by key
 
 
@@ -134,34 +137,32 @@ class OpenOperations:
         self._reloads.append(reload)
 
     def offload(
-        self, generation: Generation, keys: Sequence[bytes], pages: Sequence[Page], first_slot: int
+        self,
+        generation: Generation,
+        keys: Sequence[bytes],
+        pages: Sequence[Page],
+        first_slot: int,
+        *,
+        spare: bool = False,
     ) -> None:
         """Decoding requests fill a block each. Together they cost a worker one copy and submit."""
         self._taken[first_slot : first_slot + len(keys)] = b"\1" * len(keys)
         batch = self._batches[-1] if self._batches else None
         if (
             batch is None
+            or batch.spare != spare
             or batch.first_slot + len(batch.pages) != first_slot
             or len(batch.pages) + len(keys) > self._piece_blocks
             or not batch.pages.keys().isdisjoint(keys)
         ):
-            batch = _Batch(generation, first_slot, {})
+            batch = _Batch(generation, first_slot, spare, {})
             self._batches.append(batch)
         batch.pages.update(zip(keys, pages, strict=True))
 
     def end_step(self, plan: StepPlan) -> None:
         """Put the step's new operations in its plan."""
-        # A reload may be in line behind others for long, and the workers end it at its deadline.
-        timed = (
-            each for each in self._open.values() if not isinstance(each.operation, PlannedReload)
-        )
-        oldest = next(timed, None)
-        self.stalled = (
-            oldest is not None
-            and self.step - oldest.step > STALL_STEPS
-            and time.monotonic() - oldest.started_at > STALL_S
-        )
-        for generation, first_slot, pages in self._batches:
+        self._check_for_stall()
+        for generation, first_slot, _, pages in self._batches:
             slots = range(first_slot, first_slot + len(pages))
             offload = PlannedOffload(
                 self._take_ids(1), generation, [*pages], [*pages.values()], slots
@@ -180,19 +181,31 @@ class OpenOperations:
                     self._on_doubt()
                 else:
                     self._record(message)
+        if self.stalled:
+            self._check_for_stall()
+
+    def _check_for_stall(self) -> None:
+        oldest = next(iter(self._open.values()), None)
+        self.stalled = (
+            oldest is not None
+            and self.step - oldest.step > STALL_STEPS
+            and time.monotonic() > oldest.stalls_at
+        )
 
     def _record(self, outcome: Outcome) -> None:
         entry = self._open[outcome.op_id]
         entry.ranks_left -= 1
         # Verdicts are agreed, but each rank has its own copies to make, and its own weights.
         entry.blocks, entry.late = min(entry.blocks, outcome.blocks), entry.late or outcome.late
+        entry.fillers.update(outcome.fillers)
         if outcome.retry_after_s:
             self._offloads_resume_at = time.monotonic() + outcome.retry_after_s
         if not entry.ranks_left:
             self._release(self._open.pop(outcome.op_id))
         if entry.on_answer and (outcome.decisive or not entry.ranks_left):
             on_answer, entry.on_answer = entry.on_answer, None
-            on_answer(replace(outcome, blocks=entry.blocks, late=entry.late))
+            fillers = sorted(at for at in entry.fillers if at < entry.blocks)
+            on_answer(replace(outcome, blocks=entry.blocks, late=entry.late, fillers=fillers))
 
     def _release(self, entry: _Open) -> None:
         operation = entry.operation
@@ -201,8 +214,9 @@ class OpenOperations:
         elif isinstance(operation, PlannedOffload):
             slots = operation.slots
             self._taken[slots.start : slots.stop] = bytes(len(slots))
-            self._counts["offloaded"] += entry.blocks
-            self._counts["dropped"] += len(slots) - entry.blocks
+            stored = max(entry.blocks - operation.pages.count(DROPPED), 0)  # fillers are no blocks
+            self._counts["offloaded"] += stored
+            self._counts["dropped"] += len(slots) - stored
 
     def _take_ids(self, count: int) -> int:
         self._next_id += count
@@ -214,6 +228,7 @@ class OpenOperations:
         blocks: int,
         on_answer: OnAnswer | None,
     ) -> None:
+        allowed_s = STALL_S + (operation.deadline_s if isinstance(operation, PlannedReload) else 0)
         self._open[operation.op_id] = _Open(
-            operation, on_answer, self._ranks, self.step, time.monotonic(), blocks
+            operation, on_answer, self._ranks, self.step, time.monotonic() + allowed_s, blocks
         )

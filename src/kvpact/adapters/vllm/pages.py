@@ -117,12 +117,10 @@ class Pages:
                 host.copy_(rows, non_blocking=True)
         return self.mark()
 
-    def count_whole(self, placement: Placement, hits: int) -> int:
-        """How many of the leading `hits` come before the first that is only a filler."""
-        slots = placement.slots[:hits]
-        starts = self._slots.numpy()[slots, : len(_FILLER)]
-        fillers = (starts == self._filler.numpy()).all(axis=1)
-        return int(fillers.argmax()) if fillers.any() else hits
+    def find_fillers(self, placement: Placement, hits: int) -> list[int]:
+        """Which of the leading `hits` are only fillers."""
+        starts = self._slots.numpy()[placement.slots[:hits], : len(_FILLER)]
+        return [int(at) for at in (starts == self._filler.numpy()).all(axis=1).nonzero()[0]]
 
     def to_cache(self, placement: Placement, count: int) -> None:
         """Returns once the first `count` blocks are there."""

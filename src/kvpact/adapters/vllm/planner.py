@@ -2,46 +2,31 @@
 
 1. `arrive` sends the match of the prompt's chain.
 2. `stored_tokens` tells vLLM how much of it the store has, beyond vLLM's own hit.
-3. `admit` orders the reload, and `record` says when it is in. It is asked for once: what misses,
-   or comes too late, is recomputed.
+3. `admit` orders the reload, and `record` says when it is in.
 4. `plan` offloads the blocks that each step fills, and `finish` keeps what is left for later steps.
 """
 
 import time
 from collections import Counter
-from collections.abc import Sequence
-from dataclasses import dataclass
 
 from vllm.config import VllmConfig
+from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.request import Request
 
 from kvpact.adapters.deadlines import ANSWER_S
+from kvpact.adapters.vllm.awaited import AwaitedReloads
 from kvpact.adapters.vllm.chains import Chain, Chains
-from kvpact.adapters.vllm.foreign import ForeignBlocks
+from kvpact.adapters.vllm.hooks import WaitingRequests, connectors_of
+from kvpact.adapters.vllm.inputs import Inputs
 from kvpact.adapters.vllm.layout import ChainLayout
-from kvpact.adapters.vllm.messages import DROPPED, Outcome, Page, StepPlan, StepReport
+from kvpact.adapters.vllm.messages import StepPlan, StepReport
 from kvpact.adapters.vllm.offloads import OffloadPlanner
 from kvpact.adapters.vllm.operations import OpenOperations
 from kvpact.adapters.vllm.pace import Pace
+from kvpact.adapters.vllm.provenance import Provenance
 from kvpact.adapters.vllm.resting import Resting
 from kvpact.adapters.vllm.settings import Settings
 from kvpact.adapters.vllm.weights import Weights
-
-
-@dataclass(slots=True)
-class _Awaited:
-    """A reload that a request waits for."""
-
-    chain: Chain
-    pages: Sequence[Page]
-    outcome: Outcome | None = None
-
-    def note_outcome(self, outcome: Outcome) -> None:
-        self.outcome = outcome
-
-    @property
-    def loaded(self) -> int:
-        return self.outcome.blocks if self.outcome else 0
 
 
 class Planner:
@@ -51,23 +36,26 @@ class Planner:
         settings: Settings,
         layout: ChainLayout,
         weights: Weights,
-        foreign: ForeignBlocks | None,  # None if this is the only connector
+        scheduler: Scheduler,
     ) -> None:
         self.counts: Counter[str] = Counter()  # blocks by outcome, until vLLM takes them
         self._reads: bool = config.kv_transfer_config.is_kv_consumer
         self._writes: bool = config.kv_transfer_config.is_kv_producer
-        self._encodes_elsewhere = config.ec_transfer_config is not None
-        self._immutable_adapters = settings.immutable_adapters
+        self.inputs = Inputs(config, settings.immutable_adapters)
+        self._alone = len(connectors_of(scheduler)) == 1
         self._layout = layout
         self._weights = weights
-        self._foreign = foreign
+        self._provenance = Provenance(scheduler.kv_cache_manager, self.inputs.sound_tokens)
+        self._waiting = WaitingRequests(scheduler, before_step=self.take_back_reloads)
         self._pace = Pace(settings.deadline_margin_s)
         self._operations = OpenOperations(weights.ranks, self.counts, weights.doubt)
         self._chains = Chains(layout, weights, self._operations, self._pace)
         self._offloads = OffloadPlanner(layout, self._chains, self._operations, self.counts)
         self._resting = Resting(tokens_a_step=1 + config.num_speculative_tokens)
         self._planned_version = weights.version
-        self._reloads: dict[str, _Awaited] = {}
+        self._reloads = AwaitedReloads(
+            layout, self._chains, self._operations, weights, self._waiting, self.counts
+        )
         # When vLLM first tried to admit a request in this step. If it has, it is not asleep.
         self._asked_at: float | None = None
 
@@ -80,17 +68,30 @@ class Planner:
         self._operations.close()
 
     def arrive(self, request: Request) -> None:
-        if self._is_cacheable(request) and not (self._weights.in_doubt or self._weights.mixed):
+        self.inputs.arrive(request)
+        if self._operations.stalled:  # the engine may have slept through the end of that
+            self._operations.collect()
+        # A pause is over only once nothing is open, and requests keep coming meanwhile.
+        waits = self._weights.in_doubt or self._weights.mixed or self._waiting.are_paused()
+        if self.inputs.is_cacheable(request) and not waits:
             self._chains.start_matching(self._chains.current(request))
+
+    def take_back_reloads(self) -> None:
+        self._reloads.take_back()
 
     def stored_tokens(self, request: Request, local_tokens: int) -> int | None:
         """How many tokens after `local_tokens` can be reloaded, or None if not known yet."""
         self._asked_at = self._asked_at or time.monotonic()
-        if self._foreign is not None:
-            self._foreign.note_question(request, local_tokens)
-        if self._weights.holds_requests():
-            return None
-        if not self._is_cacheable(request):
+        self._provenance.note_question(request, local_tokens)
+        tokens = None
+        if not self._weights.holds_requests():
+            tokens = self._stored_tokens(request, local_tokens, self._asked_at)
+        held = self._weights.holds_requests()  # a doubt may have come with the match
+        self._waiting.held = request if held else None
+        return None if held else tokens
+
+    def _stored_tokens(self, request: Request, local_tokens: int, asked_at: float) -> int | None:
+        if not self.inputs.is_cacheable(request):
             return 0
         chain, layout = self._chains.current(request), self._layout
         if chain.admitted or self._weights.mixed or self._operations.stalled:
@@ -101,34 +102,21 @@ class Planner:
             return 0
         reloadable = layout.blocks_in(request.num_tokens - 1)  # one token is always computed
         wanted = min(reloadable, chain.to_match) - chain.local
-        if wanted > 0 and self._is_worth_waiting(chain, layout.tokens_in(wanted), self._asked_at):
-            return None
-        if self._weights.holds_requests():  # a doubt came with the match
+        if wanted > 0 and self._is_worth_waiting(chain, layout.tokens_in(wanted), asked_at):
             return None
         return max(layout.tokens_in(min(chain.hits, reloadable)) - local_tokens, 0)
 
     def admit(self, request: Request, reload_tokens: int) -> None:
         """vLLM has given the request blocks, and waits for `reload_tokens` to arrive in them."""
         self._resting.wake(request.request_id)  # it may have been preempted
-        if self._foreign is not None:
-            self._foreign.note_admission(request, reload_tokens)
+        self._reloads.forget(request.request_id)
+        self._provenance.note_admission(request, reload_tokens)
         chain = self._chains.get(request.request_id)
         if chain is None or chain.admitted:
             return
         chain.admitted = True
-        if not reload_tokens:
-            return
-        layout = self._layout
-        stop = chain.local + layout.blocks_in(reload_tokens + layout.period_tokens - 1)
-        pages = layout.pages(request.request_id, chain.local, stop)
-        keys = chain.keys[chain.local : stop]
-        keys = [key for key, page in zip(keys, pages, strict=True) if page != DROPPED]
-        pages = [page for page in pages if page != DROPPED]
-        awaited = self._reloads[request.request_id] = _Awaited(chain, pages)
-        deadline_s = self._pace.for_reload(reload_tokens)
-        self._operations.reload(
-            chain.generation, request.request_id, keys, pages, deadline_s, awaited.note_outcome
-        )
+        if reload_tokens:
+            self._reloads.order(chain, reload_tokens, self._pace.for_reload(reload_tokens))
 
     def plan(self, scheduled_tokens: dict[str, int]) -> StepPlan:
         plan = self._weights.begin_plan(
@@ -139,15 +127,12 @@ class Planner:
         self._asked_at = None
         self._pace.note_plan(plan.step, sum(scheduled_tokens.values()))
         self._chains.send_matches()
-        if self._foreign is not None:
-            self._foreign.end_step()
-        for request_id, awaited in list(self._reloads.items()):
-            if self._has_failed(awaited):
-                plan.abandoned[request_id] = self._abandon(self._reloads.pop(request_id))
+        self._provenance.end_step(scheduled_tokens)
+        self._reloads.plan(plan)
         if self._writes and not self._weights.mixed:
             self._plan_offloads(scheduled_tokens)
         reads_free_blocks = self._offloads.plan_tails(usable=not self._weights.mixed)
-        plan.await_copies = reads_free_blocks and self._foreign is not None
+        plan.await_copies = reads_free_blocks and not self._alone
         self._operations.end_step(plan)
         return plan
 
@@ -161,30 +146,15 @@ class Planner:
         for fingerprint in report.fingerprints:
             self._weights.note_fingerprint(fingerprint)
         self._operations.collect()
-        arrived = {
-            request_id
-            for request_id, awaited in self._reloads.items()
-            if awaited.loaded == len(awaited.pages) and self._is_trusted(awaited)
-        }
-        for request_id in arrived:
-            self.counts["reloaded"] += self._reloads.pop(request_id).loaded
-        return arrived
+        return self._reloads.take_arrived(report.step)
 
     def finish(self, request_id: str) -> None:
         self._resting.wake(request_id)
-        if self._foreign is not None:
-            self._foreign.forget(request_id)
+        self._reloads.forget(request_id)
+        self._provenance.forget(request_id)
+        self.inputs.forget(request_id)
         if (chain := self._chains.pop(request_id)) is not None:
             self._offloads.note_finished(chain)
-
-    def _is_cacheable(self, request: Request) -> bool:
-        if request.resumable:  # streamed input rewrites tokens that were hashed already
-            return False
-        if request.mm_features and self._encodes_elsewhere:  # by weights that we cannot see
-            return False
-        # The hash covers where an adapter was read from, not what was read.
-        adapter = request.lora_request
-        return adapter is None or (self._immutable_adapters and not adapter.load_inplace)
 
     def _is_worth_waiting(self, chain: Chain, tokens: int, asked_at: float) -> bool:
         """Whether the request should sit out this step for its match.
@@ -206,34 +176,15 @@ class Planner:
             self._planned_version = self._weights.version
             self._resting.wake_all()
         # Beside other connectors, each step that reads a finished request's blocks waits for it.
-        gather = self._foreign is None and self._layout.keeps_free_blocks()
+        gather = self._alone and self._layout.keeps_free_blocks()
         for request_id in self._resting.begin_step(scheduled_tokens):
-            foreign = self._foreign is not None and request_id in self._foreign
-            if foreign or (chain := self._chains.get(request_id)) is None:
+            chain = self._chains.get(request_id)
+            if chain is None or not self._provenance.is_sound(request_id):
                 continue
-            request = chain.request
+            if not self.inputs.is_cacheable(request := chain.request):
+                continue
             computed = request.num_computed_tokens + scheduled_tokens[request_id]
             decoding = request.num_output_tokens > 0 and computed >= request.num_tokens
             due = self._offloads.plan_running(chain, computed, gather=gather and decoding)
             if decoding:  # tokens that were guessed may be taken back, which only delays it
                 self._resting.rest(request_id, due - computed)
-
-    def _is_trusted(self, awaited: _Awaited) -> bool:
-        """Whether its blocks are of the weights that the request will run on."""
-        return self._chains.is_current(awaited.chain) and not self._weights.in_doubt
-
-    def _has_failed(self, awaited: _Awaited) -> bool:
-        fell_short = awaited.outcome is not None and awaited.loaded < len(awaited.pages)
-        over = awaited.chain.request.is_finished() or self._operations.stalled
-        return fell_short or over or not self._is_trusted(awaited)
-
-    def _abandon(self, awaited: _Awaited) -> list[int] | None:
-        """What vLLM recomputes is offloaded again. Returns the entry for `Plan.abandoned`."""
-        in_part = self._layout.keeps_partial_reloads
-        kept = awaited.loaded if in_part and self._is_trusted(awaited) else 0
-        chain, late = awaited.chain, awaited.outcome is not None and awaited.outcome.late
-        if not late:  # late blocks are still in the store, which is better off without copies
-            chain.offloaded = chain.local + kept
-        self.counts["reloaded"] += kept
-        self.counts["late" if late else "lost"] += len(awaited.pages) - kept
-        return [block_id for _, block_id in awaited.pages[kept:]] if in_part else None

@@ -32,10 +32,11 @@ class _Job:
     order: PlannedReload
     earlier_steps: Event  # they may still read or write the blocks that the request was given
     end: int  # the first miss, or the number of keys
-    due_at: float = math.inf  # its time runs from when it is first in line
+    due_at: float  # its time runs while it is in line, since its request waits then too
     submitted: int = 0
     loaded: int = 0  # leading blocks that are in the cache
     copied: dict[int, int] = field(default_factory=dict)  # pieces out of order: start -> stop
+    fillers: list[int] = field(default_factory=list)
     late: bool = False
     stopped: bool = False  # by the model's thread
     answered: bool = False
@@ -74,7 +75,8 @@ class WorkerReloads:
         self._in_pool: deque[_Piece] = deque()
 
     def add(self, order: PlannedReload) -> None:
-        self._jobs[order.op_id] = _Job(order, self._pages.mark(), end=len(order.keys))
+        due_at = time.monotonic() + order.deadline_s
+        self._jobs[order.op_id] = _Job(order, self._pages.mark(), len(order.keys), due_at)
 
     def stop(self, requests: Collection[str] | None = None) -> None:
         """Give up the reloads of these requests, or all reloads."""
@@ -85,8 +87,9 @@ class WorkerReloads:
     def note_completion(self, done: Completion) -> None:
         assert done.op_id is not None
         piece = self._in_store.pop(done.op_id)
-        piece.hits = self._pages.count_whole(piece.placement, done.leading_hits)
-        job = piece.job
+        job, piece.hits = piece.job, done.leading_hits
+        fillers = self._pages.find_fillers(piece.placement, piece.hits)
+        job.fillers += [piece.blocks[at] for at in fillers]
         if piece.hits < len(piece.blocks) and piece.blocks[piece.hits] < job.end:
             job.end = piece.blocks[piece.hits]
             job.late = done.reasons[piece.hits] is Reason.DEADLINE
@@ -111,7 +114,6 @@ class WorkerReloads:
     def _submit_pieces(self, job: _Job) -> bool:
         """False if a piece is left waiting for slots."""
         order = job.order
-        job.due_at = min(job.due_at, time.monotonic() + order.deadline_s)
         while job.submitted < job.end:
             if (left_s := job.due_at - time.monotonic()) <= 0:
                 job.end, job.late = job.submitted, True
@@ -151,7 +153,7 @@ class WorkerReloads:
         dropped = self._updates.raised or job.stopped  # the flag falls only after the stop
         loaded = 0 if dropped else job.loaded
         late = not dropped and (job.late or loaded < job.end)
-        self._answer(Outcome(job.order.op_id, loaded, decisive=not loaded, late=late))
+        self._answer(Outcome(job.order.op_id, loaded, not loaded, late, job.fillers))
 
     def _mark(self, slots: range, *, taken: bool) -> None:
         self._taken[slots.start : slots.stop] = bytes([taken]) * len(slots)

@@ -140,7 +140,7 @@ class WorkerTransfers:
             self._line.send(Outcome(offload.op_id))
             return
         self._answer_if_refused(
-            self._executor.offload(offload.op_id, offload.keys, placement.slots)
+            self._executor.offload(offload.op_id, offload.keys, placement.slots, if_absent=True)
         )
 
     def _reload(

@@ -38,7 +38,7 @@ class Worker:
         if not self._usable or plan.abandoned:
             transfers.reloads.stop(plan.abandoned if self._usable else None)
         for reload in plan.reloads:
-            if self._usable:
+            if self._usable and reload.request_id not in plan.abandoned:
                 transfers.reloads.add(reload)
             else:
                 transfers.decline(reload.op_id)

@@ -1,0 +1,167 @@
+"""The scheduler's side of a reload, from its order until its request runs.
+
+A reload is asked for once: what misses, or comes too late, is recomputed. A filler is not a miss
+yet. Its key is taken for good, so the real block has a spare key, and a second round asks for that.
+
+A request whose reload is over is *parked* until vLLM has room for it. It holds blocks, but vLLM
+neither drains nor preempts it. So the blocks are taken back if the weights may have changed.
+"""
+
+import math
+import time
+from collections import Counter
+from dataclasses import dataclass, field
+
+from kvpact.adapters.vllm.chains import Chain, Chains
+from kvpact.adapters.vllm.hooks import WaitingRequests
+from kvpact.adapters.vllm.layout import ChainLayout
+from kvpact.adapters.vllm.messages import DROPPED, Outcome, Page, StepPlan
+from kvpact.adapters.vllm.operations import OpenOperations
+from kvpact.adapters.vllm.weights import Weights
+
+SILENCE_S = 1.0  # the workers end a reload at its deadline, so after this more the line is cut
+
+
+@dataclass(slots=True)
+class _Reload:
+    chain: Chain
+    pages: dict[int, Page]  # by position in the chain
+    deadline_s: float
+    step: int  # that took the present round to the workers
+    asked: list[int] = field(default_factory=list)  # the positions of the present round
+    spares: bool = False  # it is the second
+    due_at: float = math.inf  # known once the workers have begun
+    outcome: Outcome | None = None  # of the present round
+
+    def note_outcome(self, outcome: Outcome) -> None:
+        self.outcome = outcome
+
+    def fillers(self) -> list[int]:
+        """The positions that are known to have a filler, and whose real block has not come."""
+        found = [self.asked[index] for index in self.outcome.fillers] if self.outcome else []
+        return sorted({*found, *self._unanswered()}) if self.spares else found
+
+    def count_loaded(self) -> int:
+        """The leading blocks that are in vLLM's cache."""
+        first_lacking = min(self.fillers() + self._unanswered()[:1], default=math.inf)
+        return sum(position < first_lacking for position in self.pages)
+
+    def has_arrived(self) -> bool:
+        return self.outcome is not None and not (self.has_missed() or self.outcome.fillers)
+
+    def has_missed(self) -> bool:
+        return self.outcome is not None and self.outcome.blocks < len(self.asked)
+
+    def _unanswered(self) -> list[int]:
+        return self.asked[self.outcome.blocks if self.outcome else 0 :]
+
+
+class AwaitedReloads:
+    def __init__(
+        self,
+        layout: ChainLayout,
+        chains: Chains,
+        operations: OpenOperations,
+        weights: Weights,
+        waiting: WaitingRequests,
+        counts: Counter[str],
+    ) -> None:
+        self._layout = layout
+        self._chains = chains
+        self._operations = operations
+        self._weights = weights
+        self._waiting = waiting
+        self._counts = counts
+        self._open: dict[str, _Reload] = {}  # by request
+        self._parked: dict[str, _Reload] = {}
+
+    def __len__(self) -> int:
+        return len(self._open)
+
+    def order(self, chain: Chain, tokens: int, deadline_s: float) -> None:
+        layout, request_id = self._layout, chain.request.request_id
+        stop = chain.local + layout.blocks_in(tokens + layout.period_tokens - 1)
+        in_chain = enumerate(layout.pages(request_id, chain.local, stop), chain.local)
+        pages = {position: page for position, page in in_chain if page != DROPPED}
+        reload = self._open[request_id] = _Reload(chain, pages, deadline_s, self._operations.step)
+        self._ask(reload, [*pages], [chain.keys[position] for position in pages], deadline_s)
+
+    def plan(self, plan: StepPlan) -> None:
+        for request_id, reload in list(self._open.items()):
+            if self._has_failed(reload):
+                plan.abandoned[request_id] = self._abandon(reload)
+                self._park(request_id)
+            elif not reload.spares and (fillers := reload.fillers()):
+                keys = [self._chains.spare_key(reload.chain, position) for position in fillers]
+                left_s = min(reload.due_at - time.monotonic(), reload.deadline_s)
+                reload.spares, reload.step, reload.due_at = True, plan.step, math.inf
+                reload.deadline_s = max(left_s, 0)
+                self._ask(reload, fillers, keys, reload.deadline_s)
+
+    def take_arrived(self, reported_step: int) -> set[str]:
+        """The requests whose whole reload is in."""
+        arrived = set()
+        for request_id, reload in list(self._open.items()):
+            if reload.step <= reported_step:
+                reload.due_at = min(reload.due_at, time.monotonic() + reload.deadline_s)
+            if reload.has_arrived() and self._is_trusted(reload):
+                self._counts["reloaded"] += len(reload.pages)
+                self._park(request_id)
+                arrived.add(request_id)
+        return arrived
+
+    def take_back(self) -> None:
+        """Between steps: parked requests start again if their blocks are in doubt, or if they have
+        kept none. One that has kept none may need more than is free, and would hold up those that
+        are parked behind it, whose blocks it waits for."""
+        for request_id, reload in list(self._parked.items()):
+            request = reload.chain.request
+            goes_on = self._is_trusted(reload) and request.num_computed_tokens
+            if not goes_on and self._waiting.start_again(request):
+                del self._parked[request_id]
+
+    def forget(self, request_id: str) -> None:
+        """The request runs, or has ended. A reload that is open ends with the next plan."""
+        self._parked.pop(request_id, None)
+
+    def _ask(
+        self, reload: _Reload, positions: list[int], keys: list[bytes], deadline_s: float
+    ) -> None:
+        reload.asked, reload.outcome = positions, None
+        chain, pages = reload.chain, [reload.pages[position] for position in positions]
+        self._operations.reload(
+            chain.generation, chain.request.request_id, keys, pages, deadline_s, reload.note_outcome
+        )
+
+    def _park(self, request_id: str) -> None:
+        reload = self._open.pop(request_id)
+        if not reload.chain.request.is_finished():
+            self._parked[request_id] = reload
+
+    def _is_trusted(self, reload: _Reload) -> bool:
+        """Whether its blocks are of the weights that the request will run on."""
+        return self._chains.is_current(reload.chain) and not self._weights.in_doubt
+
+    def _has_failed(self, reload: _Reload) -> bool:
+        if reload.outcome is None:
+            fell_short = self._is_overdue(reload)
+        else:
+            fell_short = not reload.has_arrived() if reload.spares else reload.has_missed()
+        over = reload.chain.request.is_finished() or self._operations.stalled
+        return fell_short or over or not self._is_trusted(reload)
+
+    def _is_overdue(self, reload: _Reload) -> bool:
+        return time.monotonic() > reload.due_at + SILENCE_S
+
+    def _abandon(self, reload: _Reload) -> list[int] | None:
+        """What vLLM recomputes is offloaded again. Returns the entry for `StepPlan.abandoned`."""
+        in_part, chain = self._layout.keeps_partial_reloads, reload.chain
+        kept = reload.count_loaded() if in_part and self._is_trusted(reload) else 0
+        late = reload.outcome.late if reload.outcome else self._is_overdue(reload)
+        if not late:  # late blocks are still in the store, which is better off without copies
+            chain.fillers = reload.fillers()
+            if not reload.spares:
+                chain.offloaded = chain.local + kept
+        self._counts["reloaded"] += kept
+        self._counts["late" if late else "lost"] += len(reload.pages) - kept
+        return [block_id for _, block_id in reload.pages.values()][kept:] if in_part else None
