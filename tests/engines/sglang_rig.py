@@ -39,6 +39,7 @@ from sglang.srt.layers.dp_attention import initialize_dp_attention_flags
 from sglang.srt.lora.lora_registry import LoRARef
 from sglang.srt.managers import io_struct, mm_schedule
 from sglang.srt.managers.req import Req
+from sglang.srt.managers.scheduler_components.flush_wrapper import SchedulerFlushWrapper
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.allocator import PagedTokenToKVPoolAllocator
 from sglang.srt.mem_cache.base_prefix_cache import (
@@ -53,7 +54,7 @@ from sglang.srt.mem_cache.pool_host import common
 from sglang.srt.mem_cache.radix_cache import RadixKey
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.mem_cache.utils import get_storage_hash_str
-from sglang.srt.runtime_context import SpawnRanks, get_parallel, publish
+from sglang.srt.runtime_context import SpawnRanks, get_context, get_parallel, publish
 from sglang.srt.sampling.sampling_params import SamplingParams
 from sglang.srt.server_args import ServerArgs
 
@@ -313,11 +314,6 @@ class Rank:
         with patch.object(self.tree, "disable", True):
             self.tree.checkpoint_into_tree(req, up_to=0)
 
-    def forget_the_unfinished_write(self, rank):
-        """As if this rank alone had seen it end undecided."""
-        if rank == self.rank:
-            self.controller.storage_backend._pages._unfinished = None
-
     def count_again(self, prompt, pages, retry):
         """As when the scheduler asks once more for a request that is still waiting."""
         req = Req("waiting", "", array("q", _tokens(prompt, pages)), SamplingParams())
@@ -343,6 +339,18 @@ class Rank:
         self.tree.reset()
         self.device_pages.clear()
         return True
+
+    def request_flush(self):
+        """As the scheduler handles /flush_cache."""
+        wrapper = SchedulerFlushWrapper(
+            flush_cache=self.flush_cache, is_fully_idle=lambda: True, send_output=None
+        )
+        return wrapper.handle(io_struct.FlushCacheReqInput()).success
+
+    def name_weights(self, new_version):
+        """What the scheduler does with a version, whichever request has brought it."""
+        if new_version is not None:
+            get_context().override("scheduler.weight_version", weight_version=new_version)
 
     def update(self, method, request, *, to=None, loads=True, **fields):
         """Hand SGLang's weight updater a request, as the scheduler's dispatcher does.
@@ -395,7 +403,9 @@ class Rank:
             memory_saver_adapter=MagicMock(enabled=False),
             flush_cache=self.flush_cache,
             is_fully_idle=lambda **_: True,
-            scheduler=MagicMock(tree_cache=self.tree),
+            scheduler=MagicMock(
+                tree_cache=self.tree, record_weight_version_change=self.name_weights
+            ),
         )
 
     def clear_storage(self):

@@ -127,15 +127,6 @@ def test_a_backup_that_one_rank_skipped_is_not_paired_with_the_next_of_its_pages
         assert replica.prefetch(prompt, 4, "ab") == [["b"] * 4] * 2
 
 
-def test_ranks_that_remember_different_writes_get_back_in_step(node):
-    with Replica(node.address, ranks=2) as replica:
-        prompt = new_prompt()
-        assert replica.backup([prompt], 128, "a") == [[128]] * 2
-        replica.forget_the_unfinished_write(1)
-        counts = [replica.backup([prompt], 132, "a", held=128) for _ in range(2)]
-        assert counts == [[[0]] * 2, [[4]] * 2]
-
-
 def test_a_retried_prefetch_finds_what_was_stored_meanwhile(a, b):
     prompt = new_prompt()
     assert b.count_again(prompt, 4, retry=0) == [0] * RANKS

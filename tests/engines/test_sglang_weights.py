@@ -125,7 +125,7 @@ def test_a_flush_finds_a_change_on_any_rank_and_keeps_unchanged_pages(server):
 def test_a_page_depends_on_the_weights_of_other_attention_groups(store):
     with Replica(store, ranks=2, attn_dp_size=2) as server:
         assert saves(server, 1, "old")
-        server.flush_cache()
+        server.request_flush()
         assert served(server, 1) == "old"
         assert from_disk(server, to=["first", "second"])
         assert served(server, 1) is None

@@ -48,7 +48,8 @@ class KvpactStorage(HiCacheStorage):
         self._options = config.parse_options(storage_config.extra_config)
         config.check_engine(storage_config)
         self._config = storage_config
-        self._weights = hooks.watch_weights()
+        self._watcher = hooks.watch_weights()
+        self._weights = self._watcher.weights
         hooks.configure_prefetches()
         hooks.name_attempts()
         self._deadlines = Deadlines(self._options.deadline_margin_s)
@@ -80,7 +81,7 @@ class KvpactStorage(HiCacheStorage):
             metrics=metrics_address(
                 self._options.metrics_host,
                 self._options.metrics_port,
-                get_parallel().tp_group.rank_in_group,
+                config.worker_number(),
                 gather,
             ),
         )
@@ -121,6 +122,8 @@ class KvpactStorage(HiCacheStorage):
 
     def clear(self) -> None:
         """Stop serving what is stored. Other replicas share the store, so nothing is deleted."""
+        if self._watcher.switching_role:  # SGLang means to free this server's own storage
+            return
         log.warning("kvpact shares no pages with other servers until this one has other weights")
         self._weights.hide_stored_pages(gather(secrets.token_bytes(16))[0])
 
@@ -145,7 +148,7 @@ class KvpactStorage(HiCacheStorage):
     ) -> Answer:
         """The call's answer counts only if the weights were the same before and after it."""
         version = self._weights.current
-        if keys and version is not None and self._switch_to(version):
+        if keys and version and not config.is_decode_server() and self._switch_to(version):
             prefix = (extra_info and extra_info.prefix_keys) or ()
             # Another thread may switch meanwhile, and a client may give two requests one id.
             with contextlib.suppress(GenerationError, NameUsedError):

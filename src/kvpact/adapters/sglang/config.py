@@ -1,5 +1,6 @@
 """What the backend reads from SGLang's configuration, and what it refuses."""
 
+import functools
 import json
 from typing import Annotated, Any
 
@@ -59,11 +60,23 @@ def check_engine(storage: HiCacheStorageConfig) -> None:
         ),
         f'sharing between rank counts: drop "tp_lcm_size" from {FLAG}': storage.tp_lcm_size,
         "a decode server, whose pages come from another server's weights: "
-        "attach it to the prefill servers": argument("disaggregation_mode") == "decode",
+        "attach it to the prefill servers": is_decode_server(),
     }
     for what, applies in unsupported.items():
         if applies:
             raise ValueError(f"kvpact does not support {what}")
+
+
+def is_decode_server() -> bool:
+    """A role switch can make it one at any time."""
+    return bool(argument("disaggregation_mode") == "decode")
+
+
+def worker_number() -> int:
+    """This rank's place among all of the server's, data-parallel replicas included."""
+    parallel = get_parallel()
+    replica = (parallel.dp_rank or 0) // parallel.attn_dp_size
+    return int(replica * parallel.tp_size + parallel.tp_group.rank_in_group)
 
 
 def weights_at_launch() -> str:
@@ -73,11 +86,12 @@ def weights_at_launch() -> str:
             "kvpact must see every weight update, so it cannot first be attached to a running "
             f"server: launch with it in {FLAG}, as inline JSON"
         )
-    return str(argument("weight_version") or "default")
+    return str(argument("weight_version") or "")
 
 
+@functools.cache
 def declared_harmless() -> tuple[str, ...]:
-    """The operator's own list. It is read from the launch, as the weights are watched from then."""
+    """The operator's own list. It is read once, at launch, since a detach unsets the argument."""
     return tuple(json.loads(argument("hicache_storage_backend_extra_config")).get("harmless", ()))
 
 

@@ -2,10 +2,12 @@
 
 Some of SGLang's methods are wrapped once a process, before the scheduler binds them to requests.
 The wrappers outlive a detach, so a later attach misses nothing. All of this runs on the
-scheduler's thread, on every rank of an attention group at the same step.
+scheduler's thread. Ranks swap values only while they handle one request, which all of them do at
+the same step.
 """
 
 import functools
+import importlib
 import logging
 import os
 from collections.abc import Callable
@@ -14,11 +16,12 @@ from typing import Any
 from sglang.srt.managers import mm_schedule
 from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.managers.req import Req
+from sglang.srt.managers.scheduler_components.flush_wrapper import SchedulerFlushWrapper
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.hybrid_cache import hybrid_cache_controller
 from sglang.srt.mem_cache.unified_cache.storage_attachment import StorageAttachment
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
-from sglang.srt.runtime_context import get_parallel, is_control_broadcast_local
+from sglang.srt.runtime_context import get_context, get_parallel, is_control_broadcast_local
 
 from kvpact.adapters.fingerprint import fingerprint_replica
 from kvpact.adapters.sglang import config, identity
@@ -44,13 +47,20 @@ log = logging.getLogger(__name__)
 
 
 @functools.cache
-def watch_weights() -> WeightVersions:
-    watcher = _Watcher(WeightVersions(config.weights_at_launch()))
+def watch_weights() -> "Watcher":
+    watcher = Watcher(WeightVersions(config.weights_at_launch()))
+    config.declared_harmless()
     _wrap(SchedulerWeightUpdaterManager, "__post_init__", watcher.launch)
     for name in UPDATE_METHODS:
         _wrap(SchedulerWeightUpdaterManager, name, watcher.update)
+    _wrap(SchedulerFlushWrapper, "handle", watcher.request_flush)
+    _wrap(SchedulerFlushWrapper, "check_pending", watcher.continue_flush)
     _wrap(HiCacheController, "reset", watcher.flush)
-    return watcher.weights
+    _wrap(type(get_context()), "override", watcher.override)
+    if config.argument("enable_pd_role_switch"):
+        role_switch = importlib.import_module("sglang.srt.disaggregation.role_switch")
+        _wrap(role_switch, "_release_prefix_cache_for_role_switch", watcher.switch_role)
+    return watcher
 
 
 @functools.cache
@@ -122,20 +132,22 @@ def _wrap(owner: object, name: str, around: Callable[..., Any]) -> None:
     setattr(owner, name, wrapper)
 
 
-class _Watcher:
+class Watcher:
     def __init__(self, weights: WeightVersions) -> None:
         self.weights = weights
         self._updater: Any = None  # SGLang makes it once the model is loaded
         self._device = ""
         self._updating = False
-        self._own_group: list[bytes] = []  # each rank's fingerprint, as last taken
+        self._flush_is_known = False  # a flush now needs no new fingerprint
+        self.switching_role = False
         self._fingerprint = b""
 
     def launch(self, method: Callable[[Any], None], updater: Any) -> None:
         method(updater)
         self._updater = updater
         self._device = identity.describe_device(self._controller.mem_pool_device)
-        self._read_weights(whole_server=True, cache_is_empty=True)
+        self._take_fingerprint(whole_server=True)
+        self.weights.resume(self._fingerprint, cache_is_empty=True)
 
     def update(self, method: Callable[[Any, Any], Any], updater: Any, request: Any) -> Any:
         if getattr(request, "action", None) in READ_ONLY_CHECKS:
@@ -146,24 +158,53 @@ class _Watcher:
             reply = method(updater, request)
         finally:
             self._updating = False
-        if (name := getattr(request, "weight_version", None)) and reply.success:
-            self.weights.rename(name)
         if updater._session is not None:
             self.weights.mix()
         elif self._resident:
-            pools = self._controller.mem_pool_device_allocator, self._controller.storage_host_pool
-            self._read_weights(
-                whole_server=not is_control_broadcast_local(),
-                cache_is_empty=all(pool.available_size() >= pool.size for pool in pools),
-                updated=True,
-            )
+            self._read_weights(whole_server=not is_control_broadcast_local())
         return reply
 
+    def override(self, method: Callable[..., Any], *args: Any, **settings: Any) -> Any:
+        """Every change of the weight version comes this way, whatever its request then replies."""
+        result = method(*args, **settings)
+        if "weight_version" in settings:
+            self.weights.rename(str(settings["weight_version"] or ""))
+        return result
+
+    def request_flush(self, method: Callable[[Any, Any], Any], wrapper: Any, request: Any) -> Any:
+        """It may follow a change that was made by some other route. All ranks get the request, but
+        each flushes only if and when it is idle, so this is the time to compare their weights."""
+        if self._is_settled:
+            self._read_weights(whole_server=not is_control_broadcast_local())
+        return self.continue_flush(method, wrapper, request)
+
+    def continue_flush(self, method: Callable[..., Any], *args: Any) -> Any:
+        self._flush_is_known = True
+        try:
+            return method(*args)
+        finally:
+            self._flush_is_known = False
+
+    def switch_role(self, method: Callable[[Any], None], scheduler: Any) -> None:
+        self.switching_role = True
+        try:
+            self.continue_flush(method, scheduler)
+        finally:
+            self.switching_role = False
+
     def flush(self, method: Callable[[Any], None], controller: Any) -> None:
-        """A flush may follow a change that was made by some other route."""
         method(controller)
-        if self._updater and self._resident and not (self._updating or self._updater._session):
-            self._read_weights(whole_server=False, cache_is_empty=True)
+        if self._is_settled:
+            if not self._flush_is_known:
+                self._take_fingerprint(whole_server=False)
+            self.weights.resume(self._fingerprint, cache_is_empty=True)
+
+    @property
+    def _is_settled(self) -> bool:
+        """Whether the weights are loaded, and no update is under way."""
+        return bool(
+            self._updater and self._resident and not (self._updating or self._updater._session)
+        )
 
     @property
     def _controller(self) -> Any:
@@ -173,13 +214,17 @@ class _Watcher:
     def _resident(self) -> bool:
         return "weights" not in self._updater.offload_tags
 
-    def _read_weights(
-        self, *, whole_server: bool, cache_is_empty: bool, updated: bool = False
-    ) -> None:
+    def _read_weights(self, *, whole_server: bool) -> None:
+        self._take_fingerprint(whole_server=whole_server)
+        pools = self._controller.mem_pool_device_allocator, self._controller.storage_host_pool
+        is_empty = all(pool.available_size() >= pool.size for pool in pools)
+        self.weights.resume(self._fingerprint, cache_is_empty=is_empty)
+
+    def _take_fingerprint(self, *, whole_server: bool) -> None:
         """`whole_server` says that every attention group is making this call at this step.
 
         A page depends on the other groups' ranks too, since they may hold experts. If they cannot
-        be asked and may have changed, the fingerprint is a random one.
+        be asked, the fingerprint is a random one.
         """
         parallel, before = get_parallel(), self._fingerprint
         own = identity.fingerprint_runners(self._updater._select_runners(), self._device)
@@ -188,11 +233,9 @@ class _Watcher:
             self._fingerprint = fingerprint_replica(own_group)
         elif whole_server:
             self._fingerprint = fingerprint_replica(gather(own, parallel.tp_group))
-        elif updated or list(own_group) != self._own_group:
+        else:
             self._fingerprint = nonces[0]
             log.warning("kvpact cannot read the other groups' weights now, so it shares no pages")
-        self._own_group = list(own_group)
         if self._fingerprint != before:
             log.info("kvpact: the weights have fingerprint %s", self._fingerprint.hex())
             mm_schedule.clear_mm_embedding_cache()  # or old image embeddings would shape new pages
-        self.weights.resume(self._fingerprint, cache_is_empty=cache_is_empty)

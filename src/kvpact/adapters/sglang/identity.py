@@ -9,6 +9,7 @@ from typing import Any
 import sglang
 import torch
 from sglang.srt.environ import envs
+from sglang.srt.layers.moe.paged_experts.disk_tier import TieredExpertStore
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
 from sglang.srt.runtime_context import get_context
 
@@ -20,6 +21,7 @@ from kvpact.adapters.fingerprint import (
     weights_of,
 )
 from kvpact.adapters.identity import (
+    EDITION,
     digest_settings,
     join_ranks,
     list_settings,
@@ -91,6 +93,7 @@ def namespace(storage: HiCacheStorageConfig, host: Any) -> Namespace:
     scales = argument("quantization_param_path")
     own = _list(
         "server's",
+        kvpact=EDITION,
         sglang=sglang.__version__,
         arguments=get_context().resolved_server_args_dict(),
         environment={
@@ -128,6 +131,10 @@ def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
     """All that one rank has loaded: each model with its configuration and its LoRA adapters."""
     if argument("kt_weight_path"):
         return share_nothing("the experts that KTransformers keeps", log)
+    if argument("load_format") == "expert_pack" or any(
+        _pages_from_disk(r.model) for _, r in runners
+    ):
+        return share_nothing("the experts that are kept on disk", log)
     parts: list[bytes | str] = [device]
     for role, runner in runners:
         parts += [role, fingerprint_rank(weights_of(runner.model, declared_harmless()))]
@@ -139,6 +146,11 @@ def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
             adapter = loaded[lora_id]
             parts += [lora_id, repr(adapter.scaling), fingerprint_rank(_lora_weights(adapter))]
     return digest(*parts, size=FINGERPRINT_BYTES)
+
+
+def _pages_from_disk(model: torch.nn.Module) -> bool:
+    methods = (getattr(layer, "quant_method", None) for layer in model.modules())
+    return any(isinstance(getattr(each, "store", None), TieredExpertStore) for each in methods)
 
 
 def _lora_weights(adapter: Any) -> Iterator[tuple[str, torch.Tensor]]:

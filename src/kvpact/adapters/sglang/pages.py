@@ -1,23 +1,25 @@
 """Finds, reads and writes SGLang's pages through `match`. Every method waits for its verdicts.
 
-SGLang names a stretch of a chain and the pages before it, its prefix. It never writes a prefix
-again while it holds one, so if the store has lost the prefix, no match could reach what follows.
-Such pages get plain keys instead, and are found by servers that hold the same prefix.
+SGLang names a stretch of a chain and the pages before it, its prefix. It may write a stretch before
+its prefix, and never writes a prefix again while it holds one. No match could reach such pages, so
+they get plain keys instead. A search therefore goes on under plain keys from where its match ends.
 
 Ranks must make the same kvpact calls. So this class remembers only agreed successes, and puts
 nothing that it remembers into a label. If one rank saw such a success as undecided, the ranks
 differ in one later call, which fails.
 """
 
+import time
 from collections.abc import Sequence
+from itertools import groupby
 from typing import NamedTuple
 
-from sglang.srt.mem_cache.hicache_storage import STORAGE_BATCH_SIZE
-
-from kvpact import ChainEnd, Executor
+from kvpact import Executor
 from kvpact.adapters.deadlines import Deadlines
 from kvpact.adapters.fingerprint import keys_under
+from kvpact.adapters.sglang.waits import Waits, left_s
 from kvpact.adapters.sglang.weights import Version
+from kvpact.chains import is_placed
 from kvpact.sizes import MAX_KEYS
 
 MAX_REQUESTS = 256  # whose pages have been found and not yet read
@@ -32,9 +34,8 @@ class Stretch(NamedTuple):
 
 
 class _Placement(NamedTuple):
-    keys: Sequence[bytes]  # one for each page
-    hits: int
-    end: ChainEnd | None  # None if the keys are plain, and then `hits` is not known
+    keys: Sequence[bytes]  # one for each page; plain ones if the store lacks the prefix
+    hits: int  # leading pages that the match found
 
 
 class StoredPages:
@@ -44,41 +45,36 @@ class StoredPages:
         self._deadlines = deadlines
         self._page_tokens = page_tokens
         self._executor = executor
+        self._waits = Waits(executor)
         self._found: dict[tuple[Version, str], dict[str, bytes]] = {}  # by attempt, then by page
-        # The last page of a write that SGLang may be about to continue, and its chain's end.
-        self._unfinished: tuple[Version, str, ChainEnd] | None = None
 
     def count(self, stretch: Stretch, attempt: str) -> int:
         """How many of the leading pages are stored."""
-        label = f"count {attempt}"
         deadline_s = self._deadlines.for_match(len(stretch.pages) * self._page_tokens)
-        placement = self._place(stretch, label, deadline_s)
-        if placement is None:
-            return 0
-        hits = placement.hits
-        if placement.end is None:
-            keys = placement.keys[:MAX_KEYS]
-            lookup = self._executor.lookup(None, keys, label=label, deadline_s=deadline_s)
-            hits = lookup.result().leading_hits
-        if hits:
-            found = dict(zip(stretch.pages[:hits], placement.keys, strict=False))
-            self._found[stretch.version, attempt] = found
+        if keys := self._find(stretch, f"count {attempt}", time.monotonic() + deadline_s):
+            self._found[stretch.version, attempt] = dict(zip(stretch.pages, keys, strict=False))
             for forgotten in list(self._found)[:-MAX_REQUESTS]:
                 self._found.pop(forgotten, None)
-        return hits
+        return len(keys)
 
     def read(self, stretch: Stretch, slots: Sequence[int], attempt: str) -> list[bool]:
         label = f"read {attempt}"
-        deadline_s = self._deadlines.for_reload(len(slots) * self._page_tokens)
+        due_at = time.monotonic() + self._deadlines.for_reload(len(slots) * self._page_tokens)
         found = self._found.get((stretch.version, attempt), {})
         try:
-            keys: Sequence[bytes] = [found[page] for page in stretch.pages]
+            keys = [found[page] for page in stretch.pages]
         except KeyError:  # SGLang took the pages for stored without asking
-            if (placement := self._place(stretch, label, deadline_s)) is None:
-                return [False] * len(slots)
-            keys = placement.keys
-        reload = self._executor.reload(None, keys, slots, label=label, deadline_s=deadline_s)
-        ok = list(reload.result().ok)
+            keys = self._find(stretch, label, due_at)
+        ok: list[bool] = []
+        for _, alike in groupby(keys, is_placed):  # the two kinds cannot share a call
+            if all(ok):
+                part = list(alike)
+                into = slots[len(ok) : len(ok) + len(part)]
+                read = self._executor.reload(
+                    None, part, into, label=label, deadline_s=left_s(due_at)
+                )
+                ok += self._waits.for_read(read, due_at).ok
+        ok += [False] * (len(slots) - len(ok))
         if found and ok[-1] and stretch.pages[-1] == next(reversed(found)):
             self._found.pop((stretch.version, attempt), None)
         return ok
@@ -86,50 +82,50 @@ class StoredPages:
     def write(self, stretch: Stretch, slots: Sequence[int], attempt: str) -> list[bool]:
         """No request waits for a write, so it has no deadline."""
         label = f"write {attempt}"
-        placement = self._continue_write(stretch) or self._place(stretch, label, None)
-        if placement is None:
+        if (placement := self._place(stretch, label, None)) is None:
             return [False] * len(slots)
-        keys, hits, end = placement
+        keys, hits = placement
         if hits == len(slots):
             return [True] * hits
         generation = stretch.version.generation
         offload = self._executor.offload(
             None, keys[hits:], slots[hits:], if_absent=True, generation=generation, label=label
         )
-        ok = [True] * hits + list(offload.result().ok)
-        if all(ok) and end and len(slots) == STORAGE_BATCH_SIZE:
-            self._unfinished = (stretch.version, stretch.pages[-1], end)
-        return ok
+        return [True] * hits + list(offload.result().ok)
 
-    def _continue_write(self, stretch: Stretch) -> _Placement | None:
-        """Pages that follow new ones are new too, so they need no match."""
-        unfinished, self._unfinished = self._unfinished, None
-        if unfinished is None or not stretch.prefix:
-            return None
-        version, last_page, end = unfinished
-        if (version, last_page) != (stretch.version, stretch.prefix[-1]):
-            return None
-        keys, end = end.grow(_hashes(version, stretch.pages))
-        return _Placement(keys, 0, end)
+    def _find(self, stretch: Stretch, label: str, due_at: float) -> list[bytes]:
+        """The keys of the leading pages that are stored."""
+        if (placement := self._place(stretch, label, due_at)) is None:
+            return []
+        keys = list(placement.keys[: placement.hits])
+        plain = _hashes(stretch.version, stretch.pages)
+        count = 1  # at first, since plain keys are rare and lie on all nodes
+        while part := plain[len(keys) : len(keys) + count]:
+            lookup = self._executor.lookup(None, part, label=label, deadline_s=left_s(due_at))
+            done = self._waits.for_query(lookup, due_at)
+            hits = done.leading_hits if done else 0
+            keys += part[:hits]
+            count = MAX_KEYS if hits == len(part) else 0
+        return keys
 
-    def _place(self, stretch: Stretch, label: str, deadline_s: float | None) -> _Placement | None:
+    def _place(self, stretch: Stretch, label: str, due_at: float | None) -> _Placement | None:
         """None if the match failed."""
         hashes = _hashes(stretch.version, [*stretch.prefix, *stretch.pages])
         label += stretch.pages[-1]  # the stretches of a long chain match the same first part
         keys: list[bytes] = []
         hits, end, skipped = 0, None, len(stretch.prefix)
         for start in range(0, len(hashes), MAX_KEYS):
-            part = hashes[start : start + MAX_KEYS]
+            part, deadline_s = hashes[start : start + MAX_KEYS], left_s(due_at)
             match = self._executor.match(None, part, after=end, label=label, deadline_s=deadline_s)
-            done = match.result()
-            end = done.end
-            if not end.placed:
+            done = self._waits.for_query(match, due_at)
+            if done is None or not done.end.placed:
                 return None
+            end = done.end
             keys += done.keys
             hits += done.leading_hits if hits == start else 0
         if hits < skipped:
-            return _Placement(hashes[skipped:], 0, None)
-        return _Placement(keys[skipped:], hits - skipped, end)
+            return _Placement(hashes[skipped:], 0)
+        return _Placement(keys[skipped:], hits - skipped)
 
 
 def _hashes(version: Version, pages: Sequence[str]) -> list[bytes]:

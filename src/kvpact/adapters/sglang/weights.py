@@ -10,6 +10,7 @@ import logging
 from dataclasses import dataclass
 
 from kvpact.adapters.fingerprint import FINGERPRINT_BYTES
+from kvpact.client.generations import MAX_NAME_CHARS
 from kvpact.identity import digest
 
 log = logging.getLogger(__name__)
@@ -27,39 +28,58 @@ class Version:
 class WeightVersions:
     def __init__(self, name: str) -> None:
         self.current: Version | None = None
-        self.generations = [name]  # all that this server has been in, in order
+        self.generations = [_generation(name)]  # all that this server has been in, in order
         self._cached: bytes | None = None  # the weights behind every cached page, if they are one
-        self._salt = b""  # keeps this server's pages to itself, until it has other weights
+        self._loaded: bytes | None = None  # the weights in memory, if they are known
+        self._last_loaded = b""
+        # By fingerprint. A salt keeps this server's pages of those weights to itself, for good.
+        self._salts: dict[bytes, bytes] = {}
+        self._owed_salt: bytes | None = None  # for weights that were not known yet
 
     def suspend(self) -> None:
         """The weights may be about to change, or to leave memory."""
-        self.current = None
+        self.current = self._loaded = None
 
     def mix(self) -> None:
         """Pages may now be computed with weights that are partly updated."""
-        self.current = self._cached = None
+        self.current = self._loaded = self._cached = None
 
     def rename(self, name: str) -> None:
         """An earlier name may come back. Its pages are found if the fingerprint is back too."""
-        if name != self.generations[-1]:
-            self.generations.append(name)
-            self._salt = b""
+        if (generation := _generation(name)) != self.generations[-1]:
+            self.generations.append(generation)
+            if self.current:
+                self._publish()
 
     def resume(self, fingerprint: bytes, *, cache_is_empty: bool) -> None:
         """These weights are loaded, and stay so until `suspend`."""
+        self._loaded = self._last_loaded = fingerprint
+        if self._owed_salt is not None:
+            self._salts[fingerprint], self._owed_salt = self._owed_salt, None
         if fingerprint != self._cached:
-            self._cached, self._salt = fingerprint if cache_is_empty else None, b""
+            self._cached = fingerprint if cache_is_empty else None
         if self._cached is None:
             log.warning("kvpact is off until /flush_cache: the cache holds pages of other weights")
         self._publish()
 
     def hide_stored_pages(self, salt: bytes) -> None:
-        self._salt = salt
+        self._salts[self._last_loaded] = salt
+        if self._loaded is None:
+            self._owed_salt = salt
         if self.current:
             self._publish()
 
     def _publish(self) -> None:
-        self.current = None
+        version = None
         if self._cached is not None:
-            fingerprint = digest(self._cached, self._salt, size=FINGERPRINT_BYTES)
-            self.current = Version(len(self.generations) - 1, self.generations[-1], fingerprint)
+            salt = self._salts.get(self._cached, b"")
+            fingerprint = digest(self._cached, salt, size=FINGERPRINT_BYTES)
+            version = Version(len(self.generations) - 1, self.generations[-1], fingerprint)
+        self.current = version
+
+
+def _generation(name: str) -> str:
+    """SGLang takes any text for a weight version."""
+    if len(name) > MAX_NAME_CHARS:
+        return f"{name[: MAX_NAME_CHARS // 2]}...{digest(name).hex()}"
+    return name or "default"

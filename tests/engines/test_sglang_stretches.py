@@ -1,0 +1,70 @@
+"""Pages are found in whatever order they were stored, and no request waits on a frozen executor."""
+
+import itertools
+import os
+import signal
+import time
+from contextlib import suppress
+
+import pytest
+from engines import sglang_rig as rig
+from engines.sglang_rig import Replica, store_node
+
+RECOVERY_S = 10
+
+
+class Rank(rig.Rank):
+    def executor_pid(self):
+        return self.controller.storage_backend.executor.stats().executor_pid
+
+    def freeze_before_a_read(self, rank):
+        executor, pid = self.controller.storage_backend.executor, self.executor_pid()
+
+        def freeze(*arguments, **options):
+            del executor.reload
+            os.kill(pid, signal.SIGSTOP)
+            return executor.reload(*arguments, **options)
+
+        if rank == self.rank:
+            executor.reload = freeze
+
+
+def test_stretches_are_found_in_whatever_order_they_were_stored():
+    with store_node() as node, Replica(node.address, ranks=2) as replica:
+        for prompt, order in enumerate(itertools.permutations([0, 70, 140])):
+            for held in order:
+                assert replica.backup([prompt], held + 70, "a", held=held) == [[70]] * 2
+            assert replica.prefetch(prompt, 300, "a") == [["a"] * 210] * 2
+            assert replica.prefetch(prompt, 300, "a", held=80) == [["a"] * 130] * 2
+
+
+def test_pages_that_follow_a_full_batch_are_found_although_the_store_has_lost_it():
+    with store_node() as node, Replica(node.address, ranks=2) as replica:
+        assert replica.backup([1], 128, "a") == [[128]] * 2
+        node.kill()
+        node.start()
+        time.sleep(RECOVERY_S)
+        assert replica.backup([1], 148, "a", held=128) == [[20]] * 2
+        assert replica.prefetch(1, 148, "a", held=128) == [["a"] * 20] * 2
+
+
+@pytest.mark.parametrize("ranks", [2, 3])
+@pytest.mark.parametrize("before", ["query", "read"])
+def test_a_frozen_executor_holds_no_request(before, ranks, monkeypatch):
+    settings = {"ranks": ranks, "rank_class": Rank, "extra": {"deadline_margin_s": 2}}
+    with store_node() as node, Replica(node.address, **settings) as replica:
+        assert replica.backup([1], 4, "a") == [[4]] * ranks
+        frozen = replica.executor_pid()[1]
+        monkeypatch.setattr(rig, "REPLY_TIMEOUT_S", 30)
+        os.kill(frozen, signal.SIGSTOP) if before == "query" else replica.freeze_before_a_read(1)
+        try:
+            assert replica.prefetch(1, 4, "a") == [[]] * ranks
+            if before == "read":  # so that it cannot write to the pages, which are free again
+                assert replica.executor_pid()[1] != frozen
+        finally:
+            with suppress(ProcessLookupError):
+                os.kill(frozen, signal.SIGCONT)
+        deadline = time.monotonic() + RECOVERY_S
+        while replica.prefetch(1, 4, "a") != [["a"] * 4] * ranks:
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
