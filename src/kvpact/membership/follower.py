@@ -35,6 +35,7 @@ class Follower:
     def __init__(self, location: Location, network: Network, changed: Callable[[], None]) -> None:
         self.nodes: Sequence[str] = ()
         self.owners: Sequence[str] = ()  # one node a range; replaced, never changed in place
+        self.since: Sequence[int] = ()  # the version that assigned each range
         self.obstacle = f"{location} has not answered yet"
         self.scope = f"etcd/{location.name}"
         self.store_id = b""
@@ -148,6 +149,7 @@ class Follower:
             self._use_sources(seeds)
             self._finder.remember(seeds)
         self.nodes, self.owners = nodes, [nodes[index] for index in store_map.owners]
+        self.since = store_map.since
         self.id, self._tenures, self.obstacle = store_map.id, store_map.tenure_of, ""
         log.info("map %d has %d store nodes", store_map.version, len(nodes))
         self._changed()
