@@ -17,6 +17,7 @@ from raw import RawClient, block_id
 
 from kvpact import Reason, codes
 from kvpact.identity import digest
+from kvpact.linux import own_network
 from kvpact.store import directory
 from kvpact.store.witness import TOKEN_BYTES, witness_path
 from kvpact.timing import SUSPECT_S, TERM_S
@@ -202,7 +203,9 @@ def test_a_node_that_cannot_dial_its_address_takes_no_plain_key(cluster):
     node = cluster.node()
     with socket.create_server(("127.0.0.1", 0)) as silent:
         address = f"127.0.0.1:{silent.getsockname()[1]}"
-        greeting = ExecutorGreeting(Serial(bytes(16), 1), address=address).encode()
+        greeting = ExecutorGreeting(
+            Serial(bytes(16), 1), address=address, network=own_network()
+        ).encode()
         with RawClient(node.address, greeting=greeting) as client:
             time.sleep(1.5 * TERM_S)
             client.put(block_id("a"), b"plain")

@@ -7,6 +7,7 @@ import pytest
 from raw import GENERATION, RawClient, block_id
 
 from kvpact import codes
+from kvpact.linux import own_network
 from kvpact.wire.store_messages import (
     Answer,
     ExecutorGreeting,
@@ -26,7 +27,9 @@ def link(cluster):
     address = cluster.node().address
 
     def link(number, caller=b"c" * 16):
-        greeting = ExecutorGreeting(Serial(caller, number), address=address).encode()
+        greeting = ExecutorGreeting(
+            Serial(caller, number), address=address, network=own_network()
+        ).encode()
         return cluster.enter_context(RawClient(address, greeting=greeting))
 
     return link

@@ -7,6 +7,8 @@ from cluster import eventually
 from proxy import Proxy
 
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.retire import retire
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS = [b"%d" % n for n in range(16)]
@@ -99,3 +101,13 @@ def test_a_cluster_that_is_replaced_behind_its_seed_is_found_in_time(cluster, st
         server.kill()
     seed.target = new[0].address
     eventually(lambda: stores(replica), timeout_s=10)
+
+
+def test_retire_does_not_take_a_blank_server_for_the_cluster(start):
+    blank, *others = store = start(3)
+    blank.ask("CLUSTER", "RESET", "HARD")
+    (unseen, *_) = retire(parse_location(f"valkey://{blank.address}"), "g1")
+    assert "16384 hash slots" in str(unseen)
+    retire(parse_location("valkey://" + ",".join(server.address for server in store)), "g1")
+    for server in others:
+        assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", "kvpact_retired_*")

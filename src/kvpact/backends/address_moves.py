@@ -19,6 +19,7 @@ from functools import partial
 from kvpact.backends.base import Context
 from kvpact.backends.native_client import NativeClient
 from kvpact.backends.placement import FixedList
+from kvpact.linux import own_network
 from kvpact.timing import FRESH_GREETING_S, NODE_SILENCE_S, OVERDUE_S
 from kvpact.wire.links import Refusal
 from kvpact.wire.store_messages import ExecutorGreeting, Sightings
@@ -69,7 +70,7 @@ class AddressMoves:
     def client(self, node: str) -> NativeClient:
         self._has_work = self._has_work or any(client.used for client in self._clients.values())
         serial = self._context.serials.draw(node)
-        greeting = ExecutorGreeting(serial, address=node, can_wait=not self._has_work)
+        greeting = ExecutorGreeting(serial, b"", node, not self._has_work, own_network())
         self._clients[node] = NativeClient(node, greeting.encode(), self._context, self)
         return self._clients[node]
 

@@ -10,6 +10,7 @@ from typing import Protocol
 from msgspec import DecodeError, msgpack
 
 from kvpact.identity import ID_BYTES
+from kvpact.linux import own_network
 from kvpact.memory import Region
 from kvpact.store.clients import Clients
 from kvpact.store.followers import Followers, Source
@@ -19,10 +20,10 @@ from kvpact.store.offloads import Offloads
 from kvpact.store.session import Session, Waiter
 from kvpact.store.sightings import SightingLog
 from kvpact.store.stalls import Stalls
-from kvpact.store.terms import NO_SALT, Keeper, OwnSalt, Terms
+from kvpact.store.terms import NO_SALT, THROUGH_A_TUNNEL, Keeper, OwnSalt, Terms
 from kvpact.store.turns import Turns
 from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
-from kvpact.wire.address import split_address
+from kvpact.wire.address import is_loopback
 from kvpact.wire.links import Link, Network, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
     FROM_EXECUTOR,
@@ -75,8 +76,8 @@ def _from_executor(greeting: bytes) -> ExecutorGreeting | None:
         return None
     try:
         caller = msgpack.decode(greeting.removeprefix(FROM_EXECUTOR), type=ExecutorGreeting)
-        if not caller.store_id:
-            split_address(caller.address)
+        if not caller.store_id and is_loopback(caller.address) and caller.network != own_network():
+            caller.address = THROUGH_A_TUNNEL
     except (DecodeError, ValueError):
         raise ProtocolError("a greeting with no store and no address") from None
     return caller

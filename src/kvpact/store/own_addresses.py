@@ -81,7 +81,8 @@ def _listened_on(address: str, bound_host: str, bound_port: int) -> bytes | None
 
 
 def _read_stamps() -> dict[bytes, int]:
-    """When each of the machine's IP addresses was added. Renewing one keeps its stamp."""
+    """When each of the machine's IP addresses was added. Renewing one keeps its stamp. Of one
+    that it has twice the older counts, so that an address never gets an earlier stamp back."""
     stamps: dict[bytes, int] = {}
     request = _MESSAGE.pack(_MESSAGE.size + _IFADDRMSG_BYTES, _RTM_GETADDR, _DUMP_REQUEST, 0, 0)
     with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, socket.NETLINK_ROUTE) as kernel:
@@ -92,7 +93,8 @@ def _read_stamps() -> dict[bytes, int]:
                     return stamps
                 fields = dict(_records(body[_IFADDRMSG_BYTES:], _ATTRIBUTE))
                 ip = fields.get(_IFA_LOCAL) or fields[_IFA_ADDRESS]
-                stamps[ip] = _CSTAMP.unpack(fields.get(_IFA_CACHEINFO, bytes(_CSTAMP.size)))[0]
+                (stamp,) = _CSTAMP.unpack(fields.get(_IFA_CACHEINFO, bytes(_CSTAMP.size)))
+                stamps[ip] = min(stamp, stamps.get(ip, stamp))
 
 
 def _records(data: bytes, head: struct.Struct) -> Iterator[tuple[int, bytes]]:

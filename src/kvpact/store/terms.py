@@ -36,6 +36,12 @@ from kvpact.wire.store_messages import CLOCK_TOLERANCE, PURPOSE, WHO_ANSWERS
 OPEN_DIALS = 4  # the oldest is given up when another begins
 MAX_ADDRESSES = 16  # a node is called by one in each list that names it
 NO_SALT = b""
+# Stands for another machine's loopback address. The node cannot dial that, so it gets no term.
+THROUGH_A_TUNNEL = "tunnel:1"
+ONLY_PLACED_KEYS = (
+    "serving only placed keys at %s. If no other node can ever answer there, start this one with "
+    "--fixed-address"
+)
 
 OwnSalt = Callable[[str], bytes | None]
 """What to mix into the plain keys that come by an address. None if it is not the node's own."""
@@ -168,11 +174,8 @@ class _Address:
         if serves:
             log.info("serving plain keys at %s", self._address)
         else:
-            log.warning(
-                "serving only placed keys at %s, until dialling it shows that it leads here. If "
-                "no other node can ever answer there, start this one with --fixed-address",
-                self._address,
-            )
+            where = f"{self._address}, until dialling it shows that it leads here"
+            log.warning(ONLY_PLACED_KEYS, where)
 
 
 class Terms:
@@ -182,6 +185,7 @@ class Terms:
         self._network, self._own_greeting, self._own_salt = network, own_greeting, own_salt
         self._addresses: OrderedDict[str, _Address] = OrderedDict()  # the last one called is last
         self._keeper = keeper
+        self._warned_of_tunnel = False
         self._due_s = -inf
         for address, saved in keeper.terms.items() if keeper else ():
             if network.clock() < saved.until_s:
@@ -190,6 +194,11 @@ class Terms:
     def called_at(self, address: str) -> bool:
         """A caller has dialled this address. True if a term there is about to begin."""
         if self._own_salt(address) is not None:
+            return False
+        if address == THROUGH_A_TUNNEL:
+            if not self._warned_of_tunnel:
+                self._warned_of_tunnel = True
+                log.warning(ONLY_PLACED_KEYS, "another machine's localhost, which it cannot check")
             return False
         if address not in self._addresses:
             self._watch(address, Term(self._network.rng, None))
@@ -213,9 +222,12 @@ class Terms:
 
     def names(self, address: str, blocks: list[bytes]) -> list[bytes]:
         """What the index calls these plain keys, or NOT_SERVED."""
-        salt = self._own_salt(address)
-        if salt is None and address in self._addresses:
-            salt = self._addresses[address].term.salt(self._network.clock())
+        # An address with a term may become the node's own for a while. If the names followed that,
+        # they would come back afterwards, and their replaced writes with them.
+        if watched := self._addresses.get(address):
+            salt = watched.term.salt(self._network.clock())
+        else:
+            salt = self._own_salt(address)
         if salt is None:
             return [NOT_SERVED] * len(blocks)
         return salted(b"".join(blocks), salt * len(blocks)) if salt else blocks

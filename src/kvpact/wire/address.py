@@ -79,6 +79,16 @@ def numeric_address(socket_address: tuple[Any, ...]) -> str:
     return join_address(host.partition("%")[0], port)
 
 
+def is_loopback(address: str) -> bool:
+    """Whether it leads somewhere else from each machine."""
+    host = split_address(address)[0]
+    try:
+        ip = ipaddress.ip_address(host)
+    except ValueError:
+        return host == "localhost"
+    return ip.is_loopback or ip.is_unspecified
+
+
 def is_local(numeric_host: str) -> bool:
     """Whether a process on this machine could listen there."""
     ipv6 = ipaddress.ip_address(numeric_host).version == 6

@@ -92,6 +92,7 @@ class ExecutorGreeting(Plain):
     store_id: bytes = b""  # if it has a map
     address: Address = ""  # of the node, if it has a fixed list
     can_wait: bool = False  # it has no work yet, so it is refused if plain keys are about to work
+    network: str = ""  # as `linux.own_network` names it
 
     def encode(self) -> bytes:
         return FROM_EXECUTOR + msgpack.encode(self)

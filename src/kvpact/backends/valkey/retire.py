@@ -1,9 +1,11 @@
 """Retiring a generation: refuse it first, then delete what it left."""
 
 from collections.abc import Callable
+from functools import reduce
+from operator import or_
 from typing import TypeVar
 
-from kvpact.backends.valkey.keys import KEY_PATTERN, retirement
+from kvpact.backends.valkey.keys import HASH_SLOTS, KEY_PATTERN, retirement
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.backends.valkey.slices import STAGING_LIFE_S
@@ -36,7 +38,12 @@ def _on_each_server(
     location: ValkeyLocation, act: Callable[[Server, bytes], Outcome], generation: str
 ) -> list[ConnectionError | Outcome]:
     outcomes: list[ConnectionError | Outcome] = []
-    for address in _servers(location):
+    addresses, unseen = _servers(location)
+    if unseen:
+        outcomes.append(
+            ConnectionError(f"the owners of {unseen} hash slots, which no server names")
+        )
+    for address in addresses:
         try:
             with Server(location, address) as server:
                 outcomes.append(act(server, generation_id(generation)))
@@ -51,14 +58,22 @@ def _idle_s(server: Server, generation: bytes) -> float | None:
     return idle_ms / 1000 if idle_ms >= 0 else None
 
 
-def _servers(location: ValkeyLocation) -> list[str]:
+def _servers(location: ValkeyLocation) -> tuple[list[str], int]:
+    """Every member that any seed knows, and how many hash slots none of them has. One seed may have
+    come back blank, and a member with no slots may be given some later."""
+    addresses, slots = dict[str, str](), 0
     for seed in location.seeds:
         try:
             with Server(location, seed) as server:
-                return server.topology().servers or [seed]
+                topology = server.topology()
         except ServerError as error:
             cause = f"could not reach {seed}: {error}"
-    raise ConnectionError(cause)
+        else:
+            addresses = topology.addresses | addresses | {topology.myself: seed}
+            slots = reduce(or_, topology.slots.values(), slots)
+    if not addresses:
+        raise ConnectionError(cause)
+    return sorted(set(addresses.values())), HASH_SLOTS - slots.bit_count()
 
 
 def _retire_on(server: Server, generation: bytes) -> None:
