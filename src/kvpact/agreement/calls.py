@@ -25,6 +25,7 @@ from kvpact.agreement.messages import (
     Started,
     Vote,
 )
+from kvpact.agreement.missed import MissedNames
 
 MAX_CLOSED = 4096  # failures remembered for ranks that have yet to make the call
 MAX_DUE_EARLY = 64  # a call that is forgotten here still has its own deadline
@@ -38,6 +39,8 @@ class Calls:
         # an operation; of those, the ones that this rank has yet to vote on are also unvoted.
         self.opened_s: OrderedDict[int, float] = OrderedDict()
         self._unpaired: dict[int, bool] = {}  # and whether the caller's deadline has come
+        self._names: dict[int, Offer] = {}  # of those
+        self.missed = MissedNames()
         self._withdrawn: dict[int, int] = {}  # why each call ended that the leader may yet pair
         self._operations: dict[int, Operation] = {}
         self._handles: dict[Operation, int] = {}
@@ -55,7 +58,7 @@ class Calls:
 
     @property
     def waiting(self) -> bool:
-        return bool(self.opened_s or self.unreported)
+        return bool(self.opened_s or self.unreported or self.missed.due)
 
     def oldest_age_s(self, now: float) -> float:
         return now - next(iter(self.opened_s.values()), now)
@@ -64,13 +67,15 @@ class Calls:
         assert handle not in self.opened_s
         self.opened_s[handle] = now
         if isinstance(call, Offer):
-            self._unpaired[handle] = False
+            self._unpaired[handle], self._names[handle] = False, call
             self._offers.append(structs.replace(call, handle=handle))
             self.urgent = True
         else:
             self._start(handle, call)
 
     def paired(self, pairing: Pairing) -> None:
+        if pairing.code == codes.PEER_LATE:
+            self.missed.rank_is_late()
         handle = pairing.handles[self._rank]
         if handle is None:
             return
@@ -80,6 +85,7 @@ class Calls:
                 self.decline(pairing.operation, code)
         elif pairing.operation:
             due = self._unpaired.pop(handle)
+            del self._names[handle]
             self._start(handle, pairing.operation)
             if due:
                 self.hasten(handle)
@@ -98,11 +104,17 @@ class Calls:
     def decline(self, call: Operation | Offer, code: int) -> None:
         if isinstance(call, Offer):
             self._offers.append(call)
+            self.missed.add(call)
             self.urgent = True
             return
         self.pass_over(call)
         if call not in self._closed:
             self._votes.append(Vote(call, b"", codes.whole(code)))
+            self.urgent = True
+
+    def offer_missed(self, ranks: int) -> None:
+        if self.missed.due:
+            self._offers += self.missed.take_some(ranks)
             self.urgent = True
 
     def vote(self, handle: int, vote: Vote) -> None:
@@ -210,6 +222,7 @@ class Calls:
 
     def _fail_unpaired(self, handle: int, code: int) -> None:
         del self._unpaired[handle]
+        self.missed.add(self._names.pop(handle))
         self._decide(Decided(handle, codes.whole(code)))
 
     def _finish(self, operation: Operation, verdict: bytes) -> None:

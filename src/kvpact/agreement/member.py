@@ -145,7 +145,9 @@ class Member:
         """Tell the peers that this rank refused a call."""
         if self.phase is RUNNING:
             self._calls.decline(call, codes.PEER_REFUSED)
-        elif not isinstance(call, Offer):
+        elif isinstance(call, Offer):
+            self._calls.missed.add(call)
+        else:
             self._calls.pass_over(call)
 
     def skip(self, operation: Operation) -> None:
@@ -231,6 +233,7 @@ class Member:
         if self.phase is not RUNNING:
             return
         self._report_due = self._calls.unreported
+        self._calls.offer_missed(self.size)
         if self._leader:
             self._leader.tick(now)
         # Links that are slow but hold nothing up for long are left alone.
@@ -253,6 +256,8 @@ class Member:
             if heartbeat:
                 self.outbox.append((self._peers, self._status()))
             return
+        # News of a call may wait for the next tick, unless that is much of the peer timeout.
+        self._report_due |= self._calls.unreported and self._peer_timeout_s < SUSPECT_S / 2
         if heartbeat or self._calls.urgent or self._report_due:
             self._report(heartbeat, now)
         elif self._asked:
@@ -406,6 +411,7 @@ class Member:
         self._serial += 1
         self._log = Log()
         self._endings.release(roster)
+        self._calls.missed.begin_epoch()
         self._member_seats = self._seats[:]
         self._replaced, self._dead, self._forgetful = set(), set(), set()
         self.applied, self._asked = 0, False

@@ -8,8 +8,10 @@ from collections import OrderedDict
 from dataclasses import dataclass, field
 
 from kvpact import codes
-from kvpact.agreement.calls import MAX_CLOSED
 from kvpact.agreement.messages import PAIRED_SERIES, Offer, Pairing
+from kvpact.agreement.missed import MAX_MISSED
+
+MAX_FAILED = 2 * MAX_MISSED  # of this epoch, and of earlier ones
 
 _Name = tuple[int, bytes]  # the kind, and the digest of the keys and the label
 
@@ -66,7 +68,7 @@ class Pairer:
         attempt = self._failed[name] = self.waiting.pop(name)
         attempt.code = code
         self._tell_failure(attempt.handles, code)
-        if len(self._failed) > MAX_CLOSED:
+        if len(self._failed) > MAX_FAILED:
             self._failed.popitem(last=False)
 
     def _tell_failure(self, handles: dict[int, int | None], code: int) -> None:

@@ -234,6 +234,8 @@ class Service:
         self._transfers.tick(verdicts_can_come=member.phase is RUNNING)
         self._health.tick()
         self._read_token()  # a full ring has no room for a `TokenChanged`
+        if (since_s := self._names.tick(now)) is not None:
+            self._peers.drop_silent(since_s)
         self.operations.tick()
         if member.rank == LEADER and self.operations.welcome.due(now):
             self._review_load(now)

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from functools import partial
 from typing import Any, Protocol
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, msgpack, structs
 
 from kvpact.agreement.messages import Message
 from kvpact.executor.replica.private_names import TokenNews
@@ -18,12 +18,14 @@ from kvpact.executor.replica.roll_call import Present
 from kvpact.executor.replica.validation import is_valid
 from kvpact.executor.replica.welcome import LoadNews
 from kvpact.health.tracker import Healed, Trouble, View
+from kvpact.identity import digest
 from kvpact.timing import HEARTBEAT_S, SUSPECT_S, TICK_S
 from kvpact.wire.links import Attempt, Link, Network, ProtocolError, Refusal
 
 PURPOSE = "rank"
 MAX_MESSAGE_BYTES = 32 << 20
 MAX_CHECKED = 256
+MAX_TEXT_BYTES = 160  # of each address and field in a greeting, which must fit the handshake
 
 
 class Leaving(Struct, array_like=True, tag=30):
@@ -46,6 +48,13 @@ class Greeting(Struct):
     shard: int
     seat: bytes
     opened_ns: int
+
+
+def _abridged(text: str) -> str:
+    data = text.encode(errors="surrogatepass")
+    if len(data) <= MAX_TEXT_BYTES:
+        return text
+    return f"{data[: MAX_TEXT_BYTES - 40].decode(errors='ignore')}... {digest(data).hex()}"
 
 
 class PeerListener(Protocol):
@@ -84,8 +93,10 @@ class Peers:
         self.links: dict[int, _PeerLink] = {}
         self.troubles: dict[int, Refusal] = {}  # why a peer has no link
         self._network = network
-        self._own = own
-        self._greeting = _encode(own)
+        self._addresses = own.ranks
+        ranks, namespace = list(map(_abridged, own.ranks)), tuple(map(_abridged, own.namespace))
+        self._own = structs.replace(own, ranks=ranks, namespace=namespace)
+        self._greeting = _encode(self._own)
         self._dials: dict[int, Attempt] = {}
         self._redial_s = [0.0] * own.rank
         self._found: dict[int, Greeting] = {}  # who answered at a peer's address, when last asked
@@ -144,7 +155,7 @@ class Peers:
         if peer not in self._dials:
             opened = partial(self._opened if greeting else self._answered, peer)
             failed = partial(self._failed, peer)
-            address = self._own.ranks[peer]
+            address = self._addresses[peer]
             self._dials[peer] = self._network.dial(address, PURPOSE, greeting, opened, failed)
 
     def _answered(self, peer: int, connection: Link, data: bytes) -> None:
