@@ -155,7 +155,7 @@ def flap(replicas, seed, naive=False):
         clock.run(WARM_UP_S)
         calm_bins = [int(WARM_UP_S - seconds) * BINS_A_SECOND for seconds in (2, 1)]
         usual = sum(map(load, calm_bins)) / len(calm_bins)
-        verdicts = 0 if naive else replicas * BLOCKS_PER_S * OFFLOAD_SHARE
+        verdicts = 0 if naive else replicas * RANKS * BLOCKS_PER_S * OFFLOAD_SHARE  # each rank's
         node.limit(frames_per_s=(usual + verdicts) * CAPACITY)
         healed_s = WARM_UP_S
         for _ in range(FLAPS):

@@ -42,7 +42,7 @@ _due_s = attrgetter("due_s")
 class Nodes:
     """As a walk sees the store. A block's hash is also its name."""
 
-    away, stops_at_gaps = (), False
+    away, stops_at_gaps, past_homes = (), False, None
 
     def __init__(self, count, capacity_blocks):
         self.owners, self.node_count = range(count), count
@@ -57,6 +57,9 @@ class Nodes:
 
     def walk(self, place, ids, successors, answered):
         self._questions.append((place, split_ids(ids), successors, answered))
+
+    def withdraw(self, answered):
+        pass
 
     def match(self, hashes):
         """The count of hits, and each block's place."""

@@ -39,6 +39,7 @@ class Nodes:
         self.groups = Groups(count, min(WIDTH, count))
         self.indexes = [Index(1 << 26) for _ in self.owners]
         self.stops_at_gaps = False  # as Valkey does
+        self.past_homes = None
         self.away = ()  # known to be sick
         self.silent = set()  # not known to be
         self.waits_s, self.asked = Counter(), Counter()
@@ -61,6 +62,9 @@ class Nodes:
         self.asked[node := self.node(place)] += 1
         if node not in self.silent:
             self._answers.append((self._round + 1, node, split_ids(ids), successors, answered))
+
+    def withdraw(self, answered):
+        pass
 
     def match(self, hashes, after=None, most_answers=1 << 30):
         """Copies are made at once. With `most_answers`, a deadline may cut it short."""
@@ -344,13 +348,13 @@ def test_a_run_that_went_on_at_its_other_home_is_found_on_nodes_that_stop_at_gap
     ("prompt_blocks", "stored", "new", "rounds", "questions"),
     [
         (0, 0, 16, 1, 2),
-        (0, 8, 8, 1, 2),
+        (0, 8, 8, 2, 4),
         (0, 0, 300, 1, 8),
-        (0, 200, 100, 1, 8),
+        (0, 200, 100, 2, 10),
         (10, 0, 300, 1, 11),
-        (10, 200, 100, 2, 17),
+        (10, 200, 100, 3, 19),
         (200, 0, 300, 1, 20),
-        (200, 200, 100, 1, 20),
+        (200, 200, 100, 2, 22),
     ],
 )
 def test_what_a_match_costs(prompt_blocks, stored, new, rounds, questions):

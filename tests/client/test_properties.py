@@ -126,7 +126,10 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
     later, cut = placed_keys(b"\xff" * 8, generation, runs, tuple(keys)), rng.randrange(len(keys))
     mixed = checked_keys([*placed[:cut], *later[cut:]])
     assert (mixed.lengths, mixed.joined, mixed.origin) == (lengths, joined, generation)
-    assert mixed.map_ids == map_id * bool(cut) + b"\xff" * 8
+    counts = [count for _, count in PIECE.iter_unpack(mixed.pieces)]
+    ids = mixed.map_ids if cut else mixed.map_ids * len(counts)
+    each = b"".join(ids[8 * n : 8 * n + 8] * count for n, count in enumerate(counts))
+    assert each == map_id * cut + b"\xff" * 8 * (len(keys) - cut)
     places = [place for place, count in PIECE.iter_unpack(mixed.pieces) for _ in range(count)]
     assert places == [place for place, count in runs for _ in range(count)]
     assert list(map(hash_of, placed)) == keys

@@ -23,7 +23,10 @@ VERDICT_DOES_NOT_WAIT_FOR_IO = """
 from kvpact.executor.operations.life import Operations
 transferred = Operations.transferred
 Operations.transferred = lambda self, task: task.handle in self.open and transferred(self, task)
-Operations.decide = lambda self, verdict: self._finish(self.open[verdict.handle], verdict)
+def decide(self, verdict):
+    self.open[verdict.handle].verdict = verdict
+    self._finish(self.open[verdict.handle], verdict)
+Operations.decide = decide
 """
 
 

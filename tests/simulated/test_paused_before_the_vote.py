@@ -29,3 +29,18 @@ def test_an_absent_block_is_not_stored_by_a_paused_replica_and_its_rival(
         clock.run(clock.now + pause_s - 0.5)
         assert world.finish(world.start(rival, Kind.OFFLOAD, keys[:1], if_absent=True)).ok
         assert not world.finish(offload).first.ok[0]
+
+
+@pytest.mark.xfail(strict=True, reason="a node cannot tell a silent replica from a dead one")
+def test_an_absent_block_is_not_stored_by_a_rival_of_a_replica_that_is_cut_off_after_its_vote():
+    clock = Clock(0)
+    with running(clock, Setup(ranks=1, replicas=2)) as world:
+        world.wait_healthy()
+        (silent, rival), keys = world.replicas, world.fresh_keys(1)
+        offload = world.start(silent, Kind.OFFLOAD, keys, if_absent=True)
+        while not world.history.deliveries.hosts_of(offload):
+            clock.step()
+        world.network.cut(silent.ranks[0].name, world.nodes[0].name, 9)
+        clock.run(clock.now + 8)
+        second = world.finish(world.start(rival, Kind.OFFLOAD, keys, if_absent=True))
+        assert offload.first.verdicts != second.first.verdicts

@@ -83,7 +83,7 @@ class Task(Struct, eq=False, gc=False):
     moved_bytes: int = 0  # for one block, by all ranks together
     deadline_s: float = inf  # the caller's, on the loop's clock
     taken_s: float = 0.0  # when the executor took the call
-    map_ids: bytes = b""  # that its keys name, end to end; empty for the executor's own
+    map_ids: bytes = b""  # that its keys name: one, or one a stretch. Empty for the executor's own
     operation: tuple[int, int, int] = (0, 0, 0)  # an offload's epoch, series and id
     successors: bytes = b""  # for a walk
 

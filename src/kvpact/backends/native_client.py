@@ -1,6 +1,7 @@
 """The client of one of kvpact's store nodes: it sends requests, and acts on the answers."""
 
 from array import array
+from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import compress, count
@@ -131,11 +132,13 @@ class NativeClient:
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
         self._sent_slices: dict[int, int] = {}  # by the request that asked for turns
         self._ignored: set[int] = set()  # abandoned gets that the node has yet to answer
+        # For each abandoned batch: the id that came next, and its slices to get and to put.
+        self._abandoned: deque[tuple[int, int, int]] = deque()
         # When each frame of several slices began: puts by request and start, and answers by None.
         self._frames_s: dict[tuple[int, int] | None, float] = {}
         self._receiving: Batch | None = None  # its slices are on their way into its slots
         self._unasked_bytes = 0  # that the node lets this link have in flight without a turn
-        self._put_slices = self._get_slices = 0  # of all open batches
+        self._put_slices = self._get_slices = 0  # of batches that are open, or still on the link
 
     @property
     def dialled(self) -> bool:
@@ -232,15 +235,15 @@ class NativeClient:
         assert self._link
         request_id = self._requests[batch]
         # A node sends a few small slices more cheaply than it is told not to.
-        small = len(batch.positions) * self._pool.slice_bytes < ZERO_COPY_BYTES
+        few = self._get_slices * self._pool.slice_bytes < ZERO_COPY_BYTES
         unanswered = not batch.answered and batch is not self._receiving
-        if batch.step is GET and small and unanswered and len(self._ignored) < MAX_IGNORED:
+        if batch.step is GET and few and unanswered and len(self._ignored) < MAX_IGNORED:
             self._ignored.add(request_id)
         elif batch.step is GET or request_id in self._sent_slices:
             self._tell(Withdraw(request_id))
         if batch is self._receiving:
             self._link.discard_slices()
-        self._forget(batch)
+        self._forget(batch, on_link=True)
         return True
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
@@ -331,21 +334,31 @@ class NativeClient:
         if slices > 1:
             self._frames_s[request_id, start] = self._network.loop.now
 
-    def _forget(self, batch: Batch) -> None:
+    def _forget(self, batch: Batch, on_link: bool = False) -> None:
+        """Slices that may be `on_link` count until the node has answered a later request.
+        Otherwise more and more would go without a turn, and the node would see no queue."""
         request_id = self._requests.pop(batch)
         del self._batches[request_id]
         self._sent_slices.pop(request_id, None)
-        if batch.step is GET:
-            self._get_slices -= len(batch.positions)
-        elif batch.step is PUT or batch.step is OFFER:
-            self._put_slices -= len(batch.positions)
+        gets = len(batch.positions) * (batch.step is GET)
+        puts = len(batch.positions) * (batch.step is PUT or batch.step is OFFER)
+        if on_link and (gets or puts):
+            self._abandoned.append((next(self._ids), gets, puts))
+        else:
+            self._uncount(gets, puts)
+
+    def _uncount(self, gets: int, puts: int) -> None:
+        self._get_slices -= gets
+        self._put_slices -= puts
 
     # What the link reports.
 
     def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> Payload | None:
         answer = _decode(message)
-        if self._ignored and isinstance(answer, Answer | Shed):
+        if (self._ignored or self._abandoned) and isinstance(answer, Answer | Shed):
             self._ignored.discard(answer.id)
+            while self._abandoned and self._abandoned[0][0] < answer.id:
+                self._uncount(*self._abandoned.popleft()[1:])
         if isinstance(answer, Answer):
             self._unasked_bytes = answer.unasked_bytes
             self._frames_s.pop((answer.id, answer.start), None)

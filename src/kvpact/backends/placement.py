@@ -11,6 +11,10 @@ class Maps(Protocol):
     def id(self) -> bytes:
         """Of the map that `owners` comes from."""
 
+    @property
+    def since(self) -> Sequence[int]:
+        """For each entry of `owners`, the version of the map that assigned it."""
+
     def awaits(self, map_ids: bytes) -> bool:
         """Whether one of them is later than that, and may be learned in a moment."""
 

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from numbers import Real
 from typing import NamedTuple
 
-from kvpact.chains import MARK, NO_MAP, ORIGIN_BYTES, VISIT_BYTES, Piece, hash_of, is_placed
+from kvpact.chains import MARK, NO_MAP, ORIGIN_BYTES, PIECE, VISIT_BYTES, Piece, hash_of, is_placed
 from kvpact.client._pack import pack_keys, pack_slots, prefix_keys
 from kvpact.identity import digest
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
@@ -17,7 +17,6 @@ PLACED_HASH = "a chain is block hashes, not the placed keys that a match gave"
 
 
 Label = bytes | str | int | None
-MAX_MAPS = 256
 _ORIGIN_AT = len(MARK) + len(NO_MAP)
 
 
@@ -33,7 +32,7 @@ class Keys(NamedTuple):
     joined: bytes
     pieces: bytes
     origin: bytes | None  # of placed keys; empty if their generations differ
-    map_ids: bytes = b""  # that placed keys name, each once
+    map_ids: bytes = b""  # that placed keys name: one, or else one for each piece
 
 
 def checked_keys(keys: Iterable[bytes]) -> Keys:
@@ -100,12 +99,17 @@ def _pack_halves(keys: tuple[bytes, ...]) -> Keys | None:
     two = one and _pack(keys[len(keys) // 2 :])
     if not (one and two and one.origin == two.origin):
         return None
-    ids, size = one.map_ids + two.map_ids, len(NO_MAP)
-    distinct = sorted({ids[at : at + size] for at in range(0, len(ids), size)})
-    if len(distinct) > MAX_MAPS:
-        raise ValueError(f"an operation takes keys from up to {MAX_MAPS} maps of the store")
+    if one.map_ids == two.map_ids and len(one.map_ids) == len(NO_MAP):
+        map_ids = one.map_ids
+    else:
+        map_ids = _map_of_each_piece(one) + _map_of_each_piece(two)
     packed = one.lengths + two.lengths, one.joined + two.joined, one.pieces + two.pieces
-    return Keys(keys, *packed, one.origin, b"".join(distinct))
+    return Keys(keys, *packed, one.origin, map_ids)
+
+
+def _map_of_each_piece(keys: Keys) -> bytes:
+    pieces = len(keys.pieces) // PIECE.size
+    return keys.map_ids * pieces if len(keys.map_ids) == len(NO_MAP) else keys.map_ids
 
 
 def _checked_key(key: object) -> bytes:

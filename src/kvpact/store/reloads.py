@@ -107,12 +107,14 @@ class Reloads:
     def withdraw(self, request_id: int) -> None:
         if found := self._transfers.pop(request_id, None):
             self.cost_bytes -= len(found[1].blocks)
-            self._node.outbound.remove(found[0], self._node.loop.now)
+            self._node.outbound.cut_short(found[0], self._node.loop.now)
 
     def close(self) -> None:
         for request_id in list(self._transfers):
             self.withdraw(request_id)
-        for receipt in list(self._unreleased):
+        for receipt, unreleased in list(self._unreleased.items()):
+            if unreleased.turn:  # which has not arrived, and so says nothing of the link's speed
+                self._node.outbound.remove(unreleased.turn.transfer, self._node.loop.now)
             self.release(receipt)
 
     def keeps_an_answer(self, progress: int, now: float) -> bool:

@@ -197,6 +197,15 @@ class Turns:
         if not transfer.turns and transfer.granted == transfer.slices:
             self.remove(transfer, now)
 
+    def cut_short(self, transfer: Transfer, now: float) -> None:
+        """The transfer wants no more turns. Those that it has fill the link until they end."""
+        if (job := transfer.job) is None or not transfer.turns:
+            return self.remove(transfer, now)
+        if left := transfer.slices - transfer.granted:
+            self._leave_line(transfer, job)
+            self._count_off(job, left * transfer.slice_bytes)
+            transfer.slices = transfer.granted
+
     def remove(self, transfer: Transfer, now: float) -> None:
         """The transfer wants no more turns, and will not end those that it has."""
         job, transfer.job = transfer.job, None
@@ -338,14 +347,17 @@ class Turns:
         else:
             job.waiting.remove(transfer)
             job.waiting.append(transfer)
-        counted_bytes = min(turn.size_bytes, job.queued_bytes)
-        job.queued_bytes -= counted_bytes
-        self._queued_bytes -= counted_bytes
+        self._count_off(job, turn.size_bytes)
         if not self._flying:
             self.path.begin(now)
         self._flying[turn] = None
         job.flying_bytes += turn.size_bytes
         transfer.on_turn(turn)
+
+    def _count_off(self, job: _Job, size_bytes: int) -> None:
+        counted_bytes = min(size_bytes, job.queued_bytes)
+        job.queued_bytes -= counted_bytes
+        self._queued_bytes -= counted_bytes
 
     def _line_up(self, transfer: Transfer, job: _Job) -> None:
         if not job.waiting:

@@ -7,6 +7,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from kvpact.chains import Groups, Tail, homes
+from kvpact.executor.matching.past_homes import PastHomes
 from kvpact.wire.store_messages import HELD, PENDING, Reach
 
 NOT_HELD = b"\0"
@@ -20,6 +21,10 @@ class Store(Protocol):
 
     @property
     def groups(self) -> Groups: ...
+
+    @property
+    def past_homes(self) -> PastHomes | None:
+        """None if no block outlives a change of `owners`."""
 
     @property
     def node_count(self) -> int: ...
@@ -36,6 +41,9 @@ class Store(Protocol):
     def walk(
         self, place: int, ids: bytes, successors: bytes, answered: Callable[[Reach | None], None]
     ) -> None: ...
+
+    def withdraw(self, answered: Callable[[Reach | None], None]) -> None:
+        """Forget the question that `walk` was given this callback for."""
 
 
 class Question(Struct, eq=False, gc=False):
@@ -57,6 +65,10 @@ class Question(Struct, eq=False, gc=False):
 
     def covers(self, position: int) -> bool:
         return any(start <= position < stop for start, stop in self.spans)
+
+    def bears_on(self, position: int) -> bool:
+        """Whether its answer may have that block, or lead to a run that has."""
+        return self.spans[0][0] <= position
 
     def says(self, position: int) -> bytes:
         return self.holdings[position : position + 1]
@@ -94,13 +106,23 @@ class Answers:
         self._not_empty: list[Question] = []
         self.reviewed = True
         self._homes: dict[int, list[tuple[int, ...]]] = {}  # by head
+        self._former_homes: dict[int, list[tuple[int, ...]]] = {}
 
     def homes(self, head: int) -> list[tuple[int, ...]]:
         """Each home of the run, as the places of its lanes."""
         if head not in self._homes:
-            places = homes(self.hashes[head], self.store.owners)
-            self._homes[head] = list(map(self.groups.lanes, places))
+            past, head_hash = self.store.past_homes, self.hashes[head]
+            now, once = past.homes(head_hash) if past else (homes(head_hash, self.store.owners), [])
+            self._homes[head] = list(map(self.groups.lanes, now))
+            self._former_homes[head] = list(map(self.groups.lanes, once))
         return self._homes[head]
+
+    def homes_to_ask(self, head: int) -> list[tuple[int, ...]]:
+        """Also those that the run may have had under an earlier map. They get no new blocks."""
+        return self.homes(head) + self._former_homes[head]
+
+    def is_former(self, question: Question) -> bool:
+        return any(home[0] == question.home for home in self._former_homes[question.head])
 
     def heads(self) -> list[int]:
         """Where runs are known to be able to begin."""

@@ -44,7 +44,7 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
     hits, sources = answers.hits, _sources(answers)
     pieces = [(question.place, stop - start) for question, start, stop in sources]
     new_pieces, tail = _place_rest(answers)
-    silent = [q for q in answers.questions if not (q.reach or q.spare) and q.covers(hits)]
+    silent = [q for q in answers.questions if not (q.reach or q.spare) and q.bears_on(hits)]
     miss = cut_short or (codes.NODE_UNHEALTHY if silent else codes.ABSENT)
     plan = Plan(hits - answers.start, pieces + new_pieces, tail, miss)
     return MatchResult(plan, _copies(answers, sources) if sources else [])
@@ -100,7 +100,7 @@ def _copies(answers: Answers, sources: list[_Source]) -> list[Copy]:
     source_at = {at: question for question, start, stop in sources for at in range(start, stop)}
     copies = list[Copy]()
     for target in answers.questions:
-        if target.reach and answers.store.usable(target.place):
+        if target.reach and answers.store.usable(target.place) and not answers.is_former(target):
             relieved = {q for q in hot if _wait_s(q) > _wait_s(target) + SHORT_WAIT_S}
             for at in _lacking(answers, target, answers.hits if relieved else shared):
                 source = source_at.get(at)

@@ -3,7 +3,8 @@
 Why it finds the whole prefix, however writers raced: a writer starts a run only at a boundary, or
 after a block that its node calls a fork point, and a block stays one while it is stored. The walk
 begins at a boundary, and at every such position asks both homes. It leaves out only lanes that
-begin after the first missing block.
+begin after the first missing block. A block that was lost and stored again, or copied, is not known
+as a fork point, so the walk also looks for a run that begins at the first missing block.
 
 A walk moves no slice and reserves nothing, so a wrong or stale answer costs a miss and no more.
 """
@@ -39,7 +40,8 @@ class Walk:
     ) -> None:
         """`names` has each block's id less its place. With `after`, the first blocks belong to the
         earlier match that this one continues."""
-        self.over = False
+        self._over = False
+        self._callbacks: list[Callable[[Reach | None], None]] = []  # one for each question
         self._store = store
         self._prompts = prompts
         self._hashes = hashes
@@ -71,20 +73,27 @@ class Walk:
 
     def stop(self, code: int) -> None:
         """End with what has been found. If that may not be all, the code says why."""
-        if self.over:
+        if self._over:
             return
         if code:  # the latest answers may show that the walk is not at its end
             self._ask_all()
-        self.over, answers = True, self._answers
+        self.abandon()
+        answers = self._answers
         if answers.shared or self._expected_forks:
             found = [fork for fork in answers.forks if fork <= answers.shared]
             self._prompts.learn(self._names, self._expected_forks, found, answers.viral)
         self._done(conclude(answers, code if code and self._awaited() else 0))
 
+    def abandon(self) -> None:
+        """End without a result. Open questions would pile up behind a slow node."""
+        self._over = True
+        while self._callbacks:
+            self._store.withdraw(self._callbacks.pop())
+
     def _answered(self, question: Question, reach: Reach | None) -> None:
         """Most answers lead to no further question. Those are only noted here, and are reviewed
         together when the last one comes, or at the next tick."""
-        if self.over:
+        if self._over:
             return
         self._unanswered -= not question.answered
         self._answers.add(question, reach)
@@ -93,7 +102,7 @@ class Walk:
             self._advance()
 
     def _advance(self) -> None:
-        if not self.over:
+        if not self._over:
             self._ask_all()
             if not self._unanswered and not self._awaited():
                 self.stop(0)
@@ -108,13 +117,15 @@ class Walk:
         self._asking = False
 
     def _awaited(self) -> bool:
-        """Whether an answer that is still to come may have the first missing block."""
+        """Whether an answer that is still to come may have the first missing block, or tell of a
+        fork point before it. Of a block's copies, only one may be known as that."""
         answers = self._answers
-        hits = answers.hits
+        if (hits := answers.hits) == len(self._hashes):
+            return False
         for question in answers.questions:
             if question.spare:
                 continue
-            if not question.answered and question.covers(hits):
+            if not question.answered and question.bears_on(hits):
                 return True
             pending = question.reach.pending if question.reach else None
             # A verdict is far off if another node has yet to get all the offload's slices.
@@ -138,18 +149,18 @@ class Walk:
             self._ask_homes(head, min(lanes, width))
             if head < viral and head not in self._spares_asked:
                 self._ask_spare(head, viral)
-        restored = [q for q in answers.holders if q.reach and q.reach.restored]
-        if (restored or self._store.stops_at_gaps) and not self._awaited():
-            self._ask_about_narrow_runs()
+        if not self._awaited():
+            self._guess_heads()
             if self._store.stops_at_gaps:
                 self._ask_past_gap(answers.hits)
 
-    def _ask_about_narrow_runs(self) -> None:
-        """A narrow run may begin wherever the known runs end. It has one node, so only the first
-        lane is asked."""
+    def _guess_heads(self) -> None:
+        """A run may begin wherever the known runs end: after a fork point that its node has lost,
+        or because it is narrow. The first lane shows whether there is one."""
         answers = self._answers
         heads = [answers.unbroken, answers.hits]
-        for question in answers.holders:
+        restored = any(q.reach and q.reach.restored for q in answers.holders)
+        for question in answers.holders if restored or self._store.stops_at_gaps else ():
             if question.is_first_lane and question.reach and self._width > 1:
                 held, head = question.reach.held, question.head
                 end = head + len(held) - len(held.lstrip(HELD))
@@ -175,7 +186,8 @@ class Walk:
         spans = self._spans(head, length)
         narrow_end = min(head + LANE_BLOCKS, length)
         spans[0] = [(head, narrow_end)] + [span for span in spans[0] if span[0] >= narrow_end]
-        self._ask_lanes(head, self._answers.homes(head), spans, range(asked, lanes), spare=False)
+        homes = self._answers.homes_to_ask(head)
+        self._ask_lanes(head, homes, spans, range(asked, lanes), spare=False)
 
     def _ask_spare(self, head: int, viral: int) -> None:
         """A viral prefix may have a copy on every group. Each chain draws one of them."""
@@ -226,4 +238,5 @@ class Walk:
         for question in questions:
             place = question.place.to_bytes(4, "little")
             ids, answered = place + place.join(names), partial(self._answered, question)
+            self._callbacks.append(answered)
             self._store.walk(question.place, ids, packed_successors, answered)

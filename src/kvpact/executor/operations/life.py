@@ -147,7 +147,7 @@ class Operations:
         self.longest_bytes = max(self.longest_bytes, moved_bytes)
         self.welcome.arrived()
         if submit.kind == OFFLOAD and not submit.pieces:  # placed keys are written once
-            self._order.enter(handle, submit.lengths, submit.keys)
+            self._order.enter(handle, submit.lengths, submit.keys, submit.op_id is None)
         if submit.op_id is not None:
             return self._member.open(handle, (submit.kind, submit.op_id), self._loop.now)
         self._member.open(handle, Offer(submit.kind, submit.name), self._loop.now)
@@ -162,6 +162,7 @@ class Operations:
         crashpoints.reach("taken")
         if isinstance(call, Submit) and call.op_id is None:
             operation.moved_s = self._loop.now
+            self._order.paired(operation.handle)
             self._deliver(Named(operation.handle, (operation.epoch, *operation.id)))
         if operation.vote:
             self._cast(operation, operation.vote)
@@ -372,7 +373,7 @@ class Operations:
         self._roll_call.forget(operation.id)
         self._summing.pop(verdict.handle, None)
         if walk := self._walks.pop(verdict.handle, None):
-            walk.over = True
+            walk.abandon()
         if operation.task and operation.task.batches:
             self._transfers.stop(operation.task, max(verdict.codes))
         else:

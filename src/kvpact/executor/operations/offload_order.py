@@ -5,7 +5,9 @@ submission, since it serves short offloads first. So on each rank, an offload th
 an earlier one starts only once the rank's I/O for that one has ended. A write is complete with its
 last rank's slice, so the earlier write is then complete first, or can never be published.
 
-No rank waits here for another, so ranks that submit two offloads in opposite orders both go on.
+No rank waits here for another. But a claim waits at its node for an offload that needs all ranks,
+so ranks must not hold back different ones. Calls with names may come in any order, and therefore go
+in the order in which the leader pairs them. Where all ranks made them in one order, it is that one.
 """
 
 from collections import deque
@@ -19,6 +21,7 @@ from msgspec import Struct, field
 class _Offload(Struct, eq=False):
     handle: int
     keys: list[bytes]
+    named: bool
     earlier: int = 0  # offloads that share a key with it and are still here
     later: "list[_Offload]" = field(default_factory=list)  # those that count it in their `earlier`
     moved_s: float = -inf  # when one that it waits for last got further
@@ -30,11 +33,36 @@ class OffloadOrder:
         self.freed: list[int] = []  # handles that may now start; `Operations` takes them
         self._offloads: dict[int, _Offload] = {}  # by handle, the oldest first
         self._latest: dict[bytes, _Offload] = {}  # for each key
+        self._unpaired: dict[int, None] = {}  # handles of those with names
 
-    def enter(self, handle: int, lengths: bytes, packed_keys: bytes) -> None:
+    def enter(self, handle: int, lengths: bytes, packed_keys: bytes, named: bool = False) -> None:
         ends = accumulate(lengths, initial=0)
         keys = [packed_keys[start:end] for start, end in pairwise(ends)]
-        offload = self._offloads[handle] = _Offload(handle, keys)
+        if named:
+            self._unpaired[handle] = None
+        self._append(_Offload(handle, keys, named))
+
+    def paired(self, handle: int) -> None:
+        """It passes those that are not paired yet. One with an id keeps its place among all."""
+        self._unpaired.pop(handle, None)
+        if not (self.holds_up(handle) and next(iter(self._unpaired), handle) < handle):
+            return
+        offloads = [offload for offload in self._offloads.values() if not offload.ended]
+        start = stop = offloads.index(self._offloads[handle]) + 1
+        while start and offloads[start - 1].named:
+            start -= 1
+        offloads[start:stop] = sorted(
+            offloads[start:stop], key=lambda o: o.handle in self._unpaired
+        )
+        self._offloads, self._latest = {}, {}
+        for offload in offloads:
+            waited, offload.earlier, offload.later = offload.earlier, 0, []
+            self._append(offload)
+            if waited and not offload.earlier:
+                self.freed.append(offload.handle)
+
+    def _append(self, offload: _Offload) -> None:
+        self._offloads[offload.handle], keys = offload, offload.keys
         for earlier in dict.fromkeys(filter(None, map(self._latest.get, keys))):
             earlier.later.append(offload)
             offload.earlier += 1
@@ -59,6 +87,7 @@ class OffloadOrder:
         """The offload will send no more. `moved_s` is its last progress, or -inf if it failed."""
         if (offload := self._offloads.get(handle)) is None:
             return
+        self._unpaired.pop(handle, None)
         offload.ended, offload.moved_s = True, max(offload.moved_s, moved_s)
         going = deque([] if offload.earlier else [offload])
         while going:

@@ -70,6 +70,7 @@ class NodeState:
     looked_s: float = -inf  # when that was last counted
     pinged_s: float = -inf
     withdrawn_s: float = -inf  # the latest of its lines'
+    withdrawn: int = 0  # batches since a probe was last answered; they may still fill its link
 
     @property
     def lines(self) -> tuple[Line, Line, Line]:

@@ -135,6 +135,10 @@ class Nodes:
         line.queued.setdefault(batch.task, deque()).append(batch)
         self._feed(node)
 
+    def unqueue(self, batch: Batch) -> None:
+        if node := self.in_use.get(batch.node):
+            node.line_of(batch).unqueue(batch)
+
     def withdraw(self, batch: Batch, grace_s: float) -> bool:
         """Whether the batch is out of its slots now. If not, it soon ends as usual, or else its
         link is closed: after `grace_s`, or if that costs other work, once it stands still."""
@@ -150,6 +154,9 @@ class Nodes:
         line.land(batch)
         node.unwanted.pop(batch, None)  # an earlier try may have failed
         node.withdrawn_s = line.withdrawn_s = self._loop.now
+        node.withdrawn += 1
+        if node.withdrawn > MAX_FLYING // 2 and not node.probing:
+            self._probe(node)
         if line.progress is None:
             line.progress = node.client.progress(line is node.offloads)
         return True
@@ -256,7 +263,7 @@ class Nodes:
 
     def answered(self, address: str) -> None:
         node, now = self.in_use[address], self._loop.now
-        node.heard_s, node.probing = now, False
+        node.heard_s, node.probing, node.withdrawn = now, False, 0
         if node.contact.answered(now):
             self._report(Healed(address))
         if not node.linked:
@@ -365,7 +372,8 @@ class Nodes:
     def _has_room(self, node: NodeState, line: Line) -> bool:
         unbounded = self.backend.grants_turns or line is node.questions
         fits = unbounded or line.flying_blocks < self.window_blocks
-        return fits and len(line.flying) < MAX_FLYING and not node.unwanted
+        few = len(line.flying) < MAX_FLYING and node.withdrawn < MAX_FLYING
+        return fits and few and not node.unwanted
 
     def _send_verdict(self, node: NodeState, task: Task, verdict: bytes) -> None:
         node.client.settle(task, verdict, partial(self._acknowledged, node, task))

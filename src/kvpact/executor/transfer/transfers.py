@@ -31,6 +31,7 @@ from kvpact.backends.base import (
     put_at,
 )
 from kvpact.chains import NO_MAP, Groups, owner
+from kvpact.executor.matching.past_homes import PastHomes
 from kvpact.executor.transfer.holds import Holds
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.verdicts import Verdicts
@@ -55,6 +56,7 @@ RECENT_OFFLOADS, FLOODED_SHARE = 16, 1 / 3  # if nodes shed more, the whole stor
 MAX_AWAY = 8  # nodes that a match names to its scheduler
 
 _NO_PART = Part(0, 0, 1)
+_Answered = Callable[[Reach | None], None]
 
 
 class Transfers:
@@ -75,8 +77,10 @@ class Transfers:
         self._pool = slots
         self._on_done = on_done
         self._holds = Holds(network.clock)
-        self._walks: dict[Batch, Callable[[Reach | None], None]] = {}
+        self._walks: dict[Batch, _Answered] = {}
+        self._questions: dict[_Answered, Batch] = {}  # the reverse
         self._awaiting_map: list[Batch] = []
+        self._past_homes: PastHomes | None = None
         self._identity: Identify | None = None
         self._shed_share = 0.0  # of the recent offloads
         self._claims_won = 0  # in a row, for placed blocks
@@ -126,6 +130,13 @@ class Transfers:
         return self.backend.groups
 
     @property
+    def past_homes(self) -> PastHomes | None:
+        maps, known = self.backend.maps, self._past_homes
+        if maps and not (known and known.owners is self.owners):
+            self._past_homes = PastHomes(self.owners, maps.since, self.groups)
+        return self._past_homes
+
+    @property
     def node_count(self) -> int:
         return len(self.nodes.members)
 
@@ -151,9 +162,7 @@ class Transfers:
         """Whether an offload to the place would be sent now."""
         return self._home(place, offload=True) is not None
 
-    def walk(
-        self, place: int, ids: bytes, successors: bytes, answered: Callable[[Reach | None], None]
-    ) -> None:
+    def walk(self, place: int, ids: bytes, successors: bytes, answered: _Answered) -> None:
         """Ask the place's node which of the blocks it holds. None means that it cannot say."""
         if (node := self._home(place, offload=False)) is None:
             return answered(None)
@@ -161,8 +170,14 @@ class Transfers:
         task.successors, task.identity = successors, self._identity
         self._note_tenures(task, [node])
         batch = Batch(task, node, WALK, range(len(ids) // ID_BYTES))
-        self._walks[batch] = answered
+        self._walks[batch], self._questions[answered] = answered, batch
         self.nodes.submit(batch)
+
+    def withdraw(self, answered: _Answered) -> None:
+        """A question that has been sent goes on counting towards its node's limit."""
+        if batch := self._questions.pop(answered, None):
+            del self._walks[batch]
+            self.nodes.unqueue(batch)
 
     # A task's life.
 
@@ -246,13 +261,16 @@ class Transfers:
         put_at(task.codes, positions, block_codes)
         if step is not PUT and step is not LOOKUP:
             put_at(task.stamps, positions, array("Q", stamps))
-        if (step is PUT or step is OFFER) and min(block_codes) <= codes.STORED:
+        claims = step is CLAIM or step is OFFER
+        # A node that keeps lines also keeps its answers to a claim, for the ranks that are late.
+        found = claims and self.backend.grants_turns and codes.HIT in block_codes
+        if found or ((step is PUT or step is OFFER) and min(block_codes) <= codes.STORED):
             # If this rank has been paused meanwhile, the answer may have lain unread that long.
             self._holds.staged(task, batch.node, now + batch.clock_lead_s)
         contested = codes.RIVAL_WRITE in block_codes
         task.troubled |= batch.final or now - task.moved_s > QUIET_S
         task.moved_s = max(task.moved_s, now - batch.rival_still_s if contested else now)
-        task.answered_s, claims = now, step is CLAIM or step is OFFER
+        task.answered_s = now
         if claims and contested:
             task.long_transfer_s = max(task.long_transfer_s, now - batch.rival_long_s)
             self._pass_on_progress(task)
@@ -264,8 +282,10 @@ class Transfers:
             self._end(batch)
 
     def reached(self, batch: Batch, reach: Reach | None) -> None:
-        more_follows = reach is not None and bool(reach.pending)
-        (self._walks[batch] if more_follows else self._walks.pop(batch))(reach)
+        if answered := self._walks.get(batch):
+            if not (reach and reach.pending):  # or else more follows
+                del self._walks[batch], self._questions[answered]
+            answered(reach)
 
     def lost(self, batch: Batch, code: int) -> None:
         if batch.step is WALK:
@@ -345,7 +365,12 @@ class Transfers:
         maps = self.backend.maps
         if not maps or task.map_ids in (b"", NO_MAP, maps.id):
             return task.stretches
-        unmoved = maps.unmoved(task.map_ids, (place for place, _, _ in task.stretches))
+        size = len(NO_MAP)
+        ids = task.map_ids * len(task.stretches) if len(task.map_ids) == size else task.map_ids
+        unmoved = [
+            maps.unmoved(ids[size * n : size * (n + 1)], [place])[0]
+            for n, (place, _, _) in enumerate(task.stretches)
+        ]
         for (_, start, stop), kept in zip(task.stretches, unmoved, strict=True):
             if not (kept or task.offload):
                 task.fail(range(start, stop), codes.ABSENT)

@@ -1,0 +1,4 @@
+# K64: In the simulation, a match finds 20 blocks of a longer stored chain
+
+The walk ended without the answer of a late node, which alone knew of an earlier fork point.
+[K119](K119-fork-point-on-one-copy.md) says who found it, and has the fix, the test and the cost.

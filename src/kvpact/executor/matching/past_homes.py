@@ -1,0 +1,50 @@
+"""Where runs may lie in a store whose map changes. Pure: no I/O and no clock.
+
+A run's second home is its first candidate on another node than the first home, and so depends on
+the map. A block never moves, so a walk also asks each candidate that can have been the second home
+under an earlier map, as far as the ranges that have kept their owner since can tell.
+"""
+
+from bisect import bisect
+from collections.abc import Sequence
+from math import ceil, log
+
+from kvpact.chains import Groups, candidates, homes, owner
+
+RUNS_A_LONE_HOME = 100  # at most one in so many runs has no second home ...
+MAX_DEPTH = 5  # ... but in a store of two nodes, one in 32
+
+
+class PastHomes:
+    def __init__(self, owners: Sequence[str], since: Sequence[int], groups: Groups) -> None:
+        """`since` has, for each entry of `owners`, the version of the map that assigned it."""
+        self.owners = owners
+        self._since = since
+        self._groups = groups
+        oldest = dict.fromkeys(owners, max(since))
+        for node, version in zip(owners, since, strict=True):
+            oldest[node] = min(oldest[node], version)
+        self._owning_from = sorted(oldest.values())
+
+    def homes(self, head: bytes) -> tuple[list[int], list[int]]:
+        """The homes for new blocks, and the other places that may have been a home."""
+        owners, since, places = self.owners, self._since, list(candidates(head))
+        asked = homes(head, owners)
+        deepest = self._depth(self._owning_from[-1])
+        current = [place for place in asked if places.index(place) <= deepest]
+        for depth, place in enumerate(places[: MAX_DEPTH + 1]):
+            # Nothing that was stored at this home before this version is still there.
+            version = min([owner(since, lane) for lane in self._groups.lanes(place)])
+            if place in asked or depth > self._depth(version):
+                continue
+            passed = {owner(owners, p) for p in places[:depth] if owner(since, p) <= version}
+            own = owner(owners, place) if owner(since, place) <= version else None
+            if len(passed) <= 1 and own not in passed:
+                asked.append(place)
+        return current, asked[len(current) :]
+
+    def _depth(self, version: int) -> int:
+        """How many candidates a writer has tried for a second home, at most, from that version on.
+        Without such a limit, walks would have to ask more homes with each change of the map."""
+        nodes = max(bisect(self._owning_from, version), 2)
+        return min(ceil(log(RUNS_A_LONE_HOME, nodes)), MAX_DEPTH)

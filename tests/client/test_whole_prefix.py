@@ -1,0 +1,98 @@
+"""A match finds a stored chain although a fork point is lost, or known only to a slow node, and
+although the store's map has changed."""
+
+from random import Random
+
+import pytest
+from client.test_placing import Nodes
+
+from kvpact import codes
+from kvpact.chains import WIDTH, Groups, homes, owner
+from kvpact.executor.matching.past_homes import MAX_DEPTH, PastHomes
+from kvpact.membership import storemap
+from kvpact.sizes import MIN_RANGES
+from kvpact.store.index import Index
+
+
+def store(nodes, chain):
+    found = nodes.match(chain)
+    nodes.save(chain[found.hits :], found.places[found.hits :])
+    return found
+
+
+def forked(nodes, prompt_blocks):
+    """A prompt, and a chain whose own run begins after it."""
+    prompt = nodes.names(prompt_blocks)
+    places = store(nodes, prompt).places
+    nodes.match(prompt + nodes.names(1))
+    store(nodes, chain := prompt + nodes.names(40))
+    return prompt, chain, places
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_chain_is_found_after_its_fork_point_was_lost_and_stored_again(seed):
+    nodes = Nodes(48, seed)
+    prompt, chain, places = forked(nodes, 8)
+    if nodes.node(places[-1]) not in map(nodes.node, nodes.match(chain).places[8:]):
+        nodes.indexes[nodes.node(places[-1])] = Index(1 << 26)
+    store(nodes, prompt)
+    assert nodes.match(chain).hits == len(chain)
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("how", ["copy", "copy past the fork point", "after"])
+def test_no_stored_block_is_absent_while_the_node_with_the_fork_point_is_slow(how, seed):
+    nodes = Nodes(48, seed)
+    prompt, chain, places = forked(nodes, 8)
+    after, rest = None, chain
+    if how == "after":
+        after, rest = nodes.match(chain[:10]).end, chain[10:]
+        after.tail.in_run = 10  # as if that match had come before the fork point was made
+    else:
+        [other] = {*homes(prompt[0], nodes.owners)} - {places[0]}
+        nodes.save(chain[: 8 if how == "copy" else 10], [other] * 10)
+    nodes.silent = {nodes.node(places[-1])}
+    found = nodes.match(rest, after)
+    assert found.hits == len(rest) or found.miss != codes.ABSENT
+
+
+def maps(rng):
+    """A store that gains, drains and evicts nodes."""
+    capacities = {f"n{n}": 1 for n in range(rng.choice((2, 4, 12)))}
+    yield (store_map := storemap.first_map(capacities, rng))
+    for number in range(8):
+        if len(capacities) > 2 and rng.random() < 0.4:
+            del capacities[victim := rng.choice(sorted(capacities))]
+            if rng.random() < 0.5:
+                yield (store_map := storemap.evict(store_map, [victim], capacities, rng))
+        else:
+            capacities[f"new{number}"] = 1
+        while changed := storemap.step(store_map, capacities, (), rng):
+            yield (store_map := changed)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_home_is_asked_for_as_long_as_any_of_its_lanes_has_not_moved(seed):
+    rng, groups = Random(seed), Groups(MIN_RANGES, WIDTH)
+    heads, used, asked_counts = [rng.randbytes(8) for _ in range(100)], {}, []
+    for store_map in maps(rng):
+        owners = [store_map.nodes[index] for index in store_map.owners]
+        past = PastHomes(owners, store_map.since, groups)
+        for head in heads:
+            current, former = past.homes(head)
+            assert len({owner(owners, home) for home in current}) == len(current)
+            asked_counts.append(len(current + former))
+            used |= {(head, home): store_map for home in current}
+        for (head, home), then in used.items():
+            if any(store_map.unmoved(then.id, groups.lanes(home))):
+                assert any(home in places for places in past.homes(head))
+    assert set(asked_counts[: len(heads)]) <= {1, 2} and max(asked_counts) <= MAX_DEPTH + 2
+
+
+@pytest.mark.xfail(strict=True, reason="no walk asks about a run that begins among the hits")
+def test_a_chain_is_found_after_its_lost_fork_point_was_stored_again_with_a_part_of_it():
+    nodes = Nodes(48)
+    _, chain, places = forked(nodes, 8)
+    nodes.indexes[nodes.node(places[-1])] = Index(1 << 26)
+    store(nodes, chain[:10])
+    assert nodes.match(chain).hits == len(chain)
