@@ -17,7 +17,6 @@ from simulation.membership.node import CLOCK_DRIFT
 
 ADDRESS, BLOCK = "front:7400", bytes(range(16))
 STORM_S = 120.0
-LEAST_STAY_S = 0.7  # no node could notice an address that is elsewhere only between its dials
 OUTAGES = ("refuses", "closes", "swallows")  # what the address does while it leads to nobody
 FAULTS = ("move", "move", "visit", "visit", "pause", "cut", "restart", "outage")
 
@@ -112,7 +111,7 @@ def simulate_moves(seed, trace=None):
     world.target = world.home = world.nodes[0]
     _traffic(world)
     while clock.now < STORM_S:
-        clock.run(clock.now + LEAST_STAY_S + clock.rng.expovariate(1 / 3))
+        clock.run(clock.now + clock.rng.expovariate(1 / 3))
         _strike(world)
     world.target = node = world.home
     for each in world.nodes:
@@ -135,7 +134,7 @@ def simulate_moves(seed, trace=None):
 def _strike(world):
     rng, clock, home = world.rng, world.clock, world.home
     kind, node = rng.choice(FAULTS), rng.choice([home, rng.choice(world.nodes)])
-    seconds = rng.uniform(LEAST_STAY_S, rng.choice([1, 2, 6]) * TERM_S)
+    seconds = rng.uniform(0, rng.choice([1, 2, 6]) * TERM_S)
     clock.note("fault", kind, world.nodes.index(node), f"{seconds:.2f}")
     world.counts[kind] += 1
     if kind == "move":
