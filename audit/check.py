@@ -21,7 +21,9 @@ RULES = {
 }
 
 
-def in_stall(record, subject):
+def in_stall(record, rule, subject):
+    if rule in RULES["2"] and subject.reasons <= {"absent"}:  # no stall explains that
+        return False
     if isinstance(subject, Operation):
         return record.stalled(subject["replica"], subject.began, subject.ended)
     if subject is None:
@@ -51,7 +53,7 @@ def check(events):
                         "rule": rule.__name__,
                         "op": op,
                         "problem": problem,
-                        "stalled": excusable and in_stall(record, subject),
+                        "stalled": excusable and in_stall(record, rule, subject),
                     }
             if excusable and seen - {None}:
                 judged[rule.__name__] = len(seen)

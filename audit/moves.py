@@ -40,7 +40,7 @@ class MovingRig(Rig):
         return [*alone, KVPACT, "store", *listens]
 
     def drops_plain_keys(self, node, away_s):
-        return node != FLOATING and away_s > TERM_S - 1
+        return node != FLOATING and away_s > TERM_S
 
     def swap(self, node):
         spare, self.spares[node] = self.spares[node], (self.hosts[node], self.nodes.get(node))

@@ -26,10 +26,13 @@ class Losses:
         self.begun = sorted((op.began, len(op["blocks"]) * size) for op in offloads)
         self.totals = [0, *itertools.accumulate(size for _, size in self.begun)]
 
-    def allowed(self, nodes, writing, stored, read, plain=False):
-        """For blocks on these nodes that were written from `writing` on and then `stored`."""
+    def allowed(self, nodes, writers, writing, stored, read, plain=False):
+        """For blocks on these nodes that were written from `writing` on and then `stored`.
+        `writers` are the replicas that have ever offloaded them."""
         setup = self.record.setup
-        for fault in self.record.faults_between(writing, read):
+        # In etcd, ranges go on moving after a node is back.
+        wake_s = RECOVERY_S if setup["store"] == "etcd" else VERDICT_S
+        for fault in self.record.faults_between(writing, read, wake_s):
             recent = stored > fault["t"] - VERDICT_S
             here = nodes is None or fault["node"] in nodes
             if here and (fault["loses"] == "all" or (fault["loses"] and recent)):
@@ -38,10 +41,15 @@ class Losses:
                 return True
             # Without a majority of the writers, nobody may be left to tell the node the verdict.
             gone = fault["what"].startswith("kill") or fault["end"] - fault["t"] > RECOVERY_S
-            if recent and gone and len(fault["ranks"]) * 2 >= setup["ranks"]:
+            most = fault["replica"] in writers and len(fault["ranks"]) * 2 >= setup["ranks"]
+            if recent and gone and most:
                 return True
         first, last = (bisect.bisect(self.begun, (t,)) for t in (writing - VERDICT_S, read))
         return setup["evicts"] and self.totals[last] - self.totals[first] > setup["capacity"] / 10
+
+
+def writers_of(record, op, blocks):
+    return {write["replica"] for b in blocks for write in record.offloads[op.generation, b]}
 
 
 def rivals(record, op, block):
@@ -67,12 +75,14 @@ def judged(record, op, nodes):
 def kept_write(record, losses, op, at):
     """An earlier write of this block of the operation, which the store must still have."""
     block, nodes = op["blocks"][at], record.nodes_at(op.places and [op.places[at]])
+    writers = writers_of(record, op, [block])
     for write in record.offloads[op.generation, block]:
+        span = write.began, write.first_done, op.ended
         if (
             write.first_done < op.began
             and write.verdict(block) == "s"
             and write.keys[write.positions[block]] == op.keys[at]
-            and not losses.allowed(nodes, write.began, write.first_done, op.ended, not op["source"])
+            and not losses.allowed(nodes, writers, *span, not op["source"])
         ):
             return None if any(rivals(record, op, block)) else write
     return None
@@ -83,7 +93,9 @@ def lost_block(record):
     losses = Losses(record)
     for op in record.of_kind("reload", "lookup", "offload"):
         rewrites = op["kind"] == "offload" and not (op["source"] or op["if_absent"])
-        if not rewrites and judged(record, op, record.nodes_at(op.places)):
+        # A deadline explains no miss, if the call gives no reason but that a block is absent.
+        in_time = not op["deadline_s"] or op.reasons <= {"absent"}
+        if not rewrites and in_time and untroubled(record, op, record.nodes_at(op.places)):
             yield op, None
             for at, verdict in enumerate(op.verdicts):
                 if verdict in "ms" and (write := kept_write(record, losses, op, at)):
@@ -103,6 +115,7 @@ def lost_prefix(record):
         yield op, None
         if (hits := op.verdicts.find("m")) < 0:
             continue
+        writers = writers_of(record, op, op["blocks"][: hits + 1])
         for saved, places, at in chains[op.generation, op["blocks"][hits]]:
             nodes = record.nodes_at(places[: at + 1])
             # Blocks that the saving request found were written at some unknown, earlier time.
@@ -110,7 +123,7 @@ def lost_prefix(record):
             if (
                 saved["t"] < op.began
                 and not record.node_faults(op["replica"], nodes, op.began, op.ended)
-                and not losses.allowed(nodes, writing, saved["t"], op.ended)
+                and not losses.allowed(nodes, writers, writing, saved["t"], op.ended)
             ):
                 yield op, f"only {hits} hits, though the request of match {saved['op']} saved more"
 

@@ -227,3 +227,27 @@ def test_a_slice_names_its_write_only_if_it_is_whole_and_in_its_place():
     assert write_in(first, BLOCK, 0) == 1
     assert write_in(first[:90] + second[90:], BLOCK, 0) == DAMAGED
     assert write_in(first, BLOCK, 1) == write_in(first, BLOCK + 1, 0) == DAMAGED
+
+
+NO_EXCUSES = {
+    "another replica died": lambda s: s.fault(99, "kill ranks", replica=1, ranks=[0, 1]),
+    "its node was back before": lambda s: s.fault(90, "kill node", node=NODE, loses="all"),
+    "a stall": lambda s: s.add("stall", 141, start=139, of="executor", replica=0),
+    "a deadline": lambda s: s.change("call", RELOAD, deadline_s=5),
+}
+
+
+@pytest.mark.parametrize("excuse", NO_EXCUSES)
+def test_what_no_promise_names_excuses_no_lost_block(excuse):
+    story = Story()
+    story.fail(RELOAD, "absent")
+    NO_EXCUSES[excuse](story)
+    assert "lost_block" in story.flagged()
+
+
+@pytest.mark.xfail(reason="K65", strict=True, raises=AssertionError)
+def test_what_was_written_before_a_prefix_does_not_excuse_its_eviction():
+    story = Story()
+    story.change("done", MATCH, verdicts="hm")
+    story.change("setup", evicts=True, capacity=10_000)
+    assert "lost_prefix" in story.flagged()

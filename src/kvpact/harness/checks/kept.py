@@ -60,6 +60,10 @@ def kept_until_us(
     return until_us
 
 
+def may_have_lost_any(history: History) -> bool:
+    return bool(history.nodes["evicted"].any()) or any(_losses(history))
+
+
 def _unevicted_until_us(history: History, node: int, written_us: Array) -> Array:
     """The last sample at which the node had evicted nothing since, or was within its floor."""
     plan, rows = history.plan, history.nodes[history.nodes["node"] == node]
@@ -96,11 +100,10 @@ def _losses(history: History) -> Iterator[_Loss]:
         elif fault.target != "etcd":
             group = on_nodes if fault.target == "node" else in_replicas
             group.setdefault(fault.index, []).append(fault)
-    of_etcd = [fault for fault in faults if fault.target == "etcd"]  # nodes stop answering
     for replica, own in in_replicas.items():
         yield from (_Loss(*span, None, replica) for span in _without_majority(own, plan.ranks))
         for node, of_node in on_nodes.items():
-            cuts = [f for f in own + of_node + of_etcd if not ACTIONS[f.action].gradual]
+            cuts = [f for f in own + of_node if not ACTIONS[f.action].gradual]
             for begin_s, end_s in joined((fault.at_s, fault.until_s) for fault in cuts):
                 if end_s - begin_s >= VERDICT_WAIT_S:
                     yield _Loss(begin_s, end_s + SETTLE_S, node, replica)

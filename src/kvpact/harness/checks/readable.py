@@ -12,7 +12,7 @@ import numpy as np
 from kvpact.harness.checks.events import Blocks, Timeline, renumber
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.checks.footprints import Footprints, Span, overlaps
-from kvpact.harness.checks.kept import SETTLE_S, kept_until_us
+from kvpact.harness.checks.kept import SETTLE_S, kept_until_us, may_have_lost_any
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.outcomes import NEVER_US, Array
@@ -122,7 +122,7 @@ class _Rules:
         owed = self._promised(stored, asked, self._reach.request_uses)
         missed = asked.rows["verdict"] != t.HIT
         owed &= self._unrivalled(asked, among=owed & missed)
-        if (ends := np.flatnonzero(owed & missed)).size:
+        if (ends := np.flatnonzero(owed & missed)).size and may_have_lost_any(self._history):
             owed[ends] = ~self._prefix_stored_again(asked, ends)
         cases = owed & ~self._during_fault(asked)
         self._findings.judge("unmatched", cases, self._absent[asked.at], asked.name)

@@ -45,7 +45,9 @@ class _Trouble:
             if fault.action == "retire" or (plan.placed_keys and fault in of_etcd):
                 continue
             spans = {"node": self.nodes, "etcd": None}.get(fault.target, self.replicas)
-            span = fault.at_s, _recovered_s(fault, of_etcd)
+            # A node serves placed keys after a restart without etcd, unless its machine rebooted.
+            needs_etcd = fault.target != "node" or plan.spread or not plan.placed_keys
+            span = fault.at_s, _recovered_s(fault, of_etcd if needs_etcd else [])
             (self.all if spans is None else spans[fault.index]).append(span)
 
     def of_any_node(self) -> list[Span]:

@@ -1,0 +1,35 @@
+"""Records with a loss or a failure that no promise excuses."""
+
+import pytest
+
+from kvpact.harness.history import tables as t
+
+
+@pytest.mark.parametrize("outage", ["etcd:0-2 for=10", "etcd:0 for=10", "etcd:0-2 for=50"])
+@pytest.mark.parametrize("stored_s", [1, 10])
+def test_no_outage_of_etcd_excuses_a_lost_block(story, outage, stored_s):
+    story.change_plan(store_nodes=2, etcd_members=3)
+    story.fault(f"5 kill {outage}")
+    story.offload(stored_s, [1], node=0)
+    story.reload(50, [1], node=0)
+    for node in range(2):
+        story.node(59, node=node)
+    assert "unreadable" in story.broken()
+
+
+def test_a_second_copy_of_a_prefix_excuses_no_short_match_if_nothing_was_lost(story):
+    story.change_plan(capacity_bytes=100 * 512)
+    story.node(0)
+    story.offload(1, [1, 2], place=7)
+    story.offload(11, [1], place=9)
+    story.match(12, [1, 2], 1)
+    story.node(13)
+    assert story.broken() == {"unmatched"}
+
+
+def test_a_node_that_restarts_while_etcd_is_away_must_serve_placed_keys_in_time(story):
+    story.change_plan(etcd_members=3, placed_keys=True)
+    story.fault("3 pause etcd:0-2 for=30; 4 restart node:0")
+    story.offload(20, [1], t.FAILED, cause="node_unhealthy", node=0)
+    story.cores()
+    assert "taken_for_sick" in story.broken()
