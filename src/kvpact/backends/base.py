@@ -80,6 +80,7 @@ class Task(Struct, eq=False, gc=False):
     counts: bool = False  # true on the one rank whose reload the node counts as a use
     flooded: bool = False  # as in `Job`
     job: bytes = b""  # names the operation to the nodes, alike on all ranks
+    epoch: int = 0  # names the replica to the nodes
     moved_bytes: int = 0  # for one block, by all ranks together
     deadline_s: float = inf  # the caller's, on the loop's clock
     taken_s: float = 0.0  # when the executor took the call

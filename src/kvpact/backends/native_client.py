@@ -311,8 +311,8 @@ class NativeClient:
         patience_s = min(max(task.deadline_s - self._network.loop.now, 0.0), 1e12)
         blocks = len(batch.positions)
         width = len(task.codes) / blocks
-        size_bytes = blocks * task.moved_bytes
-        return Job(task.job, size_bytes, patience_s, _ticket(batch), width, task.flooded)
+        size_bytes, ticket = blocks * task.moved_bytes, _ticket(batch)
+        return Job(task.job, size_bytes, patience_s, ticket, width, task.flooded, task.epoch)
 
     def _send_slices(self, request_id: int, batch: Batch) -> None:
         slices = len(batch.positions)

@@ -70,6 +70,7 @@ class Job(Plain):
     ticket: Ticket = TICKETS
     width: Annotated[float, Meta(ge=1, le=MAX_KEYS)] = 1.0  # the whole operation, over this part
     flooded: bool = False  # nodes have lately shed many of its replica's offloads
+    replica: int = 0  # its epoch. The ranks of one replica are taken to share a link
 
 
 def first_stamp(tag: bytes) -> int:

@@ -237,7 +237,7 @@ class Operations:
         name = _encode((operation.epoch, shared_id, operation.digest))
         task, step = self._tasks.build(operation.handle, operation.call, name)
         task.deadline_s, task.moved_s = operation.deadline_s, operation.moved_s
-        task.taken_s, operation.task = operation.taken_s, task
+        task.epoch, task.taken_s, operation.task = operation.epoch, operation.taken_s, task
         return task, step
 
     # From the I/O to the vote.
