@@ -63,16 +63,14 @@ def _disturb(world, rank, how):
 
 
 def _replace(world, old):
-    """The highest rank is dialled by nobody, so it works even if its address stays behind."""
+    """The address leads to the new machine at once, or a little later."""
     replica, clock = old.replica, world.clock
     new = Rank(replica, old.index, f"{old.name}-new")
     replica.ranks[old.index] = world.ranks[world.ranks.index(old)] = new
-    if old.index < replica.size - 1 or clock.chance(0.5):
-        world.network.leads_to[old.name] = new.name
-    else:
-        clock.at(clock.now + 5, world.network.leads_to.__setitem__, old.name, new.name)
+    moved_s = clock.now + clock.rng.choice((0, 0, 1.5))
+    clock.at(moved_s, world.network.leads_to.__setitem__, old.name, new.name)
     clock.note("FAULT", new.name, "replaces", old.name)
-    _impair(world, new, clock.now)
+    _impair(world, new, moved_s)
     return new
 
 

@@ -83,7 +83,7 @@ class System:
 
     def start(self, config, pool, options):
         config.ranks = list(options.ranks)
-        config.seat, config.opened_ns = self.rank.name.encode(), int(self._clock.now * 1e9)
+        config.seat = self.rank.name.encode()
         self.keeper = Keeper(self, config, pool)
         return self.keeper
 

@@ -16,17 +16,13 @@ machine thawed. About 2% of operations were then `stored` on two ranks and `fail
 2. A half seals only if each missing process has a successor on its *seat* (boot id, network namespace and bound
    address), and has been heard from, since a dead process's last dial can arrive late. A leader with no uncommitted
    positive entry needs no quorum.
-3. Admission, which only progress depends on: an earlier opening never displaces a later one, and a newcomer waits
-   while another process answers at the address. A settled rank that is stuck checks where its links lead.
+3. A rank belongs to the process that answers at its address ([K178](K178-one-list-of-ranks.md)). Verdicts agree
+   without that, but progress needs it. A settled rank that is stuck checks where its links lead.
 
 **Tests.** The scenario `replacements` broke "one outcome" in 24 of 120 seeds before the fix, and another promise in
 58. `models/epochs.pml` with `TWIN` breaks under the old rule (`ANY_EPOCH_ENDS_DOUBT`), and `models/seal.pml` under
 `HALF_WITHOUT_PROOF`. See also `tests/agreement/test_two_processes.py` and `tests/faults/test_replaced_ranks.py`.
 
-**Cost.** The ranks' protocol has a new message and two new fields in its greeting. If exactly half of the ranks
+**Cost.** The ranks' protocol has a new message and a new field in its greeting. If exactly half of the ranks
 (one of two) come back on other machines or in new network namespaces, the votes that were in doubt end `undecided`.
 A process that is turned away waits with its open calls, like any rank that is cut off, until it is closed.
-
-**Two replicas given one `ranks` list.** The second one's ranks are now turned away for as long as the first one's
-answer at their addresses. If one of those is silent for a second, or the second replica comes first, its rank gets
-in. That run sends the same messages as a replacement, so no rule can refuse one and admit the other.

@@ -5,7 +5,12 @@ import signal
 import time
 
 import pytest
-from cluster import eventually
+from cluster import NAMESPACE, eventually
+from proxy import Proxy
+
+from kvpact import Executor, HostPool
+
+TURNED_AWAY = "has not found this process there"
 
 
 def stores(replica):
@@ -15,15 +20,20 @@ def stores(replica):
 @pytest.mark.slow
 @pytest.mark.parametrize("size", [2, 3])
 def test_a_replaced_rank_that_thaws_does_not_disturb_the_new_one(cluster, size):
-    replica = cluster.replica(size)
-    old = cluster.enter_context(replica.ranks[-1])
+    replica = cluster.replica(size, ready=False)
+    replica.close()
+    name = cluster.enter_context(Proxy(replica.addresses[-1]))
+    listens, replica.addresses = replica.addresses, [*replica.addresses[:-1], name.address]
+    replica.ranks = [replica.open_rank(rank, listen=at) for rank, at in enumerate(listens)]
+    old = cluster.enter_context(replica.wait_ready().ranks[-1])
     os.kill(pid := old.stats().executor_pid, signal.SIGSTOP)
     try:
-        replica.ranks[-1] = replica.open_rank(size - 1, listen=cluster.address())
+        name.target = cluster.address()
+        replica.ranks[-1] = replica.open_rank(size - 1, listen=name.target)
         eventually(lambda: stores(replica))
     finally:
         os.kill(pid, signal.SIGCONT)
-    eventually(lambda: stores(replica) and "replaced" in old.stats().obstacle)
+    eventually(lambda: stores(replica) and TURNED_AWAY in old.stats().obstacle)
     until_s = time.monotonic() + 2
     while time.monotonic() < until_s:
         assert not old.stats().ready
@@ -31,13 +41,28 @@ def test_a_replaced_rank_that_thaws_does_not_disturb_the_new_one(cluster, size):
 
 
 @pytest.mark.slow
-def test_a_newcomer_waits_while_another_process_answers_at_the_ranks_address(cluster):
-    replica = cluster.replica(3)
-    newcomer = cluster.enter_context(replica.open_rank(2, listen=cluster.address()))
-    eventually(lambda: "another process is rank 2" in newcomer.stats().obstacle)
-    with pytest.raises(TimeoutError, match="another process is rank 2"):
-        newcomer.wait_ready(2)
-    eventually(lambda: stores(replica))
-    replica.ranks[2].close()
-    replica.ranks[2] = newcomer
-    eventually(lambda: stores(replica))
+@pytest.mark.parametrize("rightful", ["running", "paused", "yet to open"])
+def test_a_process_that_is_not_at_its_ranks_address_never_gets_in(cluster, rightful):
+    cluster.node()
+    addresses = [cluster.address() for _ in range(2)]
+    options = {"store": cluster.store, "ranks": addresses, "namespace": NAMESPACE}
+
+    def open_rank(rank, listen=None):
+        executor = Executor(HostPool(1, 8), rank=rank, listen=listen, generation="g", **options)
+        return cluster.enter_context(executor)
+
+    ranks = [open_rank(rank) for rank in range(1 if rightful == "yet to open" else 2)]
+    if rightful == "paused":
+        ranks[1].wait_ready()
+        os.kill(ranks[1].stats().executor_pid, signal.SIGSTOP)
+    stranger = open_rank(1, cluster.address())
+    eventually(lambda: TURNED_AWAY in stranger.stats().obstacle)
+    with pytest.raises(TimeoutError):
+        stranger.wait_ready(3)
+    assert not stranger.stats().epoch
+    if rightful == "paused":
+        os.kill(ranks[1].stats().executor_pid, signal.SIGCONT)
+    elif rightful == "yet to open":
+        ranks.append(open_rank(1))
+    for executor in ranks:
+        executor.wait_ready()

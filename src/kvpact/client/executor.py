@@ -60,9 +60,8 @@ from kvpact.store_option.locator import normalize_store
 from kvpact.timing import GOSSIP_S, OPENING_S, PEER_TIMEOUT_S, SUSPECT_S, VERDICT_S
 from kvpact.wire.address import resolve_secret
 
-# Matches hold no slots, so their limits are these multiples of `max_queued_blocks`.
+# Matches hold no slots, so their limit is this multiple of `max_queued_blocks`.
 MATCH_BLOCKS_FACTOR = 16
-MATCH_CALLS_FACTOR = 0.25
 
 _STATE_PRESSURE = {
     records.DOWN: Pressure.EXECUTOR_DOWN,
@@ -457,7 +456,7 @@ class Executor:
     def _has_room(self, kind: int, blocks: int) -> bool:
         queued, limit = self._calls.words[QUEUED + kind], self._limit
         if kind == MATCH and queued:
-            few = self._calls.open_matches < limit * MATCH_CALLS_FACTOR
+            few = self._calls.open_matches < limit
             return few and queued + blocks <= limit * MATCH_BLOCKS_FACTOR
         return not queued or queued + blocks <= limit
 

@@ -63,7 +63,7 @@ class ExecutorProcess:
                 config.rank, options.ranks, options.exchange, options.listen, config.secret
             )
             held.enter_context(listener)
-            config.seat, config.opened_ns = seat_of(listener), time.time_ns()
+            config.seat = seat_of(listener)
             held.callback(os.close, pool_fd := os.dup(pool.fileno()))
             held.callback(os.close, channel_fd := memfd_create("kvpact-channel"))
             held.callback((request_bell := EventBell()).close)

@@ -54,4 +54,4 @@ class System(Protocol):
         """Until one of the bells is rung."""
 
     def start(self, config: Config, pool: HostPool, options: Options) -> Process:
-        """Fills in `config.ranks`, `seat` and `opened_ns`."""
+        """Fills in `config.ranks` and `config.seat`."""

@@ -124,7 +124,6 @@ class Service:
             slots.slice_bytes,
             config.shard,
             config.seat,
-            config.opened_ns,
         )
         self._greetings = {rank: own}
         self._peers = Peers(network, listener, own, self)

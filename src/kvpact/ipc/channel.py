@@ -33,14 +33,16 @@ _CELLS = (*[_SMALL_CELL_BYTES] * 3, *[_LARGE_CELL_BYTES] * 2)
 _PARTS = (_WORDS_BYTES, *_CELLS, _NOTES_BYTES, OFFLOADS_BYTES)
 RINGS_AT = sum(_PARTS)
 _REQUEST_BYTES_A_BLOCK = 128
+_MATCH_REQUEST_BYTES = 1200  # for the sixteen hashes that matches have for a block of the limit
 # Three kinds can each have a call open for every block of the limit, and a call has up to three
-# results. The rest is for the plans of matches.
-_RESULT_BYTES_A_BLOCK = 3 * 128 + 256
+# results. So can matches, whose plans take the rest.
+_RESULT_BYTES_A_BLOCK = 4 * 128 + 512
 _MIN_RESULT_BYTES = 32 * MAX_KEYS
 
 
 def _request_bytes(queue_blocks: int) -> int:
-    return 2 * MAX_RECORD_BYTES + queue_blocks * _REQUEST_BYTES_A_BLOCK
+    matches = min(queue_blocks, MAX_KEYS) * _MATCH_REQUEST_BYTES  # the largest burst, not all
+    return 2 * MAX_RECORD_BYTES + queue_blocks * _REQUEST_BYTES_A_BLOCK + matches
 
 
 def channel_bytes(queue_blocks: int) -> int:

@@ -106,7 +106,6 @@ class Config(Struct):
     shard: int
     layout_parts: bytes = b""  # packed; only rank 0 tells the nodes
     seat: bytes = b""  # names its listening socket, which no two ranks can hold at once
-    opened_ns: int = 0  # on the wall clock. Of two live claims to one rank, peers prefer the later
 
 
 class Readiness(Struct):

@@ -1,8 +1,7 @@
 """The links between a replica's ranks. Each rank dials those below it.
 
-Two live processes may claim one rank. The agreement is safe whichever of them each peer hears, but
-it gets on only if all hear the same one. So a process never takes a rank back from a later one that
-is linked, and a newcomer waits while another process answers at the rank's address.
+Two live processes may claim one rank, as when it has been replaced, or another replica has the same
+list of ranks. The rank belongs to the one that answers at its address.
 """
 
 from array import array
@@ -47,7 +46,6 @@ class Greeting(Struct):
     slice_bytes: int
     shard: int
     seat: bytes
-    opened_ns: int
 
 
 def _abridged(text: str) -> str:
@@ -66,7 +64,7 @@ class PeerListener(Protocol):
 class _PeerLink:
     def __init__(self, peers: "Peers", greeting: Greeting, connection: Link) -> None:
         self.connection = connection
-        self.greeting = greeting
+        self.scheduler = greeting.scheduler
         self.heard_s = peers.loop.now
         self._peers = peers
         self._peer = greeting.rank
@@ -99,12 +97,13 @@ class Peers:
         self._greeting = _encode(self._own)
         self._dials: dict[int, Attempt] = {}
         self._redial_s = [0.0] * own.rank
-        self._found: dict[int, Greeting] = {}  # who answered at a peer's address, when last asked
-        self._latest_ns = [0] * self.size  # the highest `opened_ns` that each rank has linked with
+        self._found: dict[int, int] = {}  # the `scheduler` that last answered at a peer's address
         self._checked: set[int] = set()  # incarnations that were looked for there
         self._stuck_s = self.loop.now  # since when all are linked, and yet no epoch forms
         self._rng = network.rng
         network.accept(sock, PURPOSE, self._admit, self._called, [own.ranks[own.rank]])
+        for peer in range(own.rank + 1, self.size):  # so that its first call need not be refused
+            self._dial(peer, b"")
 
     @property
     def missing(self) -> list[int]:
@@ -134,7 +133,7 @@ class Peers:
             self._stuck_s = now
         elif now - self._stuck_s > SUSPECT_S:
             self._stuck_s = now
-            for peer in range(self._own.rank):
+            for peer in self.links:
                 self._dial(peer, b"")
 
     def tick(self) -> None:
@@ -159,10 +158,10 @@ class Peers:
             self._dials[peer] = self._network.dial(address, PURPOSE, greeting, opened, failed)
 
     def _answered(self, peer: int, connection: Link, data: bytes) -> None:
-        found = self._found[peer] = msgpack.decode(data, type=Greeting)
+        found = self._found[peer] = msgpack.decode(data, type=Greeting).scheduler
         self._dials.pop(peer).abandon()
         link = self.links.get(peer)
-        if link and peer < self._own.rank and link.greeting.scheduler != found.scheduler:
+        if link and link.scheduler != found:
             link.connection.close("replaced")
 
     def _opened(self, peer: int, connection: Link, data: bytes) -> None:
@@ -176,7 +175,6 @@ class Peers:
 
     def _failed(self, peer: int, refusal: Refusal) -> None:
         self._dials.pop(peer, None)
-        self._found.pop(peer, None)
         if peer < self._own.rank:
             self.troubles[peer] = refusal
             self._redial_s[peer] = self.loop.now + self._rng.uniform(TICK_S, HEARTBEAT_S)
@@ -185,7 +183,6 @@ class Peers:
         if old := self.links.get(greeting.rank):
             old.connection.close("replaced")
         self.links[greeting.rank] = _PeerLink(self, greeting, connection)
-        self._latest_ns[greeting.rank] = max(self._latest_ns[greeting.rank], greeting.opened_ns)
         self.troubles.pop(greeting.rank, None)
         self.listener.link_up(greeting)
 
@@ -193,7 +190,7 @@ class Peers:
         if not data:  # a peer only checks who listens here
             return self._greeting
         greeting = msgpack.decode(data, type=Greeting)
-        if refusal := self._mismatch(greeting) or self._vouch(greeting) or self._rival(greeting):
+        if refusal := self._mismatch(greeting) or self._vouch(greeting):
             if self._own.rank < greeting.rank < len(self._own.ranks):
                 self.troubles[greeting.rank] = Refusal(f"turned away: {refusal.reason}", False)
             return refusal
@@ -225,28 +222,17 @@ class Peers:
         return None
 
     def _vouch(self, other: Greeting) -> Refusal | None:
-        """Ranks may know each other by different names, so their lists of ranks may differ. Such a
-        caller is admitted once we have dialled our own address for its rank and found it there."""
-        found = self._found.get(other.rank)
-        if other.ranks == self._own.ranks or (found and found.incarnation == other.incarnation):
+        """A caller is admitted once we have dialled our own address for its rank and found it
+        there. Ranks may know each other by different names, so their lists of ranks may differ."""
+        if self._found.get(other.rank) == other.scheduler:
             return None
         checked = other.incarnation in self._checked and other.rank not in self._dials
         if len(self._checked) > MAX_CHECKED:
             self._checked.clear()
         self._checked.add(other.incarnation)
         self._dial(other.rank, b"")
-        expects = f"expects its rank {other.rank} at {self._own.ranks[other.rank]}"
-        return Refusal(f"another replica: rank {self._own.rank} {expects}", final=checked)
-
-    def _rival(self, other: Greeting) -> Refusal | None:
-        """Why the caller may not take its rank from another process, for now."""
-        rank, link = other.rank, self.links.get(other.rank)
-        if link and link.greeting.scheduler == other.scheduler:
-            return None  # its executor has been restarted, or the link is dead
-        if link and other.opened_ns < link.greeting.opened_ns:
-            return Refusal(f"replaced: a process that opened later is rank {rank}", final=False)
-        holder = self._found.get(rank) or (link.greeting if link else other)
-        if holder.scheduler == other.scheduler or other.opened_ns == self._latest_ns[rank]:
-            return None
-        self._dial(rank, b"")
-        return Refusal(f"another process is rank {rank}, at {self._own.ranks[rank]}", final=False)
+        own = self._own
+        expects = f"rank {own.rank} expects its rank {other.rank} at {own.ranks[other.rank]}"
+        if other.ranks == own.ranks:  # the address may be about to lead to it
+            return Refusal(f"{expects}, and has not found this process there", final=False)
+        return Refusal(f"another replica: {expects}", final=checked)

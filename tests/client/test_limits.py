@@ -1,0 +1,35 @@
+"""A rank takes all that its limit allows, even while its executor is held up."""
+
+import os
+import signal
+
+import pytest
+
+from kvpact import Pressure
+
+
+@pytest.mark.parametrize(("calls", "blocks"), [(16, 4096), (4096, 16), (4096, 1)])
+def test_matches_are_taken_up_to_the_default_limit(cluster, monkeypatch, calls, blocks):
+    [executor] = cluster.replica(1).ranks
+    hashes = [os.urandom(64) for _ in range(4096)]
+    monkeypatch.setattr(executor, "_pressure", lambda: None)  # however long this takes
+    os.kill(pid := executor.stats().executor_pid, signal.SIGSTOP)
+    try:
+        assert all(executor.match(None, hashes[:blocks]).accepted for _ in range(calls))
+        assert executor.match(None, hashes[:1]).pressure is Pressure.QUEUE_FULL
+        assert executor.lookup(None, hashes).accepted
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    for _ in range(calls + 1):
+        calls -= len(executor.poll(20))
+        if calls < 0:
+            break
+    assert calls == -1
+
+
+@pytest.mark.xfail(strict=True, reason="they equal the keys that it matched before the switch")
+def test_a_replica_that_has_rolled_back_takes_keys_from_one_that_never_switched(cluster):
+    canary, fleet = cluster.replica(1), cluster.replica(1)
+    canary.ranks[0].switch_generation("g2")
+    canary.ranks[0].switch_generation("g1", same_weights=True)
+    assert all(canary.run("offload", fleet.run("match", [b"hash"]).keys, [0]).ok)
