@@ -337,7 +337,14 @@ def expiry_uncovers_old_write():
     def abort(index, staging):
         index.settle(staging.offload.tag, codes.whole(codes.CANCELLED))
 
-    return patch.object(Index, "_abandon", abort)
+    return patch.object(Index, "_orphan", abort)
+
+
+def restart_forgets_writes_in_doubt():
+    def forgetful(start, index, now):
+        index._abandon_where(lambda origin: True)
+
+    return _wrap(Index, "start", forgetful)
 
 
 def expiry_drops_later_writes():

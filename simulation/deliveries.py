@@ -35,7 +35,7 @@ class Delivery:
     shipment: Shipment
     node: object  # the process
     began_s: float = inf
-    verdict_s: float = inf
+    verdict_s: float = inf  # when it reached this run of the node, or a later one
     shards: dict = field(default_factory=lambda: defaultdict(set))  # that were sent, by position
 
 
@@ -49,13 +49,20 @@ class Whole:
     since_s: float
 
 
+def doubt_ended_s(delivery, durable):
+    """A data directory keeps complete writes in doubt through a kill."""
+    return min(delivery.verdict_s, inf if durable else delivery.node.died_s)
+
+
 class Deliveries:
-    def __init__(self, clock):
+    def __init__(self, clock, durable):
+        self._durable = durable
         self.last_word_s = 0.0  # when any node last read a message that keeps a write alive
         self.too_late_s = defaultdict(list)  # by replica: when a node said that time would not do
         self._clock = clock
         self._shipments = {}  # by tag
         self._deliveries = defaultdict(dict)  # by node's host, and then by its process and tag
+        self._runs = defaultdict(list)  # the same, by host and tag
         self._unanswered = {}  # puts, by the node's link and their id
         self._wholes = defaultdict(list)  # by id less its place, in the order they became whole
         self._by_write = defaultdict(list)  # by operation and position
@@ -92,8 +99,9 @@ class Deliveries:
         elif frame.tag == SETTLE_TAG:
             tag = msgpack.decode(frame.message, type=Settle).tag
             if tag in self._shipments:
-                delivery = self._delivery(link.process, tag)
-                delivery.verdict_s = min(delivery.verdict_s, self._clock.now)
+                self._delivery(link.process, tag)
+                for delivery in self._runs[link.process.host, tag]:
+                    delivery.verdict_s = min(delivery.verdict_s, self._clock.now)
 
     def node_dies(self, node):
         """It may have made a write complete, and not lived to say so."""
@@ -120,7 +128,7 @@ class Deliveries:
         return sum(
             len(delivery.shards)
             for delivery in self.on_host(host)
-            if delivery.began_s < to_s and min(delivery.verdict_s, delivery.node.died_s) > from_s
+            if delivery.began_s < to_s and doubt_ended_s(delivery, self._durable) > from_s
         )
 
     def at_any_place(self, whole):
@@ -135,14 +143,19 @@ class Deliveries:
     def on_host(self, host):
         return self._deliveries[host].values()
 
-    def lack_verdicts(self):
+    def lack_verdicts(self, host=None):
+        """How many complete writes still await theirs, on one node or on all."""
         wholes = (whole for same in self._wholes.values() for whole in same)
-        return any(w.delivery.node.alive and w.delivery.verdict_s == inf for w in wholes)
+        return sum(
+            host in (None, w.delivery.node.host) and doubt_ended_s(w.delivery, self._durable) == inf
+            for w in wholes
+        )
 
     def _delivery(self, node, tag):
         deliveries = self._deliveries[node.host]
         if (node, tag) not in deliveries:
             deliveries[node, tag] = Delivery(self._shipments[tag], node)
+            self._runs[node.host, tag].append(deliveries[node, tag])
         return deliveries[node, tag]
 
     def _add(self, node, put, complete):

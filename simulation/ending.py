@@ -23,7 +23,7 @@ def conclude(world, chains=()):
     _read_back(world)
     _match_again(world, chains)
     if history.deliveries.lack_verdicts():
-        clock.run(clock.now + EXPIRY_S + SWEEP_S)  # what an expired write hid must stay hidden
+        clock.run(clock.now + EXPIRY_S + SWEEP_S)  # what an orphan hides must stay hidden
         _read_back(world)
         _match_again(world, chains)
     _fail_a_rival(world)
@@ -96,6 +96,7 @@ def _check_at_rest(world):
         clock.run(rest_s)
     for node in world.nodes:
         stats = node.stats()
-        clean = not (stats.staged_writes or stats.staged_bytes or stats.connections)
-        clean &= stats.used_bytes == stats.blocks * world.setup.block_bytes
+        clean = stats.staged_writes <= deliveries.lack_verdicts(node.name) and not stats.connections
+        clean &= bool(stats.staged_bytes) == bool(stats.staged_writes)
+        clean &= stats.used_bytes == (stats.blocks + stats.staged_writes) * world.setup.block_bytes
         checks.require(clean, "bounded state", f"{node.name} is not at rest: {stats}")

@@ -4,6 +4,7 @@ from math import inf
 
 from kvpact import Verdict
 from kvpact.chains import hash_of
+from simulation.deliveries import doubt_ended_s
 from simulation.history import Write
 from simulation.places import nodes_of
 
@@ -38,8 +39,8 @@ class Excuses:
         """Whether the store may have lost this write by then."""
         rivals = [w for w in self._deliveries.from_then_on(whole) if w.since_s < until_s]
         return whole.since_s < until_s and (
-            any(self._damaged(w, key, until_s) or self._expired(w, until_s) for w in rivals)
-            or self._died_with_node(whole, rivals, until_s)
+            any(self._damaged(w, key, until_s) or self._orphaned(w, until_s) for w in rivals)
+            or self.surely_gone(whole, until_s)
             or self._evicted(whole, until_s)
         )
 
@@ -52,7 +53,7 @@ class Excuses:
         until_s = reader.first.ended_s
         return any(
             rival.since_s < until_s
-            and min(rival.delivery.verdict_s, rival.delivery.node.died_s) > reader.began_s
+            and doubt_ended_s(rival.delivery, self._setup.durable) > reader.began_s
             and reader not in rival.delivery.shipment.operations
             and (
                 _in_progress(rival, reader.began_s)
@@ -74,10 +75,16 @@ class Excuses:
             return any(write in damaged and write.verdict is not Verdict.FAILED for write in writes)
         return any(hash_of(write.key) == hash_of(key) for write in damaged)
 
-    def _expired(self, whole, until_s):
+    def _orphaned(self, whole, until_s):
+        """No timer drops a complete write. But without its verdict it hides its block, and a full
+        node may evict it."""
         delivery = whole.delivery
-        waited_s = min(delivery.verdict_s, delivery.node.died_s, until_s) - whole.since_s
-        return waited_s >= VERDICT_PATIENCE_S and self._verdict_withheld(whole, until_s)
+        ended_s = doubt_ended_s(delivery, self._setup.durable)
+        return (
+            min(ended_s, until_s) - whole.since_s >= VERDICT_PATIENCE_S
+            and (ended_s > until_s or delivery.node.host in self._history.evicting_hosts)
+            and self._verdict_withheld(whole, until_s)
+        )
 
     def _verdict_withheld(self, whole, until_s):
         """Whether by then a fault had stopped every executor that could have told the node."""
@@ -96,13 +103,6 @@ class Excuses:
             (f.from_s, min(f.to_s, known_s)) for f in self._history.faults if f.hosts <= peers
         ]
         return _covered_s(spans, whole.since_s, until_s) >= VERDICT_PATIENCE_S
-
-    def _died_with_node(self, whole, rivals, until_s):
-        """A data directory keeps a block unless a write of it lacked its verdict."""
-        if not self._setup.durable:
-            return whole.delivery.node.died_s < until_s
-        deliveries = (rival.delivery for rival in rivals)
-        return any(d.node.died_s < until_s and d.node.died_s <= d.verdict_s for d in deliveries)
 
     def _evicted(self, whole, until_s):
         """Counts all that its node was sent, or told to publish, from its first slice on."""

@@ -78,7 +78,7 @@ class World:
     def __init__(self, clock, setup):
         self.clock = clock
         self.setup = setup
-        self.history = History(Deliveries(clock))
+        self.history = History(Deliveries(clock, setup.durable))
         self.checks = Checks(clock, self.history)
         self.network = Network(clock, self.history.deliveries, setup.delay_s, setup.backs_off)
         self.capacity_bytes = setup.capacity_blocks * setup.block_bytes

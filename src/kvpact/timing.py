@@ -91,7 +91,7 @@ DOUBT_S: Final = 3.0
 ORPHANED_S: Final = 7.0
 """A complete write that nobody has spoken of for this long gives way to others."""
 EXPIRY_S: Final = 15.0
-"""After this long it is dropped."""
+"""After this long readers stop waiting for it, and its offload's incomplete writes are dropped."""
 
 assert HEARTBEAT_S < MAX_STEP_S < OVERDUE_S, "a sleep counts in full, and a pause as no lateness"
 assert OVERDUE_S < GOSSIP_S < SUSPECT_S, "one late heartbeat makes no rank stale or suspect"
@@ -103,7 +103,7 @@ assert STILL_S + 2 * OVERDUE_S < VERDICT_S, "there is time left for the slots an
 assert OVERDUE_S + 2 * HEARTBEAT_S < QUIET_S < PEER_TIMEOUT_S, "an offload that moves is not quiet"
 assert PEER_TIMEOUT_S + HEARTBEAT_S < STILL_S, "a rival's late rank is waited for"
 assert VERDICT_WAIT_S + QUIET_S + OVERDUE_S < STILL_S, "a read outlasts its wait for a verdict"
-assert DOUBT_S + RECOVERY_S + PROBE_GAP_S < EXPIRY_S, "a broken link loses no agreed write"
+assert DOUBT_S + RECOVERY_S + PROBE_GAP_S < EXPIRY_S, "a broken link makes no orphan"
 assert 3 + 2 * TERM_CHECK_S < TERM_S, "a node's pause of 3 s ends no term"
 assert TERM_S + 2 * PROBE_GAP_S + SUSPECT_S < OPENING_S, "`wait_ready` waits for a first one"
 assert RECOVERY_S + 2 * PROBE_GAP_S < CLOSING_S, "a verdict gets over a link that has healed"

@@ -101,6 +101,10 @@ CASES = {
         "saved means readable",
         under("crash_now", without_id=1, keys=8, own_keys=0, replicas=2, skew_s=0.01, delay_s=0.02),
     ),
+    bugs.restart_forgets_writes_in_doubt: (
+        "saved means readable",
+        under("restart_node", durable=True, keys=8, replicas=2),
+    ),
     bugs.served_before_publish: ("one write", CALM | {"mischief": 0.3, "replicas": 2}),
     bugs.expiry_uncovers_old_write: ("one write", under("crash_after_report", keys=8, replicas=2)),
 }

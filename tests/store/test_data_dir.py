@@ -296,8 +296,8 @@ def test_a_refusal_at_start_loses_nothing(node, data):
     node.kill()
     assert "TiB of space" in refusal("--data-dir", data, "--capacity", "4000TiB")
     header = (data / "kvpact.json").read_bytes()
-    edit_header(data, kvpact_data_version=4)
-    assert "format version 4" in refusal("--data-dir", data)
+    edit_header(data, kvpact_data_version=5)
+    assert "format version 5" in refusal("--data-dir", data)
     (data / "kvpact.json").write_bytes(header)
     node.start()
     with RawClient(node.address) as client:
@@ -368,10 +368,11 @@ def publish(index, block):
 
 
 def ledger_of(mark, record):
-    return bytes([mark]).ljust(1 << 14, b"\0") + (b"\xff" * 4 + record).ljust(128 << 14, b"\0")
+    cells = 1 << 14
+    return bytes([mark]).ljust(cells, b"\0") + (b"\xff" * 4 + record).ljust(128 * cells, b"\0")
 
 
-def test_format_version_3(data, listener):
+def test_format_version_4(data, listener):
     """Written from the two modules' descriptions. If it fails, the format needs a new version."""
     with DataDirectory(data, 4096, listener) as opened:
         publish(opened.index, A)
@@ -385,7 +386,7 @@ def test_format_version_3(data, listener):
     inodes = [p.stat().st_ino for p in (data, data / "kvpact.blocks", data / "kvpact.ledger")]
     assert len(bytes.fromhex(header.pop("nonce"))) == 16
     assert header == {
-        "kvpact_data_version": 3,
+        "kvpact_data_version": 4,
         "capacity_bytes": 4096,
         "address": f"127.0.0.1:{listener.getsockname()[1]}",
         "boot_id": Path("/proc/sys/kernel/random/boot_id").read_text().strip(),
@@ -396,10 +397,13 @@ def test_format_version_3(data, listener):
     assert (data / "kvpact.blocks").stat().st_size == 4096
     assert (data / "kvpact.retired").read_bytes() == OLD.ljust(1 << 20, b"\0")
     body = b"g" * 16 + b"i" * 16 + struct.pack("<QHdI", 600, 2, 7.5, 0) + A
-    body = (body + struct.pack("<QQQQ", 0, first_stamp(b"t" * 16) + 1, 0xA0, 0xA1)).ljust(
-        119, b"\0"
-    )
-    assert (data / "kvpact.ledger").read_bytes() == ledger_of(2, b"\1" + b"\1\0\0\0" + body)
+    body += struct.pack("<QQQQ", 0, first_stamp(b"t" * 16) + 1, 0xA0, 0xA1)
+    body += b"t" * 16 + struct.pack("<Q", 1 * 65_536 + 3)
+    record = (b"\1" + b"\1\0\1\0" + body).ljust(248, b"\0")  # it was in doubt in its first state
+    body, cells = record[5:], (1 << 14) + 1
+    marks, rest = bytes([3]).ljust(cells, b"\0"), bytes(128 * (cells - 2))
+    two_cells = struct.pack("<I", 1) + record[:124] + b"\xff" * 4 + record[124:]
+    assert (data / "kvpact.ledger").read_bytes() == marks + two_cells + rest
     ledger_digest = xxh3_64_intdigest(b"\1\0", xxh3_64_intdigest(body, 1)) ^ xxh3_64_intdigest(OLD)
     path, digests = witness.witness_path(listener), struct.pack("<QQ", ledger_digest, ledger_digest)
     token = digest(digest(text), path.stat().st_ino, path.stat().st_ctime_ns)
@@ -435,6 +439,7 @@ def test_a_directory_of_format_version_1_opens_whole_and_stays_correct(node, dat
     }.items():
         with open(path, "r+b") as file:
             file.write(written)
+    os.truncate(data / "kvpact.ledger", len(ledger_of(1, record)))
     for _ in range(2):
         restart(node)
         with RawClient(node.address) as client:
@@ -443,7 +448,7 @@ def test_a_directory_of_format_version_1_opens_whole_and_stays_correct(node, dat
             assert client.get(A, 600) == content
             client.put(C, b"retired", generation=OLD)
             assert client.last.codes == bytes([codes.RETIRED])
-    assert json.loads((data / "kvpact.json").read_text())["kvpact_data_version"] == 3
+    assert json.loads((data / "kvpact.json").read_text())["kvpact_data_version"] == 4
     with RawClient(node.address) as client:
         client.put(A, b"complete, with no verdict")
     restart(node)

@@ -54,10 +54,13 @@ class Space:
 def cut(extents: array[int], offset: int, size: int, /) -> list[tuple[int, int]]:
     """The `size` bytes at `offset` in a block that lies in these extents."""
 
-def survey_records(ledger: memoryview, free_cells: Space, /) -> tuple[int, bytes, int, float]:
-    """Takes the cells of the records that count. Returns the XOR of their digests, their first
-    cells (u32, the oldest record first), how many blocks they show, and when the oldest was
-    written. Raises ValueError if one makes no sense."""
+def survey_records(
+    ledger: memoryview, free_cells: Space, /
+) -> tuple[int, bytes, int, float, list[int], list[int]]:
+    """Takes the cells of the records that count. Returns the XOR of their digests; the first cells
+    of the published ones (u32, the oldest record first), how many blocks those show, and when the
+    oldest was written; and the first cells of the records in doubt, and of the drafts.
+    Raises ValueError if one makes no sense."""
 
 def list_records(ledger: memoryview, first_cells: array[int], hints: mmap, arena: Space, /) -> None:
     """Takes the space of each shown block, and fills `hints`. That begins as zeros, with more than

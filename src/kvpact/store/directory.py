@@ -59,9 +59,10 @@ from kvpact.store.witness import (
 )
 from kvpact.wire.address import join_address
 
-# Version 2 lacks the header's last two fields, and its readers would serve plain keys under names
-# that have ended. Version 1 also has other records, which the ledger still reads.
-FORMAT_VERSION = 3
+# Version 3 has no records in doubt, and a smaller ledger, which a directory keeps. Version 2 also
+# lacks the header's last two fields, and its readers would serve plain keys under names that have
+# ended. Version 1 also has other records, which the ledger still reads.
+FORMAT_VERSION = 4
 HEADER, BLOCKS, LEDGER, RETIRED = FILES = (
     "kvpact.json",
     "kvpact.blocks",
@@ -176,6 +177,9 @@ class DataDirectory(ExitStack):
             header.fixed_address = self._fixed_address
         if header.fixed_address != self._fixed_address:
             raise Unproven("--fixed-address was added or taken away")
+        earlier_bytes = ledger_bytes(self._capacity_bytes, before_version_4=True)
+        if (status := self._status(LEDGER)) and status.st_size == earlier_bytes:
+            self._sizes[LEDGER] = earlier_bytes
         for name, size in (self._sizes | {RETIRED: RETIRED_BYTES}).items():
             status = self._status(name)
             if status is None or status.st_size != size:
@@ -221,6 +225,7 @@ class DataDirectory(ExitStack):
         )
 
     def _start_afresh(self) -> Ledger:
+        self._sizes[LEDGER] = ledger_bytes(self._capacity_bytes)
         self._check_room()
         revoke_witnesses(self._listener)
         if self._is_new():  # it begins another store, which owes nothing to the last one here

@@ -11,7 +11,7 @@ after it: published after it, or staged after it and not aborted.
 The clock is the count of bytes published. A turnover is one capacity of it.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from kvpact.store.ghosts import Ghosts
 from kvpact.store.lru import Lru, would_hold
@@ -37,6 +37,7 @@ class Policy:
     """Tracks one node's published segments."""
 
     def __init__(self, capacity_bytes: int, ghost_limit_bytes: int, stats: NodeStats) -> None:
+        self.is_costly: Callable[[Segment], bool] = lambda _: False  # as `Segment.costly`
         self.taken_bytes = 0  # by staged writes, less those that were never published
         self.held_bytes = 0
         self.held_segments = 0
@@ -66,10 +67,19 @@ class Policy:
         """The node has held so much since before a restart. `restore` will be given it all."""
         self._clock = self._learned_at = self._resumed_at = self.held_bytes = held_bytes
 
-    def restore(self, segment: Segment, earlier: list[Segment], newer_bytes: int) -> None:
-        """As `add`, for a segment after which `newer_bytes` were written before the restart."""
+    def restore(self, segment: Segment, newer_bytes: int) -> None:
+        """As `add`, for a segment after which `newer_bytes` were written before the restart. Call
+        `keep_longer` afterwards, once for each run."""
         segment.published_at = self._resumed_at - newer_bytes
-        self._hold([segment], earlier, segment.published_at)
+        self._hold([segment], [], segment.published_at)
+
+    def keep_longer(self, earlier: list[Segment], used_at: int) -> None:
+        """Queue these segments behind one that follows them in their run, and was used then."""
+        for segment in reversed(earlier):
+            self._ranking.dequeue(segment)
+            segment.period = self._lru.use(segment.total_bytes, segment.period)
+            self._enqueue(segment, max(used_at, segment.used_at))
+        self._lru.keep_under(self._capacity_bytes + 1)
 
     def sort(self, segment: Segment) -> list[Segment]:
         """Give a new segment its tier, splitting it where its blocks differ in their past."""
@@ -130,8 +140,13 @@ class Policy:
         else:
             self._lru.forget(segment.total_bytes, segment.period)
 
-    def victim(self, incoming_bytes: int = 0) -> Segment | None:
-        """The segment whose tail should make room for a write. None if all are too new."""
+    def victim(self, incoming_bytes: int = 0, costly: bool = False) -> Segment | None:
+        """The segment whose tail should make room for a write. None if all are too new.
+
+        With `costly` the room is wanted in the lists or the ledger. Only the segments that take
+        more than their share of those go for that, and the search is brief, since it may fail at
+        every turn.
+        """
         long_ago = self._clock - self._floor_bytes
         taken_long_ago = self.taken_bytes + incoming_bytes - self._floor_bytes
         if max(long_ago, taken_long_ago) < 0:  # all are new, which saves looking at each
@@ -140,6 +155,8 @@ class Policy:
         def may_go(segment: Segment) -> bool:
             return segment.published_at <= long_ago or segment.taken_at <= taken_long_ago
 
+        if costly:
+            return next(filter(may_go, self._costly_firsts()), None)
         self._end_shelter()
         # Blocks that were just matched are about to be reloaded, so they go only if they must.
         for oldest in self._ranking.firsts(self._clock):
@@ -159,6 +176,13 @@ class Policy:
         segments = self._ranking.segments(self._clock)
         return min(segments, key=lambda segment: (segment.published_at, segment.use_number))
 
+    def oldest_costly(self) -> Segment | None:
+        """The costly segment that has been unused for longest, however new it is."""
+        return min(self._costly_firsts(), key=lambda segment: segment.use_number, default=None)
+
+    def _costly_firsts(self) -> Iterable[Segment]:
+        return (segment for segment in self._ranking.firsts(self._clock) if segment.costly)
+
     def _end_shelter(self) -> None:
         """For segments that an LRU would have dropped by now."""
         self._lru.keep_under(self.held_bytes)
@@ -176,16 +200,13 @@ class Policy:
         for segment in reversed(segments):
             self._count_use(segment)
             self._enqueue(segment, used_at)
-        for segment in reversed(earlier):
-            self._ranking.dequeue(segment)
-            segment.period = self._lru.use(segment.total_bytes, segment.period)
-            self._enqueue(segment, max(used_at, segment.used_at))
-        self._lru.keep_under(self._capacity_bytes + 1)
+        self.keep_longer(earlier, used_at)
 
     def _enqueue(self, segment: Segment, used_at: int) -> None:
         self._uses += 1
         segment.use_number, segment.used_at = self._uses, used_at
         segment.sheltered = self._lru.is_owed(segment.origin.identity)
+        segment.costly = self.is_costly(segment)
         self._ranking.enqueue(segment)
 
     def _count_use(self, segment: Segment) -> None:

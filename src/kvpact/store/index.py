@@ -2,19 +2,20 @@
 
 Slices are staged under their offload's tag and never served. The writes of a block are ordered
 by when they became complete. A complete write hides all earlier ones until its verdict comes:
-publishing or expiring it drops them, and aborting it uncovers them. So a reader never gets a
+publishing or evicting it drops them, and aborting it uncovers them. So a reader never gets a
 write that a later `stored` one replaced, even if that verdict never arrives.
 
-A complete write may have been agreed `stored`, so it is kept through EXPIRY_S of silence. Only on
-a node that is full of such writes are some evicted sooner, as `room.py` allows.
-Persistence shows a write exactly while that write is published and nothing hides it.
+A complete write may have been agreed `stored`, so it is saved before any rank hears that it is
+complete, and no timer drops it. It goes only when its room is needed, as `room.py` allows.
+Persistence keeps the writes that it hides too. So that a kill never uncovers one, the writes of a
+block that go together leave persistence from the oldest to the newest.
 
 Every call takes a batch of blocks. When they are all in the same state, which is the usual case,
 it decides once for all of them.
 """
 
 from array import array
-from collections import OrderedDict
+from collections import ChainMap, OrderedDict
 from collections.abc import Callable, Container
 from itertools import compress, groupby, repeat
 from math import inf
@@ -22,22 +23,24 @@ from math import inf
 from msgspec import Struct
 
 from kvpact import codes
-from kvpact.store.arena import Arena, Numbers
+from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.claims import Claims
+from kvpact.store.orphans import Orphans
 from kvpact.store.published import Published, Stretch
 from kvpact.store.room import Room
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
-from kvpact.store.staging import NOT_SERVED, Staging, Writes
+from kvpact.store.staging import NOT_SERVED, STAGING_POSITIONS, Staging, Writes
 from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S
 from kvpact.wire.store_messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload, first_stamp
 
 MAX_TOMBSTONES = 1 << 16
 MAX_RETIRED = 1 << 16
 MAX_OPEN_POSITIONS = 1 << 19
-STAGING_POSITIONS = 4  # what an open offload counts for by itself
+MAX_ORPHAN_POSITIONS = 1 << 19
 MAX_RIVALS = 4096  # complete writes of one block that await their verdicts
 
 _HIDDEN = b"hidden"  # stands for the id of a block that a write in doubt hides
+_ORPHANED = b"orphaned"  # likewise, if only orphans hide it
 _MISS_CODES = {NOT_SERVED: codes.NODE_UNHEALTHY, _HIDDEN: codes.RIVAL_WRITE}
 _HOLDINGS = b"".join(
     {codes.HIT: HELD, codes.RIVAL_WRITE: PENDING}.get(c, b"\0") for c in range(256)
@@ -72,22 +75,46 @@ class Index:
         self._persistence = persistence
         self._in_doubt: dict[bytes, tuple[Writes, ...]] = {}  # complete writes, oldest first
         self._stagings: OrderedDict[bytes, Staging] = OrderedDict()  # the longest silent first
-        self._claims = Claims(self.published, self._in_doubt, self._stagings)
-        self._open_positions = 0  # the answers and writes of all stagings
+        self._orphans = Orphans()  # which are not among `_stagings`
+        self._by_tag = ChainMap(self._stagings, self._orphans.by_tag)
+        self._claims = Claims(self.published, self._in_doubt, self._by_tag)
+        self._open_positions = 0  # the answers and writes of all stagings and orphans
         self._room = Room(
-            self.arena, self.published, self._stagings.values(), self._abandon, self._evict
+            self.arena,
+            self.published,
+            persistence,
+            self._stagings.values(),
+            self._orphans,
+            self._abandon,
+            self._evict,
         )
         self._tombstones: OrderedDict[bytes, int] = OrderedDict()  # with why each offload failed
         self._oldest_s = inf  # nothing that it holds or stages was written before this
 
     @property
     def awaits_verdicts(self) -> bool:
-        return bool(self._in_doubt)
+        return any(staging.any_complete for staging in self._stagings.values())
 
     def restore(self, saved: Saved) -> None:
         """Take up what a new index's persistence holds."""
+        assert self._persistence
+        doubts = sorted(self._persistence.read_doubts(saved, self.arena), key=lambda d: d[0].order)
+        self._oldest_s = min([saved.oldest_s, *(part.origin.written_s for _, part in doubts)])
+        for (tag, order, keys), segment in doubts:
+            origin = segment.origin
+            if (staging := self._stagings.get(tag)) is None:
+                offload = Offload(tag, origin.generation, keys, origin.ranks, origin.size)
+                staging = self._stagings[tag] = Staging(offload, origin, first_stamp(tag), 0, -inf)
+            self._count_in(staging, writes := staging.restore(segment, order))
+            self.published.policy.taken_bytes += len(writes.ids) * footprint(origin.size)
+            self._begin_doubt(staging, writes)
         self.published.restore(saved)
-        self._oldest_s = saved.oldest_s
+        self._abandon_where(lambda origin: origin.generation in self.published.retired)
+
+    def start(self, now: float) -> None:
+        """The node begins to serve, so the silence of restored offloads counts from now."""
+        for staging in self._stagings.values():
+            staging.heard_s = now
 
     def tidy(self) -> bool:
         """Call once a turn. It does a few milliseconds of the work that a restart or a retirement
@@ -112,7 +139,7 @@ class Index:
 
     def begin(self, offload: Offload, now: float, identity: bytes = NO_IDENTITY) -> Staging | int:
         """The offload's record, or the code that all its blocks get."""
-        if staging := self._stagings.get(offload.tag):
+        if staging := self._stagings.get(offload.tag) or self._orphans.by_tag.get(offload.tag):
             if staging.offload != offload:
                 return codes.PEER_MISMATCH
             self.hold(offload.tag, now)
@@ -132,7 +159,7 @@ class Index:
 
     def hold(self, tag: bytes, now: float) -> int:
         """The offload is still open. STAGED if the node has kept its writes."""
-        if (staging := self._stagings.get(tag)) is None:
+        if (staging := self._revive(tag)) is None:
             return codes.ABSENT
         staging.heard_s = now
         self._stagings.move_to_end(tag)
@@ -308,11 +335,11 @@ class Index:
         """Publish the writes that were agreed `stored`, and abort the others."""
         if max(verdict) > codes.HIT:
             self._bury(tag, max(verdict))
-        if (staging := self._stagings.get(tag)) is None:
+        if (staging := self._revive(tag)) is None:
             return
         verdict = verdict.ljust(staging.offload.count, _ABSENT)
         all_stored = not verdict.strip(_STORED)
-        stored, uncovered = [], []
+        stored = []
         for writes in self._close(staging):
             if writes.order and all_stored and not writes.replaced:
                 self._end_doubt(writes, writes.ids, writes.ids)
@@ -324,24 +351,30 @@ class Index:
             ]
             lost = staging.select(writes, [not keep for keep in kept])
             self.stats.aborted += len(lost.ids) - len(writes.replaced)
-            self._room.free(staging, lost)
             if writes.order:
                 self._end_doubt(writes, writes.ids, list(compress(writes.ids, kept)))
-                uncovered += lost.ids
+                self._forget(lost.entries)
+            self._room.free(staging, lost)
             if any(kept):
                 stored.append(staging.select(writes, kept))
         if stored:
             self.stats.published += sum([len(writes.ids) for writes in stored])
-            self.published.add(staging.segments(stored), self._in_doubt, self.clock_s)
-        if uncovered:
-            self.published.show(uncovered, self._in_doubt)
+            self.published.add(staging.segments(stored), self.clock_s)
 
     def expire(self, now: float) -> None:
+        """Drop the incomplete writes of offloads that have long been silent."""
         while self._stagings:
             staging = next(iter(self._stagings.values()))
             if now - staging.heard_s < EXPIRY_S:
-                return
-            self._abandon(staging)
+                break
+            if not staging.any_complete:
+                self._abandon(staging)
+            elif any(writes.arriving for writes in staging.writes.values()):
+                self.hold(staging.offload.tag, now)  # until that link stalls, and is closed
+            else:
+                self._orphan(staging)
+        while self._orphans.positions > MAX_ORPHAN_POSITIONS and (oldest := self._orphans.oldest):
+            self._abandon(oldest)
 
     # Reading
 
@@ -349,10 +382,7 @@ class Index:
         """For a reader that arrived when `self.order` was `order`: a code a block, and the hits."""
         in_doubt = self._in_doubt
         if in_doubt and not in_doubt.keys().isdisjoint(blocks):
-            blocks = [
-                _HIDDEN if block in in_doubt and in_doubt[block][0].order <= order else block
-                for block in blocks
-            ]
+            blocks = [self._as_seen(b, order) if b in in_doubt else b for b in blocks]
         stretches = list(self.published.stretches(blocks))
         if len(stretches) == 1 and stretches[0][3] - stretches[0][2] == len(blocks):
             return _HIT * len(blocks), stretches
@@ -365,7 +395,8 @@ class Index:
         """The offloads without a verdict whose writes hide any of them from that reader."""
         in_doubt = self._in_doubt
         hiding = (writes for block in in_doubt.keys() & blocks for writes in in_doubt[block])
-        return [self._stagings[tag] for tag in sorted({w.tag for w in hiding if w.order <= order})]
+        tags = sorted({writes.tag for writes in hiding if writes.order <= order})
+        return [self._stagings[tag] for tag in tags if tag in self._stagings]
 
     def holdings(
         self, blocks: list[bytes], order: int, arriving: Container[bytes]
@@ -377,12 +408,25 @@ class Index:
         in_doubt = self._in_doubt
         held = self.find(blocks, order)[0].translate(_HOLDINGS)
         tags = {rival.offload.tag for rival in self._claims.writers(blocks)}
+        tags = {tag for tag in tags if tag in self._stagings}
         if PENDING in held and any(tag in arriving for tag in tags):
+            arrived = {tag for tag in tags if tag not in arriving}
             held = bytes(
-                0 if code == PENDING[0] and all(w.tag in arriving for w in in_doubt[b]) else code
+                0 if code == PENDING[0] and arrived.isdisjoint(w.tag for w in in_doubt[b]) else code
                 for b, code in zip(blocks, held, strict=True)
             )
         return held, tags
+
+    def _as_seen(self, block: bytes, order: int) -> bytes:
+        """What stands for a block with writes in doubt, for that reader."""
+        seen = block
+        for writes in self._in_doubt[block]:
+            if writes.order > order:
+                break
+            if writes.tag in self._stagings:
+                return _HIDDEN
+            seen = _ORPHANED
+        return seen
 
     # Dropping
 
@@ -410,7 +454,7 @@ class Index:
             self._oldest_s = clock_s
 
     def _abandon_where(self, condition: Callable[[Origin], bool]) -> None:
-        for staging in [s for s in self._stagings.values() if condition(s.origin)]:
+        for staging in [s for s in self._by_tag.values() if condition(s.origin)]:
             self._abandon(staging)
 
     # Staged writes
@@ -418,7 +462,8 @@ class Index:
     def _too_many_open(self, now: float) -> bool:
         """Dead replicas' writes could fill the limit until they expire, and keep all others out for
         too long. So the limit rises by as much again for each ORPHANED_S of the longest silence."""
-        positions = self._open_positions + STAGING_POSITIONS * len(self._stagings)
+        offloads = len(self._stagings) + len(self._orphans.by_tag)
+        positions = self._open_positions + STAGING_POSITIONS * offloads - self._orphans.positions
         if positions <= MAX_OPEN_POSITIONS:
             return False
         silent_s = now - next(iter(self._stagings.values())).heard_s
@@ -428,23 +473,51 @@ class Index:
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
     ) -> Writes | None:
         if writes := self._room.allocate(staging, positions, blocks, now, self.clock_s):
-            count = len(writes.ids)
-            staging.writes.update(dict.fromkeys(writes.positions, writes))
-            self._open_positions += count
-            self.stats.staged_writes += count
-            self.stats.staged_bytes += count * staging.origin.size
+            self._count_in(staging, writes)
         return writes
 
+    def _count_in(self, staging: Staging, writes: Writes) -> None:
+        count = len(writes.ids)
+        staging.writes.update(dict.fromkeys(writes.positions, writes))
+        self._open_positions += count
+        self.stats.staged_writes += count
+        self.stats.staged_bytes += count * staging.origin.size
+
+    def _orphan(self, staging: Staging) -> None:
+        for writes in staging.distinct_writes():
+            if not writes.order or len(writes.replaced) == len(writes.ids):
+                self.stats.expired += self._take_out(staging, writes, len(writes.ids))
+        if not staging.writes:
+            return self._abandon(staging)
+        self._claims.release(staging, staging.claimed)
+        staging.senders.clear()
+        self._orphans.add(self._stagings.pop(staging.offload.tag))
+
+    def _revive(self, tag: bytes) -> Staging | None:
+        """The offload's record, which is no orphan any more. The caller holds it or closes it."""
+        if orphan := self._orphans.take(tag):
+            self._stagings[tag] = orphan
+        return self._stagings.get(tag)
+
     def _evict(self, staging: Staging, writes: Writes, count: int) -> None:
-        """Drop the first `count` of these writes. The others can still be published."""
+        positions = staging.positions
+        self.stats.evicted += self._take_out(staging, writes, count)
+        if staging.offload.tag in self._orphans.by_tag:
+            self._orphans.positions += staging.positions - positions
+            if not staging.writes:
+                self._abandon(staging)
+
+    def _take_out(self, staging: Staging, writes: Writes, count: int) -> int:
+        """As `_give_up`, for the first `count` of them. The others can still be published."""
         self._open_positions -= len(staging.answers) + count
         gone = staging.evict(writes, count)
         self._open_positions += len(staging.answers)
         self._claims.release(staging, gone.ids)
         self.stats.staged_writes -= count
         self.stats.staged_bytes -= count * staging.origin.size
-        self.stats.evicted += self._give_up(staging, writes, gone)
+        lost = self._give_up(staging, writes, gone)
         writes.replaced = writes.replaced.difference(gone.ids)
+        return lost
 
     def _let_go(self, arrival: Arrival, at: int) -> Writes:
         writes = arrival.staging.writes[arrival.positions[at]]
@@ -455,17 +528,26 @@ class Index:
 
     def _complete(self, staging: Staging, writes: Writes) -> int:
         in_doubt = self._in_doubt
+        for block in sorted(in_doubt.keys() & writes.ids):
+            if len(rivals := in_doubt.get(block, ())) >= MAX_RIVALS:
+                if not (orphan := self._orphans.by_tag.get(rivals[0].tag)):
+                    return codes.RIVAL_WRITE
+                self._abandon(orphan)
+        if not self._room.save(staging, writes, self.order + 1, self.clock_s):
+            return codes.STORE_FULL
+        writes.order = self.order + 1
+        self._begin_doubt(staging, writes)
+        return codes.STORED
+
+    def _begin_doubt(self, staging: Staging, writes: Writes) -> None:
+        in_doubt = self._in_doubt
         if in_doubt.keys().isdisjoint(writes.ids):
             in_doubt.update(dict.fromkeys(writes.ids, (writes,)))
-        elif max(len(in_doubt.get(block, ())) for block in writes.ids) >= MAX_RIVALS:
-            return codes.RIVAL_WRITE
         else:
             for block in writes.ids:
                 in_doubt[block] = (*in_doubt.get(block, ()), writes)
-        self.order = writes.order = self.order + 1
-        staging.any_complete = True
-        self.published.hide(writes.ids)
-        return codes.STORED
+        self.order = writes.order
+        staging.any_complete, staging.taken_at = True, self.published.policy.taken_bytes
 
     def _end_doubt(self, writes: Writes, ids: list[bytes], winning: list[bytes]) -> None:
         """The writes of `ids` hide nothing any more. The `winning` ones replace earlier writes."""
@@ -483,10 +565,17 @@ class Index:
                     beaten.setdefault(rival, []).append(block)
             if left := later if block in wins else earlier + later:
                 in_doubt[block] = left
-        for rival, blocks in beaten.items():
-            rival.replaced = rival.replaced.union(blocks)
+        for rival in sorted(beaten, key=lambda rival: rival.order):
+            rival.replaced = rival.replaced.union(beaten[rival])
+            replaced = map(rival.replaced.__contains__, rival.ids)
+            self._forget(array("Q", compress(rival.entries, replaced)))
+
+    def _forget(self, entries: Numbers) -> None:
+        if self._persistence:
+            self._persistence.remove(entries)
 
     def _abandon(self, staging: Staging) -> None:
+        self._revive(staging.offload.tag)
         self._bury(staging.offload.tag, codes.INCOMPLETE_WRITE)
         for writes in self._close(staging):
             self.stats.expired += self._give_up(staging, writes, writes)
@@ -496,8 +585,9 @@ class Index:
         must go too. Returns how many were not yet replaced."""
         winning = [block for block in part.ids if block not in writes.replaced]
         if writes.order:
-            self._end_doubt(writes, winning, winning)
             self.published.drop(winning)
+            self._end_doubt(writes, winning, winning)
+            self._forget(part.entries)
         self._room.free(staging, part)
         return len(winning)
 

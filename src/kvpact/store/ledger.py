@@ -5,14 +5,22 @@ which of them are shown, and which are fork points. Its mark, one byte, says whi
 that the record does not. A change is written to the other copy, or into free cells, before the
 mark is set, so a kill leaves each change whole or absent.
 
+A record is written when its writes become complete, and is *in doubt* until their verdict. So a
+restart keeps both them and the earlier writes that they hide.
+
+A full ledger rewrites the records that have lost half of their blocks. The shorter one is marked as
+a *draft*, the old one is unmarked, and then the draft is marked. A draft that a kill has left
+counts exactly if the ledger digest does not match without it.
+
 The *ledger digest* covers all that counts, and is kept apart from the data. Both its old and its
 new value are kept while a mark changes, and only the new one afterwards. So a ledger that is
 damaged, or behind by even one change, does not match it.
 
 The format. Numbers are little-endian. The ledger is N marks and then N cells of 128 bytes, where N
-is the capacity / 4,096, and at least 16,384. A cell is the next cell's number (u32, all ones at the
-end) and 124 bytes of a record, which is padded with zeros. The mark of a record's first cell is 2
-if its first state counts, 3 if its second does, and otherwise 0.
+is the capacity / 4,096, plus 16,384. In a directory that began before version 4, N is the larger of
+those two. A cell is the next cell's number (u32, all ones at the end) and 124 bytes of a record,
+which is padded with zeros. The mark of a record's first cell is 2 if its first state counts, 3 if
+its second does, 4 or 5 for the same in doubt, 6 for a draft, and otherwise 0.
 
     blocks                  u8
     two states              each a bitmap of the shown blocks and one of the fork points
@@ -25,6 +33,8 @@ if its first state counts, 3 if its second does, and otherwise 0.
     stamps                  u64 a block
     checksums               u64 for each rank of each block
     each scattered extent   its block's start, its offset and its length: u64 each
+    the offload's tag       16 bytes; this and the next matter only while it is in doubt
+    order * 65,536 + keys   u64: its place among complete writes, and the keys of its offload
 
 Mark 1 is a record of version 1, which is still read. It has one block: id and generation (16 bytes
 each); stamp, block bytes and order (u64); position, blocks in its offload and ranks (u16); extents
@@ -32,13 +42,15 @@ each); stamp, block bytes and order (u64); position, blocks in its offload and r
 
 The ledger digest is the XOR of an XXH3-64 for each retired id and for each record that counts. A
 record's is that of its state, seeded with that of its body, which is seeded with
-`first cell * 256 + blocks`. In version 1 it is that of the whole record, seeded with
-`first cell * 256 + 1`. native/ledger.c checks it at a start.
+`first cell * 256 + blocks`. In doubt, the lowest bit of the body's digest is inverted. In version 1
+it is that of the whole record, seeded with `first cell * 256 + 1`. native/ledger.c checks it at a
+start.
 """
 
 import struct
 from array import array
 from collections.abc import Callable, Iterable, Iterator
+from itertools import count as counter
 from itertools import groupby
 from mmap import mmap
 
@@ -57,18 +69,21 @@ from kvpact.store._native import (
 )
 from kvpact.store.arena import Arena, Numbers
 from kvpact.store.forks import Branches
-from kvpact.store.segment import NO_IDENTITY, Origin, Saved, Segment
+from kvpact.store.segment import NO_IDENTITY, Doubt, Origin, Saved, Segment
 
 CELL_BYTES = 128
-MIN_CELLS = 1 << 14
+EXTRA_CELLS = 1 << 14
 CAPACITY_BYTES_A_CELL = 4096
 RECORD_BLOCKS = 128  # so that both copies of the state lie in the first cell
 
-_UNMARKED, _VERSION_1, _FIRST_COPY, _SECOND_COPY = range(4)
+SPARE_SHARE, MOST_SPARE_CELLS = 1 / 32, 512  # of the cells stay free, for drafts
+
+_UNMARKED, _VERSION_1, _FIRST_COPY, _SECOND_COPY, _FIRST_IN_DOUBT, _, _DRAFT = range(7)
 _LAST = 0xFFFF_FFFF
 _PIECE_BYTES = CELL_BYTES - 4  # of a record, in one cell
 _STATES_AT = 1  # after the number of blocks
 _BODY = struct.Struct("<16s16sQHdI")  # an Origin, and the number of scattered extents
+_DOUBT = struct.Struct("<16sQ")
 _SCATTERED_BYTES = 24  # a block's start, and one of its extents
 _VERSION_1_HEAD = struct.Struct("<16s16sQQQHHHI")
 _STALE_DIGEST = xxh3_64_intdigest(b"stale")  # of no record, so that none can match it
@@ -79,14 +94,16 @@ class Unproven(Exception):
 
 
 class _Record(Struct, gc=False):
-    """Its blocks' entries are `cells[0] * RECORD_BLOCKS` and those that follow."""
+    """Its blocks' entries are `number * RECORD_BLOCKS` and those that follow."""
 
+    number: int  # never used again in this process
     cells: Numbers
     blocks: int  # 0 for a record of version 1, which has one block and no state but its mark
     body_digest: int
-    held: int  # as bits, like the next two; the cells are free once no block is held
-    shown: int = 0
+    shown: int = 0  # as bits, like the next; the cells are free once no block is shown
     forks: int = 0
+    in_doubt: bool = False
+    offsets: bytes = b""  # once it has been rewritten: each block's entry, less the first
 
     def __post_init__(self) -> None:
         untrack(self.cells)
@@ -101,11 +118,12 @@ class _Record(Struct, gc=False):
             return 0
         if not self.blocks:
             return self.body_digest
-        return xxh3_64_intdigest(self.state(), self.body_digest)
+        return xxh3_64_intdigest(self.state(), self.body_digest ^ self.in_doubt)
 
 
-def ledger_bytes(capacity_bytes: int) -> int:
-    return min(max(capacity_bytes // CAPACITY_BYTES_A_CELL, MIN_CELLS), _LAST) * (1 + CELL_BYTES)
+def ledger_bytes(capacity_bytes: int, before_version_4: bool = False) -> int:
+    parts = capacity_bytes // CAPACITY_BYTES_A_CELL, EXTRA_CELLS
+    return min(max(parts) if before_version_4 else sum(parts), _LAST) * (1 + CELL_BYTES)
 
 
 def digest_retired(generations: Iterable[bytes]) -> int:
@@ -130,82 +148,84 @@ class Ledger:
         self._ledger_digest = ledger_digest
         self._append_retired = append_retired
         self._memory = memory
-        self._records: IdTable[_Record] = IdTable()  # by the key of their first cell
+        self._records: IdTable[_Record] = IdTable()  # by the key of their number
+        self._numbers = counter()
+        self._sparse: set[int] = set()  # the numbers of those that are worth rewriting
         self._free_cells = Space(self._count, 1)
+        self._spare_cells = min(int(self._count * SPARE_SHARE), MOST_SPARE_CELLS)
         self._stale = False
 
     def load(self, retired: list[bytes]) -> Saved:
         """Raises Unproven unless the records and `retired` are what the ledger digest says."""
+        self._free_cells = Space(self._count, 1)
         try:
-            digest, records, blocks, oldest_s = survey_records(self._memory, self._free_cells)
+            found = survey_records(self._memory, self._free_cells)
         except ValueError:
             raise Unproven("the directory was damaged") from None
+        digest, records, blocks, oldest_s, doubts, drafts = found
         digest ^= digest_retired(retired)
+        if drafts:
+            for draft in drafts:
+                self._marks[draft] = _UNMARKED if digest in self._ledger_digest else _FIRST_COPY
+            return self.load(retired)
         if digest ^ _STALE_DIGEST in self._ledger_digest:
             raise Unproven("the node was stopped while it dropped blocks that may be stale")
         if digest not in self._ledger_digest:
             raise Unproven("the directory was damaged, or restored from an earlier copy")
         self._ledger_digest[0] = self._ledger_digest[1] = digest
-        return Saved(array("I", records), blocks, oldest_s, retired)
+        return Saved(array("I", records), blocks, oldest_s, retired, doubts)
 
     def list_blocks(self, saved: Saved, hints: mmap, arena: Arena) -> None:
         list_records(self._memory, saved.records, hints, arena.space)
 
     def read(self, record: int, arena: Arena) -> list[Segment]:
-        packed_cells, data = read_cells(self._memory, record)
-        cells, mark = array("Q", packed_cells), self._marks[record]
-        if mark == _VERSION_1:
-            digest = xxh3_64_intdigest(data, record << 8 | mark)
-            self._records.put(_key(record), _Record(cells, 0, digest, 1, 1))
-            return [_decode_version_1(record, data, arena)]
-        blocks, size = data[0], _mask_bytes(data[0])
-        at, body = _STATES_AT + (mark - _FIRST_COPY) * 2 * size, data[_STATES_AT + 4 * size :]
-        shown = int.from_bytes(data[at : at + size], "little")
-        forks = int.from_bytes(data[at + size : at + 2 * size], "little")
-        found = _Record(cells, blocks, _digest_body(record, blocks, body), shown, shown, forks)
-        self._records.put(_key(record), found)
-        return _decode(found, body, arena)
+        return self._read(record, arena)[0]
 
-    def add(self, segment: Segment, arena: Arena) -> "Numbers | None":
-        total, encoded = segment.count, []
-        for start in range(0, total, RECORD_BLOCKS):
-            stop = min(start + RECORD_BLOCKS, total)
-            head = bytes([stop - start]) + bytes(4 * _mask_bytes(stop - start))
-            body = _encode(segment, start, stop, arena)
-            encoded.append((head, body + bytes(-(len(head) + len(body)) % _PIECE_BYTES)))
-        room_bytes = self._free_cells.free_bytes * _PIECE_BYTES
-        if sum([len(head) + len(body) for head, body in encoded]) > room_bytes:
-            return None
+    def read_doubts(self, saved: Saved, arena: Arena) -> Iterator[tuple[Doubt, Segment]]:
+        blocks = sum([self._cells[cell * CELL_BYTES + 4] for cell in saved.doubts])
+        with mmap(-1, 8 * (blocks + 1)) as unused_hints:
+            list_records(self._memory, array("I", saved.doubts), unused_hints, arena.space)
+        for cell in saved.doubts:
+            segments, rest = self._read(cell, arena)
+            tag, number = _DOUBT.unpack_from(rest)
+            yield from ((Doubt(tag, *divmod(number, 1 << 16)), part) for part in segments)
+
+    def add(self, segment: Segment, doubt: Doubt, arena: Arena) -> "Numbers | None":
+        total, rest = segment.count, _DOUBT.pack(doubt.tag, doubt.order << 16 | doubt.keys)
+        encoded = [
+            _encode(segment, start, min(start + RECORD_BLOCKS, total), arena, rest)
+            for start in range(0, total, RECORD_BLOCKS)
+        ]
+        wanted_cells = sum(map(len, encoded)) // _PIECE_BYTES + self._spare_cells
+        while self._free_cells.free_bytes < wanted_cells:
+            if not self._sparse:
+                return None
+            self._shorten(self._records[_key(self._sparse.pop())], arena)
         entries = array("Q")
-        for head, body in encoded:
-            blocks, data = head[0], head + body
-            cells = array("Q", self._free_cells.take(len(data) // _PIECE_BYTES, 1))
-            write_cells(self._memory, cells, data)
-            digest = _digest_body(cells[0], blocks, body)
-            self._records.put(_key(cells[0]), _Record(cells, blocks, digest, (1 << blocks) - 1))
-            entries.extend(range(cells[0] * RECORD_BLOCKS, cells[0] * RECORD_BLOCKS + blocks))
+        for data in encoded:
+            record = self._write(next(self._numbers), data)
+            self._change(record, (1 << record.blocks) - 1, 0, in_doubt=True)
+            entries += _entries(record)
         return entries
 
-    def show(self, entries: Numbers) -> None:
-        for record, bits in self._by_record(entries):
-            self._change(record, record.shown | bits, record.forks)
-
-    def hide(self, entries: Numbers) -> None:
-        for record, bits in self._by_record(entries):
-            self._change(record, record.shown & ~bits, record.forks)
+    def publish(self, entries: Numbers) -> None:
+        for record, _ in self._by_record(entries):
+            self._change(record, record.shown, record.forks, in_doubt=False)
+            self._note_if_sparse(record)
 
     def remove(self, entries: Numbers) -> None:
         for record, bits in self._by_record(entries):
-            self._change(record, record.shown & ~bits, record.forks)
-            record.held &= ~bits
-            if not record.held:
-                self._records.remove(_key(record.cells[0]))
+            self._change(record, record.shown & ~bits, record.forks, record.in_doubt)
+            if record.shown:
+                self._note_if_sparse(record)
+            else:
+                self._records.remove(_key(record.number))
+                self._sparse.discard(record.number)
                 self._free_cells.give(record.cells, 1)
 
     def mark_fork(self, entry: int) -> None:
-        cell, at = divmod(entry, RECORD_BLOCKS)
-        record = self._records[_key(cell)]
-        self._change(record, record.shown, record.forks | 1 << at)
+        for record, bit in self._by_record([entry]):
+            self._change(record, record.shown, record.forks | bit, record.in_doubt)
 
     def retire(self, generation: bytes) -> None:
         if self._append_retired:  # or they are kept elsewhere
@@ -226,17 +246,72 @@ class Ledger:
     def end_change(self) -> None:
         self._ledger_digest[0] = self._ledger_digest[1]
 
-    def _by_record(self, entries: Numbers) -> Iterator[tuple[_Record, int]]:
-        """The records of these entries, and which of their blocks they are, as bits."""
+    def _read(self, cell: int, arena: Arena) -> tuple[list[Segment], bytes]:
+        """As `_decode`."""
+        packed_cells, data = read_cells(self._memory, cell)
+        number, cells, mark = next(self._numbers), array("Q", packed_cells), self._marks[cell]
+        if mark == _VERSION_1:
+            digest = xxh3_64_intdigest(data, cell << 8 | mark)
+            self._records.put(_key(number), _Record(number, cells, 0, digest, 1))
+            return [_decode_version_1(number, data, arena)], b""
+        blocks, size = data[0], _mask_bytes(data[0])
+        at = _STATES_AT + mark % 2 * 2 * size
+        shown = int.from_bytes(data[at : at + size], "little")
+        forks = int.from_bytes(data[at + size : at + 2 * size], "little")
+        digest, in_doubt = _digest_body(cell, data), mark >= _FIRST_IN_DOUBT
+        record = _Record(number, cells, blocks, digest, shown, forks, in_doubt)
+        self._records.put(_key(number), record)
+        self._note_if_sparse(record)
+        return _decode(record, data, arena)
+
+    def _write(self, number: int, data: bytes) -> _Record:
+        """Into free cells. It does not count yet."""
+        cells = array("Q", self._free_cells.take(len(data) // _PIECE_BYTES, 1))
+        write_cells(self._memory, cells, data)
+        record = _Record(number, cells, data[0], _digest_body(cells[0], data))
+        self._records.put(_key(number), record)
+        return record
+
+    def _note_if_sparse(self, record: _Record) -> None:
+        if 2 * record.shown.bit_count() <= record.blocks and not record.in_doubt:
+            self._sparse.add(record.number)
+
+    def _shorten(self, old: _Record, arena: Arena) -> None:
+        """Rewrite it with only its shown blocks, which keep their entries."""
+        kept, *others = _decode(old, read_cells(self._memory, old.cells[0])[1], arena)[0]
+        for other in others:
+            kept.extend(other)
+        data = _encode(kept, 0, kept.count, arena)
+        if len(data) // _PIECE_BYTES > min(len(old.cells) - 1, self._free_cells.free_bytes):
+            return
+        places = [at for at in range(old.blocks) if old.shown >> at & 1]
+        new = self._write(old.number, data)
+        new.offsets = bytes([old.offsets[at] for at in places] if old.offsets else places)
+        new.shown = (1 << new.blocks) - 1
+        new.forks = sum([(old.forks >> was & 1) << at for at, was in enumerate(places)])
+        self._write_state(new, 0)
+        self._marks[new.cells[0]] = _DRAFT
+        self.begin_change(old.digest() ^ new.digest())
+        self._marks[old.cells[0]] = _UNMARKED
+        self._marks[new.cells[0]] = _FIRST_COPY
+        self.end_change()
+        self._free_cells.give(old.cells, 1)
+
+    def _by_record(self, entries: Iterable[int]) -> Iterator[tuple[_Record, int]]:
+        """The records left of these entries, and which of their blocks they are, as bits."""
         masks: dict[int, int] = {}
         for entry in entries:
-            cell = entry // RECORD_BLOCKS
-            masks[cell] = masks.get(cell, 0) | 1 << entry % RECORD_BLOCKS
-        return ((self._records[_key(cell)], bits) for cell, bits in masks.items())
+            number = entry // RECORD_BLOCKS
+            masks[number] = masks.get(number, 0) | 1 << entry % RECORD_BLOCKS
+        for number, bits in masks.items():
+            if record := self._records.get(_key(number)):
+                if record.offsets:
+                    bits = sum([(bits >> was & 1) << at for at, was in enumerate(record.offsets)])
+                yield record, bits
 
-    def _change(self, record: _Record, shown: int, forks: int) -> None:
+    def _change(self, record: _Record, shown: int, forks: int, in_doubt: bool) -> None:
         cell, old_digest = record.cells[0], record.digest()
-        record.shown, record.forks = shown, forks
+        record.shown, record.forks, record.in_doubt = shown, forks, in_doubt
         if not (difference := old_digest ^ record.digest()):
             return
         if not shown:
@@ -244,28 +319,42 @@ class Ledger:
         elif not record.blocks:
             mark = _VERSION_1
         else:
-            mark = _SECOND_COPY if self._marks[cell] == _FIRST_COPY else _FIRST_COPY
-            state = record.state()
-            at = cell * CELL_BYTES + 4 + _STATES_AT + (mark - _FIRST_COPY) * len(state)
-            self._cells[at : at + len(state)] = state
+            copy = int(self._marks[cell] in (_FIRST_COPY, _FIRST_IN_DOUBT))
+            mark = (_FIRST_IN_DOUBT if in_doubt else _FIRST_COPY) + copy
+            self._write_state(record, copy)
         self.begin_change(difference)
         self._marks[cell] = mark
         self.end_change()
 
+    def _write_state(self, record: _Record, copy: int) -> None:
+        state = record.state()
+        at = record.cells[0] * CELL_BYTES + 4 + _STATES_AT + copy * len(state)
+        self._cells[at : at + len(state)] = state
 
-def _key(cell: int) -> bytes:
-    return cell.to_bytes(ID_BYTES)
+
+def _key(number: int) -> bytes:
+    return number.to_bytes(ID_BYTES)
+
+
+def _entries(record: _Record) -> Numbers:
+    first = record.number * RECORD_BLOCKS
+    return array("Q", range(first, first + record.blocks))
 
 
 def _mask_bytes(blocks: int) -> int:
     return -(-blocks // 8)
 
 
-def _digest_body(first_cell: int, blocks: int, body: bytes) -> int:
-    return xxh3_64_intdigest(body, first_cell << 8 | blocks)
+def _body(data: bytes) -> bytes:
+    return data[_STATES_AT + 4 * _mask_bytes(data[0]) :]
 
 
-def _encode(segment: Segment, start: int, stop: int, arena: Arena) -> bytes:
+def _digest_body(first_cell: int, data: bytes) -> int:
+    return xxh3_64_intdigest(_body(data), first_cell << 8 | data[0])
+
+
+def _encode(segment: Segment, start: int, stop: int, arena: Arena, rest: bytes = b"") -> bytes:
+    """A record with empty states. `rest` follows its extents."""
     starts, ranks = segment.starts[start:stop], segment.origin.ranks
     scattered = array("Q")
     for block_start in filter(arena.scattered.__contains__, starts):
@@ -273,30 +362,34 @@ def _encode(segment: Segment, start: int, stop: int, arena: Arena) -> bytes:
         numbers = array("Q", [block_start]) * (len(extents) // 2 * 3)
         numbers[1::3], numbers[2::3] = extents[::2], extents[1::2]
         scattered += numbers
-    return b"".join(
+    data = b"".join(
         [
+            bytes([stop - start]) + bytes(4 * _mask_bytes(stop - start)),
             _BODY.pack(*segment.origin, len(scattered) // 3),
             segment.packed_ids[start * ID_BYTES : stop * ID_BYTES],
             starts,
             segment.stamps[start:stop],
             segment.sums[start * ranks : stop * ranks],
             scattered,
+            rest,
         ]
     )
+    return data + bytes(-len(data) % _PIECE_BYTES)
 
 
-def _decode(record: _Record, body: bytes, arena: Arena) -> list[Segment]:
+def _decode(record: _Record, data: bytes, arena: Arena) -> tuple[list[Segment], bytes]:
+    """Its shown blocks, and what follows its extents."""
+    body = _body(data)
     *fields, extents = _BODY.unpack_from(body)
     origin, count = Origin(*fields), record.blocks
     at = _BODY.size + count * ID_BYTES
     ids = body[_BODY.size : at]
     end = at + count * 8 * (2 + origin.ranks)
-    numbers, first = array("Q", body[at:end]), record.cells[0] * RECORD_BLOCKS
+    numbers, rest_at = array("Q", body[at:end]), end + extents * _SCATTERED_BYTES
     starts, stamps, sums = numbers[:count], numbers[count : 2 * count], numbers[2 * count :]
-    segment = Segment(origin, ids, starts, stamps, sums, array("Q", range(first, first + count)))
+    segment = Segment(origin, ids, starts, stamps, sums, _entries(record))
     if extents:
-        scattered = array("Q", body[end : end + extents * _SCATTERED_BYTES])
-        _decode_scattered(scattered, starts, record.shown, arena)
+        _decode_scattered(array("Q", body[end:rest_at]), starts, record.shown, arena)
     # Cut, from the end, after each fork point and wherever a shown block meets one that is not.
     cuts = (record.shown ^ record.shown >> 1 | record.forks) & (1 << count - 1) - 1
     segments = []
@@ -307,7 +400,7 @@ def _decode(record: _Record, body: bytes, arena: Arena) -> list[Segment]:
             part.branches = Branches(is_fork=True) if record.forks >> last & 1 else None
             segments.append(part)
         if not at:
-            return segments[::-1]
+            return segments[::-1], body[rest_at:]
         cuts ^= 1 << at - 1
 
 
@@ -321,7 +414,7 @@ def _decode_scattered(numbers: Numbers, starts: Numbers, shown: int, arena: Aren
             arena.scattered[start] = extents
 
 
-def _decode_version_1(cell: int, body: bytes, arena: Arena) -> Segment:
+def _decode_version_1(number: int, body: bytes, arena: Arena) -> Segment:
     block, generation, stamp, size, _, _, _, ranks, count = _VERSION_1_HEAD.unpack_from(body)
     at = _VERSION_1_HEAD.size + 8 * ranks
     extents = array("Q", body[at : at + 16 * count])
@@ -333,5 +426,5 @@ def _decode_version_1(cell: int, body: bytes, arena: Arena) -> Segment:
         extents[:1],
         array("Q", [stamp]),
         array("Q", body[_VERSION_1_HEAD.size : at]),
-        array("Q", [cell * RECORD_BLOCKS]),
+        array("Q", [number * RECORD_BLOCKS]),
     )

@@ -122,6 +122,7 @@ class Node:
         self._inbound_busy_s = 0.0  # as last seen
         self._stop_by_s = self._tick_s = 0.0
         self._swept_s = self.loop.now
+        index.start(self.loop.now)
         self._started_s = clock()
         process = network.rng.randbytes(ID_BYTES)
         self._greeting = msgpack.encode(NodeGreeting(server or process, process))
@@ -142,8 +143,9 @@ class Node:
     @property
     def stopped(self) -> bool:
         """After `stop`: whether the process may end without losing a block that was stored."""
-        settled = not self.index.awaits_verdicts or self.loop.now >= self._stop_by_s
-        return self.stopping and settled
+        return self.stopping and (
+            self.loop.now >= self._stop_by_s or not self.index.awaits_verdicts
+        )
 
     def fence_with(self, fence: Fence, obstacle: Callable[[], str]) -> None:
         """Serve only what `fence` lets through. `obstacle` says why the node has no lease."""

@@ -1,4 +1,8 @@
-"""Which writes without a verdict a full node may evict. Pure: no I/O and no clock.
+"""Complete writes whose verdicts do not come, and which of them a full node may evict. Pure: no I/O
+and no clock.
+
+An offload that has been silent for EXPIRY_S is an *orphan*. It has only its complete writes left,
+and keeps them until its verdict comes or their room is needed. Nobody waits for it.
 
 The node cannot tell a dead replica from a broken link. After a death it must take offloads again
 within 10 s, and behind a broken link the writes may have been reported `stored`. So it treats them
@@ -6,6 +10,7 @@ as it would if they were published: it evicts no more than it needs, the oldest 
 until a tenth of its capacity has been written after it. The earlier write that one hid goes too.
 """
 
+from collections import OrderedDict
 from collections.abc import Collection, Iterator
 from itertools import starmap
 
@@ -15,6 +20,25 @@ from kvpact.store.staging import Staging, Writes
 from kvpact.timing import ORPHANED_S
 
 LEAST_SHARE = 1 / 128  # of the capacity, since each search looks at all staged writes
+
+
+class Orphans:
+    def __init__(self) -> None:
+        self.by_tag: OrderedDict[bytes, Staging] = OrderedDict()  # the longest silent first
+        self.positions = 0  # of them all
+
+    @property
+    def oldest(self) -> Staging | None:
+        return next(iter(self.by_tag.values()), None)
+
+    def add(self, staging: Staging) -> None:
+        self.by_tag[staging.offload.tag] = staging
+        self.positions += staging.positions
+
+    def take(self, tag: bytes) -> Staging | None:
+        if staging := self.by_tag.pop(tag, None):
+            self.positions -= staging.positions
+        return staging
 
 
 def evictable(

@@ -1,8 +1,5 @@
 """The blocks that a node holds, by id and by run. Pure: no I/O and no clock.
 
-Space is not reused while an answer may still be sent from it: a segment that goes while it is lent
-gives its space back when its last loan ends.
-
 Two jobs are too long for one turn of a node, and `tidy` does them a little at a time: making
 segments of the saved records after a restart, and removing *stale* segments, which a retirement or
 another server has made unfit to serve. No reader can tell, since all go through `stretches`, which
@@ -10,16 +7,18 @@ does either job first for the blocks that it is asked about.
 """
 
 from array import array
-from collections.abc import Container, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from itertools import compress
 from math import inf
 
 from kvpact.identity import ID_BYTES
 from kvpact.store._native import IdTable, locate, untrack
-from kvpact.store.arena import Arena, footprint
+from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.eviction import Policy
 from kvpact.store.forks import Branches, Walks, successor
+from kvpact.store.loans import Loans
 from kvpact.store.segment import Origin, Persistence, Saved, Segment
 from kvpact.store.unread import Unread
 from kvpact.wire.store_messages import HELD, PENDING, NodeStats, Reach
@@ -36,16 +35,21 @@ SUM_COST_BYTES = 8
 SEGMENT_COST_BYTES = 1600
 MEMORY_SHARE, EXTRA_MEMORY_BYTES = 0.08, 20 << 20  # of the capacity, and on top of that
 GHOSTS_SHARE = 1 / 6  # of that memory, for remembering evicted blocks
+# The ledger: the most that it takes for them, in records that are half empty, and its size.
+BLOCK_LEDGER_BYTES, SUM_LEDGER_BYTES, SEGMENT_LEDGER_BYTES = 64, 16, 128
+LEDGER_SHARE = 0.03  # of the capacity
 
 # Work is counted in segments made or removed, of about 15 microseconds each.
 TURN_WORK = 128  # in one turn, for each job that can wait
 # A large sweep's last segments cost ten times more, since each frees a megabyte of Python's heap.
 SWEEP_WORK = 16
 BLOCKS_A_WORK = 32  # blocks that cost one more unit of work; so do this many segments looked at
+REQUEUED_A_WORK = 4  # and this many that are queued again
 
 Stretch = tuple[int, Segment, int, int]
 """Where in a request some blocks begin, their segment, and their start and stop in it."""
-Loan = list[Segment]
+Loan = Numbers
+"""Where the blocks of one answer start in the arena."""
 
 
 @dataclass(slots=True)
@@ -58,6 +62,18 @@ def _place(block: bytes) -> bytes:
     return block[:PLACE_BYTES].ljust(ID_BYTES)
 
 
+def _listing_bytes(blocks: int, sums: int, segments: int) -> int:
+    return blocks * BLOCK_COST_BYTES + sums * SUM_COST_BYTES + segments * SEGMENT_COST_BYTES
+
+
+def _is_costly(segment: Segment, listing_share: float, saved: bool) -> bool:
+    """Whether a node full of such segments would overfill its lists, or its ledger."""
+    blocks, sums, total_bytes = segment.count, len(segment.sums), segment.total_bytes
+    ledger_bytes = blocks * BLOCK_LEDGER_BYTES + sums * SUM_LEDGER_BYTES + SEGMENT_LEDGER_BYTES
+    overfills_ledger = saved and ledger_bytes > total_bytes * LEDGER_SHARE
+    return overfills_ledger or _listing_bytes(blocks, sums, 1) > total_bytes * listing_share
+
+
 class Published:
     def __init__(self, arena: Arena, stats: NodeStats, persistence: Persistence | None) -> None:
         capacity_bytes = arena.capacity_bytes
@@ -68,6 +84,7 @@ class Published:
         memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
         self.policy = Policy(capacity_bytes, int(memory_bytes * GHOSTS_SHARE), stats)
         self._arena = arena
+        self._loans = Loans(arena)
         self._stats = stats
         self._persistence = persistence
         self._runs: IdTable[list[Segment]] = IdTable()  # by place; each follows those it extends
@@ -78,7 +95,7 @@ class Published:
         self._stale: list[Segment] = []  # that the sweep has found
         self._walks = Walks()
         self._sums = 0
-        self._listing_limit_bytes = int(memory_bytes * (1 - GHOSTS_SHARE))
+        self._limit_listing(int(memory_bytes * (1 - GHOSTS_SHARE)))
         self._least_eviction_bytes = int(capacity_bytes * LEAST_EVICTION_SHARE)
 
     @property
@@ -88,15 +105,16 @@ class Published:
     def limit_memory(self, most_bytes: int) -> None:
         """Where memory is short, hold fewer small blocks rather than be killed."""
         listing_bytes, ghost_bytes = most_bytes * (1 - GHOSTS_SHARE), most_bytes * GHOSTS_SHARE
-        self._listing_limit_bytes = min(self._listing_limit_bytes, int(listing_bytes))
+        self._limit_listing(min(self._listing_limit_bytes, int(listing_bytes)))
         self.policy.ghosts.limit_bytes = min(self.policy.ghosts.limit_bytes, int(ghost_bytes))
 
     def restore(self, saved: Saved) -> None:
         assert self._persistence
+        free_bytes = self._arena.free_bytes
         self._unread = Unread(saved, self._persistence, self._arena)
         self.retired.update(saved.retired)
         self._unread_blocks = saved.blocks
-        self._unread_bytes = self._arena.capacity_bytes - self._arena.free_bytes
+        self._unread_bytes = free_bytes - self._arena.free_bytes
         self.policy.resume(self._unread_bytes)
         self._tidy_for(TURN_WORK)
 
@@ -125,9 +143,8 @@ class Published:
                 yield at, segment, start, stop
                 at += stop - start
 
-    def add(self, segments: list[Segment], hidden: Container[bytes], clock_s: float) -> None:
-        """Publish one offload's blocks in place of their earlier writes. Those that a later write
-        has `hidden` must not be served after a restart."""
+    def add(self, segments: list[Segment], clock_s: float) -> None:
+        """Publish one offload's blocks in place of their earlier writes."""
         forks: dict[bytes, Branches] = {}
         parts = []
         for segment in segments:
@@ -136,10 +153,9 @@ class Published:
                     forks[replaced.last_id] = replaced.branches
                 self._remove(replaced, remember=True)
         for segment in segments:
-            if self._record(segment, hidden, clock_s):
-                parts += self.policy.sort(segment)
-        if not parts:
-            return
+            if self._persistence:
+                self._persistence.publish(segment.entries)
+            parts += self.policy.sort(segment)
         run = self._runs.get(_place(parts[0].first_id)) or []
         # Branches that the run's last walk left aside were used before it, and stay as they are.
         last_used_at = max([segment.used_at for segment in run]) if run else 0
@@ -196,17 +212,6 @@ class Published:
         reach.remembered = last < len(blocks) and self.policy.remembers(blocks[last])
         return reach
 
-    def hide(self, blocks: list[bytes]) -> None:
-        """Later writes are complete, so these must not be served after a restart."""
-        if self._persistence:
-            for _, segment, start, stop in self.stretches(blocks):
-                self._persistence.hide(segment.entries[start:stop])
-
-    def show(self, blocks: list[bytes], hidden: Container[bytes]) -> None:
-        if self._persistence:
-            for _, segment, start, stop in self.stretches([b for b in blocks if b not in hidden]):
-                self._persistence.show(segment.entries[start:stop])
-
     def drop(self, blocks: list[bytes]) -> None:
         for segment in self._isolate(blocks):
             self._remove(segment, remember=False)
@@ -232,6 +237,19 @@ class Published:
             return True
         if victim := victim or self.policy.last_resort():
             self._evict_tail(victim, incoming_bytes - self._arena.free_bytes, clock_s)
+        return victim is not None
+
+    def evict_costly(self, clock_s: float, even_new: bool = False) -> bool:
+        """One step towards room in the ledger. False if nothing may go."""
+        if self._tidy_for_room():
+            return True
+        victim = self.policy.victim(costly=True)
+        if not victim and self._tidy_a_little():
+            return True
+        if not victim and even_new:
+            victim = self.policy.oldest_costly() or self.policy.victim()
+        if victim:
+            self._evict_tail(victim, 0, clock_s)
         return victim is not None
 
     def evict_ahead(self, coming_bytes: int, clock_s: float) -> bool:
@@ -268,23 +286,19 @@ class Published:
 
     def lend(self, stretches: list[Stretch]) -> Loan:
         """Keep these blocks' space as it is, until `take_back`."""
-        loan: Loan = []
-        key = id(loan)
-        for _, segment, _, _ in stretches:
-            loans = segment.loans = segment.loans or {}
-            if key not in loans:
-                loans[key] = loan
-                loan.append(segment)
+        loan = array("Q")
+        for _, segment, start, stop in stretches:
+            loan += segment.starts[start:stop]
+        self._loans.lend(loan)
         return loan
 
     def take_back(self, loan: Loan) -> None:
-        for segment in loan:
-            assert segment.loans
-            del segment.loans[id(loan)]
-            if not segment.loans:
-                segment.loans = None
-                if not segment.published:
-                    self._arena.give(segment.starts, segment.origin.size)
+        self._loans.take_back(loan)
+
+    def _limit_listing(self, limit_bytes: int) -> None:
+        self._listing_limit_bytes = limit_bytes
+        share, saved = limit_bytes / max(self._arena.capacity_bytes, 1), bool(self._persistence)
+        self.policy.is_costly = partial(_is_costly, listing_share=share, saved=saved)
 
     def _is_stale(self, origin: Origin) -> bool:
         return origin.generation in self.retired or origin.written_s < self._stale_before_s
@@ -312,7 +326,7 @@ class Published:
             if (record := self._unread.take_oldest()) is None:
                 self._unread = None
             else:
-                self._read(record, in_order=True)
+                self._read([record], in_order=True)
         elif self._sweep_cursor is not None:
             runs, self._sweep_cursor = self._runs.some(self._sweep_cursor)
             segments = [segment for run in runs for segment in run]
@@ -327,22 +341,28 @@ class Published:
         return True
 
     def _read_early(self, unread: Unread, blocks: list[bytes]) -> None:
-        for record in unread.take_holding(blocks):
-            self._read(record, in_order=False)
+        self._read(unread.take_holding(blocks), in_order=False)
 
-    def _read(self, record: int, in_order: bool) -> None:
+    def _read(self, records: Iterable[int], in_order: bool) -> None:
         """Records that are read in order keep their age, so new blocks are spared as before the
         restart. Others are about to be used, and count as the newest."""
         assert self._persistence
-        for segment in self._persistence.read(record, self._arena):
-            self._unread_bytes -= segment.total_bytes
-            self._unread_blocks -= segment.count
-            self._list(segment)
-            newer_bytes = self._unread_bytes if in_order else 0
-            self.policy.restore(segment, self._runs[segment.place][:-1], newer_bytes)
-            self.work += 1
-            if self._is_stale(segment.origin):
-                self._remove(segment, remember=False)
+        places = {}
+        for record in records:
+            for segment in self._persistence.read(record, self._arena):
+                self._unread_bytes -= segment.total_bytes
+                self._unread_blocks -= segment.count
+                self._list(segment)
+                self.policy.restore(segment, self._unread_bytes if in_order else 0)
+                self.work += 1
+                if self._is_stale(segment.origin):
+                    self._remove(segment, remember=False)
+                else:
+                    places[segment.place] = segment.used_at
+        for place, used_at in places.items():
+            earlier = self._runs[place][:-1]
+            self.policy.keep_longer(earlier, used_at)
+            self.work += len(earlier) // REQUEUED_A_WORK
 
     def _isolate(self, blocks: list[bytes]) -> Iterator[Segment]:
         """Segments that hold these blocks and no others."""
@@ -398,8 +418,7 @@ class Published:
         if not holding.blocks:
             del self.holdings[origin[:2]]
         segment.published = False
-        if not segment.loans:
-            self._arena.give(segment.starts, origin.size)
+        self._loans.free(segment.starts, origin.size)
 
     def _evict_tail(self, victim: Segment, wanted_bytes: int, clock_s: float) -> None:
         wanted_bytes = max(wanted_bytes, self._least_eviction_bytes, 1)
@@ -416,31 +435,15 @@ class Published:
     def _trim_listing(self, clock_s: float) -> bool:
         """Very small blocks use up the node's own memory before they fill the arena. True if it
         stopped short of the limit, to keep the turn short."""
-        enough = self.work + TURN_WORK // 4
+        enough, policy = self.work + TURN_WORK // 4, self.policy
         while (
-            self.blocks * BLOCK_COST_BYTES
-            + self._sums * SUM_COST_BYTES
-            + self.policy.held_segments * SEGMENT_COST_BYTES
-        ) > self._listing_limit_bytes and (victim := self.policy.victim()):
+            _listing_bytes(self.blocks, self._sums, policy.held_segments)
+            > self._listing_limit_bytes
+        ) and (victim := policy.victim(costly=True)):
             self._evict_tail(victim, 0, clock_s)
             if self.work >= enough:
                 return True
         return False
-
-    def _record(self, segment: Segment, hidden: Container[bytes], clock_s: float) -> bool:
-        """False if one offload is more than the whole ledger holds. Those blocks are dropped."""
-        if not (persistence := self._persistence):
-            return True
-
-        while (entries := persistence.add(segment, self._arena)) is None:
-            if not self.evict(self._arena.capacity_bytes, clock_s):
-                self._arena.give(segment.starts, segment.origin.size)
-                self._stats.evicted += segment.count
-                return False
-        segment.entries = entries
-        shown = [e for e, block in zip(entries, segment.ids, strict=True) if block not in hidden]
-        persistence.show(array("Q", shown))
-        return True
 
     def _record_fork(self, segment: Segment) -> None:
         if self._persistence and segment.branches and segment.branches.is_fork:

@@ -24,10 +24,10 @@ SHALLOW_BLOCKS = 64  # into its offload, for depth 0; each further depth reaches
 
 _use_number = attrgetter("use_number")
 
-_Cohort = tuple[int, int, int]
-"""The step of a segment's last use, its tier and its depth. Segments with the same are worth the
-same, and stand in one queue."""
-_SHELTER: _Cohort = (-1, 0, 0)  # stands for the cohort of every sheltered segment
+_Cohort = tuple[int, int, int, bool]
+"""The step of a segment's last use, its tier, its depth, and whether it is costly. Segments with
+the same are worth the same, and stand in one queue."""
+_SHELTERS: list[_Cohort] = [(-1, 0, 0, False), (-1, 0, 0, True)]  # for all sheltered segments
 
 
 def depth_at(position: int) -> int:
@@ -57,7 +57,7 @@ class Ranking:
 
     @property
     def first_sheltered(self) -> Segment | None:
-        return self._firsts.get(_SHELTER)
+        return min(filter(None, map(self._firsts.get, _SHELTERS)), key=_use_number, default=None)
 
     def enqueue(self, segment: Segment) -> None:
         cohort = self._cohort(segment)
@@ -109,12 +109,12 @@ class Ranking:
         now, firsts = clock // self._step_bytes, self._firsts
         if self._ranked_step != now:
             ranks = defaultdict(list)
-            coming = product([now], range(TIERS), range(len(DEPTH_DISCOUNTS)))
-            for cohort in {*firsts, *coming} - {_SHELTER}:
-                step, tier, depth = cohort
+            coming = product([now], range(TIERS), range(len(DEPTH_DISCOUNTS)), (False, True))
+            for cohort in {*firsts, *coming} - {*_SHELTERS}:
+                step, tier, depth, _ = cohort
                 worth = self._worths.by_tier[tier][min(now - step, HORIZON_STEPS)]
                 ranks[worth * DEPTH_DISCOUNTS[depth], step].append(cohort)
-            self._ranks = [ranks[rank] for rank in sorted(ranks)] + [[_SHELTER]]
+            self._ranks = [ranks[rank] for rank in sorted(ranks)] + [_SHELTERS]
             self._ranked, self._ranked_step = set(chain(*self._ranks)), now
         for cohorts in self._ranks:
             if equals := [firsts[cohort] for cohort in cohorts if cohort in firsts]:
@@ -122,8 +122,8 @@ class Ranking:
 
     def _cohort(self, segment: Segment) -> _Cohort:
         if segment.sheltered:
-            return _SHELTER
-        return segment.used_at // self._step_bytes, segment.tier, segment.depth
+            return _SHELTERS[segment.costly]
+        return segment.used_at // self._step_bytes, segment.tier, segment.depth, segment.costly
 
 
 def _queue(segment: Segment | None) -> Iterator[Segment]:

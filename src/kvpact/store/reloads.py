@@ -197,7 +197,7 @@ class Reloads:
         payload = self._slices(get.part, stretches) if stretches else None
         lent = get.part.slice_bytes >= ZERO_COPY_BYTES
         if payload and (turn or lent):
-            loan = index.published.lend(stretches) if lent else []
+            loan = index.published.lend(stretches if lent else [])
             cost_bytes = EXTENT_COST_BYTES * max(len(payload.sums), len(payload.extents))
             answer.receipt = next(self._receipts)
             now = self._node.loop.now

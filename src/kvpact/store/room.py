@@ -1,7 +1,8 @@
-"""Space in the arena for staged writes. Pure: no I/O and no clock.
+"""Room for staged writes, in the arena and in the ledger. Pure: no I/O and no clock.
 
-Published blocks give way first. If that is not enough, offloads that have gone silent do: at once
-if none of their writes is complete, and otherwise only as `orphans.py` allows.
+Orphans give way first, once they are as old as a published block must be. Then published blocks do.
+If that is not enough, all offloads that have gone silent do: at once if none of their writes is
+complete, and otherwise only as `orphans.py` allows.
 """
 
 from array import array
@@ -10,8 +11,10 @@ from itertools import takewhile
 from math import inf
 
 from kvpact.store.arena import Arena, footprint
-from kvpact.store.orphans import evictable
+from kvpact.store.eviction import FLOOR_SHARE
+from kvpact.store.orphans import Orphans, evictable
 from kvpact.store.published import Published
+from kvpact.store.segment import Doubt, Persistence
 from kvpact.store.staging import Staging, Writes
 from kvpact.timing import TICK_S, VERDICT_S
 
@@ -21,7 +24,9 @@ class Room:
         self,
         arena: Arena,
         published: Published,
+        persistence: Persistence | None,
         stagings: Collection[Staging],
+        orphans: Orphans,
         abandon: Callable[[Staging], None],
         evict: Callable[[Staging, Writes, int], None],
     ) -> None:
@@ -29,7 +34,9 @@ class Room:
         offload's writes, and `evict` so many of the first of some. Both end in `free`."""
         self._arena = arena
         self._published = published
+        self._persistence = persistence
         self._stagings = stagings
+        self._orphans = orphans
         self._abandon = abandon
         self._evict = evict
         self._scanned_s = -inf
@@ -56,6 +63,23 @@ class Room:
         tag = staging.offload.tag
         return Writes(tag, positions[:count], blocks[:count], starts, sums, origin.ranks)
 
+    def save(self, staging: Staging, writes: Writes, order: int, clock_s: float) -> bool:
+        """Put writes that are about to be complete in the ledger. False if it has no room."""
+        if not (persistence := self._persistence):
+            return True
+        segment, offload = staging.segment(writes), staging.offload
+        doubt = Doubt(offload.tag, order, offload.count)
+        while (entries := persistence.add(segment, doubt, self._arena)) is None:
+            if self._evict_old_orphan(0) or self._published.evict_costly(clock_s):
+                continue
+            # The ledger holds under a tenth of the capacity. To wait for that would be for ever.
+            if orphan := self._orphans.oldest:
+                self._abandon(orphan)
+            elif not self._published.evict_costly(clock_s, even_new=True):
+                return False
+        writes.entries = entries
+        return True
+
     def free(self, staging: Staging, writes: Writes) -> None:
         """Does nothing while slices are still being copied in. The last to end calls it again."""
         if not writes.arriving:
@@ -71,11 +95,28 @@ class Room:
             self._clear_silent(staging, count * block_bytes, now)
             count = min(count, (arena.free_bytes + published.policy.held_bytes) // block_bytes)
         while arena.free_bytes < (wanted := count * block_bytes):
-            if not (published.evict(wanted, clock_s) or self._clear_silent(staging, wanted, now)):
+            if not (
+                self._evict_old_orphan(wanted)
+                or published.evict(wanted, clock_s)
+                or self._clear_silent(staging, wanted, now)
+            ):
                 break
         if count := min(count, arena.free_bytes // block_bytes):
             published.avoid_crumbs(count, staging.origin.size, clock_s)
         return count
+
+    def _evict_old_orphan(self, incoming_bytes: int) -> bool:
+        """One step, if a tenth of the capacity has been written after the oldest."""
+        if not (orphan := self._orphans.oldest):
+            return False
+        later_bytes = self._published.policy.taken_bytes + incoming_bytes - orphan.taken_at
+        if later_bytes <= self._arena.capacity_bytes * FLOOR_SHARE:
+            return False
+        writes, size = next(reversed(orphan.writes.values())), footprint(orphan.origin.size)
+        missing_bytes = incoming_bytes - self._arena.free_bytes
+        count = -(-missing_bytes // size) if missing_bytes > 0 else len(writes.ids)
+        self._evict(orphan, writes, min(count, len(writes.ids)))
+        return True
 
     def _clear_silent(self, asking: Staging, wanted_bytes: int, now: float) -> bool:
         """Nothing published can make room, so take it from silent offloads. True if any came."""
@@ -85,7 +126,8 @@ class Room:
         for staging in list(takewhile(lambda s: now - s.heard_s >= VERDICT_S, stagings)):
             if not staging.any_complete:
                 self._abandon(staging)
-        for staging, writes, count in evictable(stagings, asking, wanted_bytes, arena, now):
+        silent_first = [*self._orphans.by_tag.values(), *stagings]
+        for staging, writes, count in evictable(silent_first, asking, wanted_bytes, arena, now):
             self._evict(staging, writes, count)
         if arena.free_bytes == before:
             self._scanned_s = now

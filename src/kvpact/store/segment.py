@@ -5,7 +5,7 @@ all of them, and splits them only where something sets them apart.
 """
 
 from array import array
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from itertools import compress
 from mmap import mmap
@@ -61,9 +61,7 @@ class Segment(Struct, eq=False, gc=False):
     entries: Numbers = field(default_factory=lambda: array("Q"))  # in the ledger, if there is one
     branches: Branches | None = None  # of the last block
     place: bytes = b""  # of the run under which it is listed
-    # The answers that may still be sent from its space. Each lists the segments that it holds.
-    loans: "dict[int, list[Segment]] | None" = None
-    published: bool = True  # False once it has gone, and only waits for its loans to end
+    published: bool = True  # False once it has gone
 
     # The eviction policy's own.
     tier: int = 0
@@ -75,6 +73,7 @@ class Segment(Struct, eq=False, gc=False):
     walks: int = 0  # that have counted as a use, so the reloads that follow them must not
     period: Period | None = None
     sheltered: bool = False
+    costly: bool = False  # it takes more than its share of the node's lists, or of the ledger
     ahead: "Segment | None" = None  # its neighbours in its queue
     behind: "Segment | None" = None
 
@@ -120,16 +119,28 @@ class Segment(Struct, eq=False, gc=False):
         self.packed_ids = self.packed_ids[: at * ID_BYTES]
         self.starts, self.stamps = self.starts[:at], self.stamps[:at]
         self.sums, self.entries, self.branches = self.sums[:sums_at], self.entries[:at], None
-        if self.loans:
-            tail.loans = self.loans.copy()
-            for loan in self.loans.values():
-                loan.append(tail)
         return tail
+
+    def extend(self, other: "Segment") -> None:
+        """Take in the blocks of another, which follow its own in the same offload."""
+        self.packed_ids += other.packed_ids
+        self.starts += other.starts
+        self.stamps += other.stamps
+        self.sums += other.sums
+        self.entries += other.entries
+
+
+class Doubt(NamedTuple):
+    """What a node must know of complete writes, to apply their verdict after a restart."""
+
+    tag: bytes
+    order: int
+    keys: int  # of the whole offload
 
 
 class Persistence(Protocol):
-    """Remembers which blocks may be served after a restart. Each call has taken effect for good
-    by the time it returns."""
+    """Remembers the published and the complete writes across a restart. Each call has taken effect
+    for good by the time it returns."""
 
     def list_blocks(self, saved: "Saved", hints: mmap, arena: Arena) -> None:
         """Take each saved block's space, and fill the hints of `unread.py`. That is quick, while
@@ -138,14 +149,17 @@ class Persistence(Protocol):
     def read(self, record: int, arena: Arena) -> list[Segment]:
         """The segments of a saved record, in the order of their chain. Only once for each."""
 
-    def add(self, segment: Segment, arena: Arena) -> "Numbers | None":
-        """An entry for each block, all of them hidden. None if there is no room."""
+    def read_doubts(self, saved: "Saved", arena: Arena) -> Iterator[tuple[Doubt, Segment]]:
+        """The writes that had no verdict. Takes their space."""
 
-    def show(self, entries: Numbers) -> None: ...
+    def add(self, segment: Segment, doubt: Doubt, arena: Arena) -> "Numbers | None":
+        """An entry for each block, all of them in doubt. None if there is no room."""
 
-    def hide(self, entries: Numbers) -> None: ...
+    def publish(self, entries: Numbers) -> None:
+        """The writes that were added with these, and were not `stored`, must have been removed."""
 
-    def remove(self, entries: Numbers) -> None: ...
+    def remove(self, entries: Numbers) -> None:
+        """Those in doubt may be removed twice."""
 
     def mark_fork(self, entry: int) -> None: ...
 
@@ -162,6 +176,7 @@ class Saved(NamedTuple):
     blocks: int
     oldest_s: float  # when the first of them was written
     retired: list[bytes]
+    doubts: Sequence[int] = ()  # the records of writes that had no verdict
 
 
 def common_length(one: Sequence[object], other: Sequence[object]) -> int:

@@ -14,6 +14,7 @@ from kvpact.store.ranking import depth_at
 from kvpact.store.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.wire.store_messages import Offload
 
+STAGING_POSITIONS = 4  # what an offload counts for by itself
 NOT_SERVED = b""
 """Stands for the id of a block that is not this node's to serve."""
 
@@ -35,6 +36,7 @@ class Writes(Struct, eq=False, gc=False):
     order: int = 0  # rises with the writes that become complete; 0 until these do
     # Ids that a later write has replaced, whatever the verdict on these will be.
     replaced: frozenset[bytes] = frozenset()
+    entries: Numbers = field(default_factory=lambda: array("Q"))  # in the ledger, once complete
 
 
 class Staging(Struct, eq=False, gc=False):
@@ -56,6 +58,7 @@ class Staging(Struct, eq=False, gc=False):
     declines: bool = False  # some answer is not STAGED
     claimed: list[bytes] = field(default_factory=list)  # the blocks that it has lined up for
     any_complete: bool = False  # so the verdict may be `stored`
+    taken_at: int = 0  # the policy's `taken_bytes` when a write last became complete
     any_evicted: bool = False
     senders: dict[int, Any] = field(default_factory=dict)  # each rank's link, for the node's use
     closed: bool = False
@@ -110,6 +113,7 @@ class Staging(Struct, eq=False, gc=False):
         gone = self.select(writes, [at < count for at in range(len(writes.ids))])
         writes.positions, writes.ids = writes.positions[count:], writes.ids[count:]
         writes.starts, writes.sums = writes.starts[count:], writes.sums[len(gone.sums) :]
+        writes.entries = writes.entries[count:]
         for position in gone.positions:
             del self.writes[position]
         self.answer(gone.positions, codes.STORE_FULL)
@@ -124,21 +128,35 @@ class Staging(Struct, eq=False, gc=False):
             ids=list(compress(writes.ids, chosen)),
             starts=array("Q", compress(writes.starts, chosen)),
             sums=array("Q", [s for at, s in enumerate(writes.sums) if chosen[at // ranks]]),
+            entries=array("Q", compress(writes.entries, chosen)),
         )
+
+    def segment(self, writes: Writes) -> Segment:
+        ids = b"".join(writes.ids)
+        stamps = array("Q", [self.stamp + position for position in writes.positions])
+        segment = Segment(self.origin, ids, writes.starts, stamps, writes.sums, writes.entries)
+        segment.depth = depth_at(writes.positions[0])
+        return segment
 
     def segments(self, stored: list[Writes]) -> list[Segment]:
         """The writes in the order of their chain, joined into few segments."""
         segments: list[Segment] = []
-        for writes in sorted(stored, key=lambda writes: writes.positions[0]):
-            ids = b"".join(writes.ids)
-            stamps = array("Q", [self.stamp + position for position in writes.positions])
-            if segments and segments[-1].count + len(writes.ids) <= MAX_SEGMENT_BLOCKS:
-                last = segments[-1]
-                last.packed_ids += ids
-                last.starts += writes.starts
-                last.stamps += stamps
-                last.sums += writes.sums
+        for segment in map(self.segment, sorted(stored, key=lambda writes: writes.positions[0])):
+            if segments and segments[-1].count + segment.count <= MAX_SEGMENT_BLOCKS:
+                segments[-1].extend(segment)
             else:
-                segments.append(Segment(self.origin, ids, writes.starts, stamps, writes.sums))
-                segments[-1].depth = depth_at(writes.positions[0])
+                segments.append(segment)
         return segments
+
+    def restore(self, saved: Segment, order: int) -> Writes:
+        """Take up complete writes from before a restart."""
+        positions = [stamp - self.stamp for stamp in saved.stamps]
+        writes = Writes(self.offload.tag, positions, saved.ids, saved.starts, saved.sums, 0)
+        writes.begun, writes.order = (1 << self.origin.ranks) - 1, order
+        writes.entries, self.any_complete = saved.entries, True
+        return writes
+
+    @property
+    def positions(self) -> int:
+        """What it counts for against the limits on the node's own memory."""
+        return STAGING_POSITIONS + len(self.answers) + len(self.writes)

@@ -13,7 +13,8 @@
 #define RECORD_BLOCKS 128
 #define BODY_HEAD_BYTES 54
 #define VERSION_1_HEAD_BYTES 66
-enum { UNMARKED, VERSION_1, FIRST_COPY, SECOND_COPY };
+#define DOUBT_BYTES 24
+enum { UNMARKED, VERSION_1, FIRST_COPY, SECOND_COPY, FIRST_IN_DOUBT, SECOND_IN_DOUBT, DRAFT };
 
 typedef struct {
     Py_buffer memory; /* the marks, and then the cells */
@@ -92,23 +93,24 @@ static int read_record(Reader *reader, uint64_t cell, Record *record, int with_d
         return 0;
     }
     size_t blocks = (unsigned char)data[0], mask_bytes = (blocks + 7) / 8;
-    if (mark < FIRST_COPY || mark > SECOND_COPY || !blocks || blocks > RECORD_BLOCKS)
+    if (mark < FIRST_COPY || mark > SECOND_IN_DOUBT || !blocks || blocks > RECORD_BLOCKS)
         return damaged();
     const char *body = data + 1 + 4 * mask_bytes, *ids = body + BODY_HEAD_BYTES;
     size_t ranks = number_at(body + 40, 2), block_fields = ID_BYTES + 16 + 8 * ranks;
     *record = (Record){
         .blocks = blocks, .extents = number_at(body + 50, 4), .extent_bytes = 24,
         .block_bytes = number_at(body + 32, 8),
-        .shown = data + 1 + (mark - FIRST_COPY) * 2 * mask_bytes,
+        .shown = data + 1 + mark % 2 * 2 * mask_bytes,
         .ids = ids, .starts = ids + blocks * ID_BYTES, .scattered = ids + blocks * block_fields,
     };
     end = ids - data + blocks * block_fields + 24 * record->extents;
-    if (end > size) return damaged();
+    int in_doubt = mark >= FIRST_IN_DOUBT;
+    if (end + in_doubt * DOUBT_BYTES > size) return damaged();
     memcpy(&record->written_s, body + 42, 8);
     record->first_stamp = number_at(record->starts + 8 * blocks, 8);
     if (with_digest) {
         uint64_t seed = XXH3_64bits_withSeed(body, data + size - body, cell << 8 | blocks);
-        record->digest = XXH3_64bits_withSeed(record->shown, 2 * mask_bytes, seed);
+        record->digest = XXH3_64bits_withSeed(record->shown, 2 * mask_bytes, seed ^ in_doubt);
     }
     return 0;
 }
@@ -122,6 +124,13 @@ static int older_first(const void *one, const void *other) {
     return a->cell < b->cell ? -1 : 1;
 }
 
+static int append_number(PyObject *list, size_t value) {
+    PyObject *number = PyLong_FromSize_t(value);
+    int failed = !number || PyList_Append(list, number);
+    Py_XDECREF(number);
+    return failed;
+}
+
 static PyObject *survey_records(PyObject *module, PyObject *args) {
     Reader reader = {0};
     Space *free_cells;
@@ -130,28 +139,41 @@ static PyObject *survey_records(PyObject *module, PyObject *args) {
     size_t total = cells_in(&reader.memory), marked = 0, count = 0, blocks = 0;
     for (size_t cell = 0; cell < total; cell++) marked += marks[cell] != UNMARKED;
     Found *found = PyMem_New(Found, marked + 1);
-    PyObject *cells = PyBytes_FromStringAndSize(NULL, 4 * marked), *result = NULL;
-    int failed = !cells || (!found && (PyErr_NoMemory(), 1));
+    PyObject *doubts = PyList_New(0), *drafts = PyList_New(0), *cells = NULL, *result = NULL;
+    int failed = !doubts || !drafts || (!found && (PyErr_NoMemory(), 1));
     uint64_t digest = 0;
-    for (size_t cell = 0; !failed && count < marked && cell < total; cell++) {
+    for (size_t cell = 0; !failed && marked && cell < total; cell++) {
         Record record;
-        if (marks[cell] == UNMARKED || (failed = read_record(&reader, cell, &record, 1))) continue;
+        int mark = marks[cell];
+        if (mark == UNMARKED) continue;
+        marked--;
+        if (mark == DRAFT) {
+            failed = append_number(drafts, cell);
+            continue;
+        }
+        if ((failed = read_record(&reader, cell, &record, 1))) continue;
         for (size_t at = 0; !failed && at < reader.cell_count; at++)
             failed = space_occupy(free_cells, reader.cells[at], 1);
-        for (size_t block = 0; block < record.blocks; block++) blocks += is_shown(&record, block);
         digest ^= record.digest;
+        if (mark >= FIRST_IN_DOUBT) {
+            failed = failed || append_number(doubts, cell);
+            continue;
+        }
+        for (size_t block = 0; block < record.blocks; block++) blocks += is_shown(&record, block);
         found[count++] = (Found){record.written_s, record.first_stamp, (uint32_t)cell};
     }
     space_refresh(free_cells);
-    if (!failed && count < marked) failed = damaged();
-    if (!failed) {
+    if (!failed && marked) failed = damaged();
+    if (!failed && (cells = PyBytes_FromStringAndSize(NULL, 4 * count))) {
         qsort(found, count, sizeof *found, older_first);
         char *packed = PyBytes_AsString(cells);
         for (size_t at = 0; at < count; at++) memcpy(packed + 4 * at, &found[at].cell, 4);
         double oldest_s = count ? found[0].written_s : Py_HUGE_VAL;
-        result = Py_BuildValue("KOnd", digest, cells, (Py_ssize_t)blocks, oldest_s);
+        result = Py_BuildValue("KOndOO", digest, cells, (Py_ssize_t)blocks, oldest_s, doubts, drafts);
     }
     Py_XDECREF(cells);
+    Py_XDECREF(doubts);
+    Py_XDECREF(drafts);
     PyMem_Free(found);
     close_reader(&reader);
     return result;
@@ -242,9 +264,7 @@ static PyObject *hinted_records(PyObject *module, PyObject *args) {
             size_t number = (hints.slots[at] & hints.number_mask) - 1;
             if ((hints.slots[at] ^ (uint32_t)hash) & ~hints.number_mask) continue;
             if (number >= (size_t)unread.len || !((char *)unread.buf)[number]) continue;
-            PyObject *found = PyLong_FromSize_t(number);
-            if (!found || PyList_Append(numbers, found)) Py_CLEAR(numbers);
-            Py_XDECREF(found);
+            if (append_number(numbers, number)) Py_CLEAR(numbers);
         }
     }
     PyBuffer_Release(&memory);
