@@ -8,7 +8,7 @@ only the bytes.
 
 **Fix.** The identity has a digest of each processor file and the transformers release, for
 multimodal models. A model folder's own code, and the release under vLLM's transformers backend,
-count too. Plugins' code still does not.
+count too. K168 covers the rest of a model's code.
 
 **Test.** In tests/engines/test_vllm_provenance.py:
 `test_the_settings_of_a_models_processors_count`, `test_a_models_own_code_counts`.

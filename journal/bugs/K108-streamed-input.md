@@ -11,5 +11,5 @@ store, but nothing marked its blocks.
 **Test.** In tests/engines/test_vllm_provenance.py:
 `test_a_block_that_streamed_input_has_rewritten_is_not_stored_by_a_later_request`.
 
-**Cost.** A request that hits a session's later blocks offloads nothing. The identity has a new
+**Cost.** A request that hits a session's later blocks offloads only those before them. The identity has a new
 edition, so what earlier releases stored is not served, and caches start empty once.

@@ -7,7 +7,7 @@ answered wrongly from a busy server's blocks.
 out of the step again. The connector trusted every local hit.
 
 **Fix.** A block is sound only if the connector saw it filled, for a request whose earlier blocks
-are sound (`provenance.py`). A request that rests on any other offloads nothing. Blocks that were
+are sound (`provenance.py`). Nothing is offloaded from the first other block on. Blocks that were
 hashed and not filled are evicted in that step, so the server's own answers are right too.
 
 **Test.** In tests/engines/test_vllm_provenance.py:

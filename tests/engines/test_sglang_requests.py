@@ -60,6 +60,12 @@ class Rank(rig.Rank):
         get_context().override("role_switch.flip", disaggregation_mode=role)
 
 
+class HookedRank(Rank):
+    def overwrite(self, weights):
+        self.runner.model.register_forward_hook(lambda _, __, output: 2 * output)
+        super().overwrite(weights)
+
+
 @pytest.fixture
 def replica():
     with store_node() as node:
@@ -97,6 +103,19 @@ def test_experts_on_disk_share_nothing(replica):
     with replica(experts_on_disk=True) as first, replica(experts_on_disk=True) as second:
         assert saves(first, 1, "old")
         assert (served(first, 1), served(second, 1)) == ("old", None)
+
+
+def test_the_code_of_a_forward_hook_counts(replica):
+    with replica() as plain, replica(rank_class=HookedRank) as hooked:
+        assert saves(plain, 1, "old")
+        assert served(hooked, 1) is None
+
+
+def test_what_sglang_derives_from_harmless_settings_is_harmless(replica):
+    compiled = {"SGLANG_ENABLE_TORCH_COMPILE": "1"}
+    with replica() as first, replica(pp_max_micro_batch_size=48, environment=compiled) as second:
+        assert saves(first, 1, "old")
+        assert served(second, 1) == "old"
 
 
 def test_pages_of_an_edition_that_may_have_spoiled_them_are_not_served(replica):

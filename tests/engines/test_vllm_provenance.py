@@ -78,7 +78,7 @@ def test_a_block_that_streamed_input_has_rewritten_is_not_stored_by_a_later_requ
     transcript = [*first, SAMPLED, *OTHER]
     with mock.patch.object(engine, "_born_under", mock.Mock()):  # vLLM 0.31's own hit is wrong
         engine.generate(transcript)
-    start(role="kv_consumer").generate(transcript)  # the model checks what is reloaded
+    assert start(role="kv_consumer").generate(transcript) >= 3 * BLOCK  # the model checks them
     branch = PROMPT[: 3 * BLOCK] + OTHER  # the first piece was not rewritten
     assert engine.generate(branch) == 3 * BLOCK
     assert start().generate(branch) == PREFIX + 3 * BLOCK
@@ -148,5 +148,7 @@ def test_blocks_of_an_edition_that_may_have_spoiled_them_are_not_served(start):
 def test_a_layer_that_vllm_leaves_out_does_not_count():
     model = torch.nn.Sequential(torch.nn.Linear(2, 2))
     plain = fingerprint_rank(weights_of(model))
-    model.append(StageMissingLayer("output", torch.nn.Linear(2, 2, device="meta")))
+    unused = torch.nn.Linear(2, 2, device="meta")
+    vars(unused).update(quant_method=object(), num_embeddings_per_partition=64, embedding_dim=64)
+    model.append(StageMissingLayer("output", unused))
     assert fingerprint_rank(weights_of(model)) == plain

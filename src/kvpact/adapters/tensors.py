@@ -40,8 +40,6 @@ _NOT_MODEL = (
     *(f"sglang.srt.{part}" for part in ("compilation", "configs", "distributed", "eplb")),
     *(f"sglang.srt.{part}" for part in ("managers", "mem_cache", "model_executor")),
 )
-# vLLM's stand-in for a part that it neither loads nor calls. It keeps that part's empty shell.
-_UNUSED_LAYER = "StageMissingLayer"
 _MODULE_INTERNALS = frozenset(vars(torch.nn.Module()))
 # A layer that has all attributes of one row has at least their product as its number of weights.
 _SHAPES = (
@@ -72,7 +70,7 @@ def weights_of(
         yield from ((path, tensor) for path, tensor in found if id(tensor) not in hashed)
         hashed |= {id(tensor): tensor for _, tensor in found}
         own_bytes[layer] = sum(tensor.numel() * tensor.itemsize for _, tensor in found)
-        if (packed := unpack(layer)) is not None:
+        if not _is_unused(layer) and (packed := unpack(layer)) is not None:
             yield f"{prefix}.packed", packed
             own_bytes[layer] += packed.nbytes
     for prefix, layer in model.named_modules():
@@ -87,6 +85,8 @@ class _Search:
         self._visited: dict[int, object] = {id(layer): layer for layer in model.modules()}
 
     def in_layer(self, prefix: str, layer: torch.nn.Module) -> Found:
+        if _is_unused(layer):
+            return
         for name, value in (layer._parameters | layer._buffers).items():
             if name in layer._non_persistent_buffers_set:
                 yield from self._in_attribute(prefix, name, value)
@@ -94,8 +94,6 @@ class _Search:
                 yield f"{prefix}.{name}", value
                 yield from self._in_attributes(f"{prefix}.{name}", vars(value))
         others = vars(layer).keys() - _MODULE_INTERNALS
-        if type(layer).__name__ == _UNUSED_LAYER:
-            others -= {"module"}
         yield from self._in_attributes(prefix, {name: vars(layer)[name] for name in others})
 
     def _in_attributes(self, path: str, attributes: Mapping[str, Any]) -> Found:
@@ -131,6 +129,11 @@ class _Search:
             yield from self._in_attributes(path, attributes | getattr(value, "__dict__", {}))
 
 
+def _is_unused(layer: torch.nn.Module) -> bool:
+    """vLLM's stand-in for a part that it neither loads nor calls. It has that part's attributes."""
+    return type(layer).__name__ == "StageMissingLayer"
+
+
 def _is_index(tensor: torch.Tensor) -> bool:
     """Kernels keep offsets, counts and addresses in integer vectors, which differ by process."""
     return tensor.dim() <= 1 and tensor.dtype in (torch.int32, torch.int64, torch.uint64)
@@ -143,7 +146,7 @@ def _leads_out(value: object) -> bool:
 
 def _fewest_bits(layer: torch.nn.Module) -> int:
     """0 for a layer that no quantization method manages, since nothing moves its weights."""
-    if getattr(layer, "quant_method", None) is None:
+    if _is_unused(layer) or getattr(layer, "quant_method", None) is None:
         return 0
     sizes = ([getattr(layer, name, 0) for name in shape] for shape in _SHAPES)
     weights = (math.prod(row) for row in sizes if all(type(size) is int for size in row))

@@ -14,6 +14,7 @@ from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
 from sglang.srt.runtime_context import get_context
 
 from kvpact import Namespace
+from kvpact.adapters.code import digest_code
 from kvpact.adapters.fingerprint import (
     FINGERPRINT_BYTES,
     fingerprint_rank,
@@ -51,6 +52,7 @@ _HARMLESS_ARGUMENTS = {
         *schedul* *priority* *max_running_requests* max_queued_requests max_prefill_tokens
         chunked_prefill_size prefill_max_requests prefill_decode_interval* *prefill_delayer*
         retraction_policy num_continuous_decode_steps load_balance_method min_free_slots_delay
+        pp_max_micro_batch_size
         *cuda_graph* *torch_compile* *warmup* sleep_on_idle gc_* *_timeout *_timeout_secs
     """,
     "how much memory there is, and what is kept in it": """
@@ -72,7 +74,7 @@ _HARMLESS_ARGUMENTS = {
 _HARMLESS_VARIABLES = """
     *_PORT *_PORT_* *_HOST *_HOSTNAME *_IP *_ADDR *_URL *_DIR *_TIMEOUT* *_API_KEY SGLANG_RUN_ID
     SGLANG_LOG_* SGLANG_LOGGING_* SGLANG_OTLP_* SGLANG_DP_RANK SGLANG_IS_FIRST_RANK_ON_NODE
-    SGLANG_IMAGE_TAG SGLANG_BUILD_URL
+    SGLANG_IMAGE_TAG SGLANG_BUILD_URL SGLANG_ENABLE_TORCH_COMPILE
 """
 # Of a pool: how many pages it has, where it lies, and what it is doing now.
 _HARMLESS_IN_POOLS = """
@@ -128,7 +130,7 @@ def _device_name() -> str:
 
 
 def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
-    """All that one rank has loaded: each model with its configuration and its LoRA adapters."""
+    """All that one rank has loaded: each model with its code, configuration and LoRA adapters."""
     if argument("kt_weight_path"):
         return share_nothing("the experts that KTransformers keeps", log)
     if argument("load_format") == "expert_pack" or any(
@@ -138,6 +140,7 @@ def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
     parts: list[bytes | str] = [device]
     for role, runner in runners:
         parts += [role, fingerprint_rank(weights_of(runner.model, declared_harmless()))]
+        parts.append(digest_code(runner.model))
         parts.append(digest_settings(_list("model's", model=runner.model_config.hf_config)))
         # An adapter given at launch is known to page hashes by its name and path alone. One that is
         # loaded later gets a random id.

@@ -178,6 +178,7 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
     def bind_vllm_worker(self, vllm_worker: Any) -> None:
         if self._model is None:  # vLLM shakes hands again when it wakes up
             self._model = LoadedModel(self._vllm_config, vllm_worker, self._settings.harmless)
+            self.update_flag.shared_store = self._model.shared_store
             if (draft := self._model.draft()) is not None:
                 self.update_flag.watch_model(draft)
 

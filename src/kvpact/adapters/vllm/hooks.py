@@ -17,6 +17,8 @@ from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCore
 from vllm.v1.request import Request, RequestStatus
 
+from kvpact.adapters.vllm.settings import has_divided_experts
+
 # A worker's methods that write weights. Releases differ in which of them they have.
 _WORKER_UPDATES = (
     "apply_model",
@@ -45,11 +47,27 @@ _LATER_ACCOUNTS = (
 )
 
 
+_ANNOUNCE = "kvpact_announce_update"  # a method that workers are given, and their counter's key
+
+
 class UpdateFlag:
-    """Raised in a worker's process whenever something starts to write weights."""
+    """Raised in a worker's process whenever something starts to write weights.
+
+    Engines that divide a model's experts count such starts together. So if the count is the same
+    after a step as before it, no other engine's new weights have had a part in that step.
+    """
 
     def __init__(self) -> None:
         self.raised = False
+        self.shared_store: Any = None  # torch's, among the workers that divide the experts
+        self.known_count = 0
+
+    def count_updates(self) -> int:
+        return 0 if self.shared_store is None else self.shared_store.add(_ANNOUNCE, 0)
+
+    def hear_other_engines(self) -> None:
+        if (count := self.count_updates()) != self.known_count:
+            self.raised, self.known_count = True, count
 
     def take(self) -> bool:
         raised, self.raised = self.raised, False
@@ -57,7 +75,9 @@ class UpdateFlag:
 
     def watch(self, config: VllmConfig) -> None:
         worker = _worker_class(config)
-        for name in _WORKER_UPDATES:
+        if not hasattr(worker, _ANNOUNCE):
+            setattr(worker, _ANNOUNCE, lambda _: None)
+        for name in (*_WORKER_UPDATES, _ANNOUNCE):
             if hasattr(worker, name):
                 _before(worker, name, self.set)
         # Trainers that bypass the engine go straight to the model.
@@ -68,6 +88,8 @@ class UpdateFlag:
 
     def set(self, *_: object, **__: object) -> None:
         self.raised = True
+        if self.shared_store is not None:
+            self.shared_store.add(_ANNOUNCE, 1)
 
 
 def find_worker(config: VllmConfig, found: Callable[[Any], None]) -> None:
@@ -99,6 +121,8 @@ def watch_engine() -> None:
     def on_call(engine: EngineCore, method: object, *_: object, **__: object) -> None:
         if method not in _READ_ONLY_CALLS:
             tell(engine.scheduler, "doubt_weights")
+            if has_divided_experts(engine.scheduler.vllm_config):
+                engine.model_executor.collective_rpc(_ANNOUNCE)  # it may get no step for long
 
     def on_version(engine: EngineCore, weight_version: str) -> None:
         tell(engine.scheduler, "name_weights", weight_version)

@@ -9,6 +9,7 @@ import torch
 from vllm.config import VllmConfig
 from vllm.distributed.parallel_state import get_dp_group
 
+from kvpact.adapters.code import digest_code
 from kvpact.adapters.fingerprint import (
     fingerprint_rank,
     fingerprint_replica,
@@ -16,7 +17,7 @@ from kvpact.adapters.fingerprint import (
     weights_of,
 )
 from kvpact.adapters.vllm.replica import gather
-from kvpact.adapters.vllm.settings import has_draft_model
+from kvpact.adapters.vllm.settings import has_divided_experts, has_draft_model
 
 logger = logging.getLogger("vllm.kvpact")
 
@@ -25,7 +26,8 @@ class LoadedModel:
     """Made while every worker of every data-parallel engine shakes hands for the first time.
 
     Such engines divide a model's experts among themselves, so each one's blocks depend on the
-    others' weights. They can compare fingerprints only now, since later they step apart.
+    others' weights. They can compare fingerprints only now, since later they step apart. From then
+    on they only count their updates, in `shared_store`.
     """
 
     def __init__(
@@ -34,10 +36,12 @@ class LoadedModel:
         self._harmless = harmless
         self._config = config
         self._vllm_worker = vllm_worker
-        parallel = config.parallel_config
-        self._is_divided = parallel.data_parallel_size > 1 and config.model_config.is_moe
+        self._code = [digest_code(model) for model in self._models()]
+        self._is_divided = has_divided_experts(config)
+        self.shared_store: torch.distributed.Store | None = None
         self._at_launch: bytes | None = None
-        if self._is_divided and not parallel.enable_elastic_ep:
+        if self._is_divided and not config.parallel_config.enable_elastic_ep:
+            self.shared_store = get_dp_group().cpu_group.get_group_store()
             self._at_launch = fingerprint_replica(gather(self._read(), get_dp_group()))
 
     def fingerprint(self, untouched: bool) -> bytes:
@@ -51,13 +55,13 @@ class LoadedModel:
     def draft(self) -> torch.nn.Module | None:
         return self._vllm_worker.get_draft_model() if has_draft_model(self._config) else None
 
-    def _read(self) -> bytes:
+    def _models(self) -> list[torch.nn.Module]:
         models = (self._vllm_worker.get_model(), self.draft())
-        return fingerprint_replica(
-            fingerprint_model(self._config, model, self._harmless)
-            for model in models
-            if model is not None
-        )
+        return [model for model in models if model is not None]
+
+    def _read(self) -> bytes:
+        weights = [fingerprint_model(self._config, each, self._harmless) for each in self._models()]
+        return fingerprint_replica(self._code + weights)
 
     def clear_encoder_cache(self) -> None:
         self._vllm_worker.reset_encoder_cache()

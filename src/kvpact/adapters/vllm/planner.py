@@ -6,6 +6,7 @@
 4. `plan` offloads the blocks that each step fills, and `finish` keeps what is left for later steps.
 """
 
+import math
 import time
 from collections import Counter
 
@@ -178,13 +179,15 @@ class Planner:
         # Beside other connectors, each step that reads a finished request's blocks waits for it.
         gather = self._alone and self._layout.keeps_free_blocks()
         for request_id in self._resting.begin_step(scheduled_tokens):
-            chain = self._chains.get(request_id)
-            if chain is None or not self._provenance.is_sound(request_id):
+            chain, sound = self._chains.get(request_id), self._provenance.sound_prefix(request_id)
+            if chain is None or not sound or (sound < math.inf and not self._alone):
                 continue
             if not self.inputs.is_cacheable(request := chain.request):
                 continue
             computed = request.num_computed_tokens + scheduled_tokens[request_id]
             decoding = request.num_output_tokens > 0 and computed >= request.num_tokens
-            due = self._offloads.plan_running(chain, computed, gather=gather and decoding)
+            due = self._offloads.plan_running(
+                chain, int(min(computed, sound)), gather=gather and decoding
+            )
             if decoding:  # tokens that were guessed may be taken back, which only delays it
                 self._resting.rest(request_id, due - computed)

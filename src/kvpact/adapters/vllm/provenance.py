@@ -2,12 +2,13 @@
 
 vLLM gives a block its hash when it plans to fill it, and later requests take it on trust. A block
 is *sound* only if the connector saw it filled, by a planned step or by its own reload, for a
-request whose earlier blocks are sound too. A request that rests on any other block offloads
-nothing. Such a block may have been loaded by another connector, rewritten by streamed input, or
+request whose earlier blocks are sound too. Nothing is offloaded from the first other block on.
+Such a block may have been loaded by another connector, rewritten by streamed input, or
 computed with an adapter that was swapped.
 """
 
 import functools
+import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -40,7 +41,7 @@ class Provenance:
         self._sound_tokens = sound_tokens
         # By block id. A block that is hashed again has another hash object, even if an equal one.
         self._sound_hashes: dict[int, bytes] = {}
-        self._sound_requests: set[str] = set()
+        self._sound_prefixes: dict[str, float] = {}  # by request
         self._asked: dict[str, _Admission] = {}
         self._admitted: dict[str, _Admission] = {}  # in this step
         self._unfilled: list[tuple[Request, list[_Hashed]]] = []  # in this step, in vLLM's order
@@ -53,11 +54,12 @@ class Provenance:
 
         self._pool.cache_full_blocks = give_and_note_hashes
 
-    def is_sound(self, request_id: str) -> bool:
-        return request_id in self._sound_requests
+    def sound_prefix(self, request_id: str) -> float:
+        """How many of a request's tokens come before its first block that is not sound."""
+        return self._sound_prefixes.get(request_id, 0)
 
     def note_question(self, request: Request, local_tokens: int) -> None:
-        self._sound_requests.discard(request.request_id)  # it starts afresh
+        self._sound_prefixes.pop(request.request_id, None)  # it starts afresh
         self._asked[request.request_id] = _Admission(request, local_tokens)
 
     def note_admission(self, request: Request, reload_tokens: int) -> None:
@@ -68,7 +70,7 @@ class Provenance:
     def forget(self, request_id: str) -> None:
         self._asked.pop(request_id, None)
         self._admitted.pop(request_id, None)
-        self._sound_requests.discard(request_id)
+        self._sound_prefixes.pop(request_id, None)
 
     def end_step(self, scheduled_tokens: Mapping[str, int]) -> None:
         """In vLLM's order, since a request can hit the blocks of one just before it."""
@@ -106,9 +108,8 @@ class Provenance:
             self._unfilled.append((request, hashed))
 
     def _vouch(self, request: Request, filled: list[_Hashed]) -> None:
-        if self.is_sound(request.request_id):
-            tokens = self._sound_tokens(request)
-            self._sound_hashes |= {b.block_id: given for b, given, end in filled if end <= tokens}
+        tokens = min(self.sound_prefix(request.request_id), self._sound_tokens(request))
+        self._sound_hashes |= {b.block_id: given for b, given, end in filled if end <= tokens}
 
     def _judge(self, request_id: str) -> None:
         """Decide on a request that was admitted in this step, if that is still to do."""
@@ -118,11 +119,13 @@ class Provenance:
         # vLLM tells a connector only of its own load, but counts any load as computed.
         if admission.request.num_computed_tokens > local_tokens + admission.reload_tokens:
             return
-        for manager in self._managers:
-            table = manager.req_to_blocks.get(request_id, ())
-            if not all(map(self._is_sound_block, table[: local_tokens // manager.block_size])):
-                return
-        self._sound_requests.add(request_id)
+        unsound = (
+            index * manager.block_size
+            for manager in self._managers
+            for index, block in enumerate(manager.req_to_blocks.get(request_id, ()))
+            if (index + 1) * manager.block_size <= local_tokens and not self._is_sound_block(block)
+        )
+        self._sound_prefixes[request_id] = min(unsound, default=math.inf)
 
     def _is_sound_block(self, block: Any) -> bool:
         """A null block stands for one that has left its window, and is not read."""

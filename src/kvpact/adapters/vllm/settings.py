@@ -60,6 +60,11 @@ def has_draft_model(config: VllmConfig) -> bool:
     return speculation is not None and speculation.method not in _DRAFTLESS_SPECULATION
 
 
+def has_divided_experts(config: VllmConfig) -> bool:
+    """Whether this engine computes with weights that other data-parallel engines hold."""
+    return bool(config.parallel_config.data_parallel_size > 1 and config.model_config.is_moe)
+
+
 def check_scheduler(scheduler: Any) -> None:
     """Only the scheduler knows this, since MultiConnector hides its own settings from ours."""
     if not scheduler.recompute_kv_load_failures:

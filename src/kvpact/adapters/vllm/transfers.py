@@ -51,9 +51,8 @@ class WorkerTransfers:
         self._generation = Generation(0, executor.generation or "")  # that the executor is in
         self._newest = self._generation  # that the scheduler has spoken of
         self._pressure: Pressure | None = None
-        self._leaving: deque[tuple[PlannedOffload, Placement, Event]] = (
-            deque()
-        )  # on their way to the pool
+        # On their way to the pool, each with the count of updates before its step.
+        self._leaving: deque[tuple[PlannedOffload, Placement, int, Event]] = deque()
         self._declined: deque[int] = deque()
         self._closing = False
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
@@ -62,7 +61,7 @@ class WorkerTransfers:
         self._thread.start()
 
     def add_offload(self, offload: PlannedOffload, placement: Placement, copied: Event) -> None:
-        self._leaving.append((offload, placement, copied))
+        self._leaving.append((offload, placement, self._updates.known_count, copied))
 
     def decline(self, op_id: int) -> None:
         """Tell the scheduler that this rank does not carry out an operation."""
@@ -100,8 +99,8 @@ class WorkerTransfers:
                 self._complete(done)
             while self._declined:
                 self._line.send(Outcome(self._declined.popleft()))
-            while self._leaving and self._leaving[0][2].query():
-                self._offload(*self._leaving.popleft()[:2])
+            while self._leaving and self._leaving[0][-1].query():
+                self._offload(*self._leaving.popleft()[:-1])
             wait_s = min(self.reloads.advance() - time.monotonic(), POLL_S if self._leaving else 1)
             if self._bell in dict(poller.poll(math.ceil(max(wait_s, 0) * 1000))):
                 os.eventfd_read(self._bell)
@@ -135,8 +134,8 @@ class WorkerTransfers:
             )
         )
 
-    def _offload(self, offload: PlannedOffload, placement: Placement) -> None:
-        if not self._enter(offload.generation):
+    def _offload(self, offload: PlannedOffload, placement: Placement, updates: int) -> None:
+        if updates != self._updates.count_updates() or not self._enter(offload.generation):
             self._line.send(Outcome(offload.op_id))
             return
         self._answer_if_refused(

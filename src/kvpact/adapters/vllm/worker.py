@@ -31,6 +31,7 @@ class Worker:
         transfers = self._transfers
         transfers.raise_error()
         self.report, self._greetings = StepReport(plan.step, greetings=self._greetings), []
+        self._updates.hear_other_engines()
         if self._updates.raised:
             transfers.reloads.stop()
             transfers.wake()
