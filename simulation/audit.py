@@ -199,7 +199,9 @@ def _one_generation(operation):
 
 def _precedes(first, known_s, second):
     one, other = first.operation, second.operation
-    if one.replica is other.replica and one.number < other.number:
+    # Once every rank has been replaced, the old ones are a replica of their own while they live.
+    ranks = {call.rank for call in one.calls.values()}
+    if one.number < other.number and any(call.rank in ranks for call in other.calls.values()):
         return True
     # A write is complete no sooner than the last rank sends its slice, if every rank sends one.
     shared = other.replica.world.setup.ranks_a_shard > 1

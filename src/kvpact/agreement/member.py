@@ -63,6 +63,8 @@ from kvpact.agreement.messages import (
 from kvpact.agreement.seal import Seal
 from kvpact.timing import GOSSIP_S, HEARTBEAT_S, OVERDUE_S, PROPOSER_STAGGER_S, SUSPECT_S
 
+HASTY_PROPOSALS = 2  # a quorum on quick links has sealed an epoch by a rank's second attempt
+
 
 class ContradictionError(Exception):
     """A peer's message would break an invariant, which no working peer's does."""
@@ -119,6 +121,7 @@ class Member:
         self.heartbeat_s = 0.0  # `flush` is due by then, or peers take this rank for a lagging one
         self._propose_s = 0.0
         self._retry_s = OVERDUE_S
+        self._proposals = 0  # in this seal
 
     @property
     def idle(self) -> bool:
@@ -429,7 +432,7 @@ class Member:
         self._seal = Seal(self.epoch, self.rank, self._log)
         self.heartbeat_s = now
         self._propose_s = now + PROPOSER_STAGGER_S * self.rank
-        self._retry_s = OVERDUE_S
+        self._retry_s, self._proposals = OVERDUE_S, 0
         self.events.append(Frozen(cause))
         self._calls.fail_unvoted()
 
@@ -448,6 +451,7 @@ class Member:
         if len(heard) + 1 >= quorum:
             self._propose_s = now + self._retry_s * self._rng.uniform(0.75, 1.5)
             self._retry_s = min(self._retry_s * 1.25, SUSPECT_S)
+            self._proposals += 1
             above = max((status.promised for status in heard), default=NO_BALLOT)
             self._tell_all(self._seal.propose(above, quorum), now)
 
@@ -480,6 +484,9 @@ class Member:
             case Accepted():
                 if tail := self._seal.on_accepted(peer, message):
                     self._tell_all(Sealed(self.epoch, tail), now)
+        if reply and self._proposals >= HASTY_PROPOSALS:
+            # Links are slow, so leave the ballot that has just got further time for its next step.
+            self._propose_s = max(self._propose_s, now + SUSPECT_S * self._rng.uniform(0.75, 1))
         if reply and peer == self.rank:
             self.receive(peer, reply, now)
         elif reply:
