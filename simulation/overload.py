@@ -12,9 +12,12 @@ from random import Random
 from statistics import mean
 
 from kvpact import Kind
+from kvpact.timing import LONGEST_WAIT_S
 from simulation.chains import Chains, Conversations
+from simulation.checks import COMPLETION_BOUND_S
 from simulation.clock import Clock
 from simulation.history import Fault
+from simulation.places import nodes_of
 from simulation.world import Setup, running
 
 BLOCK_BYTES = 128 << 10  # whatever the count of ranks
@@ -107,6 +110,15 @@ class _Load:
             least_share=min(good.values()) / max(mean(good.values()), 1),
         )
 
+    def split(self, node):
+        """The calls that moved slices on this node, and all others."""
+        on_node, others = [], []
+        for operation in self._world.history.operations:
+            moves = operation.first and operation.kind is not Kind.MATCH
+            calls = on_node if moves and node.name in nodes_of(operation) else others
+            calls += operation.calls.values()
+        return on_node, others
+
     def _fresh(self):
         return self._chains.fresh(CHAIN_BLOCKS, CHAIN_BLOCKS)
 
@@ -121,6 +133,10 @@ class _Load:
 def _p99(calls):
     waits_s = sorted(call.ended_s - call.submitted_s for call in calls)
     return waits_s[int(0.99 * len(waits_s))] if waits_s else 0.0
+
+
+def _longest_s(calls, from_s):
+    return max((call.ended_s - max(call.submitted_s, from_s) for call in calls), default=0.0)
 
 
 def _setup(ranks, nodes):
@@ -174,7 +190,7 @@ def full_link(ranks, factor, seed=0):
 
 def slow_node(ranks, factor, seed=0):
     """One node of eight is slow, and for comparison stopped. Its share of the load is `factor`
-    times what its link can carry."""
+    times what its link can carry. Only a transfer in its own queue may take longer for that."""
     slow_blocks_per_s = USUAL * CAPACITY_BLOCKS_PER_S / 8 / factor
     windows = []
     for stopped in (False, True):
@@ -187,19 +203,32 @@ def slow_node(ranks, factor, seed=0):
                 victim.process.pause(SETTLING_S + 2 * MEASURED_S)
             else:
                 world.network.throttle([victim.name], slow_blocks_per_s * BLOCK_BYTES)
-            world.checks.throttled_until_s = world.clock.now + SETTLING_S
+            world.checks.throttled_until_s = world.clock.now + (SETTLING_S if stopped else inf)
             load.run(USUAL, SETTLING_S)
             during = load.run(USUAL, 2 * MEASURED_S)
             world.network.unthrottle(victim.name)
             load.finish()
-            windows.append((load.measure(*during), load.sick_nodes - {victim.address}, load.epochs))
-    (slow, others_sick, epochs), (stopped, _, _) = windows
+            queued, others = load.split(victim)
+            window = load.measure(*during)
+            window.reload_p99_s = _p99(
+                call
+                for call in others
+                if call.operation.kind is Kind.RELOAD and not call.rank.index
+                if during[0] <= call.submitted_s < during[1] and any(call.ok)
+            )
+            waits_s = [_longest_s(calls, during[0]) for calls in (queued, others)]
+            windows.append((window, load.sick_nodes - {victim.address}, load.epochs, *waits_s))
+    (slow, others_sick, epochs, queued_s, others_s), (stopped, *_) = windows
     return {
         f"goodput is {slow.goodput:.0f} blocks a second, and {stopped.goodput:.0f} if it stops": (
             slow.goodput >= (1 - NOISE) * stopped.goodput
         ),
-        f"reload p99 is {_ms(slow.reload_p99_s)}, and {_ms(stopped.reload_p99_s)} if it stops": (
+        f"other reloads' p99 is {_ms(slow.reload_p99_s)}, or else {_ms(stopped.reload_p99_s)}": (
             slow.reload_p99_s <= stopped.reload_p99_s + AT_ONCE_S
+        ),
+        f"other calls took up to {_ms(others_s)}": others_s <= COMPLETION_BOUND_S,
+        f"its own transfers took up to {_ms(queued_s)}": (
+            queued_s <= LONGEST_WAIT_S + CHAIN_BLOCKS / slow_blocks_per_s
         ),
         f"{len(others_sick)} other nodes were taken for sick": not others_sick,
         f"{len(epochs) - REPLICAS} epochs were broken": len(epochs) == REPLICAS,
