@@ -91,7 +91,7 @@ def restarted_rank_votes():
             on_other_epoch(own, peer, status, now)
 
     def trust_all(pursue_seal, own, now):
-        with patch.object(own, "_incarnations", [0] * own.size):
+        with patch.object(own, "_replaced", set()):
             pursue_seal(own, now)
 
     with (
