@@ -10,12 +10,21 @@ import time
 PARENT_CHECK_S = 0.1
 
 
+def _has_adopted_us(parent: int) -> bool:
+    """A process begins in its parent's session, and leaves it only to lead one of its own."""
+    try:
+        return os.getsid(0) not in (os.getpid(), os.getsid(parent))
+    except ProcessLookupError:
+        return True
+
+
 def exit_with_parent() -> None:
-    """Send this process SIGTERM when its parent ends, however it ends."""
+    """Send this process SIGTERM when its parent ends, however it ends, or has ended already."""
     parent = os.getppid()
+    adopted = _has_adopted_us(parent)
 
     def watch() -> None:
-        while os.getppid() == parent:
+        while not adopted and os.getppid() == parent:
             time.sleep(PARENT_CHECK_S)
         os.kill(os.getpid(), signal.SIGTERM)
 

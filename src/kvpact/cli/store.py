@@ -144,8 +144,12 @@ def run(arguments: argparse.Namespace) -> None:
         print(f"metrics on http://{scrapes[1]}/metrics", flush=True)
     cores.watch(loop, cores.process_use, lambda use: node.used_cores(use.ran, use.waited))
     spare_the_collector()
-    signal.signal(signal.SIGTERM, lambda *_: loop.call_from_thread(node.stop))
+    # A handler may run inside any Python code, itself included, so this one runs none.
+    signals: dict[int, object] = {}
+    signal.signal(signal.SIGTERM, signals.__setitem__)
     while True:
+        if signals:
+            node.stop()
         sleep_s = node.turn()
         # Only blocks in a directory outlive the process, so only they are worth waiting for.
         if node.stopped if data_dir else node.stopping:

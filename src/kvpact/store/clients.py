@@ -76,13 +76,17 @@ class Clients:
             if not self._numbers[caller]:
                 del self._numbers[caller]
 
-    def charge(self, session: "Session") -> None:
-        """The session is in use, and its backlog may have grown."""
+    def note_use(self, session: "Session") -> None:
+        """Unlike `charge`, this closes no link, so it is safe in the middle of a request."""
         if session in self._backlogs:
             self._backlogs.move_to_end(session)
             self._measure(session)
-            if self._backlog_bytes > MAX_BACKLOG_BYTES:
-                self._shed()
+
+    def charge(self, session: "Session") -> None:
+        """The session is in use, and its backlog may have grown."""
+        self.note_use(session)
+        if self._backlog_bytes > MAX_BACKLOG_BYTES and not session.link.closed:
+            self._shed()
 
     def _measure(self, session: "Session") -> None:
         backlog = session.backlog_bytes()

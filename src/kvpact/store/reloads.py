@@ -157,6 +157,8 @@ class Reloads:
             self._node.outbound,
             self._names(get.blocks, get.tenure),
         )
+        if self._session.link.closed:  # as in `_answer`
+            return True
         if may_wait and index.awaited(names, order):
             return False
         size_bytes = get.awaited_bytes + len(names) * get.part.slice_bytes
@@ -188,6 +190,8 @@ class Reloads:
 
     def _answer(self, get: Get, order: int, names: list[bytes], turn: Turn | None) -> bool:
         """False if the answer has no slices."""
+        if self._session.link.closed:  # an echo has found it broken, and nobody would end the loan
+            return False
         index = self._index
         outcome, stretches = index.find(names, order)
         stamps = array("Q", bytes(8 * len(outcome)))

@@ -54,7 +54,7 @@ if TYPE_CHECKING:
     from kvpact.store.node import Node
 
 MAX_WATCHED_ADDRESSES = 16
-WAITER_COST_BYTES = 32 << 10  # of the node's own memory
+MAX_WAITERS = 8192  # on a node, which tries them all at every tick; each holds up to 32 KiB
 MAX_UNCOUNTED_BYTES = 256 << 10  # copies count as backlog only once they are flushed
 
 _decode = msgpack.Decoder(Request).decode
@@ -101,7 +101,7 @@ class Session:
         now = self.asked_s = node.loop.now
         if now - self._charged_s > SWEEP_S:  # often enough to tell the idlest client
             self._charged_s = now
-            node.clients.charge(self)
+            node.clients.note_use(self)
         match request:
             case Put():
                 self._check_map(request)
@@ -166,12 +166,12 @@ class Session:
         return blocks
 
     def attempt(self, attempt: Attempt) -> None:
-        """Now, and if need be again after each verdict, for a short while."""
-        if not attempt(self.waiting < MAX_OPEN_REQUESTS):
+        """Now, and if need be again after each verdict, for a short while. If too many wait
+        already, it is answered as if that while were over: waiting is no fault of a client's."""
+        if not attempt(self.waiting < MAX_OPEN_REQUESTS and len(self.node.waiters) < MAX_WAITERS):
             self.waiting += 1
             deadline_s = self.node.loop.now + VERDICT_WAIT_S
             self.node.waiters.append(Waiter(self, attempt, deadline_s))
-            self.node.clients.charge(self)
 
     def line_up(self, turns: Turns, request_id: int, transfer: Transfer, job: Job) -> None:
         if turns.add(transfer, job, self.node.loop.now):
@@ -222,7 +222,7 @@ class Session:
 
     def backlog_bytes(self) -> int:
         """About how much memory its unfinished requests hold, apart from the arena."""
-        return self.link.queued_bytes + self.reloads.cost_bytes + self.waiting * WAITER_COST_BYTES
+        return self.link.queued_bytes + self.reloads.cost_bytes
 
     def check_progress(self, now: float) -> None:
         """A client that stops half-way must not keep space, or a place in a queue, for ever."""

@@ -1,0 +1,16 @@
+# K162: a node outlived a parent that ended while it started
+
+**Found by.** An independent test of the store node.
+
+**How it showed.** With `--exit-with-parent`, a node whose parent was killed after 20 ms ran for ever.
+
+**Cause.** It asked for its parent only after its imports, and so watched whoever had adopted it. No moment is early
+enough, since the parent can end before the interpreter runs.
+
+**Fix.** A process begins in its parent's session. So one that finds its parent in another session, and does not lead
+its own, has been adopted, and ends. This serves the harness's other processes too.
+
+**Test.** `tests/store/test_ill_timed.py`, where the parent ends before the node begins.
+
+**Cost.** Two cases are left, in which the kernel keeps no trace of the first parent: a node that was started in a
+session of its own, and one that is adopted from within its session, as by a container's first process.
