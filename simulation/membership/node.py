@@ -1,6 +1,7 @@
 """One node's process. Its blocks are a dictionary, since membership sees only their names."""
 
 from greenlet import greenlet
+from msgspec import structs
 
 from kvpact.membership.client import EtcdError
 from kvpact.membership.etcd import Etcd
@@ -18,7 +19,7 @@ CUTS = ("held", "lost", "reset")  # what becomes of a call that is made during a
 class DataDirectory:
     def __init__(self, arena_id):
         self.blocks, self.retired, self.memory = {}, set(), Memory()
-        self.arena_id = arena_id
+        self.arena_id, self.clock_rate = arena_id, 0  # a machine's processes share a clock
 
     def retire(self, generation):
         self.retired.add(generation)
@@ -36,7 +37,8 @@ class Node:
         self.cut_kind, self.delay_s = "held", 0.0  # of every call
         self.machine_is_up = True  # and so refuses connections once the process is gone
         self.cut_after_next_s = 0.0  # one more snapshot reaches it, as late as can be
-        self._rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
+        rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
+        self._rate = self.directory.clock_rate = self.directory.clock_rate or rate
         self.fence = MapFence(self.directory, self.now)
         memory = note or self.directory.memory
         applicant = applicant._replace(arena_id=self.directory.arena_id)
@@ -64,7 +66,8 @@ class Node:
         self.alive = self.machine_is_up = False
 
     def stop_for_restart(self):
-        self.alive = False
+        self.alive, until_s = False, max(self.fence.lease.until_s, 0)
+        self.directory.memory = structs.replace(self.directory.memory, leased_until_s=until_s)
         if change := keep_ranges(self.world.snapshot(), self.applicant, RESTART_S):
             self.world.operator.commit(change)
 

@@ -171,6 +171,50 @@ def undone(world):
     _require_service(world, "the store did not come back after a restore")
 
 
+def swap(world):
+    """etcd is put back to a backup at once, just after an eviction that one member has missed. That
+    member was paused or restarting, and still has its lease. Those who know are dead."""
+    clock, rng = world.clock, world.rng
+    world.join()
+    clock.run(FORMED_S)
+    world.traffic(STORM_S, writes=True)
+    clock.run(FORMED_S + 3)
+    (victim, sleeper, *knowers), backup = world.living(), world.etcd.backup()
+    victim.alive = False
+    clock.run(clock.now + rng.uniform(5.5, 7.5))
+    seconds = rng.uniform(2, 4)
+    if clock.chance(0.5):
+        sleeper.pause(seconds)
+    else:
+        sleeper.stop_for_restart()
+        world.restart(sleeper, seconds, with_blocks=True)
+    clock.run(clock.now + seconds - 0.01)
+    for node in knowers:
+        node.alive = False
+    world.restore(backup, 0)
+    world.start(victim, with_blocks=True)
+    clock.run(STORM_S)
+    _require_service(world, "the store did not come back after a restore")
+
+
+def succession(world):
+    """A newcomer takes over from all nodes of a backup. That is restored, and they return."""
+    clock = world.clock
+    clock.run(FORMED_S)
+    world.traffic(STORM_S + CALM_S, writes=True)
+    clock.run(FORMED_S + 3)
+    founders, backup = world.living(), world.etcd.backup()
+    for node in founders:
+        node.alive = False
+    world.join()
+    clock.run(clock.now + LOST_S + 8)
+    world.restore(backup, 6)
+    for node in founders:
+        clock.after(6 + 1.5, world.start, node, True)
+    clock.run(STORM_S + CALM_S)
+    _require_service(world, "the store did not come back after a restore")
+
+
 def stand_in(world):
     """Another node serves at a node's socket for a while, and then the first one is back."""
     clock, rng = world.clock, world.rng
@@ -402,6 +446,6 @@ STORIES = {
     story.__name__: story
     for story in (
         *(storm, restore, undone, nuisance, breaks, comeback),
-        *(straggler, blackout, restart_in_blackout, stand_in),
+        *(straggler, blackout, restart_in_blackout, stand_in, swap, succession),
     )
 }

@@ -28,6 +28,8 @@ class Written:
 
 
 class World:
+    protocol = 1  # of new nodes
+
     def __init__(self, seed, trace=None):
         self.clock = Clock(seed, trace)
         self.rng, self.etcd, self.counts = self.clock.rng, Server(self.clock), Counter()
@@ -62,7 +64,9 @@ class World:
     def join(self, address=None):
         """With an `address`, another machine claims it."""
         number, capacity = len(self.nodes), self.rng.choice([1, 1, 2])
-        applicant = Applicant(address or f"n{number}", f"s{number}", capacity)
+        applicant = Applicant(
+            address or f"n{number}", f"s{number}", capacity, protocol=self.protocol
+        )
         self.nodes.append(Node(self, applicant, note=self._any_note(applicant.address)))
 
     def start(self, node, with_blocks):

@@ -6,15 +6,18 @@ from types import SimpleNamespace
 
 import psutil
 from cluster import eventually
-from membership.test_standing import real
+from durable import witness_of
+from membership.test_standing import real, stop
 
 from kvpact import memory
 from kvpact.harness.cluster import local_store
 from kvpact.membership.admin import Admin
 from kvpact.membership.agent import MEMORY_FILE
+from kvpact.membership.client import Client
 from kvpact.membership.finder import Finder
 from kvpact.membership.location import parse_location
 from kvpact.membership.registry import ALIVE, Change
+from kvpact.timing import RECOVERY_S
 from kvpact.wire.loop import Loop
 
 
@@ -80,3 +83,40 @@ def test_no_one_call_that_holds_up_other_threads_covers_a_whole_arena():
     region.use_huge_pages()
     region.close()
     assert sizes == [memory.HUGE_PAGE_BYTES] * 8
+
+
+@real
+def test_the_time_that_etcd_is_full_counts_towards_no_eviction(store_alone, tmp_path):
+    store, etcd = store_alone, Client(parse_location(store_alone.url))
+    _, restarted = (store.node("--data-dir", tmp_path / name) for name in "ab")
+    store.admin.wait_even(2, 30)
+    before = store.map
+    alarm = {"memberID": etcd.call("maintenance/status", {}, dict)["header"]["member_id"]}
+    etcd.call("maintenance/alarm", alarm | {"action": "ACTIVATE", "alarm": "NOSPACE"}, dict)
+    restarted.kill()
+    restarted.start()
+    time.sleep(RECOVERY_S + 4)
+    restarted.pause()  # so that an eviction would come first
+    etcd.call("maintenance/alarm", alarm | {"action": "DEACTIVATE", "alarm": "NOSPACE"}, dict)
+    time.sleep(2)
+    restarted.resume()
+    store.admin.wait_even(2, 30)
+    assert store.map == before
+
+
+@real
+def test_a_node_that_cannot_remove_its_old_memory_serves_on_and_restarts_empty(store, tmp_path):
+    node = store.node("--data-dir", tmp_path / "a")
+    store.admin.wait_even(1, 30)
+    (path := tmp_path / "a" / MEMORY_FILE).unlink()
+    path.mkdir()  # which, like a read-only disk, can be neither replaced nor unlinked
+    store.node()
+    store.admin.wait_even(2, 30)
+    assert node.alive and not witness_of(node.address).exists()
+
+
+@real
+def test_a_node_with_no_directory_announces_its_stop(store):
+    (node,) = store.nodes(1)
+    stop(node)
+    assert store.admin.snapshot().records[node.address].away_s

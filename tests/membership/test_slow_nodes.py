@@ -19,13 +19,17 @@ def world(seed):
 
 
 @pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("delay_s", [0.3, 0.45, 0.6, 0.75, 0.95])
+@pytest.mark.parametrize("delay_s", [0.2, 0.3, 0.38, 0.45, 0.6, 0.75, 0.95])
+@pytest.mark.parametrize("outage", ["pause", "restart"])
 @pytest.mark.parametrize("place", [0, -1], ids=["first", "last"])
-def test_one_slow_link_to_etcd_keeps_no_other_node_from_its_lease(world, delay_s, place):
+def test_one_slow_link_to_etcd_keeps_no_other_node_from_its_lease(world, delay_s, place, outage):
     slow = world.nodes[place]
     slow.delay_s = delay_s
     world.clock.run(10)
-    world.restore(world.etcd.backup(), 6)
+    if outage == "pause":  # after which etcd drops every node's key
+        world.etcd.down_until_s = 16
+    else:
+        world.restore(world.etcd.backup(), 6)
     world.clock.run(16 + FAILOVER_S)
     assert all(node.fence.leased for node in world.nodes if node is not slow)
 

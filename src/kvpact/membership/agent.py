@@ -36,7 +36,9 @@ from kvpact.membership.timing import (
 )
 from kvpact.store.node import Node
 from kvpact.store.retired import RetiredCopy
+from kvpact.store.witness import revoke_witnesses
 from kvpact.wire.address import join_address, split_address
+from kvpact.wire.proofs import PROTOCOL_VERSION
 from kvpact.wire.tcp import TcpNetwork
 
 MEMORY_FILE = "kvpact.map"
@@ -80,10 +82,13 @@ class Agent:
         # A machine that is renamed is still the one that has the directory's blocks.
         self._host_name = (data_dir and self._load_memory().host_name) or socket.gethostname()
         socket_id = _socket_id(listener, self._host_name)
-        self._node = Applicant(address, socket_id, capacity_bytes, "", self._keeps_blocks)
+        self._node = Applicant(
+            address, socket_id, capacity_bytes, "", self._keeps_blocks, PROTOCOL_VERSION
+        )
         self._client = Client(location)  # for the loading thread, and then for the rounds
         self._saved = Memory()
         self._save_failed = False
+        self._leased_until_s = 0.0  # once it has left
         self._saving = threading.Lock()
         self._confirmed: frozenset[bytes] = frozenset()  # retired, perhaps since the last snapshot
         self._origin = ""  # of the store whose retirements are in force
@@ -121,6 +126,9 @@ class Agent:
         self._loaded.set()
         etcd_is_away = self._fence and not self._fence.leased and self._rounds.failing
         if self._fence:
+            with self._saving:
+                self._leased_until_s = max(self._fence.lease.until_s, 0)
+                self._save_memory(self._saved)
             self._fence.lease, self._fence.permit = Lease(), PlacedPermit()
         if self._fence and not (self._keeper.drained or etcd_is_away):
             etcd, deadline_s = self._for_record(self._client.copy()), lease_clock() + LEAVE_S
@@ -219,7 +227,9 @@ class Agent:
 
     def _save_memory(self, memory: Memory) -> None:
         """Not synced: after a reboot the blocks are gone, and the socket is another."""
-        memory = structs.replace(memory, host_name=self._host_name)
+        memory = structs.replace(
+            memory, host_name=self._host_name, leased_until_s=self._leased_until_s
+        )
         if last := memory.last:
             last = structs.replace(last, retired=last.retired | self._confirmed)
             memory = structs.replace(memory, last=last)
@@ -228,7 +238,10 @@ class Agent:
         self._saved, failed_before = memory, self._save_failed
         error = self._write_memory()
         if error and self._keeps_blocks:  # an old one would vouch wrongly, and misname them
-            self._memory_path.unlink(missing_ok=True)
+            try:
+                self._memory_path.unlink(missing_ok=True)
+            except OSError:  # so the next process must start empty, and believe none of it
+                revoke_witnesses(self._listener)
             error = self._write_memory()  # into the room that this has made
         self._save_failed = error is not None
         if error and not failed_before:

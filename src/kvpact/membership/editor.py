@@ -4,7 +4,8 @@ No two nodes serve a range at once, because a range moves in one of two ways:
 
 - By handover. Its new owner waits until every giver's record says that it has applied that map.
 - By eviction, once the owner has certainly stopped serving (see `silences`). The transaction
-  fails if the owner's record has changed meanwhile.
+  fails if the owner's record has changed meanwhile. Its heirs then wait until the other members
+  know of it (see `history`).
 
 Several nodes edit at once, and a compare-and-swap on the map picks one proposal.
 """
@@ -13,10 +14,10 @@ from math import inf
 from random import Random
 
 from kvpact.membership import storemap
-from kvpact.membership.registry import MAP, NODES, OPENED, Change, Snapshot
+from kvpact.membership.registry import MAP, NEEDS, NODES, OPENED, Change, Snapshot
 from kvpact.membership.silences import Silences
 from kvpact.membership.storemap import StoreMap
-from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, ROUND_S
+from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, LEASE_OVER_S, ROUND_S
 
 MAX_VICTIMS = 100  # etcd allows 128 operations in a transaction
 MAX_NAMED = 8  # nodes in one line of the log
@@ -28,6 +29,7 @@ class MapEditor:
         self._silences, self._rng = silences, rng
         self._step_s = -inf
         self._stepped_from: object = None
+        self._closed = (b"", inf)  # a map that has not opened, and when it was first seen
         self._at_rest: object = None  # the last state from which no step could be made
 
     def propose(self, snapshot: Snapshot, now: float) -> Change | None:
@@ -44,7 +46,9 @@ class MapEditor:
         if eviction := self._evict(snapshot, current, wanted):
             return eviction
         if not snapshot.handed_over:
-            return _open(snapshot, current)
+            return self._open(snapshot, current, now)
+        if _least_protocol(snapshot) > snapshot.least_protocol:
+            return _mark_opened(snapshot, current)
         silent = {n for n in current.nodes if n not in snapshot.alive or n in snapshot.waiting}
         # Nodes on probation are about to return, so their shares are kept for them. Otherwise the
         # first to be let in would take the others' shares too. That does not apply during a drain,
@@ -66,6 +70,20 @@ class MapEditor:
             first = storemap.first_map(snapshot.capacities(nodes), self._rng)
             return _publish(snapshot, first, "the store is new")
         return None
+
+    def _open(self, snapshot: Snapshot, current: StoreMap, now: float) -> Change | None:
+        """A giver with no record was evicted, and one that is away said that it has stopped."""
+        if self._closed[0] != current.id:
+            self._closed = current.id, now
+        records = {n: snapshot.records[n] for n in current.nodes if n in snapshot.records}
+        givers = [snapshot.records[node] for node in current.givers if node in snapshot.records]
+        if not all(giver.applied >= current.handover or giver.away_s for giver in givers):
+            return None
+        if current.seized >= current.handover and now - self._closed[1] <= LEASE_OVER_S:
+            unaware = {node for node, record in records.items() if record.applied < current.seized}
+            if unaware.difference(self._silences.stopped()):
+                return None
+        return _mark_opened(snapshot, current)
 
     def _evict(
         self, snapshot: Snapshot, current: StoreMap, wanted: dict[str, int]
@@ -91,8 +109,10 @@ class MapEditor:
         members = set(current.nodes)
         heirs = [node for node in living if node in members] or living or snapshot.editors
         new = storemap.evict(current, victims, snapshot.capacities(heirs), self._rng)
+        if members.intersection(victims):
+            new = storemap.seize(new, snapshot.handed_over)
         return Change(
-            snapshot.unchanged(MAP, *records),
+            snapshot.unchanged(MAP, OPENED, *records),
             {MAP: storemap.encode_map(new)},
             records,
             f"map {new.version}: the lease of {_listed(victims)} ran out",
@@ -110,12 +130,18 @@ def _wanted(snapshot: Snapshot, current: StoreMap, on_probation: list[str]) -> l
     return sorted({*current.nodes, *ready} - snapshot.unwanted or current.nodes)
 
 
-def _open(snapshot: Snapshot, current: StoreMap) -> Change | None:
-    """A giver with no record was evicted, and one that is away said that it has stopped."""
-    records = [snapshot.records[node] for node in current.givers if node in snapshot.records]
-    if all(record.applied >= current.handover or record.away_s for record in records):
-        return Change(snapshot.unchanged(MAP), {OPENED: b"%d" % current.handover})
-    return None
+def _least_protocol(snapshot: Snapshot) -> int:
+    """Once all nodes are upgraded, an older one would take a share that no executor can use."""
+    spoken = min(
+        snapshot.records[n].protocol if n in snapshot.records else 0 for n in snapshot.nodes
+    )
+    return max(spoken, snapshot.least_protocol)
+
+
+def _mark_opened(snapshot: Snapshot, current: StoreMap) -> Change:
+    protocol = _least_protocol(snapshot)
+    needs = NEEDS + b"%d" % protocol if protocol else b""
+    return Change(snapshot.unchanged(MAP, OPENED), {OPENED: b"%d" % current.handover + needs})
 
 
 def _publish(snapshot: Snapshot, new: StoreMap, cause: str) -> Change:

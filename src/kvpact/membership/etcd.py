@@ -37,6 +37,7 @@ from kvpact.membership.retired import Page, RetiredReader
 from kvpact.membership.timing import ALIVE_TTL_S, SLOW_S
 
 NEVER = "never"
+NO_SPACE = "database space exceeded"
 
 
 class Etcd:
@@ -48,6 +49,7 @@ class Etcd:
         self._gateway, self._clock = gateway, clock
         self._prefix = f"/kvpact/{name}/".encode()
         self._lease = 0
+        self._is_full = False
         self._heard_s = -inf
         self._last: tuple[ReplyHeader, str | None, Snapshot] | None = None
         self._bulk: Entries = {}  # the map, which is large
@@ -69,7 +71,7 @@ class Etcd:
                 snapshot = replace(snapshot, retired=retired)
             last = header, node, snapshot
         self._last, self._bulk, self._heard_s = last, bulk, self._clock()
-        return last[2]
+        return replace(last[2], is_full=True) if self._is_full else last[2]
 
     def commit(self, change: Change) -> bool:
         """Whether the keys were as expected. A key under ALIVE needs `keep_alive` calls."""
@@ -101,7 +103,17 @@ class Etcd:
         return b"".join(pair.value for pair in ranges[0].kvs)
 
     def _current_revision(self) -> ReplyHeader:
+        """Also learns whether etcd is full: it then refuses a put, even in a branch not taken."""
         nothing = {"request_delete_range": {"key": self._key(NEVER)}}
+        untaken = {"request_put": {"key": self._key(NEVER)}}
+        try:
+            header = self._transact({"success": [nothing], "failure": [untaken]}).header
+            self._is_full = False
+            return header
+        except EtcdError as error:
+            if NO_SPACE not in str(error):
+                raise
+        self._is_full = True
         return self._transact({"success": [nothing]}).header
 
     def _is_current(self, read: ReplyHeader, before: ReplyHeader) -> bool:

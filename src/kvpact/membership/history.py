@@ -10,6 +10,9 @@ that was away all along it looks like an etcd that was merely down, so only othe
 - If none holds a lease, the first waiting node calls the roll. The era goes on only if every member
   remembers it and misses nothing. Any one of them may have evicted the others and taken their
   writes, so no majority is enough. Otherwise a new era begins, in which only placed keys are kept.
+- A node that has restarted within its last lease vouches as if it had gone on running.
+- Ranges that are taken from a node without its knowledge stay closed until every member has saved
+  that map, or has outlived its lease. So whoever can vouch knows of them.
 """
 
 from collections.abc import Collection
@@ -31,10 +34,9 @@ from kvpact.membership.registry import (
     read_snapshot,
 )
 from kvpact.membership.silences import Silences
-from kvpact.membership.storemap import StoreMap
+from kvpact.membership.storemap import MAX_ERAS, StoreMap
 from kvpact.membership.timing import LEASE_OVER_S, RESTART_S, ROLL_CALL_S
 
-MAX_ERAS = 16
 MAX_OTHER_STORES = 8
 
 
@@ -55,7 +57,9 @@ class LastServed(Struct, frozen=True):
 
 
 class Memory(Struct, frozen=True):
-    eras: tuple[str, ...] = ()  # that the node has served in; the latest is last
+    eras: tuple[
+        str, ...
+    ] = ()  # that the node has served in, or that led to those; the latest is last
     version: int = 0
     stamp: int = 0
     retired: int = 0  # how many generations
@@ -65,6 +69,7 @@ class Memory(Struct, frozen=True):
     others: "tuple[Memory, ...]" = ()  # of stores with the same name, in other etcds
     strayed: bool = False  # the node has served in one of those since it served in this one
     host_name: str = ""  # that its socket's id was made with
+    leased_until_s: float = 0  # if the process was stopped: by the clock of the machine's boot
 
     def inherited(self, arena_id: str, resumed: bool) -> "Memory":
         """What a new process may believe. A memory that was saved with other blocks may be a
@@ -72,9 +77,11 @@ class Memory(Struct, frozen=True):
         origin = self.origin
         if self.last and not origin:
             origin = storemap.unpack_map(self.last.packed_map).origin
-        is_own = resumed and self.arena_id in ("", arena_id)
-        own = self if is_own else Memory(last=self.last)
-        return structs.replace(own, arena_id=arena_id, origin=origin)
+        own = self if self.is_of(arena_id, resumed) else Memory(last=self.last)
+        return structs.replace(own, arena_id=arena_id, origin=origin, leased_until_s=0)
+
+    def is_of(self, arena_id: str, resumed: bool) -> bool:
+        return resumed and self.arena_id in ("", arena_id)
 
     def about(self, current: StoreMap | None) -> "Memory":
         """The memory of this map's store. The history of one store says nothing of another's."""
@@ -96,7 +103,7 @@ class Memory(Struct, frozen=True):
             return self
         who = record.socket_id, address, record.contents_id
         return Memory(
-            tuple(dict.fromkeys((*self.eras, current.era)))[-MAX_ERAS:],
+            tuple(dict.fromkeys((*current.past_eras, *self.eras, current.era)))[-MAX_ERAS:],
             current.version,
             current.stamps[-1],
             len(snapshot.retired),
@@ -155,9 +162,10 @@ def close_roll_call(
     patience_s = RESTART_S if current and not current.era else LEASE_OVER_S
     if not answers.keys() >= snapshot.alive and waited_s <= ROLL_CALL_S:
         return None
-    if (absent or snapshot.restored) and waited_s <= patience_s:
+    vouched = any(answer.within_lease for answer in answers.values())
+    if (snapshot.restored or (absent and not vouched)) and waited_s <= patience_s:
         return None
-    all_vouch = not absent and all(answers[node].remembers for node in members)
+    all_vouch = vouched or (not absent and all(answers[node].remembers for node in members))
     expect = snapshot.unchanged(MAP, RESTORED, NODES + caller)
     delete = (WAITING + caller, RESTORED, *(() if current else (OPENED,)))
     if snapshot.restored:

@@ -27,6 +27,7 @@ from kvpact.membership.registry import (
     MAP,
     MAX_VOUCHED,
     NODES,
+    OPENED,
     RESTORED,
     WAITING,
     Change,
@@ -35,6 +36,7 @@ from kvpact.membership.registry import (
     Waiting,
 )
 from kvpact.membership.silences import Silences
+from kvpact.membership.storemap import StoreMap
 from kvpact.membership.timing import ALIVE_TTL_S, LEASE_S, PROBATION_S, ROUND_S, SLOW_S
 from kvpact.timing import RECOVERY_S
 
@@ -50,12 +52,16 @@ class Applicant(NamedTuple):
     capacity_bytes: int
     arena_id: str = ""  # random, and new whenever the node starts empty
     keeps_blocks: bool = True
+    protocol: int = 0
 
 
 class LeaseKeeper:
     def __init__(self, node: Applicant, memory: Memory, resumed: bool, rng: Random) -> None:
         """`resumed` says that the node has an earlier process's blocks. `memory` may be any
         earlier one."""
+        self._vouches_until_s = memory.leased_until_s if memory.is_of(node.arena_id, resumed) else 0
+        self._last_seen = memory.version, memory.stamp
+        self._vouched_call = ""  # a roll call that it has answered by then
         memory = memory.inherited(node.arena_id, resumed)
         last = memory.last
         if last and (last.socket_id, last.address) != (node.socket_id, node.address):
@@ -81,7 +87,7 @@ class LeaseKeeper:
         self._incarnation = ""  # of a registration since which the node has stayed in touch
         self._has_served = self._saw_outage = False
         self._slow_snapshots = 0  # in a row
-        self._is_slow = False  # when it registered
+        self._is_slow = False  # at some time since it last served
         self._asked_s = -inf
         self._restored_revision = 0
         self._salted: tuple[object, ...] = ()  # what the salts below were made from
@@ -100,6 +106,7 @@ class LeaseKeeper:
         address, record = self._node.address, snapshot.records.get(self._node.address)
         self._silences.note(snapshot, refusing, now)
         self._served_unasked |= self.permit.tenure > 0 and now >= self.resumes_s
+        self._follow_last_lease(snapshot.map, now)
         restored_revision = snapshot.revisions.get(RESTORED, 0)
         if (memory := self.memory.about(snapshot.map)) is not self.memory:
             self.memory, self.permit = memory, PlacedPermit()
@@ -116,8 +123,12 @@ class LeaseKeeper:
         self._saw_outage |= self._has_served and now - self._asked_s > longest_break_s
         self._asked_s, self._restored_revision = asked_s, restored_revision
         self._slow_snapshots = self._slow_snapshots + 1 if now - asked_s > SLOW_S else 0
+        self._is_slow |= self._slow_snapshots > 1
         self.registered = self.busy = False
         self.reads_all = address in snapshot.editors or address == snapshot.first_waiting
+        if snapshot.least_protocol > self._node.protocol:
+            self.obstacle, self.lease = "the store has been upgraded; upgrade this node", Lease()
+            return None
         if gone_back:
             self.obstacle = "etcd has gone back in time"
             cause = "etcd has gone back in time, so the store stops"
@@ -131,6 +142,14 @@ class LeaseKeeper:
         if snapshot.restored:  # having been vouched for before the restore no longer counts
             return self._register(snapshot, record, now)
         return self._serve(snapshot, record, asked_s, now)
+
+    def _follow_last_lease(self, current: StoreMap | None, now: float) -> None:
+        """The last process's lease counts while it lasts, and each map follows from the last."""
+        lasts = 0 < self._vouches_until_s - now <= LEASE_S
+        if lasts and current and current.descends_from(*self._last_seen):
+            self._last_seen = storemap.MAP_ID.unpack(current.id)
+        else:
+            self._vouches_until_s = 0
 
     def _stay_out(self, snapshot: Snapshot, record: NodeRecord | None) -> Change | None:
         """Only the process that was drained ends, so that a supervisor's next one stays up."""
@@ -170,10 +189,10 @@ class LeaseKeeper:
                 on_probation=snapshot.map is not None and address in snapshot.map.lost,
                 arena_id=self._node.arena_id,
                 keeps_blocks=self._node.keeps_blocks,
+                protocol=self._node.protocol,
             )
             # It answers a roll call at once, since its key may not last until its next round.
             first = snapshot.waiting.get(snapshot.first_waiting)
-            self._is_slow = self._slow_snapshots > 1
             put[WAITING + address] = json.encode(
                 self._answer(first.caller if first else "", snapshot)
             )
@@ -183,6 +202,11 @@ class LeaseKeeper:
         # A new map also lets a backup from before it be noticed.
         if snapshot.map and why_anew:
             new = storemap.begin_tenure(snapshot.map, address, self._rng)
+            if address in new.nodes:
+                new, expect = (
+                    storemap.seize(new, snapshot.handed_over),
+                    expect | snapshot.unchanged(OPENED),
+                )
             cause = f"{address} {why_anew}, so it starts empty"
         elif snapshot.map and old and self._replaces_directory(snapshot, old):
             new = storemap.next_version(snapshot.map, self._rng)
@@ -240,7 +264,12 @@ class LeaseKeeper:
         remembers = False
         if current := snapshot.map:
             remembers = self.memory.vouches_for(current.era) if current.era else self._resumed
-        return Waiting(caller, remembers, self._has_served, self._saw_outage, self._is_slow)
+        if self._vouches_until_s and remembers:
+            self._vouched_call = caller
+        within_lease = remembers and caller != "" and caller == self._vouched_call
+        return Waiting(
+            caller, remembers, self._has_served, self._saw_outage, self._is_slow, within_lease
+        )
 
     def _serve(
         self, snapshot: Snapshot, record: NodeRecord, asked_s: float, now: float
@@ -250,13 +279,17 @@ class LeaseKeeper:
         if salted != self._salted or not self.permit.map_id:
             self.permit = permit_of(snapshot, address, record.contents_id)
         if salted != self._salted:
+            # A step is likely to be followed by another; a new era or an eviction is not.
+            new_era = current and self.memory.eras[-1:] not in ((), (current.era,))
+            if not (new_era or (current and current.seized == current.version)):
+                self._alert_until_s = now + 2 * ROUND_S
             self._salted, self._salts = salted, salts_of(*salted)
-            self._alert_until_s = now + 2 * ROUND_S
         self.lease, self._saw_outage = Lease(asked_s + LEASE_S, self._salts), False
+        self._is_slow = False
         self.memory = self.memory.after(snapshot, address, record)
         self.obstacle, self.registered, self._has_served, self.leaving = "", True, True, False
         self.busy = current is None or not snapshot.handed_over or now < self._alert_until_s
-        if current and address in current.givers and record.applied < current.handover:
+        if current and not snapshot.handed_over and record.applied < current.must_hear(address):
             return _rewrite(snapshot, address, structs.replace(record, applied=current.version))
         # The node says so itself, since its key under ALIVE would outlive it by two seconds.
         if record.on_probation and now >= self.probation_ends_s:

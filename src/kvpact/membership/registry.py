@@ -10,7 +10,7 @@ from kvpact.identity import ID_BYTES
 from kvpact.membership.storemap import StoreMap, decode_map
 
 MAP = "map"
-OPENED = "opened"  # the last handover whose givers have all let go
+OPENED = "opened"  # the last handover whose givers have all let go, and then perhaps NEEDS
 RESTORED = "restored"  # a node has seen etcd go back in time; nobody serves until a new era
 NODES = "nodes/"  # a node's record, rewritten whenever its key under ALIVE is made
 ALIVE = "alive/"  # vanishes with an etcd lease, about two seconds after its node falls silent
@@ -19,6 +19,8 @@ DRAIN = "drain/"  # the node must leave, and stay out until an operator removes 
 RETIRED = "retired/"  # a generation's id in hex; the value is its name
 LAST_RETIRED = "last-retired"  # the latest ids of those, so that the rest need not be read again
 
+# Followed by a protocol version. Releases up to 0.3 cannot read it, which keeps their nodes out.
+NEEDS = b", for kvpact nodes of at least protocol "
 MAX_LAST_RETIRED = 16
 EDITORS = 3  # the first living nodes by address read every key, and change the map
 MAX_VOUCHED = 32  # nodes in one transaction; etcd allows it 128 operations
@@ -37,6 +39,7 @@ class NodeRecord(Struct, frozen=True, rename={"socket_id": "seat", "contents_id"
     arena_id: str = ""  # of the blocks that last served the address; empty up to release 0.3
     keeps_blocks: bool = True  # they are in a data directory, and so may outlive the process
     loads: int = 0  # how many processes have been slow to load them since one last registered
+    protocol: int = 0  # that it speaks to executors; 0 up to release 0.3
 
 
 class Waiting(Struct, frozen=True):
@@ -45,6 +48,7 @@ class Waiting(Struct, frozen=True):
     interrupted: bool = False  # this process has served, so it is not just starting
     saw_outage: bool = False  # it lost its lease to more than a short break of its own link
     slow: bool = False  # so slow to reach etcd that it could not call the roll
+    within_lease: bool = False  # it remembers, and answered before its last process's lease ended
 
 
 @dataclass(frozen=True)
@@ -57,6 +61,7 @@ class Snapshot:
     map: StoreMap | None
     packed_map: bytes
     opened: int
+    least_protocol: int  # of a node that may join
     records: Mapping[str, NodeRecord]
     alive: frozenset[str]
     alive_count: int
@@ -64,6 +69,7 @@ class Snapshot:
     unwanted: frozenset[str]  # the nodes under DRAIN, whether or not they have left
     last_retired: bytes
     retired: frozenset[bytes] = frozenset()
+    is_full: bool = False  # etcd answers, but lets no node register
 
     def unchanged(self, *keys: str) -> dict[str, int]:
         return {key: self.revisions.get(key, 0) for key in keys}
@@ -141,13 +147,15 @@ def read_snapshot(entries: Entries, whole: bool, alive_count: int) -> Snapshot:
         prefix, slash, name = key.partition("/")
         if slash:
             under.setdefault(prefix + slash, {})[name] = value
+    opened, _, protocol = entries.get(OPENED, (b"0", 0))[0].partition(NEEDS)
     try:
         return Snapshot(
             whole,
             {key: revision for key, (_, revision) in entries.items()},
             decode_map(entries[MAP][0]) if MAP in entries else None,
             entries[MAP][0] if MAP in entries else b"",
-            int(entries[OPENED][0]) if OPENED in entries else 0,
+            int(opened),
+            int(protocol or 0),
             {node: _record(value) for node, value in sorted(under[NODES].items())},
             frozenset(under[ALIVE]),
             alive_count,

@@ -27,7 +27,7 @@ class Silences:
 
     def note(self, snapshot: Snapshot, refusing: Container[str], now: float) -> None:
         """`refusing` are the `suspects` whose addresses refuse connections."""
-        if now - self._now > ALIVE_TTL_S:
+        if now - self._now > ALIVE_TTL_S or snapshot.is_full:
             self.forget()
         members = snapshot.map.nodes if snapshot.map and snapshot.whole else ()
         states = {}

@@ -28,6 +28,7 @@ RANGES_A_NODE = 24  # at least; so one range more or less changes a share by und
 RAMP_STEPS = 3  # a node takes or gives up its share in up to this many maps
 SMALL_STEP = 1 / 256  # of all ranges: so much may always move at once
 MAX_REMEMBERED = 256
+MAX_ERAS = 16
 FIRST_TENURE = 1  # of each member of a map that lists none
 MAP_ID = struct.Struct("<II")  # a version and its stamp
 
@@ -53,6 +54,8 @@ class StoreMap(Struct, frozen=True):
     kept_era: Era | None = None  # an earlier one, whose placed keys live on
     tenures: tuple[int, ...] = ()  # one for each of `nodes`
     first_era: str = ""  # see `origin`
+    past_eras: tuple[str, ...] = ()  # the latest that led to this one
+    seized: int = 0  # the last version that took ranges from a node which may not know it
 
     def __post_init__(self) -> None:
         count = len(self.owners)
@@ -82,6 +85,12 @@ class StoreMap(Struct, frozen=True):
     def origin(self) -> str:
         """Tells the store from one of the same name in another etcd. It outlasts every era."""
         return self.first_era or self.placed_era.name
+
+    def must_hear(self, node: str) -> int:
+        """The version that this member must say that it has, before the last handover opens."""
+        if self.seized >= self.handover:
+            return self.seized
+        return self.handover if node in self.givers else 0
 
     def descends_from(self, version: int, stamp: int) -> bool:
         """Whether that map is this one, or one of the recent ones that led to it."""
@@ -144,7 +153,8 @@ def begin_era(old: StoreMap, rng: Random, keep_blocks: bool = False) -> StoreMap
     """The same owners, with every range empty. Only a map that has no era can `keep_blocks`."""
     assert not (keep_blocks and old.era)
     era = rng.randbytes(12).hex()
-    new = structs.replace(next_version(old, rng), first_era=old.origin or era)
+    past = tuple(filter(None, (*old.past_eras, old.era)))[-MAX_ERAS:]
+    new = structs.replace(next_version(old, rng), first_era=old.origin or era, past_eras=past)
     return structs.replace(new, era=era, named_before_eras=keep_blocks, kept_era=None)
 
 
@@ -162,6 +172,14 @@ def begin_tenure(old: StoreMap, address: str, rng: Random) -> StoreMap:
         for owner, version in zip(old.owners, old.since, strict=True)
     ]
     return structs.replace(new, tenures=tuple(tenures), since=tuple(since))
+
+
+def seize(new: StoreMap, handed_over: bool) -> StoreMap:
+    """Keeps this version's new ranges closed, as in a handover, until the members know of it.
+    Their old owner may come back with a restored etcd, and nobody must vouch for that."""
+    if handed_over:
+        new = structs.replace(new, handover=new.version, givers=())
+    return structs.replace(new, seized=new.version)
 
 
 def _new_tenure(rng: Random) -> int:

@@ -26,8 +26,8 @@ RESTART_S: Final = 60.0
 """A node that stops for a planned restart keeps its ranges this much longer."""
 LEAVE_S: Final = 2.5 * CALL_TIMEOUT_S
 """It tries this long to say so, which takes it past two silent members of etcd."""
-SLOW_S: Final = ALIVE_TTL_S / 3
-"""A node whose snapshots take longer may lose its key between two rounds."""
+SLOW_S: Final = ALIVE_TTL_S / 5
+"""A node whose calls take longer may lose its key within one round."""
 ROLL_CALL_S: Final = 2 * RECOVERY_S
 """A roll call waits no longer for a node that keeps turning up and never answers. Two short breaks
 in a row fit in it."""

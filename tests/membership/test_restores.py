@@ -1,0 +1,115 @@
+"""Who may vouch for an etcd that could have been restored, and what that costs."""
+
+from unittest.mock import patch
+
+import pytest
+from msgspec import structs
+from planted import assert_caught
+
+from kvpact.membership import storemap
+from kvpact.membership.timing import LEASE_S
+from simulation.membership import World, simulate
+from simulation.membership.stories import FAILOVER_S, FORMED_S, succession, swap
+
+
+def eviction_opens_at_once():
+    return patch.object(storemap, "seize", lambda new, _: new)
+
+
+def era_forgets_its_past():
+    real = storemap.begin_era
+    return patch.object(
+        storemap,
+        "begin_era",
+        lambda *args, **named: structs.replace(real(*args, **named), past_eras=()),
+    )
+
+
+@pytest.mark.parametrize("story", [swap, succession])
+@pytest.mark.parametrize(
+    "seeds", [range(3), pytest.param(range(3, 40), marks=pytest.mark.slow)], ids=["few", "many"]
+)
+def test_a_restore_that_few_could_notice_brings_back_no_replaced_write(story, seeds):
+    assert all(simulate(seed, story=story)["hit"] for seed in seeds)
+
+
+@pytest.mark.parametrize(
+    ("bug", "story"), [(eviction_opens_at_once, swap), (era_forgets_its_past, succession)]
+)
+def test_those_stories_catch_a_planted_bug(bug, story):
+    assert_caught(bug, "one write", lambda seed: simulate(seed, story=story), 40)
+
+
+@pytest.fixture
+def world():
+    """Of at least three nodes, with every block stored."""
+    world = World(0)
+    world.join()
+    world.clock.run(FORMED_S)
+    assert world.everywhere(world.write)
+    yield world
+    for node in world.nodes:
+        node.end()
+
+
+def others_keep_their_blocks(world, before, lost):
+    world.blocks = [b for b in world.blocks if world.address_of(before, b) != lost.address]
+    assert world.blocks
+    return world.everywhere(world.read, 0)
+
+
+LIKE_A_RESTORE = pytest.mark.xfail(
+    strict=True, reason="the others cannot tell it from their eviction and a restore of etcd"
+)
+
+
+@pytest.mark.parametrize("empty_first", [False, True])
+@pytest.mark.parametrize("away_s", [0.5, 3, pytest.param(2 * LEASE_S, marks=LIKE_A_RESTORE)])
+def test_a_node_that_starts_empty_at_a_joint_restart_costs_only_its_own_blocks(
+    world, away_s, empty_first
+):
+    before, (empty, *others) = world.snapshot().map, world.living()
+    for node in world.living():
+        node.stop_for_restart()
+    world.restart(empty, 0 if empty_first else away_s + 1, with_blocks=False)
+    for node in others:
+        world.restart(node, away_s, with_blocks=True)
+    world.clock.run(world.clock.now + away_s + FAILOVER_S)
+    assert others_keep_their_blocks(world, before, empty)
+
+
+@LIKE_A_RESTORE
+def test_a_node_that_dies_during_an_outage_of_etcd_costs_only_its_own_plain_keys(world):
+    before, dead = world.snapshot().map, world.nodes[0]
+    world.restore(world.etcd.backup(), 7)
+    dead.alive = False
+    world.clock.run(world.clock.now + 7 + 2 * FAILOVER_S)
+    assert others_keep_their_blocks(world, before, dead)
+
+
+def test_a_store_keeps_older_releases_out_once_all_its_nodes_are_upgraded():
+    def opened():
+        return world.etcd._keys.get(b"/kvpact/store/opened", [None])[0]
+
+    with patch.object(World, "protocol", 0):
+        world = World(0)
+        world.join()
+        world.clock.run(FORMED_S)
+    try:
+        for node in world.living():
+            assert opened() is None or opened().value.isdigit()  # as those releases read it
+            node.stop_for_restart()
+            node.applicant = node.applicant._replace(protocol=1)
+            world.start(node, with_blocks=True)
+            world.clock.run(world.clock.now + 2)
+        assert not opened().value.isdigit()
+        world.join()
+        world.clock.run(world.clock.now + 5)
+        assert world.snapshot().handed_over and not opened().value.isdigit()
+        before, world.protocol = world.snapshot().map, 0
+        world.join()
+        world.clock.run(world.clock.now + 5)
+        assert world.snapshot().map == before and "upgrade" in world.nodes[-1].keeper.obstacle
+    finally:
+        for node in world.nodes:
+            node.end()
