@@ -68,6 +68,7 @@ class Link:
         self.other = self.handler = None
         self.max_message = sys.maxsize
         self.closed = False
+        self.reached = f"{process.host}:7000"
         self._network = network
         self._clock = network.clock
         # Places in the stream that this end sends: written >= flushed >= left >= arrived >= read.

@@ -17,3 +17,7 @@ write a header by hand now rename it into place, as a node does; their assertion
 
 **Cost.** A directory of 0.1 or 0.2 starts empty at its upgrade if `chmod` or `chown` was run on its header or
 witness.
+
+**An independent test of the fix** got past it by removing a file after the restore, which moves the
+directory's time. So an upgrade now also leaves an empty file in `/dev/shm`, which no earlier backup has, and
+an unsealed witness does not count beside it.

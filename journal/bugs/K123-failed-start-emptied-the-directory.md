@@ -16,3 +16,7 @@ so ends in its set-up there; its first half passes.
 **Test.** `tests/store/test_restores.py`.
 
 **Cost.** None.
+
+**An independent test of the fix** found one more late failure, a full `/dev/shm`, which the check now covers.
+Left as a lead: with `ulimit -v` a few MiB above what the check asks for, a thread once failed to start after
+the directory was emptied.

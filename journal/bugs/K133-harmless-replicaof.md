@@ -12,3 +12,6 @@ an hour.
 **Test.** `tests/valkey/test_upkeep.py`.
 
 **Cost.** None.
+
+**An independent test of the fix** found it again after a restart from a snapshot, which leaves a second id.
+That id now counts only if it has appeared since the last `REPLICAOF`.

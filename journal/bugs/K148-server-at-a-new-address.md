@@ -13,3 +13,6 @@ still taken as it is, since a seed may lead to several servers.
 **Test.** `tests/valkey/test_upkeep.py`.
 
 **Cost.** None.
+
+**An independent test of the fix** found it again where one server took another's old address. Slots are now
+moved by their member's name.

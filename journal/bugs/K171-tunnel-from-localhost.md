@@ -16,3 +16,6 @@ key is stored.
 
 **Cost.** Plain keys through such a tunnel, or through a container's port that is published on localhost, need
 `--fixed-address`. They already did if the two ports differed.
+
+**An independent test of the fix** got past it with another name for loopback. The node now goes by the
+address that the caller's socket really reached.

@@ -13,3 +13,6 @@ some slots have no known owner, it says so and fails.
 **Test.** `tests/valkey/test_upkeep.py`.
 
 **Cost.** None.
+
+**An independent test of the fix** found that it had broken `retire` through a seed that leads to any member:
+one was skipped. Each member is now reached by whichever of its addresses answers under its name.

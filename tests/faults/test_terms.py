@@ -83,7 +83,7 @@ def test_lost_queries_hold_no_later_look_up_back_and_their_answers_are_ignored(m
     assert all(answer == ["found"] for answer in answers)
 
 
-@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost", "LocalHost"])
 @pytest.mark.parametrize("flags", [(), ("--fixed-address",)])
 def test_another_machines_localhost_gets_plain_keys_only_on_the_operators_word(
     cluster, host, flags

@@ -33,10 +33,11 @@ def as_left_by_release_0_2(node, data):
         witness.write(digest(text))
 
 
+@pytest.mark.parametrize("tidied", [False, True])
 @pytest.mark.parametrize("for_witness", ["-r", "-a"])
 @pytest.mark.parametrize("for_directory", ["-r", "-a"])
 def test_a_backup_from_before_witnesses_were_sealed_does_not_pass_for_current(
-    cluster, tmp_path, for_directory, for_witness
+    cluster, tmp_path, for_directory, for_witness, tidied
 ):
     data, backup = tmp_path / "data", tmp_path / "backup"
     node = durable_node(cluster, data)
@@ -51,6 +52,8 @@ def test_a_backup_from_before_witnesses_were_sealed_does_not_pass_for_current(
     time.sleep(0.05)  # file times are coarse
     subprocess.run(["cp", for_directory, backup / data.name, tmp_path], check=True)
     subprocess.run(["cp", for_witness, backup / witness.name, witness], check=True)
+    if tidied:  # which moves the directory's own time
+        (data / "kvpact.terms").unlink()
     assert served(node) is None
 
 
@@ -64,3 +67,14 @@ def test_a_start_that_a_limit_of_the_process_ends_loses_no_block(cluster, tmp_pa
     assert failed.returncode == 2
     assert served(node) == b"old"
     assert f"ulimit {limit.split()[0]}" in failed.stderr
+
+
+def test_a_start_with_no_room_for_a_witness_loses_no_block(cluster, tmp_path, own_network):
+    node = durable_node(cluster, tmp_path)
+    store(node, b"old")
+    fill = 'mount -t tmpfs -o size=4k tmpfs /dev/shm && echo >/dev/shm/full && exec "$@"'
+    full = ["unshare", "-rm", "sh", "-c", fill, "sh", sys.executable, "-m", "kvpact"]
+    flags = ["--listen", cluster.address(), "--data-dir", tmp_path, "--capacity", "1MiB"]
+    failed = subprocess.run([*full, "store", *flags], capture_output=True, text=True, timeout=30)
+    assert "/dev/shm is full" in failed.stderr
+    assert served(node) == b"old"

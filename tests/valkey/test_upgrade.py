@@ -60,7 +60,7 @@ def server(request, start, release):
 
 def test_the_library_is_the_one_that_was_released():
     """If this fails, put the old name first in EARLIER_FUNCTIONS, and its library in LIBRARIES."""
-    assert FUNCTION == b"kvpact_d7af55aa5db4"
+    assert FUNCTION == b"kvpact_276a0f653d23"
 
 
 def test_both_releases_serve_each_others_blocks(server, rules):
@@ -139,6 +139,15 @@ def test_an_old_replica_gets_the_answers_that_its_own_library_gave(server, relea
     before = answers()
     connect(server)
     assert answers() == before
+
+
+def test_a_slot_that_is_half_moved_does_not_stop_the_upgrade(start):
+    server, other = start(2)
+    old = load(server, "0.3")
+    server.ask("CLUSTER", "SETSLOT", 0, "MIGRATING", other.ask("CLUSTER", "MYID"))
+    write(server, old, KEYS[1], 1)
+    connect(server)
+    assert stamps(server)[1] == 1
 
 
 def test_ranks_that_start_together_keep_every_block(server):

@@ -1,5 +1,6 @@
 """An operator's ordinary steps cost no block that they need not, and put no server out of use."""
 
+import itertools
 import subprocess
 
 import pytest
@@ -9,6 +10,7 @@ from proxy import Proxy
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.retire import retire
+from kvpact.backends.valkey.topology import Topology
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS = [b"%d" % n for n in range(16)]
@@ -20,6 +22,13 @@ def stores(replica):
 
 def finds(replica):
     return all(replica.run("lookup", KEYS).ok)
+
+
+def restart_from_a_snapshot(server):
+    eventually(lambda: b"rdb_bgsave_in_progress:0" in server.ask("INFO", "persistence"))
+    server.ask("SAVE")
+    server.kill()
+    server.start()
 
 
 @pytest.fixture
@@ -44,10 +53,7 @@ def test_the_end_of_a_backups_backlog_costs_no_block(cluster, start, back_up, th
     back_up(server)
     assert stores(replica)
     if then == "restart":
-        eventually(lambda: b"rdb_bgsave_in_progress:0" in server.ask("INFO", "persistence"))
-        server.ask("SAVE")
-        server.kill()
-        server.start()
+        restart_from_a_snapshot(server)
     else:
         server.ask("CONFIG", "RESETSTAT")
     eventually(lambda: stores(replica))
@@ -58,8 +64,12 @@ def test_the_end_of_a_backups_backlog_costs_no_block(cluster, start, back_up, th
     assert finds(replica)
 
 
-def test_a_backup_after_a_replicaof_that_changed_nothing_costs_no_block(cluster, start, back_up):
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_replicaof_that_changes_nothing_costs_no_block(cluster, start, back_up, restarted):
     store = (server,) = start(1, "--repl-diskless-sync-delay", 0)
+    if restarted:  # so that it has a backlog, and a second id
+        back_up(server)
+        restart_from_a_snapshot(server)
     replica = cluster.replica(ranks=1, store=store.url)
     assert stores(replica)
     server.ask("REPLICAOF", "NO", "ONE")
@@ -111,3 +121,21 @@ def test_retire_does_not_take_a_blank_server_for_the_cluster(start):
     retire(parse_location("valkey://" + ",".join(server.address for server in store)), "g1")
     for server in others:
         assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", "kvpact_retired_*")
+
+
+def test_retire_reaches_every_member_through_a_seed_that_leads_to_any(cluster, start):
+    store = start(3)
+    seed, turns = cluster.enter_context(Proxy(store[0].address)), itertools.cycle(store)
+    join = seed._join
+    seed._join = lambda near: (setattr(seed, "target", next(turns).address), join(near))
+    assert retire(parse_location(f"valkey://{seed.address}"), "g1") == [None] * 3
+    for server in store:
+        assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", "kvpact_retired_*")
+
+
+def test_two_servers_that_are_listed_at_one_address_keep_their_own_slots():
+    lines = (
+        "a old:1@2 myself,master - 0 0 1 connected 0-9\nb old:1@2 master - 0 0 2 connected 10-16383"
+    )
+    topology = Topology.of_cluster(lines, "new:1").moved({"a": "new:1", "b": "old:1"})
+    assert topology.ranges == ((0, 9, "new:1"), (10, 16383, "old:1"))

@@ -52,10 +52,12 @@ from kvpact.store.segment import Saved
 from kvpact.store.terms import SavedTerm
 from kvpact.store.witness import (
     TOKEN_BYTES,
+    check_witness_room,
     create_witness,
     open_witness,
     replace_token,
     revoke_witnesses,
+    upgrade_mark,
 )
 from kvpact.wire.address import join_address
 
@@ -187,7 +189,9 @@ class DataDirectory(ExitStack):
         if header.inodes != self._inodes():
             raise Unproven("the directory or one of its files is a copy")
         token = digest(text, size=TOKEN_BYTES)
-        ledger_digest = open_witness(self._listener, token, self._header_is_untouched())
+        upgraded = upgrade_mark(digest(header.nonce))
+        may_be_unsealed = self._header_is_untouched() and not upgraded.exists()
+        ledger_digest = open_witness(self._listener, token, may_be_unsealed)
         self._allocate()  # a tool may have punched holes since
         ledger = self._map_ledger(ledger_digest)
         saved = ledger.load(self._retired)
@@ -197,6 +201,7 @@ class DataDirectory(ExitStack):
             saved_terms = self._read(TERMS, TERMS_BYTES)
             self.terms = msgspec.json.decode(saved_terms, type=dict[str, SavedTerm])
         if header.kvpact_data_version < FORMAT_VERSION:
+            upgraded.touch(0o600)
             header.kvpact_data_version = FORMAT_VERSION
             replace_token(self._listener, self._write_header(header))
         return ledger, saved
@@ -278,6 +283,7 @@ class DataDirectory(ExitStack):
                 f"{self._path} needs {format_size(needed)} of space, and its file system has "
                 f"{format_size(free)} free; lower --capacity or make room",
             )
+        check_witness_room(self._listener)
         needed += WORKING_BYTES
         if needed > (available := available_bytes() + held):
             raise OSError(

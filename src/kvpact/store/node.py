@@ -23,7 +23,7 @@ from kvpact.store.stalls import Stalls
 from kvpact.store.terms import NO_SALT, THROUGH_A_TUNNEL, Keeper, OwnSalt, Terms
 from kvpact.store.turns import Turns
 from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
-from kvpact.wire.address import is_loopback
+from kvpact.wire.address import is_loopback, split_address
 from kvpact.wire.links import Link, Network, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
     FROM_EXECUTOR,
@@ -76,8 +76,8 @@ def _from_executor(greeting: bytes) -> ExecutorGreeting | None:
         return None
     try:
         caller = msgpack.decode(greeting.removeprefix(FROM_EXECUTOR), type=ExecutorGreeting)
-        if not caller.store_id and is_loopback(caller.address) and caller.network != own_network():
-            caller.address = THROUGH_A_TUNNEL
+        if not caller.store_id:
+            split_address(caller.address)
     except (DecodeError, ValueError):
         raise ProtocolError("a greeting with no store and no address") from None
     return caller
@@ -249,7 +249,11 @@ class Node:
             link.flush()
             return link.close("answered", reset=False)
         caller = _from_executor(greeting)
-        session = Session(self, link, caller.address if caller else "")
+        address = caller.address if caller else ""
+        if caller and address and caller.network != own_network() and is_loopback(link.reached):
+            address = THROUGH_A_TUNNEL
+            self.terms.called_at(address)
+        session = Session(self, link, address)
         link.handler, link.max_message = session, MAX_MESSAGE_BYTES
         self.clients.add(session, caller.serial if caller else None)
 

@@ -7,9 +7,10 @@ its address's witness before it serves, whether or not it has a directory of its
 The witness could be restored too. But that moves its change time, which no tool can set back,
 while the node's own writes go through a mapping and leave it alone. So its token is sealed with
 that time. Releases up to 0.2 left it unsealed, and such a witness counts only if the times of the
-files show that no tool has written them since.
+files show that no tool has written them since, and the directory has not been upgraded before.
 """
 
+import errno
 import ipaddress
 import mmap
 import os
@@ -27,6 +28,17 @@ _BYTES = TOKEN_BYTES + 16
 def witness_path(listener: socket.socket) -> Path:
     host, port = listener.getsockname()[:2]
     return FOLDER / f"kvpact-witness-{port}-{host}"
+
+
+def upgrade_mark(name: bytes) -> Path:
+    """An empty file. No backup from before that directory's upgrade has it, so none removes it."""
+    return FOLDER / f"kvpact-upgraded-{name.hex()}"
+
+
+def check_witness_room(listener: socket.socket) -> None:
+    memory = os.statvfs(FOLDER)
+    if memory.f_blocks and not memory.f_bavail and not witness_path(listener).exists():
+        raise OSError(errno.ENOSPC, f"too little shared memory: {FOLDER} is full")
 
 
 def revoke_witnesses(listener: socket.socket, keep_own: bool = False) -> None:

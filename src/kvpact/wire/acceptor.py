@@ -144,6 +144,7 @@ class _Caller:
             self.connection.close(reply.reason, reset=False)
         elif isinstance(step, Proof):
             del self._acceptor.unproven[self]
+            self.connection.reached = self._hello.reached if self._hello else ""
             self._acceptor.opened(self.connection, step.greeting)
 
     def on_close(self, cause: str) -> None:

@@ -79,14 +79,12 @@ def numeric_address(socket_address: tuple[Any, ...]) -> str:
     return join_address(host.partition("%")[0], port)
 
 
-def is_loopback(address: str) -> bool:
-    """Whether it leads somewhere else from each machine."""
-    host = split_address(address)[0]
-    try:
-        ip = ipaddress.ip_address(host)
-    except ValueError:
-        return host == "localhost"
-    return ip.is_loopback or ip.is_unspecified
+def is_loopback(numeric: str) -> bool:
+    """Whether the address leads somewhere else from each machine."""
+    with suppress(ValueError):
+        ip = ipaddress.ip_address(split_address(numeric)[0])
+        return ip.is_loopback or ip.is_unspecified
+    return False
 
 
 def is_local(numeric_host: str) -> bool:

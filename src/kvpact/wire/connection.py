@@ -36,6 +36,7 @@ class Connection(Framer):
     def __init__(
         self, loop: Loop, pump: Pump, sock: socket.socket, handler: Handler, max_message: int
     ) -> None:
+        self.reached = ""
         self._loop = loop
         self._pump = pump
         self._sock = sock

@@ -41,6 +41,7 @@ class Link(Protocol):
     handler: Handler  # set by whoever is given the link
     max_message: int  # a longer message closes the link
     closed: bool
+    reached: str  # on the listener's side: the numeric address that the caller connected to
     written: int  # bytes given to `send`
 
     @property

@@ -20,6 +20,7 @@ local now_ms -- as of the last `read_clock`
 
 local seen_replid, had_backlog -- what the last check found
 local replicating = false -- true from the first sign of a replica until its backlog is gone
+local harmless_second_id -- one that a restart from a file has left
 local past_syncs, past_turns = 0, 0 -- the commands that are known to have left no replica behind
 
 local function refuse(reason)
@@ -51,10 +52,13 @@ local function check_replication(info)
   local syncs = count_calls(used, 'psync')
   local turns = count_calls(used, 'replicaof') + count_calls(used, 'slaveof')
     + count_calls(used, 'cluster|replicate')
-  -- A promotion keeps the old id as the second. A REPLICAOF that changes nothing leaves no sign.
-  local has_second_id = find(info, 'master_replid2:0*[1-9a-f]')
+  -- A promotion makes the old id the second. A REPLICAOF that changes nothing leaves no sign.
+  local second_id = match(info, 'master_replid2:(%x+)')
+  local has_second_id = find(second_id, '[^0]')
+  local has_turned = turns ~= 0 and turns ~= past_turns
+  if not has_turned then harmless_second_id = second_id end
   local replicated = (syncs ~= 0 and syncs ~= past_syncs)
-    or (has_second_id and turns ~= 0 and turns ~= past_turns)
+    or (has_turned and has_second_id and second_id ~= harmless_second_id)
   local has_replica = find(info, ',port=[1-9]') -- a backup's client names no port
   if not primary or has_replica or (backlog and replicated) then
     replicating = true

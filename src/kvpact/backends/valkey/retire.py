@@ -1,6 +1,8 @@
 """Retiring a generation: refuse it first, then delete what it left."""
 
+from collections import defaultdict
 from collections.abc import Callable
+from contextlib import ExitStack
 from functools import reduce
 from operator import or_
 from typing import TypeVar
@@ -38,18 +40,33 @@ def _on_each_server(
     location: ValkeyLocation, act: Callable[[Server, bytes], Outcome], generation: str
 ) -> list[ConnectionError | Outcome]:
     outcomes: list[ConnectionError | Outcome] = []
-    addresses, unseen = _servers(location)
+    members, unseen = _members(location)
     if unseen:
         outcomes.append(
             ConnectionError(f"the owners of {unseen} hash slots, which no server names")
         )
-    for address in addresses:
+    for name, addresses in members.items():
         try:
-            with Server(location, address) as server:
+            with _reach(location, name, addresses) as server:
                 outcomes.append(act(server, generation_id(generation)))
         except ServerError as error:
-            outcomes.append(ConnectionError(f"{address}: {error}"))
+            outcomes.append(ConnectionError(f"{addresses[0]}: {error}"))
     return outcomes
+
+
+def _reach(location: ValkeyLocation, name: str, addresses: list[str]) -> Server:
+    """An address may have gone to another member, or lead to any of them."""
+    cause = ServerError("another server answers there")
+    for address in dict.fromkeys(addresses):
+        try:
+            with ExitStack() as stack:
+                server = stack.enter_context(Server(location, address))
+                if server.topology().myself == name:
+                    stack.pop_all()
+                    return server
+        except ServerError as error:
+            cause = error
+    raise cause
 
 
 def _idle_s(server: Server, generation: bytes) -> float | None:
@@ -58,10 +75,10 @@ def _idle_s(server: Server, generation: bytes) -> float | None:
     return idle_ms / 1000 if idle_ms >= 0 else None
 
 
-def _servers(location: ValkeyLocation) -> tuple[list[str], int]:
-    """Every member that any seed knows, and how many hash slots none of them has. One seed may have
-    come back blank, and a member with no slots may be given some later."""
-    addresses, slots = dict[str, str](), 0
+def _members(location: ValkeyLocation) -> tuple[dict[str, list[str]], int]:
+    """The addresses of every member that any seed knows, and how many hash slots none of them has.
+    One seed may have come back blank, and a member with no slots may be given some later."""
+    members, slots = defaultdict[str, list[str]](list), 0
     for seed in location.seeds:
         try:
             with Server(location, seed) as server:
@@ -69,11 +86,12 @@ def _servers(location: ValkeyLocation) -> tuple[list[str], int]:
         except ServerError as error:
             cause = f"could not reach {seed}: {error}"
         else:
-            addresses = topology.addresses | addresses | {topology.myself: seed}
+            for name, address in [*topology.addresses.items(), (topology.myself, seed)]:
+                members[name].append(address)
             slots = reduce(or_, topology.slots.values(), slots)
-    if not addresses:
+    if not members:
         raise ConnectionError(cause)
-    return sorted(set(addresses.values())), HASH_SLOTS - slots.bit_count()
+    return members, HASH_SLOTS - slots.bit_count()
 
 
 def _retire_on(server: Server, generation: bytes) -> None:

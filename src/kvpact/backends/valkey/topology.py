@@ -17,6 +17,7 @@ class Topology:
     # A bit for each hash slot, by the name of every server in the cluster.
     slots: dict[str, int] = field(default_factory=lambda: {"": (1 << HASH_SLOTS) - 1})
     addresses: dict[str, str] = field(default_factory=dict)  # by name
+    members: tuple[str, ...] = ()  # the name of each range's server
 
     @classmethod
     def of_one(cls, address: str) -> "Topology":
@@ -36,16 +37,20 @@ class Topology:
             if "slave" in flags.split(","):
                 replicas.append(address)
             slots = [item for item in slots if not item.startswith("[")]  # those are migrations
-            ranges += [(*_first_and_last(item), address) for item in slots]
+            ranges += [(*_first_and_last(item), address, name) for item in slots]
             masks[name], addresses[name] = slot_mask(slots), address
-        return cls(tuple(sorted(ranges)), True, tuple(replicas), myself, masks, addresses)
+        ranges.sort()
+        served, members = tuple(each[:3] for each in ranges), tuple(each[3] for each in ranges)
+        return cls(served, True, tuple(replicas), myself, masks, addresses, members)
 
     def moved(self, addresses: Mapping[str, str]) -> "Topology":
         """With other addresses for the servers that are named."""
-        new = {old: addresses.get(name, old) for name, old in self.addresses.items()}
-        ranges = tuple((first, last, new.get(old, old)) for first, last, old in self.ranges)
-        by_name = {name: new[old] for name, old in self.addresses.items()}
-        return replace(self, ranges=ranges, addresses=by_name)
+        if not self.clustered:
+            return self
+        new = {name: addresses.get(name, old) for name, old in self.addresses.items()}
+        named = zip(self.ranges, self.members, strict=True)
+        ranges = tuple((first, last, new[name]) for (first, last, _), name in named)
+        return replace(self, ranges=ranges, addresses=new)
 
     @property
     def servers(self) -> list[str]:

@@ -10,6 +10,7 @@ It has no request that returns a label. So it is made to begin an empty write in
 
 import os
 import time
+from contextlib import suppress
 from typing import Any, Protocol
 
 from kvpact.backends.valkey.keys import HASH_SLOTS, key_in_slot
@@ -39,12 +40,12 @@ def replace_earlier_libraries(server: Server) -> bool:
     topology, stamp = server.topology(), os.urandom(8).hex().encode()
     own = topology.slots[topology.myself] if topology.clustered else 1
     slots = [slot for slot in range(HASH_SLOTS) if own >> slot & 1]
-    # The swap takes 25 us a slot, and every rank that starts now would repeat it.
-    turn = [key_in_slot(slot, b"swap") for slot in slots[:1]]
-    while turn and not server.ask("SET", *turn, 1, "NX", "EX", TURN_S):
-        time.sleep(TURN_POLL_S)
-        if not _earlier_libraries(server):
-            return True
+    # The swap takes 25 us a slot, and every rank that starts now would repeat it. That is all that
+    # the turn saves, so the swap goes on without it if the key's slot is on its way elsewhere.
+    turn = key_in_slot(min(slots, default=0), b"swap")
+    with suppress(ConnectionError):
+        while not server.ask("SET", turn, 1, "NX", "EX", TURN_S) and _earlier_libraries(server):
+            time.sleep(TURN_POLL_S)
     if earlier := _earlier_libraries(server):
         # An error inside a transaction does not stop it, so the server must be serving now.
         server.ask("FCALL", earlier[0], 0, "check")
@@ -59,8 +60,8 @@ def replace_earlier_libraries(server: Server) -> bool:
                 ("EXEC",),
             ]
         )
-    if turn:
-        server.ask("DEL", *turn)
+    with suppress(ConnectionError):
+        server.ask("DEL", turn)
     return True
 
 
