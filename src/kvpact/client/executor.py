@@ -42,7 +42,7 @@ from kvpact.client.stats import Stats, read_stats
 from kvpact.client.system import Options, System
 from kvpact.identity import Namespace
 from kvpact.ipc import records
-from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, TURNED_AWAY
+from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, SWITCHING, TURNED_AWAY
 from kvpact.ipc.records import (
     LOOKUP,
     MATCH,
@@ -294,6 +294,7 @@ class Executor:
         """Refuse work from now on: however the switch ends, the weights may have changed."""
         with self._calls.lock:
             self._asked += 1
+            self._calls.words[SWITCHING] = 1
             return self._asked
 
     def _switch(
@@ -327,6 +328,7 @@ class Executor:
             with calls.lock:
                 completions = calls.take_all()
                 self._switched = number
+                calls.words[SWITCHING] = self._switching
                 if number == self._asked:
                     self._unused_switch = None
                 return completions

@@ -24,7 +24,7 @@ from msgspec import msgpack, structs
 
 from kvpact.chains import VISIT_BYTES
 from kvpact.identity import ID_BYTES, digest, generation_id
-from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, Channel
+from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, SWITCHING, Channel
 from kvpact.ipc.records import PrivateName, Token
 
 MAX_NAME_CHARS = 1024
@@ -149,6 +149,19 @@ class Generations:
             self._private_data, self._private = data, _decode(data)
             self._formed_name = _private_name(self._private.tokens)
         return self._private if self._private.own == self._token.own else PrivateName()
+
+
+def has_generation(channel: Channel) -> bool:
+    """What the scheduler's side would find: no switch is under way, and `Generations.name` is set.
+    For the executor's process, which has only the channel."""
+    token_data, private_data = channel.token.get(), channel.private_name.get()
+    if channel.words[SWITCHING] or not token_data:
+        return False
+    token = msgpack.decode(token_data, type=Token)
+    private = _decode(private_data) if private_data else PrivateName()
+    if token.own and private.own == token.own and private.known:
+        return bool(private.tokens) and (not token.name or token.spent == private.tokens)
+    return bool(token.name)
 
 
 def _private_name(tokens: tuple[bytes, ...]) -> str | None:

@@ -49,7 +49,7 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
         from kvpact.metrics.server import serve_scrapes
 
         service.observer = metrics = ExecutorMetrics(
-            config, words, lambda: service.scheduler.readiness
+            config, channel, lambda: service.scheduler.readiness
         )
         serve_scrapes(socket.socket(fileno=fds.metrics), metrics)
     loop.watch(rank_fd, EPOLLIN, lambda _: os._exit(0))

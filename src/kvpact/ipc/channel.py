@@ -16,6 +16,7 @@ TURNED_AWAY = 9  # of SHARES: how many new requests every rank is to refuse
 SHARES = 1 << 16
 OWES_VERDICTS = 10  # 1 while `close` should wait for the nodes to acknowledge some
 # The scheduler's side writes these:
+SWITCHING = 11  # 1 from the start of a switch of generation until one has succeeded
 RESULTS_READ, REQUEST_BYTES = 12, 13
 GENERATION_PRIVATE, GENERATION_RETIRED = 14, 15  # 0 or 1
 QUEUED = 16  # blocks, by kind

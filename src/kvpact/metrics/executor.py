@@ -2,16 +2,17 @@
 
 import os
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 
 from prometheus_client import Histogram
 from prometheus_client.core import Metric
 from prometheus_client.registry import Collector
 
 from kvpact import codes
+from kvpact.client.generations import has_generation
 from kvpact.client.results import KINDS, REASONS, VERDICTS, Pressure
 from kvpact.client.stats import read_stats
-from kvpact.ipc.channel import CODES, OUTCOMES, STATE
+from kvpact.ipc.channel import CODES, OUTCOMES, STATE, Channel
 from kvpact.ipc.records import MATCH, OFFLOAD, READY, RELOAD, Config, Readiness
 
 LATENCY_BUCKETS_S = (0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5)
@@ -27,9 +28,9 @@ Labels = tuple[str, ...]
 
 class ExecutorMetrics(Collector):
     def __init__(
-        self, config: Config, words: Sequence[int], readiness: Callable[[], Readiness]
+        self, config: Config, channel: Channel, readiness: Callable[[], Readiness]
     ) -> None:
-        self._words = words
+        self._channel, self._words = channel, channel.words
         self._readiness = readiness
         self._limit = config.max_queued_blocks
         replica = os.environ.get("KVPACT_REPLICA") or config.ranks[0]
@@ -52,7 +53,7 @@ class ExecutorMetrics(Collector):
         self._timers[kind].observe(time.monotonic() - taken_s)
 
     def collect(self) -> Iterator[Metric]:
-        formed = self._words[STATE] == READY
+        formed = self._words[STATE] == READY and has_generation(self._channel)
         stats = read_stats(self._words, self._readiness(), formed, self._limit, None)
         for name, about, value in (
             ("ready", "1 while the rank takes work.", stats.ready),
