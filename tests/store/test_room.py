@@ -8,6 +8,7 @@ from indexes import Disk, complete, held, run_of, served, store, walk
 from kvpact import codes
 from kvpact.store.index import Index
 from kvpact.store.ledger import Ledger
+from kvpact.store.published import SEGMENT_COST_BYTES
 from kvpact.store.ranking import Ranking
 
 
@@ -131,3 +132,39 @@ def test_a_reload_holds_only_the_blocks_that_it_is_sending(lent):
     assert served(index, new)[new[0]][1] not in [extents for _, extents, _ in sending.values()]
     index.published.take_back(loan)
     assert index.snapshot().used_bytes == index.snapshot().blocks << 20
+
+
+def test_a_ledger_that_a_dead_replica_has_filled_takes_offloads_within_10_s():
+    rng, index = random.Random(0), Disk().open(1 << 20)
+    for _ in range(200):
+        complete(index, run_of(rng, 1))
+    assert complete(index, run_of(rng, 1), now=3)[1] == bytes([codes.STORE_FULL])
+    assert complete(index, run_of(rng, 1), now=8)[1] == bytes([codes.STORED])
+
+
+def test_the_lists_stay_bounded_when_reads_cut_long_segments_to_pieces():
+    rng, index = random.Random(0), Index(16 << 20)
+    index.published.limit_memory(1 << 20)
+    runs = [run_of(rng, 256) for _ in range(16)]
+    for blocks in runs:
+        store(index, blocks, 4096)
+    for blocks in runs[:14]:
+        index.published.touch(blocks[::2], 0)
+        while index.tidy():
+            pass
+    assert index.published.policy.held_segments * SEGMENT_COST_BYTES < 1 << 20
+
+
+def test_an_offload_that_overfills_the_ledger_evicts_no_large_blocks_in_vain():
+    rng, index = random.Random(0), Disk(cells=200).open(8 << 20)
+    large = [run_of(rng, 1) for _ in range(6)]
+    for blocks in large:
+        store(index, blocks, 1 << 20)
+    assert codes.STORE_FULL in complete(index, run_of(rng, 1024))[1]
+    assert all(all(held(index, blocks)) for blocks in large)
+
+
+def test_a_ledger_that_is_full_of_large_blocks_still_takes_offloads():
+    rng, index = random.Random(0), Disk(cells=20).open(64 << 20)
+    for _ in range(60):
+        store(index, run_of(rng, 1), 1 << 20)

@@ -108,6 +108,10 @@ class _Record(Struct, gc=False):
     def __post_init__(self) -> None:
         untrack(self.cells)
 
+    @property
+    def cells_in_doubt(self) -> int:
+        return len(self.cells) if self.in_doubt and self.shown else 0
+
     def state(self) -> bytes:
         size = _mask_bytes(self.blocks)
         return self.shown.to_bytes(size, "little") + self.forks.to_bytes(size, "little")
@@ -152,8 +156,13 @@ class Ledger:
         self._numbers = counter()
         self._sparse: set[int] = set()  # the numbers of those that are worth rewriting
         self._free_cells = Space(self._count, 1)
+        self._cells_in_doubt = 0
         self._spare_cells = min(int(self._count * SPARE_SHARE), MOST_SPARE_CELLS)
         self._stale = False
+
+    @property
+    def is_mostly_in_doubt(self) -> bool:
+        return 2 * self._cells_in_doubt > self._count
 
     def load(self, retired: list[bytes]) -> Saved:
         """Raises Unproven unless the records and `retired` are what the ledger digest says."""
@@ -261,6 +270,7 @@ class Ledger:
         digest, in_doubt = _digest_body(cell, data), mark >= _FIRST_IN_DOUBT
         record = _Record(number, cells, blocks, digest, shown, forks, in_doubt)
         self._records.put(_key(number), record)
+        self._cells_in_doubt += record.cells_in_doubt
         self._note_if_sparse(record)
         return _decode(record, data, arena)
 
@@ -273,7 +283,9 @@ class Ledger:
         return record
 
     def _note_if_sparse(self, record: _Record) -> None:
-        if 2 * record.shown.bit_count() <= record.blocks and not record.in_doubt:
+        """A record of two cells may not get shorter, and a turn must not try many in vain."""
+        half_empty = 2 * record.shown.bit_count() <= record.blocks
+        if half_empty and len(record.cells) > 2 and not record.in_doubt:
             self._sparse.add(record.number)
 
     def _shorten(self, old: _Record, arena: Arena) -> None:
@@ -311,7 +323,9 @@ class Ledger:
 
     def _change(self, record: _Record, shown: int, forks: int, in_doubt: bool) -> None:
         cell, old_digest = record.cells[0], record.digest()
+        self._cells_in_doubt -= record.cells_in_doubt
         record.shown, record.forks, record.in_doubt = shown, forks, in_doubt
+        self._cells_in_doubt += record.cells_in_doubt
         if not (difference := old_digest ^ record.digest()):
             return
         if not shown:

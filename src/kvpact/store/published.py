@@ -243,11 +243,13 @@ class Published:
         """One step towards room in the ledger. False if nothing may go."""
         if self._tidy_for_room():
             return True
-        victim = self.policy.victim(costly=True)
+        assert self._persistence
+        in_vain = self._persistence.is_mostly_in_doubt  # so large blocks have next to none of it
+        victim = self.policy.victim(costly=True) if in_vain else self._costly_victim()
         if not victim and self._tidy_a_little():
             return True
         if not victim and even_new:
-            victim = self.policy.oldest_costly() or self.policy.victim()
+            victim = self.policy.oldest_costly()
         if victim:
             self._evict_tail(victim, 0, clock_s)
         return victim is not None
@@ -432,14 +434,23 @@ class Published:
         stats.evicted += victim.count
         self._remove(victim, remember=True, evicted=True)
 
+    @property
+    def _counts(self) -> tuple[int, int, int]:
+        return self.blocks, self._sums, self.policy.held_segments
+
+    def _costly_victim(self) -> Segment | None:
+        """For when the published segments take more than their share. If none is known as costly,
+        some have become so by being split or scattered, and any may go."""
+        policy = self.policy
+        return policy.victim(costly=True) or (None if policy.oldest_costly() else policy.victim())
+
     def _trim_listing(self, clock_s: float) -> bool:
         """Very small blocks use up the node's own memory before they fill the arena. True if it
         stopped short of the limit, to keep the turn short."""
-        enough, policy = self.work + TURN_WORK // 4, self.policy
-        while (
-            _listing_bytes(self.blocks, self._sums, policy.held_segments)
-            > self._listing_limit_bytes
-        ) and (victim := policy.victim(costly=True)):
+        enough = self.work + TURN_WORK // 4
+        while _listing_bytes(*self._counts) > self._listing_limit_bytes and (
+            victim := self._costly_victim()
+        ):
             self._evict_tail(victim, 0, clock_s)
             if self.work >= enough:
                 return True

@@ -16,7 +16,7 @@ from kvpact.store.orphans import Orphans, evictable
 from kvpact.store.published import Published
 from kvpact.store.segment import Doubt, Persistence
 from kvpact.store.staging import Staging, Writes
-from kvpact.timing import TICK_S, VERDICT_S
+from kvpact.timing import ORPHANED_S, TICK_S, VERDICT_S
 
 
 class Room:
@@ -76,7 +76,10 @@ class Room:
             if orphan := self._orphans.oldest:
                 self._abandon(orphan)
             elif not self._published.evict_costly(clock_s, even_new=True):
-                return False
+                silent = next(iter(self._stagings))  # writes that await verdicts fill the ledger
+                if staging.heard_s - silent.heard_s < ORPHANED_S:
+                    return False
+                self._abandon(silent)
         writes.entries = entries
         return True
 

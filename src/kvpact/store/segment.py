@@ -142,6 +142,10 @@ class Persistence(Protocol):
     """Remembers the published and the complete writes across a restart. Each call has taken effect
     for good by the time it returns."""
 
+    @property
+    def is_mostly_in_doubt(self) -> bool:
+        """Whether writes without a verdict have over half of its room."""
+
     def list_blocks(self, saved: "Saved", hints: mmap, arena: Arena) -> None:
         """Take each saved block's space, and fill the hints of `unread.py`. That is quick, while
         making segments is not."""
