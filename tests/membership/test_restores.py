@@ -1,5 +1,6 @@
 """Who may vouch for an etcd that could have been restored, and what that costs."""
 
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -8,6 +9,7 @@ from planted import assert_caught
 
 from kvpact.membership import storemap
 from kvpact.membership.timing import LEASE_S
+from simulation.checks import Violation
 from simulation.membership import World, simulate
 from simulation.membership.stories import FAILOVER_S, FORMED_S, succession, swap
 
@@ -113,3 +115,32 @@ def test_a_store_keeps_older_releases_out_once_all_its_nodes_are_upgraded():
     finally:
         for node in world.nodes:
             node.end()
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="no node is up that knows of the restore")
+def test_a_backups_nodes_serve_no_replaced_write_while_their_successor_is_down(world):
+    founders, backup = world.living(), world.etcd.backup()
+    for node in founders:
+        node.alive = False
+    world.join()
+    world.clock.run(world.clock.now + 3 * FAILOVER_S)
+    assert world.everywhere(world.write)
+    world.nodes[-1].alive = False
+    world.restore(backup, 6)
+    for node in founders:
+        world.start(node, with_blocks=True)
+    world.clock.run(world.clock.now + 2 * FAILOVER_S)
+    world.everywhere(world.read, 0)  # which checks each hit
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="only etcd could tell of the stand-in")
+def test_a_node_serves_no_placed_key_that_a_stand_in_wrote_again_while_etcd_was_away(world):
+    before, first, world.notes_are_current = world.snapshot().map, world.nodes[0], True
+    world.placed.blocks = [b for b in world.blocks if world.address_of(before, b) == first.address]
+    world.restore(world.etcd.backup(), 60)
+    for start in (partial(world.start, with_blocks=False), world.return_to):
+        assert world.placed.everywhere(before, before, write=True)
+        world.living()[-1 if not first.alive else 0].alive = False
+        start(first)
+        world.clock.run(world.clock.now + 2)
+    world.placed.everywhere(before, before, write=False)  # which checks each hit
