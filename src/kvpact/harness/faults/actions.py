@@ -70,10 +70,8 @@ async def _reach(active: ActiveFault, victims: list[psutil.Process]) -> bool:
     send_signal(victims[:1], signal.SIGUSR1)
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(CRASH_WAIT_S):
-            looked_s = active.scene.clock.now_s()
             while all(map(is_running, victims)):
-                # A dying process closes its links before it stops running, so take the look before.
-                active.began_s, looked_s = looked_s, active.scene.clock.now_s()
+                active.began_s = active.scene.clock.now_s()
                 await asyncio.sleep(WATCH_GAP_S)
     order.unlink(missing_ok=True)
     return not all(map(is_running, victims))
