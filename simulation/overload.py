@@ -188,11 +188,10 @@ def full_link(ranks, factor, seed=0):
     }
 
 
-def slow_node(ranks, factor, seed=0):
+def _slow_and_stopped(ranks, factor, seed, untimed_s):
     """One node of eight is slow, and for comparison stopped. Its share of the load is `factor`
-    times what its link can carry. Only a transfer in its own queue may take longer for that."""
+    times what its link can carry. The world times no call in the slow node's first `untimed_s`."""
     slow_blocks_per_s = USUAL * CAPACITY_BLOCKS_PER_S / 8 / factor
-    windows = []
     for stopped in (False, True):
         with running(Clock(seed, given=_ORDERLY), _setup(ranks, nodes=8)) as world:
             load, victim = _Load(world, seed), world.nodes[0]
@@ -203,21 +202,48 @@ def slow_node(ranks, factor, seed=0):
                 victim.process.pause(SETTLING_S + 2 * MEASURED_S)
             else:
                 world.network.throttle([victim.name], slow_blocks_per_s * BLOCK_BYTES)
-            world.checks.throttled_until_s = world.clock.now + (SETTLING_S if stopped else inf)
+            world.checks.throttled_until_s = world.clock.now + (
+                SETTLING_S if stopped else untimed_s
+            )
             load.run(USUAL, SETTLING_S)
             during = load.run(USUAL, 2 * MEASURED_S)
             world.network.unthrottle(victim.name)
             load.finish()
-            queued, others = load.split(victim)
-            window = load.measure(*during)
-            window.reload_p99_s = _p99(
-                call
-                for call in others
-                if call.operation.kind is Kind.RELOAD and not call.rank.index
-                if during[0] <= call.submitted_s < during[1] and any(call.ok)
-            )
-            waits_s = [_longest_s(calls, during[0]) for calls in (queued, others)]
-            windows.append((window, load.sick_nodes - {victim.address}, load.epochs, *waits_s))
+            yield load, victim, during
+
+
+def slow_node(ranks, factor, seed=0):
+    windows = [
+        (load.measure(*during), load.sick_nodes - {victim.address}, load.epochs)
+        for load, victim, during in _slow_and_stopped(ranks, factor, seed, SETTLING_S)
+    ]
+    (slow, others_sick, epochs), (stopped, _, _) = windows
+    return {
+        f"goodput is {slow.goodput:.0f} blocks a second, and {stopped.goodput:.0f} if it stops": (
+            slow.goodput >= (1 - NOISE) * stopped.goodput
+        ),
+        f"reload p99 is {_ms(slow.reload_p99_s)}, and {_ms(stopped.reload_p99_s)} if it stops": (
+            slow.reload_p99_s <= stopped.reload_p99_s + AT_ONCE_S
+        ),
+        f"{len(others_sick)} other nodes were taken for sick": not others_sick,
+        f"{len(epochs) - REPLICAS} epochs were broken": len(epochs) == REPLICAS,
+    }
+
+
+def work_beside_a_slow_node(ranks, factor, seed=0):
+    """As `slow_node`, but a transfer in that node's own queue may take longer."""
+    slow_blocks_per_s, windows = USUAL * CAPACITY_BLOCKS_PER_S / 8 / factor, []
+    for load, victim, during in _slow_and_stopped(ranks, factor, seed, inf):
+        queued, others = load.split(victim)
+        window = load.measure(*during)
+        window.reload_p99_s = _p99(
+            call
+            for call in others
+            if call.operation.kind is Kind.RELOAD and not call.rank.index
+            if during[0] <= call.submitted_s < during[1] and any(call.ok)
+        )
+        waits_s = [_longest_s(calls, during[0]) for calls in (queued, others)]
+        windows.append((window, load.sick_nodes - {victim.address}, load.epochs, *waits_s))
     (slow, others_sick, epochs, queued_s, others_s), (stopped, *_) = windows
     return {
         f"goodput is {slow.goodput:.0f} blocks a second, and {stopped.goodput:.0f} if it stops": (

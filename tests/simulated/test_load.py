@@ -11,6 +11,7 @@ from simulation.overload import (
     reload_beside_offloads,
     reloads_behind_offloads,
     slow_node,
+    work_beside_a_slow_node,
 )
 
 
@@ -40,9 +41,16 @@ def test_a_full_link_sheds_load_and_keeps_its_goodput(ranks, factor):
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="K21: transfers on the slow node itself take over 2 s")
+@pytest.mark.parametrize(("ranks", "factor"), [(1, 3), (8, 10), (16, 10)])
+def test_a_slow_node_costs_no_more_than_a_stopped_one(ranks, factor):
+    assert not missed(slow_node(ranks, factor))
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize(("ranks", "factor"), [(1, 3), (8, 10), (16, 10)])
 def test_a_slow_node_costs_other_work_no_more_than_a_stopped_one(ranks, factor):
-    assert not missed(slow_node(ranks, factor))
+    assert not missed(work_beside_a_slow_node(ranks, factor))
 
 
 def test_reloads_get_most_of_a_link_that_offloads_would_fill():
