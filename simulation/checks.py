@@ -77,7 +77,8 @@ class Checks:
         self._clock.note(call.rank.name, "reports", operation.number, done)
         if len(verdicts) != len(operation.keys) or done.op_id != operation.op_id:
             self.fail("one outcome", f"{done} does not fit {operation}")
-        self._time(call, call.rank.results_s)  # the scheduler's own delay does not count
+        # The scheduler's own delay does not count.
+        self._time(call, min(call.rank.results_s, call.ready_s))
         if Verdict.UNDECIDED in verdicts:
             counts["undecided"] += 1
             self._check_undecided(call)
@@ -171,7 +172,12 @@ class Checks:
                 self.fail("bounded state", f"{rank.name} has {rank.executor.log_entries} entries")
             if self._able_since_s[rank] == inf:
                 self._able_since_s[rank] = since_s
-            if call := next(iter(rank.calls.values()), None):  # the others are timed as they end
+            # `close` may wait for a node. Another thread could take the completions meanwhile.
+            for submission, call in rank.calls.items() if rank.closing else ():
+                if submission._codes:
+                    call.ready_s = min(call.ready_s, rank.results_s)
+            waiting = (call for call in rank.calls.values() if call.ready_s == inf)
+            if call := next(waiting, None):  # the others are timed as they end
                 self._time(call, now - rank.poll_lag_s)
 
     def _reaches_majority_s(self, rank):

@@ -101,6 +101,7 @@ class Call:
     completion: object = None  # for a refusal, its result
     verdicts: tuple[Verdict, ...] = field(default=(), repr=False)
     ok: tuple[bool, ...] = field(default=(), repr=False)
+    ready_s: float = field(default=inf, repr=False)  # to be taken, if its rank was in `close`
     ended_s: float = field(default=inf, repr=False)
     then: object = field(default=None, repr=False)  # is called with the call once it has ended
 
