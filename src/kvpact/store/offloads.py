@@ -12,7 +12,7 @@ from kvpact.store.index import Arrival
 from kvpact.store.segment import NO_IDENTITY
 from kvpact.store.staging import NOT_SERVED, Staging
 from kvpact.store.turns import Rank, Transfer, Turn
-from kvpact.timing import HEARTBEAT_S, LONGEST_QUEUE_S
+from kvpact.timing import HEARTBEAT_S, LONGEST_QUEUE_S, TICK_S
 from kvpact.wire.links import ProtocolError
 from kvpact.wire.store_messages import (
     MAX_OPEN_REQUESTS,
@@ -41,6 +41,7 @@ class Offloads:
         self._rank = Rank()
         self._arriving_tag = b""  # of the last put's offload
         self._arriving_s = 0.0  # since when
+        self._clock_lead_s = 0.0  # of the node's clock over its loop's, then
         self._reported_bytes = 0  # as received, in the last `Working`
 
     @property
@@ -116,6 +117,7 @@ class Offloads:
         if arrival:
             arrival.staging.senders[part.rank] = self._session
         node.receiving[self] = self._arriving_s = now
+        self._clock_lead_s = index.clock_s - now
         self._arriving_tag = put.offload.tag
         arrived = partial(self._arrived, answer, arrival, sums, slice_bytes)
         return Payload(node.region, extents, slice_bytes, sums, False, arrived)
@@ -206,7 +208,9 @@ class Offloads:
             if arrival:
                 index.broken_off(arrival)
             return
-        if node.loop.now - self._arriving_s > LONGEST_QUEUE_S:
+        # The node's own pause is no queue, and turns would add to the work that it has left.
+        paused = index.clock_s - node.loop.now > self._clock_lead_s + TICK_S
+        if node.loop.now - self._arriving_s > LONGEST_QUEUE_S and not paused:
             node.inbound.crowded(node.loop.now)
             node.outbound.crowded(node.loop.now)
         if transfer := self._transfers.get(answer.id):
