@@ -14,3 +14,6 @@ times out is given twice as long, up to 20 s.
 **Test.** `tests/membership/test_logins.py`.
 
 **Cost.** One more call before each login.
+
+**What is left.** etcd still has to hash once for each rank. With 160 ranks on one core, all were
+ready after about 20 s, and plain keys were away for at least the first 10 s of that.
