@@ -189,10 +189,8 @@ def offloads_overtake():
         yield
 
 
-@contextmanager
-def long_offload_expires():
-    with patch.object(Holds, "due", lambda *args: {}), _disable(Holds, "withdraw_doubtful"):
-        yield
+def long_offload_is_not_held():
+    return patch.object(Holds, "due", lambda *args: {})
 
 
 def verdict_is_sent_once():

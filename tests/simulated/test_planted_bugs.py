@@ -78,7 +78,7 @@ CASES = {
         "one write",
         CALM | FAR | {"switching": 0.15, "keys": 3, "longest_gap_s": 0.1},
     ),
-    bugs.long_offload_expires: ("saved means readable", {"scenario": long, "ranks": 1}),
+    bugs.long_offload_is_not_held: ("recovery", {"scenario": long, "ranks": 1}),
     bugs.verdict_is_sent_once: ("saved means readable", under("reset_at_verdict")),
     bugs.only_the_leader_publishes: ("saved means readable", under("crash_at_verdict")),
     bugs.successor_tells_no_node: ("saved means readable", under("crash_executor", ranks=1)),
