@@ -43,14 +43,16 @@ def test_a_chain_is_found_after_its_fork_point_was_lost_and_stored_again(seed):
 @pytest.mark.parametrize("how", ["copy", "copy past the fork point", "after"])
 def test_no_stored_block_is_absent_while_the_node_with_the_fork_point_is_slow(how, seed):
     nodes = Nodes(48, seed)
-    prompt, chain, places = forked(nodes, 8)
+    # The fork point ends a piece, so its node is not asked about the blocks that follow.
+    prompt, chain, places = forked(nodes, 32)
     after, rest = None, chain
     if how == "after":
-        after, rest = nodes.match(chain[:10]).end, chain[10:]
-        after.tail.in_run = 10  # as if that match had come before the fork point was made
+        after, rest = nodes.match(chain[:34]).end, chain[34:]
+        after.tail.in_run = 34  # as if that match had come before the fork point was made
     else:
         [other] = {*homes(prompt[0], nodes.owners)} - {places[0]}
-        nodes.save(chain[: 8 if how == "copy" else 10], [other] * 10)
+        lanes = nodes.groups.lanes(other)
+        nodes.save(chain[: 32 if how == "copy" else 34], [lanes[n // 16] for n in range(34)])
     nodes.silent = {nodes.node(places[-1])}
     found = nodes.match(rest, after)
     assert found.hits == len(rest) or found.miss != codes.ABSENT
