@@ -14,7 +14,7 @@ PAGES = [
     ROOT / "CHANGELOG.md",
     ROOT / "experiments/README.md",
     *sorted(ROOT.glob("docs/*.md")),
-    *sorted(ROOT.glob("journal/*.md")),
+    *sorted(ROOT.glob("journal/**/*.md")),
 ]
 
 

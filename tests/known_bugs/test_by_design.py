@@ -1,13 +1,25 @@
-"""Open bugs that need no load: a default, or a simulated run. The README describes each."""
+"""Open bugs that need no load: a default, a limit or a simulated run. The README describes each."""
 
+import os
+import random
+import signal
+import subprocess
+import sys
+from array import array
 from collections import Counter
+from contextlib import suppress
 from types import SimpleNamespace
 
+import psutil
 import pytest
-from raw import RawLink
+from cluster import eventually
+from indexes import Disk, held
+from raw import RawClient, RawLink, block_id
 
+from kvpact.store.ledger import CELL_BYTES, ledger_bytes
 from kvpact.timing import TERM_S
 from kvpact.wire.links import Refusal
+from kvpact.wire.store_messages import Offload
 from simulation.checks import Violation
 from simulation.clock import Clock
 from simulation.membership import addresses
@@ -44,3 +56,49 @@ def test_a_node_with_default_settings_turns_a_caller_without_a_secret_away(clust
 @pytest.mark.parametrize("seed", [2, 5])
 def test_a_flood_leaves_nine_tenths_of_the_goodput(seed):
     simulate(seed, scenario=flooded)
+
+
+@pytest.mark.xfail(reason="K181", strict=True, raises=AssertionError)
+def test_a_rewrite_whose_whole_replica_died_leaves_the_stored_write_readable(cluster):
+    address, block = cluster.node().address, block_id("a")
+    with RawClient(address) as writer:
+        writer.store(block, b"old")
+        writer.put(block, b"new")
+    with RawClient(address) as reader:
+        eventually(lambda: reader.get(block, 3), timeout_s=12)
+
+
+@pytest.mark.xfail(reason="K54", strict=True, raises=AssertionError)
+def test_the_smallest_blocks_of_many_ranks_stay_for_a_tenth_of_the_capacity():
+    rng, capacity_bytes = random.Random(0), 256 << 20
+    index = Disk(cells=ledger_bytes(capacity_bytes) // (1 + CELL_BYTES)).open(capacity_bytes)
+    blocks = [rng.randbytes(16) for _ in range(capacity_bytes // 10 // 512 - 1)]
+    for block in blocks:
+        staging = index.begin(Offload(block, b"g" * 16, 1, 16, 512), 0)
+        for rank in range(16):
+            outcome = index.staged(index.stage(staging, [0], [block], rank, 0), array("Q", [0]))
+        index.settle(block, outcome)
+    assert all(held(index, blocks))
+
+
+@pytest.mark.xfail(reason="K99", strict=True, raises=AssertionError)
+def test_short_matches_are_taken_up_to_the_limit_on_hashes(cluster, monkeypatch):
+    (rank,) = cluster.replica(ranks=1, max_queued_blocks=16).ranks
+    monkeypatch.setattr(rank, "_pressure", lambda: None)  # however long this takes
+    os.kill(pid := rank.stats().executor_pid, signal.SIGSTOP)
+    try:
+        assert all(rank.match(None, [b"hash"]).accepted for _ in range(32))
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.xfail(reason="K162", strict=True, raises=AssertionError)
+def test_a_node_in_a_session_of_its_own_ends_if_its_parent_ended_before_it_began():
+    node = f"{sys.executable} -m kvpact store --listen 127.0.0.1:0 --capacity 1MiB"
+    script = f"(sleep 0.3; exec setsid {node} --exit-with-parent) >/dev/null & echo $!"
+    orphan = psutil.Process(int(subprocess.check_output(["sh", "-c", script])))
+    try:
+        assert psutil.wait_procs([orphan], timeout=5)[0]
+    finally:
+        with suppress(psutil.NoSuchProcess):
+            orphan.kill()

@@ -1,0 +1,148 @@
+# Bugs
+
+One file for each bug that has been worked on: who found it, how it showed, its cause, its fix, its test and what
+the fix cost. *Open* means that some or all of it is among the [known issues](../../README.md#known-issues).
+[Not yet attempted](unattempted.md) has the others.
+
+| Id | State | Bug |
+|---|---|---|
+| [K1](K1-reused-name.md) | Open | A label or id that is used again stores slices of two attempts |
+| [K4](K4-restore-unnoticed.md) | Open | A restored etcd went unnoticed, and replaced writes were served |
+| [K6](K6-retirements-missed-or-forgotten.md) | Open | A retirement missed a node, or a listed node forgot it |
+| [K7](K7-stored-twice.md) | Open | Two `if_absent` offloads of one key are both `stored` |
+| [K8](K8-private-switch-put-off.md) | Fixed | Ranks with different weights shared a private name |
+| [K9](K9-killed-node-loses-stored-writes.md) | Fixed | A killed node lost writes that were reported stored |
+| [K10](K10-read-after-stored.md) | Fixed | A reload right after `stored` misses |
+| [K12](K12-death-during-an-outage.md) | Open | A node that dies while etcd is away costs all nodes their plain keys |
+| [K16](K16-lost-fork-point.md) | Open | A match stops short after a node has lost a fork point |
+| [K20](K20-slow-seal.md) | Fixed | On slow links, ranks kept each other from sealing an epoch |
+| [K34](K34-long-line.md) | Open | Healthy `if_absent` offloads fail as `rival_write` after 1.6 s in line |
+| [K39](K39-pause-taken-for-a-queue.md) | Open | A recovering node gets more than its share |
+| [K40](K40-late-bytes-on-an-old-link.md) | Fixed | Late bytes on an old link brought a replaced write back |
+| [K41](K41-failed-switch-keeps-serving.md) | Fixed | A switch that failed left the old generation in use |
+| [K42](K42-pause-kept-old-reloads.md) | Fixed | A pause kept reloaded blocks of the old weights |
+| [K43](K43-unfilled-blocks-stored.md) | Fixed | Blocks that were never computed were stored |
+| [K44](K44-abandoned-reload-ran.md) | Fixed | A reload abandoned in the step that ordered it still ran |
+| [K45](K45-experts-on-disk.md) | Fixed | Experts on disk were not hashed |
+| [K46](K46-flush-missed-other-group.md) | Fixed | A flush missed a change in another attention group |
+| [K47](K47-stand-in-at-a-socket.md) | Open | A node served writes that a stand-in at its socket had replaced |
+| [K48](K48-restored-directory-vouches.md) | Fixed | A restored data directory vouched for a restored etcd |
+| [K49](K49-shard-numbers.md) | Fixed | Replicas with different `shard` numbers read each other's slices |
+| [K50](K50-cancel-dropped.md) | Fixed | `cancel()` was dropped while the request ring was full |
+| [K51](K51-completion-twice.md) | Fixed | A switch and a waiting thread both got one completion |
+| [K52](K52-second-close.md) | Fixed | A second `close()` returned while the executor still wrote to slots |
+| [K53](K53-clear-forgotten.md) | Fixed | A clear was forgotten |
+| [K54](K54-full-ledger-evicts-the-newest.md) | Open | A full ledger made a nearly empty node evict its newest blocks |
+| [K55](K55-close-loses-stored.md) | Fixed | `close()` loses a block that was reported `stored` |
+| [K56](K56-lone-executor-killed.md) | Fixed | With one rank, a killed executor's `failed` offload destroys the stored write |
+| [K57](K57-pages-before-their-prefix.md) | Fixed | Pages stored before their prefix were never found |
+| [K58](K58-fillers.md) | Fixed | A filler took a block's key for good |
+| [K60](K60-one-empty-node-at-a-joint-restart.md) | Open | One empty node at a joint restart cost all nodes their plain keys |
+| [K61](K61-frozen-member-with-login.md) | Fixed | One frozen member of etcd turned restarts into evictions |
+| [K62](K62-keys-of-two-maps.md) | Fixed | One placed key from before a join makes newer blocks of the same call miss |
+| [K63](K63-match-after-slow-node.md) | Fixed | `match(after=)` calls stored blocks `absent` if one node is slow |
+| [K64](K64-short-match.md) | Fixed | In the simulation, a match finds 20 blocks of a longer stored chain |
+| [K65](K65-checkers-excuse-lost-blocks.md) | Open | The checkers passed records with lost blocks |
+| [K66](K66-labels-never-catch-up.md) | Fixed | With labels, a replica stored nothing for minutes after a short fault |
+| [K67](K67-paused-node-leaks-space.md) | Fixed | A node that was paused while it served reloads lost capacity for good |
+| [K68](K68-deadline-pileup.md) | Fixed | Reloads with `deadline_s` collapse on a full link |
+| [K69](K69-ended-walks.md) | Fixed | Ended matches stay queued for a slow node |
+| [K70](K70-shard-backlog.md) | Fixed | With `shard=`, executors hoard verdicts for a sick node |
+| [K71](K71-small-blocks-stall-a-node.md) | Fixed | Small blocks, one a call, brought a node to a standstill |
+| [K72](K72-resumed-node-falls-silent.md) | Fixed | A node that resumed chains offloaded block by block fell silent |
+| [K73](K73-revived-executor-stays-down.md) | Fixed | A rank stayed `executor_down` after its keeper was replaced |
+| [K74](K74-failed-reloads-deadlocked.md) | Fixed | Two failed reloads deadlocked the engine |
+| [K75](K75-line-reset.md) | Fixed | One reset of the scheduler's line ended all caching |
+| [K76](K76-detach-then-flush.md) | Fixed | After a detach, a flush killed the scheduler |
+| [K77](K77-frozen-executor.md) | Fixed | A frozen executor held every query |
+| [K78](K78-token-after-a-restore.md) | Fixed | No node got a lease again after a restore of an etcd with authentication |
+| [K79](K79-one-slow-link.md) | Fixed | One node's slow link to etcd kept every node from its lease |
+| [K80](K80-many-retired-generations.md) | Fixed | Tens of thousands of retired generations took every lease away |
+| [K81](K81-dies-while-loading.md) | Fixed | A node that died at every start was never evicted |
+| [K82](K82-cut-off-member.md) | Fixed | A rank that picked a cut-off member of etcd never became ready |
+| [K83](K83-user-added-with-jwt.md) | Fixed | Adding a user to etcd 3.4.16 took every lease away |
+| [K86](K86-waiting-reads-close-links.md) | Fixed | A node reset healthy links when 8,192 reads waited for a verdict |
+| [K87](K87-two-sigterms.md) | Fixed | Two SIGTERMs close together hung a node |
+| [K88](K88-cancelled-exit.md) | Fixed | A cancel during `__aexit__` left calls hanging |
+| [K89](K89-close-in-a-handler.md) | Fixed | `close()` in a signal handler deadlocked |
+| [K90](K90-interrupted-call.md) | Fixed | An exception from a signal handler broke the executor for good |
+| [K91](K91-fork-while-opening.md) | Fixed | A fork while an executor opened made `close()` hang |
+| [K92](K92-keys-of-many-maps.md) | Fixed | A labelled call with keys of 28 maps raises `OverflowError` |
+| [K93](K93-metrics-port-with-dp.md) | Fixed | Data-parallel replicas asked for one metrics port |
+| [K94](K94-up-after-a-drain.md) | Fixed | `kvpact up` hung after a drain |
+| [K95](K95-if-absent-orders.md) | Open | Labelled `if_absent` offloads stall if ranks order them differently |
+| [K96](K96-rollback-refuses-the-fleets-keys.md) | Open | After a rollback, a replica refuses placed keys from the rest of the fleet |
+| [K97](K97-version-not-followed.md) | Fixed | A new weight version was not followed |
+| [K98](K98-deadlines-added-up.md) | Fixed | Reload deadlines added up |
+| [K99](K99-matches-refused-below-the-limit.md) | Open | A healthy rank refused matches far below its limit |
+| [K100](K100-private-switch-waits-for-tcp.md) | Fixed | A private name formed long after a cut between followers had healed |
+| [K101](K101-long-peer-timeout.md) | Fixed | With `peer_timeout_s` over 15, an `if_absent` offload of stored blocks fails |
+| [K102](K102-first-requests-after-a-freeze.md) | Fixed | The first requests after a long freeze skipped the store |
+| [K103](K103-map-without-directories.md) | Fixed | Nodes with no data directory did not keep the map through a joint restart |
+| [K104](K104-two-processes-of-one-rank.md) | Fixed | Two live processes of one rank split the verdict |
+| [K105](K105-adapter-swap.md) | Fixed | Requests that spanned an adapter's swap were stored under the old adapter |
+| [K106](K106-request-that-reads-no-cache.md) | Fixed | One request for prompt log-probabilities defeated the clearing |
+| [K107](K107-video-settings.md) | Fixed | A model's video settings were in no identity |
+| [K108](K108-streamed-input.md) | Fixed | A block that streamed input had rewritten reached the store |
+| [K109](K109-two-executors-one-slot.md) | Fixed | Two executors on one pool did not check each other's slots |
+| [K110](K110-late-bytes-on-valkey.md) | Fixed | Late bytes on an abandoned link brought a replaced write back on Valkey |
+| [K111](K111-two-libraries-two-eras.md) | Fixed | Two releases on one Valkey server had an era each |
+| [K112](K112-backup-from-before-the-upgrade.md) | Fixed | A restored backup of a 0.2 directory passed for current |
+| [K113](K113-paused-replica.md) | Fixed | A paused replica reported stored for writes that the node had dropped |
+| [K114](K114-paused-node.md) | Fixed | A node paused for 35 s before a verdict loses the new write and the one before it |
+| [K115](K115-small-blocks-evict-large-ones.md) | Fixed | Small blocks made a node with room to spare evict all large ones |
+| [K116](K116-reload-pins-a-whole-offload.md) | Fixed | Room for one block evicted half of a prompt that was being reloaded |
+| [K117](K117-offload-overflows-the-ledger.md) | Fixed | A small node confirmed more blocks than its ledger held |
+| [K118](K118-second-home-moves.md) | Fixed | After an eviction or a join, matches lose chains whose ranges never moved |
+| [K119](K119-fork-point-on-one-copy.md) | Fixed | One slow node makes a match call stored blocks `absent` |
+| [K120](K120-own-check-turned-away.md) | Fixed | A node at its limit of links turned its own check away |
+| [K121](K121-one-lost-dns-query.md) | Fixed | One lost DNS query made a node forget its plain keys |
+| [K122](K122-full-disk-lost-terms.md) | Fixed | A full file system made a short restart lose the plain keys behind a name |
+| [K123](K123-failed-start-emptied-the-directory.md) | Fixed | A start that failed had already emptied the directory |
+| [K125](K125-return-from-another-etcd.md) | Fixed | A node that had served under another etcd emptied the whole store |
+| [K126](K126-turning-authentication-on.md) | Open | etcd's authentication could not be turned on without a loss |
+| [K127](K127-new-host-name.md) | Fixed | A new host name emptied a node that had resumed |
+| [K128](K128-unused-layers.md) | Fixed | Layers that vLLM leaves out stopped all sharing |
+| [K129](K129-stale-continuation.md) | Fixed | Pages after a full batch were not found |
+| [K130](K130-ended-reloads-fetched.md) | Fixed | Ended reloads were still fetched, and made Valkey evict its blocks |
+| [K131](K131-server-with-two-addresses.md) | Fixed | A Valkey cluster on machines with two addresses lost stored blocks |
+| [K132](K132-backlog-freed-after-a-backup.md) | Fixed | A Valkey server lost all its blocks an hour after a backup |
+| [K133](K133-harmless-replicaof.md) | Fixed | A backup had a Valkey server emptied and refused after a harmless `REPLICAOF NO ONE` |
+| [K134](K134-releases-destroy-each-others-blocks.md) | Fixed | After a restart, two releases destroyed each other's blocks on Valkey |
+| [K135](K135-login-storm.md) | Open | Ranks that started together kept etcd busy with logins for ever |
+| [K136](K136-retirements-move-with-a-node.md) | Fixed | A node took its retirements along to another store |
+| [K138](K138-damaged-retired-list.md) | Fixed | A damaged list un-retired a generation, and made `retire` fail for good |
+| [K139](K139-evicted-while-making-files.md) | Fixed | A large node was evicted while it made its files |
+| [K140](K140-old-release-joins.md) | Fixed | A node of an old release joined an upgraded store |
+| [K141](K141-key-in-the-log.md) | Fixed | A private key was printed |
+| [K142](K142-private-switch-dropped.md) | Fixed | A private switch was lost while the request ring was full |
+| [K143](K143-path-in-sys-path.md) | Fixed | A `Path` in `sys.path` kept an executor from starting |
+| [K144](K144-deferred-flush.md) | Fixed | A deferred flush blocked a scheduler |
+| [K145](K145-long-version.md) | Fixed | A long weight version ended all caching |
+| [K146](K146-role-switch.md) | Fixed | A role switch stored decode pages, and ended sharing |
+| [K147](K147-pause-waited-for-matches.md) | Fixed | A pause waited for a gap in the traffic |
+| [K148](K148-server-at-a-new-address.md) | Fixed | A Valkey server that restarted at a new address was never used again |
+| [K150](K150-old-library-needs-dropped-rules.md) | Fixed | Dropping two ACL rules, as the changelog said, later put Valkey servers out of use |
+| [K153](K153-migration-log-read-at-each-call.md) | Fixed | A Valkey server stayed 30 times slower after many migrations |
+| [K154](K154-staged-keys-without-a-life.md) | Fixed | Killed replicas left keys on Valkey that nothing removed |
+| [K156](K156-seed-seldom-asked.md) | Fixed | A Valkey cluster that was replaced behind its address was found only after a minute |
+| [K157](K157-ready-while-refusing.md) | Fixed | The metrics said ready while a rank refused all work |
+| [K158](K158-short-peer-timeout.md) | Fixed | With a short `peer_timeout_s`, calls made on time failed as `peer_late` |
+| [K159](K159-switch-without-timeout.md) | Fixed | `timeout_s=None` raised after the switch had been made |
+| [K160](K160-long-namespace.md) | Fixed | Ranks with a long namespace never linked |
+| [K161](K161-drain-after-a-pause.md) | Fixed | `kvpact drain` failed with a false cause after etcd had paused |
+| [K162](K162-outlives-its-parent.md) | Open | A node outlived a parent that ended while it started |
+| [K163](K163-slow-scrapers.md) | Fixed | Four slow callers kept every scrape from a node |
+| [K165](K165-stand-in-during-the-upgrade.md) | Fixed | A node that was away across the upgrade from 0.2 served replaced writes |
+| [K166](K166-memory-lost-on-a-full-disk.md) | Fixed | A moment of a full disk made a later joint restart lose all plain keys |
+| [K167](K167-dead-prober.md) | Fixed | A rank that dies during a node's pause makes the others withhold their verdicts |
+| [K168](K168-model-code.md) | Fixed | A model's code was in no identity |
+| [K169](K169-unloaded-adapters-embeddings.md) | Fixed | An unloaded adapter's image embeddings were stored under its successor |
+| [K170](K170-derived-settings.md) | Fixed | Settings that SGLang derives split equal servers |
+| [K171](K171-tunnel-from-localhost.md) | Fixed | Behind a tunnel from localhost, an address that returned served replaced writes |
+| [K172](K172-retire-asks-a-blank-valkey.md) | Fixed | `retire` succeeded without retiring, if Valkey's first address had come back blank |
+| [K175](K175-read-only-disk.md) | Fixed | A node whose disk had turned read-only died at the next map |
+| [K176](K176-own-address-twice.md) | Fixed | A node served replaced writes after its IP address had been on its machine twice |
+| [K177](K177-restart-while-etcd-is-full.md) | Fixed | Nodes that restarted while etcd was full were evicted once it had room |
+| [K178](K178-one-list-of-ranks.md) | Fixed | Two replicas with one `ranks` list stored slices of both as one block |
+| [K179](K179-other-engines-experts.md) | Fixed | An update of another engine's experts went unseen |

@@ -1,0 +1,269 @@
+"""K6: a retired generation is stored and served again. --control leaves out the scene's trigger.
+
+(default)      A Valkey server restarts without persistence.
+--snapshots    It has Valkey's default snapshots, and is killed before the next one.
+--flush        FUNCTION FLUSH, with no restart.
+--empty-member `retire` reports success, but skips a server of the cluster that has no slots yet.
+--node         A kvpact node of a fixed list, with no data directory, restarts.
+
+docs/valkey.md asks for a repeat only "after adding a server, or restarting one without persistence", which
+covers neither --snapshots nor --flush.
+"""
+
+import contextlib
+import itertools
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+
+from valkey import Valkey
+
+from kvpact import Executor, HostPool, Namespace
+
+HOST = "127.21.0.1"
+CONTROL = "--control" in sys.argv
+CLEANUP = contextlib.ExitStack()
+_taken = set()
+
+
+def program(name):
+    return shutil.which(name) or os.path.abspath(f"vendor/valkey/bin/{name}")
+
+
+def free_port():
+    """Below the range that the kernel gives to outgoing connections."""
+    while True:
+        port = 12000 + int.from_bytes(os.urandom(2)) % 18000
+        with socket.socket() as sock, contextlib.suppress(OSError):
+            sock.bind((HOST, port))
+            if port not in _taken:
+                _taken.add(port)
+                return port
+
+
+class Server:
+    """A valkey-server with the settings of docs/valkey.md, and any further options."""
+
+    def __init__(self, *options, maxmemory="256mb", cluster=False, host=HOST):
+        self.host, self.port = host, free_port()
+        self.folder = CLEANUP.enter_context(tempfile.TemporaryDirectory())
+        self.words = ["--dir", self.folder, "--logfile", "log", "--protected-mode", "no"]
+        self.words += ["--save", "", "--maxmemory", maxmemory, "--maxmemory-policy", "allkeys-lru"]
+        if cluster:
+            self.words += ["--cluster-enabled", "yes", "--cluster-require-full-coverage", "no"]
+            self.words += ["--cluster-port", str(free_port())]
+        self.words += options
+        CLEANUP.callback(self.kill)
+        self.start()
+
+    @property
+    def address(self):
+        return f"{self.host}:{self.port}"
+
+    def start(self, *options):
+        where = ["--bind", self.host, "--bind-source-addr", self.host, "--port", str(self.port)]
+        self.process = subprocess.Popen([program("valkey-server"), *where, *self.words, *options])
+        self.client = Valkey(self.host, self.port, socket_timeout=20)
+        self.client.response_callbacks.clear()
+        for _ in range(400):
+            with contextlib.suppress(Exception):
+                return self.ask("PING")
+            time.sleep(0.025)
+        raise RuntimeError("valkey-server did not start")
+
+    def kill(self, how=signal.SIGKILL):
+        self.process.send_signal(how)
+        self.process.wait()
+
+    def ask(self, *words):
+        return self.client.execute_command(*words)
+
+    def info(self, *sections):
+        lines = self.ask("INFO", *sections).decode().splitlines()
+        return dict(line.split(":", 1) for line in lines if ":" in line)
+
+    @property
+    def name(self):
+        return self.ask("CLUSTER", "MYID").decode()
+
+
+def cli(*words, check=True):
+    words = [program("valkey-cli"), *map(str, words)]
+    return subprocess.run(words, capture_output=True, text=True, check=check, timeout=90).stdout
+
+
+def await_cluster(servers):
+    for server in servers:
+        while b"cluster_state:ok" not in server.ask("CLUSTER", "INFO"):
+            time.sleep(0.1)
+
+
+def start_cluster(count, *options, **settings):
+    """Each server has a loopback address of its own."""
+    servers = [
+        Server(*options, cluster=True, host=f"127.21.1.{i + 1}", **settings) for i in range(count)
+    ]
+    cli("--cluster", "create", *[server.address for server in servers], "--cluster-yes")
+    await_cluster(servers)
+    return servers
+
+
+class Replica:
+    """All ranks of one replica. Each has its own executor process."""
+
+    def __init__(self, store, ranks=2, slots=64, slice_bytes=4096, generation="g1", **options):
+        addresses = [f"{HOST}:{free_port()}" for _ in range(ranks)]
+        self.ids = itertools.count(1)
+        self.pools = [HostPool(slots=slots, slice_bytes=slice_bytes) for _ in range(ranks)]
+        namespace = Namespace(model="m", dtype="bfloat16")
+        self.ranks = [
+            Executor(
+                pool,
+                store=f"valkey://{store}",
+                ranks=addresses,
+                rank=rank,
+                namespace=namespace,
+                generation=generation,
+                **options,
+            )
+            for rank, pool in enumerate(self.pools)
+        ]
+        CLEANUP.callback(self.close)
+
+    def ready(self, timeout_s=20):
+        for rank in self.ranks:
+            rank.wait_ready(timeout_s=timeout_s)
+        return self
+
+    def close(self):
+        for rank in self.ranks:
+            rank.close()
+
+    def submit(self, kind, *arguments, **options):
+        op_id = next(self.ids)
+        return [getattr(rank, kind)(op_id, *arguments, **options) for rank in self.ranks]
+
+    def call(self, kind, *arguments, **options):
+        done = [one.result(30) for one in self.submit(kind, *arguments, **options)]
+        assert all(one.verdicts == done[0].verdicts for one in done), "the ranks differ"
+        return done[0]
+
+    def write(self, keys, text):
+        """Offloads `text` under all the keys."""
+        for pool in self.pools:
+            pool[0][:16] = text.ljust(16)
+        return self.call("offload", keys, [0] * len(keys))
+
+    def store(self, keys, text):
+        """Until all are `stored`."""
+        for _ in range(100):
+            if all(self.write(keys, text).ok):
+                return
+            time.sleep(0.2)
+        raise RuntimeError("could not store")
+
+    def read(self, key):
+        """The block's text, or why it missed."""
+        done = self.call("reload", [key], [1])
+        return bytes(self.pools[0][1][:16]).strip() if all(done.ok) else tally(done)
+
+
+def tally(done):
+    """Such as {'stored': 3, 'failed:node_unhealthy': 1}."""
+    counts = {}
+    for verdict, reason in zip(done.verdicts, done.reasons, strict=False):
+        word = f"{verdict}:{reason}" if reason else str(verdict)
+        counts[word] = counts.get(word, 0) + 1
+    return counts
+
+
+def run(main, limit_s=170):
+    """Exits with 1 if `main` returns True, and with 2 if the scene could not be set."""
+
+    def too_long(*_):
+        raise TimeoutError("the script took too long")
+
+    signal.signal(signal.SIGALRM, too_long)
+    signal.signal(signal.SIGTERM, too_long)
+    signal.alarm(limit_s)
+    try:
+        with CLEANUP:
+            broken = main()
+    except Exception:
+        import traceback
+
+        traceback.print_exc()
+        sys.exit(2)
+    print("BUG" if broken else "ok")
+    sys.exit(1 if broken else 0)
+
+
+class Node:
+    def __init__(self):
+        self.address = f"{HOST}:{free_port()}"
+        CLEANUP.callback(self.kill)
+        self.start()
+
+    def start(self):
+        words = ["kvpact", "store", "--listen", self.address, "--capacity", "64MiB"]
+        self.process = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        assert self.process.stdout.readline().startswith(b"listening")
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+
+def main():
+    if "--node" in sys.argv:
+        store = (server := Node()).address
+    elif "--empty-member" in sys.argv:
+        server, *_ = servers = start_cluster(3)
+        empty = Server(cluster=True, host="127.21.1.9")
+        cli("--cluster", "add-node", empty.address, server.address)
+        await_cluster([empty])
+        time.sleep(3)
+        store = f"valkey://{server.address}"
+    else:
+        server = Server(*["--save", "3600 1 300 100 60 10000"] * ("--snapshots" in sys.argv))
+        store = f"valkey://{server.address}"
+
+    def straggler():
+        """How many blocks a replica of the old generation can store and reload."""
+        pool, keys = HostPool(slots=64, slice_bytes=4096), [os.urandom(8) for _ in range(64)]
+        with Executor(
+            pool,
+            store=store,
+            ranks=[f"{HOST}:{free_port()}"],
+            rank=0,
+            generation="old",
+            namespace=Namespace(model="m", dtype="bfloat16"),
+        ) as executor:
+            executor.wait_ready(timeout_s=20)
+            executor.offload(1, keys, range(64)).result(30)
+            return sum(executor.reload(2, keys, range(64)).result(30).ok)
+
+    assert straggler() == 64
+    if "--snapshots" in sys.argv:
+        server.ask("SAVE")
+    subprocess.run(["kvpact", "retire", "old", "--force", "--store", store], check=True)
+    assert straggler() == 0
+    if "--empty-member" in sys.argv:
+        taker = servers[1] if CONTROL else empty
+        server.ask("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, 5000, "NODE", taker.name)
+        time.sleep(3)
+    elif "--flush" in sys.argv and not CONTROL:
+        server.ask("FUNCTION", "FLUSH")
+    elif not CONTROL:
+        server.kill()
+        server.start()
+    print("hits of the retired generation:", hits := straggler(), "of 64")
+    return hits > 0
+
+
+run(main)
