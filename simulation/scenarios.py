@@ -20,7 +20,6 @@ from simulation.world import RECOVERY_BOUND_S, Setup, running
 
 RANK_COUNTS = (1, 2, 3, 8, 16)
 RANK_WEIGHTS = (1, 4, 10, 4, 1)
-MAX_EXTRA_SWITCHES = 2
 # Slices under 32 KiB are copied, and from 128 KiB offloads have a link of their own.
 SLICE_SIZES = ((24,), (24,), (700,), (16, 700, 100), (32 << 10,), (128 << 10,))
 
@@ -214,15 +213,3 @@ def _disturb(world, traffic, until_s):
     for replica, source in zip(world.replicas, traffic, strict=True):
         if replica.unsettled if replica.private else replica.weights != weights:
             source.switch(weights)
-        for extra in range(1, 1 + MAX_EXTRA_SWITCHES * replica.private):
-            clock.after(extra * AFTERSHOCK_S, _even_out_switches, replica)
-
-
-def _even_out_switches(replica):
-    """A restarted rank's first switch can count as one more than its peers have made. The ranks
-    that are then named as behind switch again, as docs/api.md says."""
-    for rank in replica.ranks:
-        obstacle = rank.api.stats().obstacle if rank.up and not rank.scripted else ""
-        if str(rank.index) in obstacle.partition("switch_generation(None) on rank ")[2].split(", "):
-            replica.world.history.counts["extra switches"] += 1
-            rank.soon(replica.world.clock.now, rank.switch, replica.weights)

@@ -17,3 +17,8 @@ counting and timing rules that were tried.
 **Test.** `tests/client/test_repeated_calls.py`, where the second run is expected to fail.
 
 **Cost.** This one misuse changes something: in a replica of several ranks, the first attempt may fail.
+
+**The cancel can lose the race.** An independent test showed that with ids a follower has often voted yes already, and
+its cancel is only on its way when the repeat raises. A peer's call just after that still mixed 1 to 6 blocks in 100,
+and nearly all if the follower's executor was 20 ms late. Closing that would make the repeat wait, against promise 4,
+or add a round to every offload, and the run above would stay. It is expected to fail too.

@@ -10,3 +10,6 @@ still know nothing of each other.
 **Test.** `tests/client/test_shared_pool.py`.
 
 **Cost.** One pass over a call's slots for each other executor of the pool.
+
+**A regression, mended.** An independent test found that with eight executors on a pool, a submit of 4,096 keys took
+2 ms, since those passes were in Python. They are now in C.

@@ -12,3 +12,6 @@ switch that goes on in its thread lets no work in, and may be repeated under its
 **Test.** `tests/client/test_switches.py`.
 
 **Cost.** None.
+
+**A gap, mended.** An independent test cancelled a switch after its thread had ended, and its repeat then raised. A
+switch may now be repeated until its caller has seen it succeed.

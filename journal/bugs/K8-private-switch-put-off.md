@@ -1,22 +1,19 @@
-# K8: ranks with different weights shared a private name
+# K8: ranks with different weights share a private name
 
-**Found by** the project's own simulation, and shown on real ranks by an independent test. Rank 0 had switched twice
-and rank 1 once. A name formed, and a block with slices of both weights was stored and hit.
+**Open.** Found by the project's own simulation, and shown on real ranks by an independent test. Rank 0 has switched
+twice and rank 1 once. A name forms, and a block with slices of both weights is stored and hit.
 
-**Cause.** A name needed only a fresh token from every rank.
+**Cause.** A name needs only a fresh token from every rank.
 
-**Fix.** Each rank counts its switches. A name that is used records every rank's count, and so does the one that
-forms before any rank has switched. The next name needs all ranks to have gone equally far from there. A rank that
-has opened again since is not compared, so a restart does not leave it one off for good, as it did when names were
-counts ([pairing.md](../pairing.md)). Ranks that leave one given name are compared from that name.
+**An attempt that was undone.** Each rank counted its switches, and a name needed all ranks to have gone equally far
+since one was last used. That ended the case above. But one odd switch, such as the repeat of one that had timed out,
+or a restarted rank's, left the counts apart for good. An independent test showed what follows: work was refused while
+the weights were equal, and at every later update the first rank's switch evened the counts out, so that a name formed
+just while they differed. That is worse than the bug.
 
-**Test.** `tests/client/test_private_switches.py`.
+**Why counting cannot do.** Take two runs in which rank 0 switches twice and rank 1 once. In one, rank 0 repeated a
+switch, and the weights are equal. In the other it is an update ahead. Rank 1's next switch makes them differ in the
+first run, and equal in the second. Every call and message is the same, so a rule that is safe in both must refuse
+work in both, and for good. Only the caller knows which weights a switch stands for, and can say so by naming them.
 
-**Cost.** Ranks that make different numbers of switches for one update get no name until those behind have made up
-the difference; `stats().obstacle` names them. That also happens if a restarted rank switches after its peers have,
-and a call falls in between. We could not excuse that: it looks just like that rank being first at the next update.
-The simulation's schedulers now make up such a difference; without that, 3 of 500 private runs did not recover.
-
-**What kvpact cannot know.** A rank that opens says nothing of its weights. If it opens with other weights than its
-peers have after their switch, or a peer switches before the ranks have ever met, the run looks like a correct one.
-Weights that have a name have no such case.
+**Test.** `tests/client/test_private_switches.py` has the bug, expected to fail, and the case that undid the attempt.

@@ -9,3 +9,6 @@
 **Test.** `tests/client/test_interruptions.py`.
 
 **Cost.** A fork may wait a few milliseconds.
+
+**The same mistake elsewhere.** An independent test found that such a child also kept the rank's port. A child now closes
+every rank's listening socket, from the moment that it is made.

@@ -143,6 +143,7 @@ class AsyncExecutor:
             if number == self.executor._asked:
                 self.executor._ask_switch()
             raise
+        self.executor._confirm_switch(number)
 
     async def _result(self, submission: Submission) -> Completion:
         if not submission.accepted:

@@ -175,3 +175,22 @@ def test_a_new_keeper_is_up_though_the_thread_that_starts_it_is_slow(cluster, mo
 def test_what_is_no_str_in_the_import_path_is_left_out(cluster, monkeypatch):
     monkeypatch.setattr(sys, "path", [*sys.path, Path("not a str"), b"nor this"])
     assert all(cluster.replica(1).run("offload", [b"key"], [0]).ok)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_a_child_that_is_forked_during_the_opening_does_not_keep_the_port(cluster):
+    replica, address, children = cluster.replica(1), cluster.address(), []
+
+    def exchange(own):
+        if not (pid := os.fork()):
+            time.sleep(30)
+            os._exit(0)
+        children.append(pid)
+        return [own]
+
+    try:
+        replica.open_rank(0, ranks=None, exchange=exchange, listen=address).close()
+        replica.open_rank(0, ranks=[address]).close()
+    finally:
+        os.kill(children[0], signal.SIGKILL)
+        os.waitpid(children[0], 0)

@@ -1,6 +1,12 @@
 """Two executors over one pool."""
 
+import sys
+from array import array
+
 import pytest
+
+from kvpact import HostPool
+from kvpact.client.slots import SlotClaims
 
 
 @pytest.mark.parametrize("first", ["offload", "reload"])
@@ -19,3 +25,24 @@ def test_they_share_a_slot_only_for_offloads(cluster, first, second):
         getattr(other, second)(1, [b"a", b"b"], [0, 1]).result(10)
         call.result(10)
         assert not pool.in_use(range(4))
+
+
+def test_other_executors_add_no_python_work_for_each_slot():
+    pool, claims = HostPool(4096, 1), [SlotClaims(4096) for _ in range(8)]
+    for each in claims:
+        pool._watch(each)
+    slots = array("I", range(4096)).tobytes()
+    for each in claims[1:]:
+        each.take(slots, False)
+    lines = []
+
+    def trace(frame, event, _):
+        lines.append(event)
+        return trace
+
+    sys.settrace(trace)
+    try:
+        claims[0].take(slots, False)
+    finally:
+        sys.settrace(None)
+    assert len(lines) < 200

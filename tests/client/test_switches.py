@@ -80,3 +80,23 @@ def test_a_switch_and_waiting_threads_are_told_of_each_slot_once(cluster, kind):
             assert sorted(freed) == list(range(8))
             freed.clear()
     eventually(lambda: not executor.pool.in_use(range(8)))
+
+
+def test_a_switch_that_is_cancelled_after_its_thread_has_ended_may_be_repeated(cluster):
+    [executor] = cluster.replica(1).ranks
+
+    async def main():
+        async with AsyncExecutor(executor) as cache:
+            switch = asyncio.create_task(cache.switch_generation("g2"))
+            await asyncio.sleep(0)
+            eventually(lambda: executor.stats().ready)  # which holds the loop up
+            switch.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await switch
+            assert refused(executor)
+            await cache.switch_generation("g2")
+            assert not refused(executor)
+            with pytest.raises(ValueError, match="current one"):
+                await cache.switch_generation("g2")
+
+    asyncio.run(main())

@@ -113,9 +113,28 @@ static PyObject *count_users(PyObject *module, PyObject *args) {
     return PyLong_FromSsize_t(done);
 }
 
+static PyObject *first_in_use(PyObject *module, PyObject *args) {
+    Py_buffer users;
+    const char *slots;
+    Py_ssize_t bytes;
+    int reload;
+    if (!PyArg_ParseTuple(args, "y*y#p", &users, &slots, &bytes, &reload)) return NULL;
+    const int *counts = users.buf;
+    long long found = -1;
+    uint32_t slot;
+    for (size_t at = 0; found < 0 && at + sizeof slot <= (size_t)bytes; at += sizeof slot) {
+        memcpy(&slot, slots + at, sizeof slot);
+        if (slot < users.len / sizeof(int) && (reload ? counts[slot] != 0 : counts[slot] < 0))
+            found = slot;
+    }
+    PyBuffer_Release(&users);
+    return PyLong_FromLongLong(found);
+}
+
 static PyMethodDef functions[] = {
     {"pack_keys", pack_keys, METH_VARARGS}, {"pack_slots", pack_slots, METH_VARARGS},
-    {"prefix_keys", prefix_keys, METH_VARARGS}, {"count_users", count_users, METH_VARARGS}, {0}};
+    {"prefix_keys", prefix_keys, METH_VARARGS}, {"count_users", count_users, METH_VARARGS},
+    {"first_in_use", first_in_use, METH_VARARGS}, {0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvpact.client._pack", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__pack(void) { return PyModule_Create(&definition); }

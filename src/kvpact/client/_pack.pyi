@@ -16,3 +16,6 @@ def pack_slots(slots: tuple[object, ...], limit: int, /) -> bytes | None:
 def count_users(users: array[int], slots: bytes, change: int, taking: bool, /) -> int:
     """Add `change` to each packed slot's entry, and return for how many that was done. When
     `taking`, it stops at an entry that is negative, or that is not 0 if `change` is negative."""
+
+def first_in_use(users: array[int], slots: bytes, reload: bool, /) -> int:
+    """The first slot that `count_users` could not take for a reload or an offload, or -1."""

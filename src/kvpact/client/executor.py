@@ -145,7 +145,7 @@ class Executor:
         self._close_lock = threading.RLock()
         # Switches are numbered as they are asked for. Work is refused until the last has succeeded.
         self._asked = self._switched = 0
-        self._unused_switch: tuple[str | None, bool] | None = None  # made, with no work since
+        self._unconfirmed: tuple[str | None, bool] | None = None  # the last switch's arguments
         self._last_ids: list[int | None] = [None] * len(KINDS)
         self._used_names = UsedNames()
         self._conversations = Conversations()
@@ -288,7 +288,14 @@ class Executor:
         means the weights that it meant before. After a switch that was refused or timed out, work
         is refused until one succeeds.
         """
-        return self._switch(self._ask_switch(), name, timeout_s, same_weights)
+        completions = self._switch(number := self._ask_switch(), name, timeout_s, same_weights)
+        self._confirm_switch(number)
+        return completions
+
+    def _confirm_switch(self, number: int) -> None:
+        """Its caller has seen it succeed. Until then it may be repeated under its name."""
+        if number == self._asked:
+            self._unconfirmed = None
 
     def _ask_switch(self) -> int:
         """Refuse work from now on: however the switch ends, the weights may have changed."""
@@ -307,7 +314,7 @@ class Executor:
                 self._require_open()
                 if number < self._switched:
                     return []  # a later switch has overtaken it
-                repeated = name is not None and (name, same_weights) == self._unused_switch
+                repeated = name is not None and (name, same_weights) == self._unconfirmed
                 if not (same_weights or repeated):
                     generations.check_fresh(name)
             if not calls.cancel_all(timeout_s):
@@ -319,7 +326,7 @@ class Executor:
                 self._require_open()
                 if not repeated:
                     generations.switch(name, same_weights)
-                    self._unused_switch = (name, same_weights)
+                    self._unconfirmed = (name, same_weights)
             # Once the last rank's switch has returned, every rank then knows the private name.
             calls.wait(
                 lambda: generations.announced or calls.state() < records.UNHEALTHY,
@@ -329,8 +336,6 @@ class Executor:
                 completions = calls.take_all()
                 self._switched = number
                 calls.words[SWITCHING] = self._switching
-                if number == self._asked:
-                    self._unused_switch = None
                 return completions
 
     def stats(self) -> Stats:

@@ -5,10 +5,6 @@ a random token when it opens or switches, and the name is a digest of all the to
 has made a call under that name, those tokens are *spent* and make no other name. So the next name
 forms only after every rank has switched or opened again.
 
-That alone would let a rank that has switched twice meet one that has switched once. So the ranks
-must also have made equally many switches since they were last *in step*: when a private name was
-used, or before any of them had switched. A rank that has opened since then is not compared.
-
 A replica may return to a name that it has left, as in A, B, A. Keys that it matched during the
 first A must stay refused. So a placed key carries a *visit* number, which rises at each switch with
 `same_weights=True`. Ranks that make the same switches thus have the same number, without talking to
@@ -28,7 +24,6 @@ from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, SWITCHING
 from kvpact.ipc.records import PrivateName, Token
 
 MAX_NAME_CHARS = 1024
-OPENING_BYTES = 8
 
 _decode = msgpack.Decoder(PrivateName).decode
 
@@ -56,7 +51,7 @@ class Generations:
         self._channel = channel
         self._random_bytes = random_bytes
         self._changed = changed
-        self._token = Token(switches=(random_bytes(OPENING_BYTES), -1))  # opening is a switch too
+        self._token = Token()
         # The executor's last `PrivateName`: as read, decoded, and as the name that it makes.
         self._private_data, self._private = b"", PrivateName()
         self._formed_name: str | None = None
@@ -104,8 +99,7 @@ class Generations:
         """The same as `name`, for a call that is being made. It spends a private name's tokens."""
         name = self.name
         if name and name != self.in_use:
-            tokens, switches = self._private.tokens, self._private.switches
-            self._enter(name, structs.replace(self._token, spent=tokens, in_step=switches))
+            self._enter(name, structs.replace(self._token, spent=self._private.tokens))
         if (visit := self._peers_visit()) > self.visit:
             self._enter(self.in_use, structs.replace(self._token, visit=visit))
         return name
@@ -118,14 +112,7 @@ class Generations:
         self._channel.words[GENERATION_PRIVATE] = name is None
         self._channel.words[GENERATION_RETIRED] = 0
         own = b"" if name else self._random_bytes(ID_BYTES)
-        opening, count = self._token.switches
-        token = structs.replace(self._token, own=own, visit=visit, switches=(opening, count + 1))
-        if name:
-            token.named, token.named_at = generation_id(name), count + 1
-        formed = self._read_private().switches
-        if formed and not any(made for _, made in formed):
-            token.in_step = formed
-        self._enter(name, token)
+        self._enter(name, structs.replace(self._token, own=own, visit=visit))
 
     def _enter(self, name: str | None, token: Token) -> None:
         name_id = generation_id(name or "")

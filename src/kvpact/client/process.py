@@ -14,6 +14,7 @@ from pathlib import Path
 
 from msgspec import msgpack
 
+from kvpact.client import forks
 from kvpact.client.pool import HostPool
 from kvpact.client.rendezvous import find_peers, seat_of
 from kvpact.client.system import Options
@@ -28,12 +29,6 @@ from kvpact.wire.address import listen_for_scrapes
 # Unlike `-m`, this also catches an import that fails. The rank reads the keeper's stdout.
 _RUN_KEEPER = """try: from kvpact.executor.__main__ import main; main()
 except Exception as error: print(type(error).__name__ + ":", *str(error).split()); raise"""
-
-# A child that was forked while a keeper starts would hold its pipes open, as if it were the keeper.
-_no_fork = threading.RLock()
-os.register_at_fork(
-    before=_no_fork.acquire, after_in_parent=_no_fork.release, after_in_child=_no_fork.release
-)
 
 
 class Linux:
@@ -75,7 +70,9 @@ class ExecutorProcess:
             self._fds = [rank_lifeline, channel_fd, request_bell.fileno(), result_bell.fileno()]
             self._fds += [pool_fd, listener.fileno()]
             if options.metrics is not None:
-                scrapes, self.metrics_address = listen_for_scrapes(options.metrics)
+                with forks.no_fork:
+                    scrapes, self.metrics_address = listen_for_scrapes(options.metrics)
+                    forks.listeners.add(scrapes)
                 self._fds.append(held.enter_context(scrapes).fileno())
             limit = config.max_queued_blocks
             os.posix_fallocate(channel_fd, RINGS_AT, channel_bytes(limit) - RINGS_AT)
@@ -150,7 +147,7 @@ class _Keeper:
 
     def __init__(self, fds: Sequence[int], cpus: set[int] | None) -> None:
         self._closed = False
-        with _no_fork:
+        with forks.no_fork:  # a child would hold the pipes open, as if it were the keeper
             self._start(fds)
         if cpus is not None:
             try:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
+from kvpact.client import forks
 from kvpact.identity import digest
 from kvpact.sizes import MAX_RANKS
 from kvpact.timing import SUSPECT_S, TICK_S
@@ -30,7 +31,7 @@ def find_peers(
     if address.split_address(listen)[0] in ("0.0.0.0", "::"):
         raise ValueError("with exchange=, listen= must be an address that peers can reach")
     with ExitStack() as undo:
-        listener = undo.enter_context(address.listen(listen, secret))
+        listener = undo.enter_context(_bind(listen, secret))
         addresses = _checked(rank, exchange(address.bound_address(listen, listener)))
         undo.pop_all()
     return listener, addresses
@@ -48,11 +49,17 @@ def _listen(own_address: str, secret: bytes) -> socket.socket:
     until_s = time.monotonic() + SUSPECT_S
     while True:
         try:
-            return address.listen(own_address, secret)
+            return _bind(own_address, secret)
         except OSError as error:
             if error.errno != errno.EADDRINUSE or time.monotonic() > until_s:
                 raise
         time.sleep(TICK_S)
+
+
+def _bind(own_address: str, secret: bytes) -> socket.socket:
+    with forks.no_fork:
+        forks.listeners.add(listener := address.listen(own_address, secret))
+    return listener
 
 
 def _checked(rank: int, ranks: str | Sequence[str]) -> list[str]:

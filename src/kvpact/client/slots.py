@@ -3,7 +3,7 @@
 from array import array
 from collections.abc import Callable, Iterable
 
-from kvpact.client._pack import count_users
+from kvpact.client._pack import count_users, first_in_use
 
 
 class SlotInUseError(ValueError):
@@ -34,10 +34,9 @@ class SlotClaims:
     def _check_others(self, slots: bytes, reload: bool) -> None:
         """It comes after the claim, so of two threads that race at least one sees the other."""
         for other in self.others():
-            for slot in other.taken(array("I", slots)):
-                if reload or other._users[slot] < 0:
-                    self.release(slots, reload)
-                    raise SlotInUseError(f"slot {slot} is in use by another executor of this pool")
+            if (slot := first_in_use(other._users, slots, reload)) >= 0:
+                self.release(slots, reload)
+                raise SlotInUseError(f"slot {slot} is in use by another executor of this pool")
 
     def reset(self, claims: Iterable[tuple[bytes, bool]]) -> None:
         """Keep these claims and no others."""

@@ -117,10 +117,6 @@ class Readiness(Struct):
     obstacle_is_final: bool = False  # waiting cannot help, as when the secret is wrong
 
 
-Switches = tuple[bytes, int]
-"""A random name for one opening of a rank, and how many switches it has made since."""
-
-
 class Token(Struct, array_like=True):
     """A rank's weights: their name, or the rank's part in a private one."""
 
@@ -129,10 +125,6 @@ class Token(Struct, array_like=True):
     spent: tuple[bytes, ...] = ()  # every rank's token, in the private name that was last used
     visit: int = 0  # see `client/generations.py`
     visited: bytes = b""  # the id of the name that the visit is to; empty for a private one
-    switches: Switches = (b"", 0)
-    named: bytes = b""  # the id of the last generation that had a given name
-    named_at: int = 0  # the count of switches at that time
-    in_step: tuple[Switches, ...] = ()  # every rank's, when all last had the same weights
 
 
 class PrivateName(Struct, array_like=True):
@@ -143,4 +135,3 @@ class PrivateName(Struct, array_like=True):
     tokens: tuple[bytes, ...] = ()  # every rank's, if they make a name
     awaited: tuple[int, ...] = ()  # or else the ranks that have yet to switch
     visits: dict[bytes, int] = {}  # by `Token.visited`, the highest of any peer, unless that is 0
-    switches: tuple[Switches, ...] = ()  # every rank's, if `tokens` make a name

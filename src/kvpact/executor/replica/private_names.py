@@ -5,7 +5,6 @@ nothing else, since a verdict needs the same generation in every vote.
 """
 
 import logging
-from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 from msgspec import Struct, msgpack
@@ -90,9 +89,7 @@ class PrivateNames:
             spent = {t for token in ranks if token.spent != tokens for t in token.spent}
             if name.known:
                 name.awaited = tuple(r for r, t in enumerate(tokens) if not t or t in spent)
-                name.awaited = name.awaited or _behind(ranks)
-                if not name.awaited:
-                    name.tokens, name.switches = tokens, tuple(t.switches for t in ranks)
+                name.tokens = () if name.awaited else tokens
         if self._rank in name.awaited and self._published and not self._published.known:
             log.warning(
                 "a rank has restarted, so the private generation is over: work is refused until "
@@ -101,28 +98,3 @@ class PrivateNames:
         if name != self._published:
             self._published = name
             self._publish(msgpack.encode(name))
-
-
-def _behind(ranks: list[Token]) -> tuple[int, ...]:
-    """The ranks that have made fewer switches than another, since they were last in step."""
-    groups: dict[object, dict[int, tuple[bytes, int]]] = defaultdict(dict)
-    for in_step in {token.in_step for token in ranks if len(token.in_step) == len(ranks)}:
-        for rank, (opening, count) in enumerate(in_step):
-            if ranks[rank].switches[0] == opening:
-                groups[in_step][rank] = _progress(ranks[rank], count)
-    if not groups:  # ranks that have left the same named generation were in step there
-        for rank, token in enumerate(ranks):
-            if token.named:
-                groups[token.named][rank] = _progress(token, -1)
-    behind = set()
-    for group in groups.values():
-        furthest = max(group.values())
-        behind |= {rank for rank, progress in group.items() if progress != furthest}
-    return tuple(sorted(behind))
-
-
-def _progress(token: Token, since: int) -> tuple[bytes, int]:
-    """The last given name after that many switches, if any, and the switches from there on."""
-    if token.named and token.named_at > since:
-        return token.named, token.switches[1] - token.named_at
-    return b"", token.switches[1] - since
