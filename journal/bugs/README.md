@@ -10,7 +10,7 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K4](K4-restore-unnoticed.md) | Open | A restored etcd went unnoticed, and replaced writes were served |
 | [K6](K6-retirements-missed-or-forgotten.md) | Open | A retirement missed a node, or a listed node forgot it |
 | [K7](K7-stored-twice.md) | Open | Two `if_absent` offloads of one key are both `stored` |
-| [K8](K8-private-switch-put-off.md) | Fixed | Ranks with different weights shared a private name |
+| [K8](K8-private-switch-put-off.md) | Open | Ranks with different weights share a private name |
 | [K9](K9-killed-node-loses-stored-writes.md) | Fixed | A killed node lost writes that were reported stored |
 | [K10](K10-read-after-stored.md) | Fixed | A reload right after `stored` misses |
 | [K12](K12-death-during-an-outage.md) | Open | A node that dies while etcd is away costs all nodes their plain keys |
