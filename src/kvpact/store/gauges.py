@@ -50,6 +50,13 @@ OVERLOAD_PERIODS = (
     3  # ... in so many periods in a row. Or twice that in two. Chance seldom does so.
 )
 JAM = 7 / 8  # of LONGEST_WAIT_S; a longer queue is an overload, however slowly it has grown
+PROOF_S = LINK_MEMORY_S / 5  # a shaper's burst adds little to what arrives in so long
+PROOFS = 20  # of those are remembered
+
+
+def smoothed_s(usual_s: float, took_s: float) -> float:
+    """The usual time of a turn, after one more."""
+    return usual_s + (min(took_s, OUTLIER * (usual_s + LINK_QUEUE_S)) - usual_s) * SMOOTHING
 
 
 class Ceiling:
@@ -74,9 +81,8 @@ class Ceiling:
         older_s = self.least_round_trip_s + CREEP * abs(now - self._echoed_s)
         self.least_round_trip_s, self._echoed_s = min(took_s, older_s), now
 
-    def arrived(self, flying_bytes: int, took_s: float, queue_s: float) -> None:
+    def arrived(self, flying_bytes: int, took_s: float, limit_s: float) -> None:
         """A turn has ended that was granted with so much in flight, itself included."""
-        limit_s = max(self.limit_s, 2 * queue_s)
         fits_bytes = flying_bytes / max(took_s / limit_s, 1 / 2)
         self._fits_bytes.append(
             fits_bytes if took_s > limit_s else max(fits_bytes, self.size_bytes)
@@ -110,11 +116,21 @@ class Path:
         self._sample_bytes, self._sample_from_s = 0, 0.0
         self._best = [0.0, self.rate]
         self._period_from_s = 0.0
+        self.moved_bytes = 0  # in all; the caller counts them
+        self.may_be_held_back = False  # by a replica's link, so a low rate says nothing of this one
+        self._proof_from = 0, 0.0  # `moved_bytes` and `busy_s`
+        self._proofs = deque[float](maxlen=PROOFS)  # rates
+        self._proven_rate = 0.0  # unlike `rate`, it is seldom more than the link can carry
         self.resize(0.0, Demand())
 
     @property
     def lapse_s(self) -> float:
         return LAPSE * self._turn_s + LINK_QUEUE_S
+
+    @property
+    def limit_s(self) -> float:
+        """A turn that takes longer has met too long a queue."""
+        return max(self.ceiling.limit_s, 2 * self._queue_s)
 
     @property
     def needs_two_turns(self) -> bool:
@@ -132,10 +148,16 @@ class Path:
         self._count_time(now)
         self._busy_from_s = None
 
-    def arrived(self, size_bytes: int, flying_bytes: int, took_s: float, lapsed: bool) -> None:
-        self.ceiling.arrived(flying_bytes, took_s, self._queue_s)
-        usual_s = self._turn_s
-        self._turn_s += (min(took_s, OUTLIER * (usual_s + LINK_QUEUE_S)) - usual_s) * SMOOTHING
+    def spare_s(self, size_bytes: int, took_s: float) -> float:
+        """How much of this time the link has shown that it does not need for so many bytes."""
+        return max(took_s - size_bytes / self._proven_rate, 0) if self._proven_rate else 0
+
+    def arrived(
+        self, size_bytes: int, flying_bytes: int, took_s: float, lapsed: bool, elsewhere: bool
+    ) -> None:
+        """`elsewhere`: whatever the turn has waited for, it was not this link."""
+        self.ceiling.arrived(flying_bytes, 0 if elsewhere else took_s, self.limit_s)
+        self._turn_s = smoothed_s(self._turn_s, took_s)
         if flying_bytes == size_bytes >= self.turn_bytes / 2:
             self._paces.append((took_s - self._round_trip_s) / size_bytes)
             self._pace = max(min(self._paces), 0.0)
@@ -166,7 +188,8 @@ class Path:
         self._queue_s, round_trip_s = queue_s, min(self._round_trip_s, self.ceiling.limit_s)
         flight_s = ROUND_TRIP_MARGIN * round_trip_s + queue_s  # the tight window
         # A stalled rank spoils some samples, and a window that shrank with them would stay small.
-        self.rate = rate = max(*self._best, demand.full_rate)
+        known_rate = self._proven_rate if self.may_be_held_back else demand.full_rate
+        self.rate = rate = max(*self._best, known_rate)
         turn_s = max(flight_s / TURNS_A_WINDOW, SHORTEST_TURN * LINK_QUEUE_S, WIDE_TURN * queue_s)
         most_bytes = max(LONGEST_TURN * LINK_QUEUE_S, queue_s) / self._pace if self._pace else inf
         turn_bytes = min(rate * turn_s, most_bytes, ceiling_bytes / 2)
@@ -187,6 +210,7 @@ class Path:
         """Call it between batches of input. Arrivals bunch up while the node is busy, so a sample
         must span several windows to say anything of the link."""
         self._count_time(now)
+        self._prove_rate()
         took_s = self.busy_s - self._sample_from_s
         enough = self._sample_bytes >= 2 * self.window_bytes or took_s >= LINK_MEMORY_S / 4
         if not (enough and took_s and self._sample_bytes):
@@ -196,6 +220,16 @@ class Path:
         self._sample_bytes, self._sample_from_s = 0, self.busy_s
         if self.busy_s - self._period_from_s >= LINK_MEMORY_S / 2:
             self._best, self._period_from_s = [0.0, self._best[0]], self.busy_s
+
+    def _prove_rate(self) -> None:
+        from_bytes, from_s = self._proof_from
+        if self.busy_s - from_s < PROOF_S:
+            return
+        self._proof_from = self.moved_bytes, self.busy_s
+        rate = (self.moved_bytes - from_bytes) / (self.busy_s - from_s)
+        if rate > self._proven_rate or not self.may_be_held_back:
+            self._proofs.append(rate)
+            self._proven_rate = max(self._proofs)
 
     def _count_time(self, now: float) -> None:
         if self._busy_from_s is not None:

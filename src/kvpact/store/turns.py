@@ -8,6 +8,7 @@ A *job* is all ranks' transfers for one operation, which ends only with the last
 that is due first is served first, and its ranks take turns. A job is due some multiple of its own
 time on the link after it came, so a short one passes a long one, and none waits for ever. It leaves
 part of the window to the next jobs, or a replica whose own link is slow would slow all others.
+Where such links are seen to be the limit, each replica also has a ceiling of its own.
 
 journal/links.md has the alternatives and their figures.
 """
@@ -20,6 +21,7 @@ from math import inf, log2
 from operator import attrgetter
 
 from kvpact.store.gauges import LEAST_TURN_BYTES, Demand, Path
+from kvpact.store.replica_links import ReplicaLink, ReplicaLinks
 from kvpact.timing import LINK_MEMORY_S, LONGEST_QUEUE_S, LONGEST_WAIT_S, SHORT_WAIT_S, TICK_S
 from kvpact.wire.store_messages import TICKETS, Job
 
@@ -36,6 +38,7 @@ TURNS_A_LEAD = 4  # for so many turns of offloads in flight, reloads get one mor
 FOLLOWER_SHARE = 0.5  # so low that the two directions cannot keep each other from shrinking
 GIVING_WAY = 1 / 4  # of the time at most, or a fast link that is often asked would never fill
 MAX_JUDGED = 4096  # jobs that are remembered for the ranks that have yet to ask
+IDLE = 0.3  # of a turn's time; if the link had so much to spare, the turn waited elsewhere
 
 _due = attrgetter("due_bytes")
 
@@ -50,6 +53,7 @@ class _Job:
     name: bytes
     due_bytes: float  # when `_granted_bytes` reaches this; no guess at the rate upsets the order
     ticket: int
+    link: ReplicaLink
     queued_bytes: int  # not yet granted, those of ranks that have yet to ask included
     flying_bytes: int = 0
     waiting: "deque[Transfer]" = field(default_factory=deque)  # that want another turn
@@ -92,6 +96,8 @@ class Turn:
     granted_s: float
     timed: bool  # the link is empty, so a round trip is to be timed before its slices go
     lapsed: bool = False  # it is so late that the link has been given to others
+    replica_bytes: int = 0  # as `flying_bytes`, but on its replica's link
+    moved_bytes: int = 0  # the path's, when it was granted
 
 
 class Turns:
@@ -114,6 +120,7 @@ class Turns:
         self._resize_s = -inf  # when the window is next worked out, if no turn ends before
         self._gave_way_s = -inf
         self._arrived_from_s = -inf  # when the latest turn to arrive in time was granted
+        self._replicas = ReplicaLinks()
         self._judged: OrderedDict[bytes, bool] = OrderedDict()  # by name: whether it was shed
 
     @property
@@ -169,7 +176,8 @@ class Turns:
         if (job := self.jobs.get(asked.name)) is None or self._judged.get(asked.name):
             if self.sheds(asked):
                 return False
-            job = _Job(asked.name, self._due_bytes(asked), asked.ticket, asked.size_bytes)
+            link = self._replicas.of(asked.replica)
+            job = _Job(asked.name, self._due_bytes(asked), asked.ticket, link, asked.size_bytes)
             self.jobs[job.name], self._resize_s = job, now
             self._demand.offered(asked.size_bytes)
             self._queued_bytes += asked.size_bytes
@@ -185,14 +193,9 @@ class Turns:
             return
         self._resize_s = now
         if moved:
-            self._demand.moved(turn.size_bytes)
-            # One that lapsed while later ones passed it says something of its rank alone.
-            if not turn.lapsed or turn.granted_s >= self._arrived_from_s:
-                took_s, flying_bytes = now - turn.granted_s, turn.flying_bytes
-                self.path.arrived(turn.size_bytes, flying_bytes, took_s, turn.lapsed)
-            if not turn.lapsed:
-                self._arrived_from_s = max(self._arrived_from_s, turn.granted_s)
+            self._measure(turn, job.link, now)
         transfer.turns.remove(turn)
+        job.link.forget(turn)
         self._forget(turn, job, now)
         if not transfer.turns and transfer.granted == transfer.slices:
             self.remove(transfer, now)
@@ -212,7 +215,8 @@ class Turns:
         if job is None:
             return
         while transfer.turns:
-            self._forget(transfer.turns.pop(), job, now)
+            job.link.forget(turn := transfer.turns.pop())
+            self._forget(turn, job, now)
         if transfer.granted < transfer.slices:
             self._leave_line(transfer, job)
         job.transfers -= 1
@@ -238,15 +242,46 @@ class Turns:
             turn.lapsed = True
             turn.transfer.job.lapsed += 1
             turn.transfer.rank.lapsed += 1
-        while (chosen := self._choose()) and self._has_room(chosen[0], now):
+        while (chosen := self._choose(now)) and self._has_room(chosen[0], now):
             self._grant(*chosen, now)
         queued_bytes = self._queued_bytes
-        if self._queue and self.wait_s > LONGEST_WAIT_S / 2:  # one long job makes no overload
-            queued_bytes -= max([job.queued_bytes for job in self._queue])
+        if self._demand.full_rate:
+            queued_bytes -= sum([job.queued_bytes for job in self._queue if self._is_apart(job)])
+        if self.wait_s > LONGEST_WAIT_S / 2:  # one long job makes no overload
+            sizes = [job.queued_bytes for job in self._queue if not self._is_apart(job)]
+            queued_bytes -= max(sizes, default=0)
         if self._demand.look(chosen is not None, queued_bytes, path.busy_s, now):
             self._thin_out()
             return 0
-        return max(next(iter(flying)).granted_s + path.lapse_s - now, 0) if chosen else inf
+        if chosen:
+            return max(next(iter(flying)).granted_s + path.lapse_s - now, 0)
+        return min([self._held_s(job, now) or inf for job in self._queue], default=inf)
+
+    def _measure(self, turn: Turn, link: ReplicaLink, now: float) -> None:
+        """Learn from a turn that has arrived."""
+        path, replicas, took_s = self.path, self._replicas, now - turn.granted_s
+        self._demand.moved(turn.size_bytes)
+        replicas.arrived(link, turn.granted_s, now)
+        path.moved_bytes += turn.size_bytes
+        path.may_be_held_back = replicas.uneven and replicas.lone
+        meanwhile_bytes = path.moved_bytes - turn.moved_bytes
+        own_s = path.spare_s(min(turn.flying_bytes, meanwhile_bytes), took_s)
+        link.arrived(turn.replica_bytes, took_s, own_s, path.limit_s)
+        # One that lapsed while later ones passed it says nothing of the node's link.
+        if not turn.lapsed or turn.granted_s >= self._arrived_from_s:
+            # The link also seems idle if it has become slower, but the replicas are then even.
+            elsewhere = replicas.uneven and path.spare_s(meanwhile_bytes, took_s) > IDLE * took_s
+            path.arrived(turn.size_bytes, turn.flying_bytes, took_s, turn.lapsed, elsewhere)
+        if not turn.lapsed:
+            self._arrived_from_s = max(self._arrived_from_s, turn.granted_s)
+
+    def _is_apart(self, job: _Job) -> bool:
+        """Whether the job waits for its replica's link, so that others need not wait for it."""
+        return self._replicas.uneven and job.link.is_the_limit
+
+    def _held_s(self, job: _Job, now: float) -> float:
+        """For how long at most the job must wait for its replica's link."""
+        return job.link.full_for_s(now) if self._replicas.uneven else 0
 
     def _least_window_bytes(self) -> float:
         """A turn waits in the queues of both directions, so their rates are as their windows."""
@@ -274,8 +309,9 @@ class Turns:
             return False
         if asked.flooded and not leads and self.wait_s > 2 * SHORT_WAIT_S:
             self._demand.overloaded = True  # or its queue would stay long, and be thinned out late
-        behind = self._queue[bisect(self._queue, self._due_bytes(asked), key=_due) :]
-        ahead_bytes = self._queued_bytes - sum([other.queued_bytes for other in behind])
+        place = bisect(self._queue, self._due_bytes(asked), key=_due)
+        aside = self._queue[place:] + [job for job in self._queue[:place] if self._is_apart(job)]
+        ahead_bytes = self._queued_bytes - sum([other.queued_bytes for other in aside])
         wait_s = ahead_bytes / (rate or self.path.rate)
         if self._leads and (hurried or self.overloaded) and wait_s > LONGEST_QUEUE_S:
             most_bytes = RELOAD_WAIT * asked.size_bytes * asked.width**2
@@ -292,7 +328,7 @@ class Turns:
         ahead_bytes = 0
         for job in list(self._queue):
             if job.cuts or ahead_bytes / self._demand.full_rate <= _fair_wait_s(job.ticket):
-                ahead_bytes += job.queued_bytes
+                ahead_bytes += 0 if self._is_apart(job) else job.queued_bytes
             else:
                 self._note(job.name, shed=True)
                 for transfer in list(job.waiting):
@@ -317,9 +353,11 @@ class Turns:
             or not job.cuts
         )
 
-    def _choose(self) -> tuple[_Job, Transfer] | None:
+    def _choose(self, now: float) -> tuple[_Job, Transfer] | None:
         first, share_bytes = None, self.path.job_bytes
         for job in self._queue:
+            if self._held_s(job, now):
+                continue
             transfer: Transfer | None = job.waiting[0]
             if job.waiting[0].rank.lapsed:  # it gets no more turns until it goes on
                 transfer = next((each for each in job.waiting if not each.rank.lapsed), None)
@@ -331,7 +369,10 @@ class Turns:
 
     def _grant(self, job: _Job, transfer: Transfer, now: float) -> None:
         if transfer.rounds == len(job.cuts):
-            job.cuts.append(max(1, self.path.turn_bytes // transfer.slice_bytes))
+            turn_bytes = self.path.turn_bytes
+            if self._replicas.uneven:
+                turn_bytes = min(turn_bytes, job.link.turn_bytes)
+            job.cuts.append(max(1, turn_bytes // transfer.slice_bytes))
         left = transfer.slices - transfer.granted
         slices = min(job.cuts[transfer.rounds], transfer.most_slices, left)
         size_bytes = slices * transfer.slice_bytes
@@ -339,6 +380,8 @@ class Turns:
         self._flying_bytes += size_bytes
         self._granted_bytes += size_bytes
         turn = Turn(transfer, transfer.granted, slices, size_bytes, self._flying_bytes, now, timed)
+        job.link.granted(turn, size_bytes, now)
+        turn.replica_bytes, turn.moved_bytes = job.link.flying_bytes, self.path.moved_bytes
         transfer.granted += slices
         transfer.rounds += 1
         transfer.turns.append(turn)
