@@ -15,6 +15,7 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K10](K10-read-after-stored.md) | Fixed | A reload right after `stored` misses |
 | [K12](K12-death-during-an-outage.md) | Open | A node that dies while etcd is away costs all nodes their plain keys |
 | [K16](K16-lost-fork-point.md) | Open | A match stops short after a node has lost a fork point |
+| [K17](K17-replicas-own-links.md) | Open | Offloads were shed where the replicas' own links were the limit |
 | [K20](K20-slow-seal.md) | Fixed | On slow links, ranks kept each other from sealing an epoch |
 | [K34](K34-long-line.md) | Open | Healthy `if_absent` offloads fail as `rival_write` after 1.6 s in line |
 | [K39](K39-pause-taken-for-a-queue.md) | Open | A recovering node gets more than its share |
