@@ -127,7 +127,7 @@ class Result:
         return self.peak_load <= MAX_LOAD and max(self.resume_s) <= MAX_RESUME_S
 
 
-def flap(replicas, seed, naive=False):
+def flap(replicas, seed, naive=False, verdicts_an_offload=RANKS):
     """A connection, a probe and a slice are each one unit of load."""
     clock, schedule, sent = Clock(seed), Random(seed), Counter()
     setup = Setup(RANKS, 0 if naive else replicas, capacity_blocks=400 * replicas, slots=32)
@@ -155,7 +155,7 @@ def flap(replicas, seed, naive=False):
         clock.run(WARM_UP_S)
         calm_bins = [int(WARM_UP_S - seconds) * BINS_A_SECOND for seconds in (2, 1)]
         usual = sum(map(load, calm_bins)) / len(calm_bins)
-        verdicts = 0 if naive else replicas * RANKS * BLOCKS_PER_S * OFFLOAD_SHARE  # each rank's
+        verdicts = 0 if naive else replicas * verdicts_an_offload * BLOCKS_PER_S * OFFLOAD_SHARE
         node.limit(frames_per_s=(usual + verdicts) * CAPACITY)
         healed_s = WARM_UP_S
         for _ in range(FLAPS):

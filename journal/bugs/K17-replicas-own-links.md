@@ -40,3 +40,5 @@ where nodes shed its work before. That case, and the added CPU for each turn, we
 the others' jobs, which alone could show otherwise, until that backlog ends. The model shows this before and after, in a test that
 is expected to fail. It can also happen, in 1 of 20 modelled runs, after the node had seen the links uneven. With replicas' links of
 25 MB/s and offloads of 50 MB, a version just before the last stored only 90% in the model.
+
+[The figures of the final rule](../figures-0.4.md) were taken afterwards.

@@ -14,3 +14,7 @@ needed a turn, which costs two more messages, just when the node had a backlog.
 **Cost.** None.
 
 **Still open.** With 24 replicas, the next two seeds peak at 1.18 and 1.13, against a limit of 1.1. Release 0.3 had 1.14 and 1.76.
+
+Since every rank sends the verdict (K10), a node gets eight where it got one. The simulated node's capacity, 1.3
+times its usual load, counts them. With the capacity that it had before, the peak is 1.66 times its share; that
+run stays as a test that is expected to fail.

@@ -82,6 +82,7 @@ def test_a_long_prompt_with_a_short_answer_is_stored_whole(start, overlap, cache
     with mock.patch.object(operations, "offload", wraps=operations.offload) as offload:
         engine.generate(PROMPT)
     fillers = sum(call.args[2].count(DROPPED) for call in offload.call_args_list)
+    assert fillers <= (32 - 3 if cache else 0)  # only blocks that have left the window
     real = 32 * len(cache.get("windows", "a")) - fillers
     assert engine.counts == +Counter(offloaded=real, dropped=fillers)
     assert start(cache=cache).generate(PROMPT) == PREFIX

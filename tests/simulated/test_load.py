@@ -28,6 +28,15 @@ def test_a_flapping_node_gets_no_storm_and_is_soon_used_again():
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(600)
+@pytest.mark.xfail(reason="K39: every rank sends the verdict", strict=False, raises=AssertionError)
+def test_nor_does_one_that_has_time_for_only_one_verdict_an_offload():
+    result = flap(replicas=24, seed=0, verdicts_an_offload=1)
+    assert result.peak_load <= MAX_LOAD
+    assert max(result.resume_s) <= MAX_RESUME_S
+
+
+@pytest.mark.slow
 def test_naive_retries_storm_a_flapping_node():
     result = flap(replicas=12, seed=0, naive=True)
     assert result.peak_load > 3

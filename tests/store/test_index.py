@@ -69,7 +69,8 @@ def test_a_full_ledger_evicts(length):
         tag, verdict = complete(index, blocks)
         index.settle(tag, verdict)
         assert held(index, blocks) == [code == codes.STORED for code in verdict]
-        assert verdict[0] == codes.STORED and set(verdict) <= {codes.STORED, codes.STORE_FULL}
+        assert verdict[0] == codes.STORED
+        assert set(verdict) - {codes.STORED} == ({codes.STORE_FULL} if length == 1000 else set())
     again = disk.open(1 << 20)
     assert 0 < again.snapshot().blocks == index.snapshot().blocks < 990
     assert index.snapshot().used_bytes == index.snapshot().blocks * GRAIN_BYTES

@@ -7,6 +7,7 @@ import os
 import random
 from binascii import crc_hqx
 from contextlib import ExitStack, suppress
+from functools import partial
 
 import pytest
 from cluster import eventually
@@ -112,8 +113,18 @@ class Rig:
         return server.ask("CLUSTER", "GETKEYSINSLOT", key_slot(key), 1000)
 
     def send(self, source, target, keys, *options):
+        def arrives(key):
+            try:
+                source.ask("MIGRATE", target.host, target.port, key, 0, 5000, "REPLACE", *options)
+            except ResponseError as error:
+                if "MOVED" not in str(error):
+                    raise
+                self.order(target, key, "IMPORTING", source)  # gossip has cleared the mark
+                return False
+            return True
+
         for key in keys:
-            source.ask("MIGRATE", target.host, target.port, key, 0, 5000, "REPLACE", *options)
+            eventually(partial(arrives, key))
 
     def leave_copies(self, source, target, keys, *options, marked=True):
         self.order(target, keys[0], "IMPORTING", source)
