@@ -26,3 +26,6 @@ machine thawed. About 2% of operations were then `stored` on two ranks and `fail
 **Cost.** The ranks' protocol has a new message and a new field in its greeting. If exactly half of the ranks
 (one of two) come back on other machines or in new network namespaces, the votes that were in doubt end `undecided`.
 A process that is turned away waits with its open calls, like any rank that is cut off, until it is closed.
+
+The first script cannot set its scene since K178, because its new process is not at the rank's address. With a
+proxy that moves the address, all 20,000 operations agree.

@@ -12,3 +12,6 @@ schedulers in lock step, so it names no slots.
 
 **Cost.** A program that ignores what a switch returns, and frees the `slots` of later results, must free what the
 switch returns instead.
+
+The first script can still fail, about once in 200 switches. It counts a `result()` that begins after the switch
+has returned that completion. Such a result now names no slots, so none is freed twice.
