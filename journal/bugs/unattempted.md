@@ -26,3 +26,4 @@ worked on. K2 to K39 were found by a review of this journal and the manual, and 
 | K174 | On a disk, a write through a mapping moves the witness's change time after each write-back |
 | K180 | The swap of libraries takes labels from the latest old one alone. See [K111](K111-two-libraries-two-eras.md) |
 | K181 | Nobody is left who knows the verdict. [K55](K55-close-loses-stored.md) has the argument |
+| K182 | `close()` waits for owed verdicts (the fix of K55), and only then returns the completions that were ready |
