@@ -15,11 +15,10 @@ import psutil
 import pytest
 from cluster import eventually
 from indexes import Disk, held
-from raw import RawClient, RawLink, block_id
+from raw import RawClient, block_id
 
 from kvpact.store.ledger import CELL_BYTES, ledger_bytes
 from kvpact.timing import TERM_S
-from kvpact.wire.links import Refusal
 from kvpact.wire.store_messages import Offload
 from simulation.checks import Violation
 from simulation.clock import Clock
@@ -44,12 +43,6 @@ def test_a_node_that_was_frozen_with_its_clock_serves_no_plain_key_after_another
     clock.run(6 * TERM_S)
     frozen.clock = lambda: stopped_s
     assert not (before and other.name() and frozen.name() == before)
-
-
-@pytest.mark.xfail(reason="K26", strict=True, raises=AssertionError)
-def test_a_node_with_default_settings_turns_a_caller_without_a_secret_away(cluster):
-    with RawLink(cluster.node().address) as stranger:
-        assert isinstance(stranger.shake_hands(), Refusal)
 
 
 @pytest.mark.timeout(600)

@@ -17,6 +17,7 @@ from kvpact.wire.address import is_local, numeric_address, split_address
 from kvpact.wire.connection import Connection
 from kvpact.wire.links import Admit, Opened, ProtocolError, Refusal
 from kvpact.wire.proofs import Challenge, Hello, Proof
+from kvpact.wire.same_user import refuse_other_users
 
 if TYPE_CHECKING:
     from kvpact.wire.tcp import TcpNetwork
@@ -167,7 +168,11 @@ class _Caller:
         if secret is None:
             acceptor.complain("wrong secret")
             return Refusal("wrong secret: set the same KVPACT_SECRET on every node and rank")
-        # With no secret a relay gains nothing, since it could have dialled by itself.
+        if not secret and (refusal := refuse_other_users(self.connection.sock)):
+            if refusal.final:
+                acceptor.complain(refusal.reason)
+            return refusal
+        # With no secret a relay is our own user's, and could have dialled by itself.
         if secret and not self._is_meant(hello):
             acceptor.complain("it dialled another address; if that is ours, set KVPACT_ALIASES")
             return Refusal(

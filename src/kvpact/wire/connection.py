@@ -39,7 +39,7 @@ class Connection(Framer):
         self.reached = ""
         self._loop = loop
         self._pump = pump
-        self._sock = sock
+        self.sock = sock
         self._fd = sock.fileno()
         self._receiving: tuple[Transfer, Payload] | None = None
         self._reading = True  # the loop, and no worker, reads
@@ -148,7 +148,7 @@ class Connection(Framer):
         payload.discard()
         if transfer.outcome is None:
             # The old transfer may have asked the kernel to gather bytes before it wakes anybody.
-            self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
             rest = payload.receiving(self._fd, False, transfer.moved)
             self._receiving = (rest, payload)
             if not self._reading:
@@ -163,8 +163,8 @@ class Connection(Framer):
         self._pump.forget(self._fd)
         self._loop.forget(self._fd)
         if reset:
-            self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-        self._sock.close()
+            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+        self.sock.close()
         self._sending.clear()
         self._put_off, self._takes_slices = 0, False
         receiving, self._receiving = self._receiving, None
@@ -216,7 +216,7 @@ class Connection(Framer):
     def _on_broken(self) -> None:
         self._check_sending()
         if not self.closed:
-            code = self._sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+            code = self.sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
             self.close(os.strerror(code).lower() if code else "connection closed")
 
     def _receive(self, payload: Payload, data: memoryview, whole: bool, sums_follow: bool) -> None:

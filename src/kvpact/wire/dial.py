@@ -17,6 +17,7 @@ from kvpact.wire.connection import Connection
 from kvpact.wire.links import Opened, Refusal
 from kvpact.wire.names import Answer, Target
 from kvpact.wire.proofs import Challenge, Hello, Proof
+from kvpact.wire.same_user import refuse_other_users
 
 if TYPE_CHECKING:
     from kvpact.wire.tcp import TcpNetwork
@@ -43,6 +44,7 @@ class Dial:
         nonce = os.urandom(proofs.NONCE_BYTES)
         self._hello = Hello(proofs.PROTOCOL_VERSION, purpose, nonce, address)
         self._challenge: Challenge | None = None
+        self._stranger: Refusal | None = None  # why the empty secret would not do
         self._greeting = greeting
         self._opened = opened
         self._failed = failed
@@ -132,16 +134,20 @@ class Dial:
             self._fail(Refusal(_printable(step.reason), step.final))
         elif isinstance(step, Challenge) and challenge is None:
             self._challenge, self._heard_s = step, self._network.loop.now
+            if b"" in secrets:  # asked now, since a listener may close as soon as it has answered
+                self._stranger = refuse_other_users(connection.sock)
             proof = proofs.prove(secrets, "caller", hello, step, self._greeting)
             connection.send(msgpack.encode(proof))
         elif (
-            isinstance(step, Proof)
-            and challenge is not None
-            and proofs.proven_secret(secrets, "listener", hello, challenge, step) is not None
+            not isinstance(step, Proof)
+            or challenge is None
+            or (secret := proofs.proven_secret(secrets, "listener", hello, challenge, step)) is None
         ):
-            self._opened(connection, step.greeting)
-        else:
             self._fail(Refusal("wrong secret: the other side could not prove it"))
+        elif not secret and self._stranger:
+            self._fail(self._stranger)
+        else:
+            self._opened(connection, step.greeting)
 
     def on_close(self, cause: str) -> None:
         self._fail(Refusal(cause, final=False))

@@ -9,7 +9,7 @@
 No secret is sent. The caller proves first, so a stranger who connects learns nothing to guess
 against. A proof covers both nonces, so it cannot be replayed, and the whole hello, so whoever was
 dialled cannot pass it on: another listener has another purpose or address. With no secret the key
-is empty. The link is authenticated, not encrypted.
+is empty, and `same_user.py` decides. The link is authenticated, not encrypted.
 """
 
 import hmac

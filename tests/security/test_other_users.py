@@ -1,0 +1,96 @@
+"""With no secret, only the processes of one user can link."""
+
+import ctypes
+import os
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+from proxy import Proxy
+from raw import RawLink
+
+from kvpact.wire.address import split_address
+from kvpact.wire.links import Refusal
+from kvpact.wire.proofs import Challenge, Hello, Proof, prove
+from kvpact.wire.query import node_stats
+from kvpact.wire.same_user import refuse_other_users
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+
+
+@pytest.fixture(autouse=True)
+def no_secret(monkeypatch):
+    monkeypatch.delenv("KVPACT_SECRET", raising=False)
+
+
+@contextmanager
+def as_another_user():
+    """The sockets that this thread makes or accepts meanwhile are that user's."""
+    libc = ctypes.CDLL(None)
+    libc.setfsuid(65534)
+    try:
+        yield
+    finally:
+        libc.setfsuid(0)
+
+
+def strangers_link(address):
+    target = split_address(address)
+    with as_another_user():
+        sock = socket.socket()
+    sock.connect(target)
+    return RawLink(sock)
+
+
+@needs_root
+@pytest.mark.parametrize("purpose", ["store node", "rank"])
+def test_a_listener_turns_another_user_away(cluster, purpose):
+    node = cluster.node()
+    address = cluster.replica(1).addresses[0] if purpose == "rank" else node.address
+    with strangers_link(address) as link:
+        refusal = link.shake_hands(purpose)
+    assert isinstance(refusal, Refusal) and refusal.final
+    assert "wrong user" in refusal.reason and "KVPACT_SECRET" in refusal.reason
+    with RawLink(address) as link:
+        assert isinstance(link.shake_hands(purpose), Proof)
+
+
+@needs_root
+def test_a_caller_asks_nothing_of_another_users_listener():
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as threads:
+        call = threads.submit(node_stats, f"127.0.0.1:{listener.getsockname()[1]}", None, 10)
+        with as_another_user():
+            sock = listener.accept()[0]
+        with RawLink(sock) as link:
+            hello = link.receive(Hello)
+            link.send(challenge := Challenge(bytes(16)))
+            link.receive(Proof)
+            link.send(prove([b""], "listener", hello, challenge, b""))
+            with pytest.raises(ConnectionError):
+                link.read(1)
+        assert "wrong user" in str(call.exception())
+
+
+@needs_root
+def test_users_who_share_a_secret_share_a_node(cluster):
+    with strangers_link(cluster.node(env={"KVPACT_SECRET": "shared"}).address) as link:
+        assert isinstance(link.shake_hands(secret=b"shared"), Proof)
+
+
+def test_the_users_own_proxy_needs_no_alias(cluster):
+    with Proxy(cluster.node().address) as proxy:
+        assert node_stats(proxy.address).capacity_bytes
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "::1"])
+def test_a_socket_that_its_owner_has_closed_is_nobodys(host):
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    with (
+        socket.create_server((host, 0), family=family) as listener,
+        socket.create_connection(listener.getsockname()[:2]) as near,
+    ):
+        with listener.accept()[0] as far:
+            assert refuse_other_users(near) is None and refuse_other_users(far) is None
+        refusal = refuse_other_users(near)
+        assert refusal and not refusal.final
