@@ -30,8 +30,9 @@ def in_stall(record, rule, subject):
         return False
     if subject["e"] == "slow":
         # Interrupts and a hypervisor are charged to the thread. They make a plain loop slow too.
-        rare = len(record.events["slow"]) < len(record.events["sent"]) / 1000
-        return rare and not subject["slept"]
+        controls = sum(event["call"] == "control" for event in record.events["slow"])
+        rare = len(record.events["slow"]) - controls < len(record.events["sent"]) / 1000
+        return controls > 0 and rare and not subject["slept"]
     # A node that a stall made silent gets its share back slowly.
     return record.stalled(subject["replica"], subject["t"] - RECOVERY_S / 2, subject["t"])
 

@@ -81,7 +81,7 @@ class Faults:
         return self.rng.sample(ranks, self.rng.choice([1, 1, 1, 2, len(ranks)]))
 
     async def kill_node(self, node, length, what="kill node", number=SIGKILL):
-        with self.recorded(what, node=node, loses="recent" if self.rig.keeps_data(node) else "all"):
+        with self.recorded(what, node=node, loses=None if self.rig.keeps_data(node) else "all"):
             self.rig.nodes[node].send_signal(number)
             await self.rig.nodes[node].wait()
             await asyncio.sleep(length)

@@ -4,7 +4,6 @@ Each yields an operation or an event, and what is wrong with it: None if it was 
 """
 
 import bisect
-import itertools
 import math
 from collections import defaultdict
 
@@ -21,10 +20,15 @@ class Losses:
 
     def __init__(self, record):
         self.record, setup = record, record.setup
-        offloads = record.of_kind("offload")
         size = setup["slice_bytes"] * setup["ranks"]
-        self.begun = sorted((op.began, len(op["blocks"]) * size) for op in offloads)
-        self.totals = [0, *itertools.accumulate(size for _, size in self.begun)]
+        self.begun = {node: [] for node in range(setup["nodes"])}
+        for op in record.of_kind("offload"):
+            for at in range(len(op["blocks"])):
+                for node in record.nodes_at(op.places and [op.places[at]]) or self.begun:
+                    self.begun[node].append(op.began)
+        for times in self.begun.values():
+            times.sort()
+        self.floor_blocks = setup["capacity"] / 10 / size
 
     def allowed(self, nodes, writers, writing, stored, read, plain=False):
         """For blocks on these nodes that were written from `writing` on and then `stored`.
@@ -44,8 +48,12 @@ class Losses:
             most = fault["replica"] in writers and len(fault["ranks"]) * 2 >= setup["ranks"]
             if recent and gone and most:
                 return True
-        first, last = (bisect.bisect(self.begun, (t,)) for t in (writing - VERDICT_S, read))
-        return setup["evicts"] and self.totals[last] - self.totals[first] > setup["capacity"] / 10
+        return setup["evicts"] and any(
+            bisect.bisect(times, read) - bisect.bisect(times, writing - VERDICT_S)
+            > self.floor_blocks
+            for node, times in self.begun.items()
+            if nodes is None or node in nodes
+        )
 
 
 def writers_of(record, op, blocks):
@@ -116,10 +124,13 @@ def lost_prefix(record):
         if (hits := op.verdicts.find("m")) < 0:
             continue
         writers = writers_of(record, op, op["blocks"][: hits + 1])
+        evicts, prefix = record.setup["evicts"], op["blocks"][: hits + 1]
+        writes = (write for block in prefix for write in record.offloads[op.generation, block])
+        first_written = min((write.began for write in writes), default=math.inf)
         for saved, places, at in chains[op.generation, op["blocks"][hits]]:
             nodes = record.nodes_at(places[: at + 1])
-            # Blocks that the saving request found were written at some unknown, earlier time.
-            writing = -math.inf if record.setup["evicts"] else saved["began"]
+            # Blocks that the saving request found may be those of any earlier write.
+            writing = min(first_written, saved["began"]) if evicts else saved["began"]
             if (
                 saved["t"] < op.began
                 and not record.node_faults(op["replica"], nodes, op.began, op.ended)
@@ -185,7 +196,7 @@ def slow_call(record):
     for event in record.events["slow"]:
         faults = record.rank_faults(event["replica"], event["t"], event["t"], 0.1)
         paused = any(f["what"] == "pause ranks" and event["rank"] in f["ranks"] for f in faults)
-        if not paused:
+        if event["call"] != "control" and not paused:
             yield event, str(event)
 
 

@@ -45,6 +45,11 @@ def places_of(keys):
     return [int.from_bytes(key[60:64], "little") for key in keys]
 
 
+def control():
+    """About as long as a submit. Whatever makes this take 1 ms is the machine's doing."""
+    return [sum(range(3000))]
+
+
 class Rank:
     def __init__(self, slots, slice_bytes, **options):
         self.pool = HostPool(slots=slots, slice_bytes=slice_bytes)
@@ -169,6 +174,7 @@ class Rank:
                     self.obey(json.decode(line))
             for done in self.timed(self.executor.poll):
                 self.finish(done)
+            self.timed(control)
             now = time.monotonic()
             if now - last > STALL_S:
                 self.report("stall", start=last, of="rank")

@@ -147,8 +147,11 @@ class Record:
     def retiring(self, generation, t):
         return any(r["generation"] == generation and r["t"] < t for r in self.events["retire"])
 
-    def moved(self, start, end):
-        return any(fault["what"] == "move" for fault in self.faults_between(start, end, 0))
+    def moved(self, nodes, start, end):
+        return any(
+            fault["what"] == "move" and (nodes is None or fault["node"] in nodes)
+            for fault in self.faults_between(start, end, 0)
+        )
 
     def spans_switch(self, op):
         """Whether a rank switched since the call, or since the first match that it builds on."""

@@ -40,7 +40,7 @@ def not_stored(record):
 
 def replaced(record):
     for op, at, write in writes_read(record):
-        block = op["blocks"][at]
+        block, nodes = op["blocks"][at], record.nodes_at(op.places and [op.places[at]])
         for later in record.offloads[op.generation, block]:
             in_order = later["replica"] == write["replica"] and all(
                 sent["t"] > write.last_sent for sent in later.sent.values()
@@ -51,7 +51,7 @@ def replaced(record):
                 and later.verdict(block) == "s"
                 and later.keys[later.positions[block]] == op.keys[at]
                 # A placed key replaces nothing, so each node behind one address may have a copy.
-                and not (op["source"] and record.moved(write.began, op.ended))
+                and not (op["source"] and record.moved(nodes, write.began, op.ended))
             ):
                 yield op, f"block {at} is from write {write['op']}, which {later['op']} replaced"
 

@@ -245,9 +245,37 @@ def test_what_no_promise_names_excuses_no_lost_block(excuse):
     assert "lost_block" in story.flagged()
 
 
-@pytest.mark.xfail(reason="K65", strict=True, raises=AssertionError)
 def test_what_was_written_before_a_prefix_does_not_excuse_its_eviction():
     story = Story()
     story.change("done", MATCH, verdicts="hm")
     story.change("setup", evicts=True, capacity=10_000)
     assert "lost_prefix" in story.flagged()
+
+
+@pytest.mark.parametrize(("node", "excused"), [(NODE, True), (0, False)])
+def test_only_what_its_own_node_took_in_excuses_an_eviction(node, excused):
+    story = Story()
+    story.fail(MATCH, "absent")
+    story.fail(RELOAD, "absent")
+    story.change("setup", evicts=True, capacity=30_000)
+    story.call(5.5, "offload", list(range(400, 410)), "s" * 10, source=MISS)
+    story.change("sent", 5.5, places=[node] * 10)
+    assert story.flagged() == (set() if excused else {"lost_block", "lost_prefix"})
+
+
+@pytest.mark.parametrize(("node", "excused"), [(NODE, True), (0, False)])
+def test_only_a_move_of_its_own_node_brings_another_write_of_a_placed_key(node, excused):
+    story = Story()
+    story.call(5.5, "offload", CHAIN, "ss", source=MISS)
+    story.fault(105, "move", node=node, loses="all")
+    assert ("replaced" not in story.flagged()) == excused
+
+
+@pytest.mark.parametrize("control_was_slow", [True, False])
+def test_a_rare_slow_call_is_set_aside_only_if_a_plain_loop_was_slow_too(control_was_slow):
+    story = Story()
+    for op in range(10, 400):
+        story.call(op, "lookup", [500], "m")
+    for call in ["poll", *["control"] * control_was_slow]:
+        story.add("slow", 30, call=call, wall=0.002, slept=False, **WHO)
+    assert story.flagged() == (set() if control_was_slow else {"slow_call"})

@@ -33,3 +33,28 @@ def test_a_node_that_restarts_while_etcd_is_away_must_serve_placed_keys_in_time(
     story.offload(20, [1], t.FAILED, cause="node_unhealthy", node=0)
     story.cores()
     assert "taken_for_sick" in story.broken()
+
+
+@pytest.mark.parametrize("action", ["kill node:0 for=3", "stop node:0", "kill node:0 for=20"])
+@pytest.mark.parametrize("directory", [True, False])
+def test_only_a_node_without_a_data_directory_may_lose_blocks_as_it_ends(story, action, directory):
+    story.change_plan(store_options=["--data-dir", "kept"] * directory)
+    story.fault(f"5 {action}")
+    story.offload(1, [1], node=0)
+    story.reload(50, [1], node=0)
+    story.node(59)
+    assert story.broken() == ({"unreadable"} if directory else set())
+
+
+@pytest.mark.parametrize(
+    "fault",
+    ["9 pause node:0 for=11", "9 pause rank:0.1 for=11", "9 restart rank:0.0; 9 restart rank:0.1"],
+)
+@pytest.mark.parametrize("rewritten", [True, False])
+def test_a_lost_verdict_excuses_only_the_blocks_that_it_was_about(story, fault, rewritten):
+    story.fault(fault)
+    story.offload(1, [1], node=0)
+    story.offload(8.9, [1 if rewritten else 2], t.FAILED, node=0)
+    story.reload(50, [1], node=0)
+    story.node(59)
+    assert story.broken() == (set() if rewritten else {"unreadable"})

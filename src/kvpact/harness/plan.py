@@ -131,6 +131,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         return bool(self.etcd_members) or isinstance(self.named_store, EtcdStore)
 
     @property
+    def has_data_dirs(self) -> bool:
+        return any(word.partition("=")[0] == "--data-dir" for word in self.store_options)
+
+    @property
     def on_valkey(self) -> bool:
         return bool(self.valkey) or isinstance(self.named_store, ValkeyStore)
 

@@ -33,8 +33,12 @@ class Footprints:
 
     def request_uses(self, node: int) -> Array:
         """The same for any operation of its request, and so for the whole of its chain."""
-        using: Array = np.bincount(self._requests, self.uses(node))[self._requests] > 0
-        return using
+        return self.in_request(self.uses(node))
+
+    def in_request(self, operations: Array) -> Array:
+        """For each operation, whether one of its request is in the mask."""
+        some: Array = np.bincount(self._requests, operations)[self._requests] > 0
+        return some
 
     def offloaded_before(self, offloads: Array) -> Array:
         """For each block, whether all ranks had offloaded its key, as a block in the mask, when its
@@ -45,9 +49,15 @@ class Footprints:
         before: Array = first_us[self.keys] < outcomes.of_blocks("last_report_us")
         return before
 
-    def shares_with(self, replica: int) -> Array:
-        """For each operation, whether that replica ever offloaded one of its blocks."""
-        own = self._offloaded & (self.outcomes.of_blocks("replica") == replica)
+    def shares_with(self, replica: int | None, span: Span) -> Array:
+        """For each operation, whether that replica, or any, was offloading one of its blocks then."""
+        operations = self.outcomes.operations
+        ended = operations["first_report_us"] < NEVER_US
+        end_us = np.where(ended, operations["last_report_us"], NEVER_US)
+        rivals = overlaps([span], operations["first_submit_us"], end_us)
+        if replica is not None:
+            rivals &= operations["replica"] == replica
+        own = self._offloaded & rivals[self.outcomes.blocks["operation"]]
         return self.outcomes.count(np.isin(self.keys, self.keys[own])) > 0
 
 

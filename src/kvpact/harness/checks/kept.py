@@ -1,7 +1,7 @@
 """Until when the store is bound to keep a write, as far as the history tells.
 
-It is released by a loss or an eviction on the write's own nodes, by a lost verdict of a replica
-that wrote the same blocks, and by a change of the map. Nothing else releases it.
+It is released by a loss or an eviction on the write's own nodes, by the lost verdict of an
+offload of the same blocks, and by a change of the map. Nothing else releases it.
 """
 
 import math
@@ -31,26 +31,27 @@ class _Loss(NamedTuple):
     end_s: float
     node: int | None = None
     replica: int | None = None
+    only_verdicts: bool = False
 
 
 def kept_until_us(
     history: History,
     written_us: Array,
     uses: Callable[[int], Array],
-    shares: Callable[[int], Array],
+    shares: Callable[[int | None, Span], Array],
 ) -> Array:
     """For writes that began at these times. One that began during a loss gets an earlier time.
 
-    `uses(node)` marks the writes that rest on a node, and `shares(replica)` those of blocks that
-    the replica offloaded too, so that its lost verdict could hide them.
+    `uses(node)` marks the writes that rest on a node, and `shares(replica, span)` those of blocks
+    that the replica was offloading then, so that its lost verdict could hide them.
     """
     until_us = np.full(len(written_us), NEVER_US)
     for loss in _losses(history):
         lost = written_us <= loss.end_s * 1e6
         if loss.node is not None:
             lost &= uses(loss.node)
-        if loss.replica is not None:
-            lost &= shares(loss.replica)
+        if loss.only_verdicts:
+            lost &= shares(loss.replica, (loss.begin_s - SETTLE_S, loss.end_s))
         until_us[lost] = until_us[lost].clip(None, round(loss.begin_s * 1e6))
     for node in range(history.plan.store_nodes):
         if node not in history.plan.late_nodes() or node in history.nodes["node"]:
@@ -95,18 +96,20 @@ def _losses(history: History) -> Iterator[_Loss]:
     on_nodes: dict[int | None, list[Fault]] = {None: []}
     in_replicas: dict[int | None, list[Fault]] = {None: []}
     for fault in faults:
-        if fault.target == "node" and ACTIONS[fault.action].fatal:
+        ends_node = fault.target == "node" and ACTIONS[fault.action].fatal
+        if ends_node and (fault.action == "drain" or not plan.has_data_dirs):
             yield _Loss(fault.at_s, fault.until_s + SETTLE_S, fault.index)
         elif fault.target != "etcd":
             group = on_nodes if fault.target == "node" else in_replicas
             group.setdefault(fault.index, []).append(fault)
     for replica, own in in_replicas.items():
-        yield from (_Loss(*span, None, replica) for span in _without_majority(own, plan.ranks))
+        for span in _without_majority(own, plan.ranks):
+            yield _Loss(*span, None, replica, only_verdicts=True)
         for node, of_node in on_nodes.items():
             cuts = [f for f in own + of_node if not ACTIONS[f.action].gradual]
             for begin_s, end_s in joined((fault.at_s, fault.until_s) for fault in cuts):
                 if end_s - begin_s >= VERDICT_WAIT_S:
-                    yield _Loss(begin_s, end_s + SETTLE_S, node, replica)
+                    yield _Loss(begin_s, end_s + SETTLE_S, node, replica, only_verdicts=True)
 
 
 def _without_majority(faults: list[Fault], ranks: int) -> Iterator[Span]:

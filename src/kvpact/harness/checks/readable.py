@@ -48,15 +48,21 @@ class _Rules:
     def _window_us(self, asked: Blocks) -> tuple[Array, Array]:
         return asked["first_submit_us"] - self._skew_us, asked["last_report_us"] + self._skew_us
 
-    def _promised(self, stored: Blocks, asked: Blocks, uses: Callable[[int], Array]) -> Array:
+    def _promised(
+        self, stored: Blocks, asked: Blocks, uses: Callable[[int], Array], chain: bool = False
+    ) -> Array:
         """Whether a write was reported before each was asked for, and must outlast the asking."""
         begin_us, end_us = self._window_us(asked)
         # From when it was due, since a write under placed keys rests on its request's match.
         due_us = self._outcomes.operations["due_us"] - self._skew_us
-        until_us = kept_until_us(self._history, due_us, uses, self._shares)
+        shares = self._request_shares if chain else self._shares
+        until_us = kept_until_us(self._history, due_us, uses, shares)
         kept = Timeline(stored.key, stored["first_report_us"], until_us[stored.rows["operation"]])
         promised: Array = kept.highest_before(asked.key, begin_us) >= end_us
         return promised
+
+    def _request_shares(self, replica: int | None, span: Span) -> Array:
+        return self._reach.in_request(self._shares(replica, span))
 
     def _unrivalled(self, asked: Blocks, among: Array) -> Array:
         """A miss is followed by its own request's offload of the block, which a quick rank submits
@@ -119,7 +125,7 @@ class _Rules:
         stored = self._blocks(positive & (self._verdicts == t.STORED))
         reached = self._in_whole_prefix(self._verdicts == t.HIT, and_next=True)
         asked = self._blocks(reached & (self._kinds == t.MATCH) & (self._verdicts > t.UNDECIDED))
-        owed = self._promised(stored, asked, self._reach.request_uses)
+        owed = self._promised(stored, asked, self._reach.request_uses, chain=True)
         missed = asked.rows["verdict"] != t.HIT
         owed &= self._unrivalled(asked, among=owed & missed)
         if (ends := np.flatnonzero(owed & missed)).size and may_have_lost_any(self._history):
