@@ -12,12 +12,20 @@ away.
 **Fix.** Those excuses are gone, or hold only where a promise states them. So is the excuse for a node that
 restarts on one machine while etcd is away.
 
-**Still open.** In a set-up that evicts, the audit holds all nodes' bytes against one node's tenth, and counts
-a prefix's from the start of the run. It sets rare slow submits aside, and excuses a placed key's replaced
-write after any move. `kvpact check` judges no failed read in a run with `--deadline`, and takes busy cores
-for an excuse whoever made them busy.
+A second pass removed these:
+
+- `kvpact check` excused every block of a node that ended, even with a data directory. It also excused every
+  block of a node that was paused for 10 s, and all that a replica had ever written once it lost half its ranks.
+  Now only blocks that were being offloaded then are excused.
+- The audit excused the recent blocks of a killed node with a data directory. It held all nodes' bytes against one
+  node's tenth, and counted a prefix's from the start of the run. It excused a placed key's other write after a
+  move of any node, and set rare slow submits aside although a plain loop beside them was never slow.
+
+Two excuses stay, because promise 7 states them: it covers no call with a deadline, and no load above 90% of
+what the cores carry.
 
 **Test.** `tests/harness/test_excuses.py` and `tests/audit/test_rules.py` have a doctored record for each
-excuse that went, and the latter one that is expected to fail.
+excuse that went. Those of the second pass were seen to fail without it, but for the killed node in the audit,
+where the record's maker changed and not the rule.
 
 **Cost.** None.

@@ -54,13 +54,16 @@ def test_sharing_follows_the_weights_there_and_back(start, sign, overlap):
     assert engine.generate(PROMPT + [2] * BLOCK) == engine.generate(OTHER) == PREFIX
 
 
-@pytest.mark.parametrize("sign", [sign for sign in SIGNS if "pause" not in sign])
+@pytest.mark.parametrize("sign", SIGNS)
 def test_a_busy_engine_with_unchanged_weights_keeps_sharing(start, sign):
     start().generate(PROMPT)
     engine = start()
     running = engine.add(range(10), new_tokens=2000)
     engine.run(until=lambda: running.num_output_tokens)
-    SIGNS[sign](engine)
+    if "pause" in sign:  # vLLM clears no cache under a running request, so it preempts that
+        engine.core()._reset_caches(reset_running_requests=True)
+    else:
+        SIGNS[sign](engine)
     request = engine.add(PROMPT)
     engine.run(until=request.is_finished)
     assert engine.reused[request.request_id] == PREFIX

@@ -69,7 +69,7 @@ def test_only_the_prober_contacts_a_sick_node_and_its_gaps_never_grow():
     for _ in range(100):
         prober.failed(now)
         before, now = now, next_attempt_s(prober, now)
-        assert 0.2 <= now - before <= PROBE_GAP_S + 0.001
+        assert 0.25 <= now - before <= PROBE_GAP_S + 0.001
 
 
 def test_healing_takes_two_good_probes_in_a_row():

@@ -84,10 +84,8 @@ def test_a_late_call_without_an_id_that_then_waits_itself_ends_within_2_s(late_s
         for operation in (alone, call.operation):
             replica.ranks[1 - early].submit(operation)
         world.finish(call.operation)
-        # A rank that is in time is no fault, so the 2 s count from the call that its peer skips.
-        in_time = late_s < 1
-        assert call.ended_s - call.submitted_s < 2 + late_s * in_time
-        assert in_time or not call.operation.ok
+        assert call.ended_s - call.submitted_s < 2
+        assert late_s < 1 or not call.operation.ok
 
 
 def line_of_offloads(world):

@@ -205,11 +205,20 @@ def test_a_short_job_passes_a_long_one():
     assert short.took_s < alone.took_s + 0.005 and long.took_s < 1.05 * long.link_s
 
 
-def test_equal_jobs_end_nearly_one_after_another():
+def ends_of_equal_jobs():
     link = Link()
     jobs = [link.offer(400, after_s=number / 1000) for number in range(8)]
     link.run(2)
-    ends = sorted(job.done_s / job.link_s for job in jobs)
+    return sorted(job.done_s / job.link_s for job in jobs)
+
+
+@pytest.mark.xfail(reason="K183", strict=True, raises=AssertionError)
+def test_equal_jobs_end_one_after_another():
+    assert all(end < number + 1.5 for number, end in enumerate(ends_of_equal_jobs()))
+
+
+def test_equal_jobs_end_nearly_one_after_another():
+    ends = ends_of_equal_jobs()
     assert sum(ends) / 8 < 5.5 and ends[-1] < 8.2  # the mean is 4.5 at best, and 8 if all share
 
 
@@ -341,7 +350,14 @@ def test_nothing_is_left_however_ranks_lag_pause_and_withdraw(seed):
     assert_empty(link.turns)
 
 
-def test_a_node_that_is_short_of_cores_moves_as_much_in_far_fewer_turns():
+@pytest.mark.parametrize(
+    "times_fewer",
+    [
+        3,
+        pytest.param(4, marks=pytest.mark.xfail(reason="K183", strict=True, raises=AssertionError)),
+    ],
+)
+def test_a_node_that_is_short_of_cores_moves_as_much_in_far_fewer_turns(times_fewer):
     def turns_and_time(widening):
         link = Link()
         link.turns.path.widening = widening
@@ -350,4 +366,4 @@ def test_a_node_that_is_short_of_cores_moves_as_much_in_far_fewer_turns():
         return sum(transfer.rounds for transfer in job.transfers), job.took_s
 
     (turns, took_s), (fewer, no_longer_s) = turns_and_time(1), turns_and_time(RELOAD_WIDENING)
-    assert fewer < turns / 3 and no_longer_s < 1.05 * took_s
+    assert fewer < turns / times_fewer and no_longer_s < 1.05 * took_s

@@ -10,7 +10,7 @@ from kvpact.health.tracker import FULL_SHARE, Standing
 from kvpact.timing import PROBE_GAP_S
 
 GOOD_PROBES = 2
-SHORTEST_GAP = 0.4  # of PROBE_GAP_S
+SHORTEST_GAP = 0.42  # of PROBE_GAP_S, so that a replica probes at most four times a second
 READ_RAMP_SPEEDUP = 4  # a reload is worth more than an offload, and a restarted node has its blocks
 
 

@@ -50,7 +50,7 @@ class Footprints:
         return before
 
     def shares_with(self, replica: int | None, span: Span) -> Array:
-        """For each operation, whether that replica, or any, was offloading one of its blocks then."""
+        """For each operation, whether that replica, or any, was offloading a block of it then."""
         operations = self.outcomes.operations
         ended = operations["first_report_us"] < NEVER_US
         end_us = np.where(ended, operations["last_report_us"], NEVER_US)
