@@ -8,6 +8,7 @@ from msgspec import msgpack
 
 from kvpact import codes
 from kvpact.agreement.messages import Phase
+from kvpact.executor.courier import Courier
 from kvpact.executor.service import Service
 from kvpact.ipc.channel import Channel, channel_bytes
 from kvpact.ipc.records import OFFLOAD, Config
@@ -137,11 +138,31 @@ class Keeper:
         self._gone.ring()
         self.system.rank.on_results()
 
+    def start_courier(self, stay_s):
+        if self.system.alive:
+            CourierProcess(self)
+
     def close(self):
         self.listener.close()
 
     def _rouse(self):
         self.executor.rouse()
+
+
+class CourierProcess(Process):
+    def __init__(self, keeper):
+        super().__init__(keeper.system.network.clock, keeper.system.rank.name)
+        self.rank, channel = keeper.system.rank, keeper.channel
+        config = msgpack.decode(channel.config.get(), type=Config)
+        network = Endpoint(keeper.system.network, self)
+        self._courier = Courier(network, channel, config, new_region(1))
+        self.pause(self.clock.rng.random() * START_S)
+        self.rouse()
+
+    def turn(self):
+        if (sleep_s := self._courier.turn()) is None:
+            self.kill()
+        return sleep_s
 
 
 class ExecutorProcess(Process):

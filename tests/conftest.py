@@ -1,13 +1,31 @@
 import signal
 import subprocess
+from unittest.mock import patch
 
 import pytest
 from cluster import Cluster
+
+from kvpact.client import process
 
 
 def pytest_configure():
     # A shell's background job ignores Ctrl-C, and the commands that tests interrupt would too.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.fixture(autouse=True)
+def couriers():
+    """Those that the test's executors start. They would go on calling its nodes for minutes."""
+    started, start = [], process.start_courier
+
+    def start_and_note(channel_fd):
+        started.append(start(channel_fd))
+        return started[-1]
+
+    with patch.object(process, "start_courier", start_and_note):
+        yield started
+    for courier in started:
+        courier.kill()
 
 
 @pytest.fixture

@@ -40,7 +40,9 @@ OPENING_S: Final = 6.0
 """Processes that are started or closed together may be this far apart. `wait_ready` waits for such
 nodes, and the log does not report such ranks."""
 CLOSING_S: Final = 11.5
-"""`close` waits this long for the nodes to acknowledge a verdict, so that it outlasts a break."""
+"""A rank's exit waits this long for the nodes to acknowledge a verdict, to outlast a break."""
+COURIER_S: Final = 600.0
+"""A verdict outlives its rank by this long: enough for a reboot, and no process stays for ever."""
 RETRY_AFTER_S: Final = 0.25
 """What a refusal advises where nothing says how long its cause will last."""
 

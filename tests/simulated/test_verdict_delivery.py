@@ -107,16 +107,17 @@ def test_a_lone_successor_tells_a_node_that_was_cut_off(point):
         assert served(world) is (offload if Write(offload, 0).stored else first)
 
 
-@pytest.mark.parametrize("broken_s", [1, 9.5])
+@pytest.mark.parametrize("broken_s", [1, 9.5, 60])
 @pytest.mark.parametrize("ranks", [1, 3])
-def test_close_outlasts_a_broken_link(ranks, broken_s):
+def test_a_verdict_outlasts_close_and_a_broken_link(ranks, broken_s):
     with key_stored(ranks=ranks) as (world, writer, _):
         at_first_verdict(world, lambda: cut_from_node(world, writer, broken_s))
         offload = world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
         for rank in writer.ranks:
             rank.restart(None)
-        world.clock.run(world.clock.now + broken_s + 1)
+        world.clock.run(world.clock.now + 0.5)
         assert not any(rank.up for rank in writer.ranks)
+        world.clock.run(world.clock.now + broken_s + 0.5)
         assert offload.ok and served(world) is offload
 
 

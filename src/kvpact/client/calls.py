@@ -54,7 +54,7 @@ from kvpact.ipc.records import (
 )
 from kvpact.ipc.ring import HEADER_BYTES
 from kvpact.sizes import MAX_KEYS
-from kvpact.timing import CLOSING_S, HEARTBEAT_S, RETRY_AFTER_S, SUSPECT_S, TICK_S
+from kvpact.timing import HEARTBEAT_S, RETRY_AFTER_S, SUSPECT_S
 
 MAX_POLL_CALLS = 32
 MAX_POLL_BLOCKS = MAX_KEYS
@@ -339,7 +339,6 @@ class OpenCalls:
 
     def stop(self, timeout_s: float) -> None:
         """Let the executor deliver its last verdicts to the store and its peers, and end."""
-        self.wait(lambda: self.halted or not self.words[OWES_VERDICTS], CLOSING_S)
         with self.lock:
             self._process.wait_gone(0)
             self._write(_encode(Stop()))
@@ -350,15 +349,18 @@ class OpenCalls:
         they are left to that call, and to the next poll or `close`."""
         if not self.halted:
             self._write_after_last(Cancel(None))
-            until_ns = self._now_ns() + CLOSING_S * 1e9
-            while self.words[OWES_VERDICTS] and self._now_ns() < until_ns:
-                self._system.wait((), TICK_S)
             self._write_after_last(Stop())
             self._process.wait_gone(SUSPECT_S)
-        self._process.kill()
-        self.halted = True
+        self._end_process()
         if not self.closed:
             self.channel.result_bell.ring()
+
+    def _end_process(self) -> None:
+        self._process.kill()
+        self.halted = True
+        if stay_ms := self.words[OWES_VERDICTS]:
+            self.words[OWES_VERDICTS] = 0
+            self._process.start_courier(stay_ms / 1000)
 
     def _write_after_last(self, request: Request) -> None:
         requests = self.channel.requests
@@ -367,8 +369,7 @@ class OpenCalls:
 
     def close(self) -> list[Completion]:
         with self.lock:
-            self._process.kill()
-            self.halted = True
+            self._end_process()
             while self._collect():
                 pass
             completions = self.take_all()

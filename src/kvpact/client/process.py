@@ -1,5 +1,6 @@
 """Starting and ending a rank's executor process on Linux."""
 
+import logging
 import mmap
 import os
 import select
@@ -11,6 +12,7 @@ import time
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import Any
 
 from msgspec import msgpack
 
@@ -29,6 +31,9 @@ from kvpact.wire.address import listen_for_scrapes
 # Unlike `-m`, this also catches an import that fails. The rank reads the keeper's stdout.
 _RUN_KEEPER = """try: from kvpact.executor.__main__ import main; main()
 except Exception as error: print(type(error).__name__ + ":", *str(error).split()); raise"""
+_RUN_COURIER = "from kvpact.executor.process import serve_as_courier; serve_as_courier({})"
+
+log = logging.getLogger(__name__)
 
 
 class Linux:
@@ -81,7 +86,7 @@ class ExecutorProcess:
             self.channel.config.put(msgpack.encode(config))
             self._epoll = held.enter_context(select.epoll())
             self._epoll.register(result_bell, select.EPOLLIN)
-            self._cpus = options.cpus
+            self._cpus, self._channel_fd = options.cpus, channel_fd
             self._start_keeper()
             self._held = held.pop_all()
         self._reviver: threading.Thread | None = None
@@ -113,6 +118,12 @@ class ExecutorProcess:
     def kill(self) -> None:
         self._stop_reviving()
         self._keeper.kill()
+
+    def start_courier(self, stay_s: float) -> None:
+        try:
+            _put_off_exit(start_courier(self._channel_fd), stay_s)
+        except OSError as error:
+            log.warning("some store nodes will not get their verdicts: %s", error)
 
     def watch(self, bell: Bell) -> int:
         self._epoll.register(bell, select.EPOLLIN)
@@ -160,17 +171,10 @@ class _Keeper:
         self.lifeline, held = os.pipe()
         """Readable once both processes are gone."""
         self._output = memfd_create("kvpact-keeper-output")
-        paths = [str(Path(__file__).parents[2])]
-        paths += [path for path in sys.path if path and isinstance(path, str)]  # as imports do
         arguments = map(str, (os.getpid(), *fds))
         try:
-            self._process = subprocess.Popen(
-                [sys.executable, "-S", "-P", "-c", _RUN_KEEPER, *arguments],
-                stdin=subprocess.DEVNULL,
-                stdout=self._output,
-                env=os.environ | {"PYTHONPATH": os.pathsep.join(paths)},
-                pass_fds=[*fds, held],
-                process_group=0,
+            self._process = _start_python(
+                _RUN_KEEPER, *arguments, stdout=self._output, pass_fds=[*fds, held]
             )
         except OSError:
             self._close()
@@ -198,3 +202,37 @@ class _Keeper:
     def _close(self) -> None:
         os.close(self.lifeline)
         os.close(self._output)
+
+
+def _start_python(code: str, *arguments: str, **options: Any) -> "subprocess.Popen[bytes]":
+    """An interpreter that imports what this one would, out of Ctrl-C's way."""
+    paths = [str(Path(__file__).parents[2])]
+    paths += [path for path in sys.path if path and isinstance(path, str)]  # as imports do
+    return subprocess.Popen(
+        [sys.executable, "-S", "-P", "-c", code, *arguments],
+        stdin=subprocess.DEVNULL,
+        env=os.environ | {"PYTHONPATH": os.pathsep.join(paths)},
+        process_group=0,
+        **options,
+    )
+
+
+def start_courier(channel_fd: int) -> "subprocess.Popen[bytes]":
+    """It holds no port, pool or output of the rank, so nothing that follows need wait for it."""
+    with forks.no_fork:
+        silent = subprocess.DEVNULL
+        code = _RUN_COURIER.format(channel_fd)
+        return _start_python(code, stdout=silent, stderr=silent, pass_fds=[channel_fd])
+
+
+def _put_off_exit(courier: "subprocess.Popen[bytes]", timeout_s: float) -> None:
+    """A container or a systemd unit ends with its main process, and would take the courier along.
+    Python waits for a thread, even in a child of `multiprocessing`, which runs no `atexit` hook."""
+    if threading.main_thread().is_alive():
+        with suppress(RuntimeError):  # no thread can be had
+            reaper = threading.Thread(target=courier.wait, name="kvpact-courier", daemon=True)
+            reaper.start()
+            threading.Thread(target=reaper.join, args=(timeout_s,), daemon=False).start()
+            return
+    with suppress(subprocess.TimeoutExpired):
+        courier.wait(timeout_s)

@@ -35,6 +35,9 @@ class Process(Protocol):
     def kill(self) -> None:
         """Once this returns, nothing of it touches the pool or the channel."""
 
+    def start_courier(self, stay_s: float) -> None:
+        """After `kill`: have the owed verdicts delivered. An exit waits `stay_s` for that."""
+
     def watch(self, bell: Bell) -> int:
         """A descriptor that is readable when `bell` or the result bell is, or `revive` is due."""
 

@@ -15,10 +15,11 @@ from select import PIPE_BUF
 from msgspec import msgpack
 
 from kvpact import crashpoints
+from kvpact.client.process import start_courier
 from kvpact.executor.process import Inheritance, serve
 from kvpact.ipc import records
 from kvpact.ipc.bells import EventBell, wait_readable
-from kvpact.ipc.channel import HEARTBEAT_NS, STATE, Channel
+from kvpact.ipc.channel import HEARTBEAT_NS, OWES_VERDICTS, STATE, Channel
 from kvpact.ipc.failure import report_exit
 from kvpact.logs import log_to_stderr
 from kvpact.timing import HEARTBEAT_S, SUSPECT_S, SWEEP_S
@@ -27,24 +28,26 @@ from kvpact.wire.loop import spare_the_collector
 log = logging.getLogger(__name__)
 
 
+def rank_lives(rank_pid: int, rank_fd: int) -> bool:
+    # A child that the rank forks from C keeps the pipe open, so the pipe alone is not enough.
+    return os.getppid() == rank_pid and not wait_readable((rank_fd,), 0)
+
+
 def keep(
     channel: Channel, config: records.Config, fds: Inheritance, rank_pid: int, rank_fd: int
 ) -> None:
     """`rank_fd` is a pipe that only the rank holds open."""
-
-    def rank_lives() -> bool:
-        # A child that the rank forks from C keeps the pipe open, so the pipe alone is not enough.
-        return os.getppid() == rank_pid and not wait_readable((rank_fd,), 0)
-
-    while rank_lives():
+    while rank_lives(rank_pid, rank_fd):
         started_ns = time.monotonic_ns()
         child_fd, held = os.pipe()  # readable once the executor has failed or ended
         child = os.fork()
         if not child:
             os._exit(run_executor(channel, config, fds, rank_fd, held))
         os.close(held)
-        while not wait_readable((rank_fd, child_fd), SWEEP_S) and rank_lives():
+        while not wait_readable((rank_fd, child_fd), SWEEP_S) and rank_lives(rank_pid, rank_fd):
             pass
+        if wait_readable((rank_fd,), 0):  # the executor first learns its last verdicts
+            wait_readable((child_fd,), SUSPECT_S)
         os.kill(child, signal.SIGKILL)
         status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
         last_words = os.read(child_fd, PIPE_BUF)
@@ -88,6 +91,8 @@ def main() -> None:
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     spare_the_collector()
     keep(channel, config, Inheritance(*fds), rank_pid, rank_fd)
+    if channel.words[OWES_VERDICTS] and not rank_lives(rank_pid, rank_fd):
+        start_courier(memory)
     os._exit(0)
 
 

@@ -1,5 +1,6 @@
-"""The executor process's loop on Linux: when it sleeps, and what wakes it."""
+"""The loops of the executor and the courier on Linux: when they sleep, and what wakes them."""
 
+import mmap
 import os
 import socket
 import time
@@ -7,7 +8,11 @@ from functools import partial
 from select import EPOLLET, EPOLLIN
 from typing import NamedTuple
 
+from msgspec import msgpack
+
+from kvpact.executor.courier import Courier
 from kvpact.executor.service import Service
+from kvpact.ipc.bells import EventBell
 from kvpact.ipc.channel import EXECUTOR_PID, WATCHING_NS, Channel
 from kvpact.ipc.records import Config
 from kvpact.memory import Region
@@ -52,7 +57,7 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
             config, channel, lambda: service.scheduler.readiness
         )
         serve_scrapes(socket.socket(fileno=fds.metrics), metrics)
-    loop.watch(rank_fd, EPOLLIN, lambda _: os._exit(0))
+    loop.watch(rank_fd, EPOLLIN | EPOLLET, lambda _: service.rank_ended())
     # Each ring is an event of its own, which saves the system call that would clear the bell.
     loop.watch(channel.request_bell.fileno(), EPOLLIN | EPOLLET, lambda _: None)
     words[EXECUTOR_PID] = os.getpid()
@@ -72,6 +77,16 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
             watching = _watch(loop, service, words, loop.now + sleep_s)
         else:
             loop.run_once(sleep_s)
+
+
+def serve_as_courier(channel_fd: int) -> None:
+    channel = Channel(memoryview(mmap.mmap(channel_fd, 0)), EventBell(), EventBell())
+    config, loop = msgpack.decode(channel.config.get() or b"", type=Config), Loop()
+    network = TcpNetwork(loop, Pump(loop, 1), config.secret)
+    courier = Courier(network, channel, config, Region.create("kvpact-spare", mmap.PAGESIZE))
+    while (sleep_s := courier.turn()) is not None:
+        loop.run_once(sleep_s)
+    os._exit(0)
 
 
 def _watch(loop: Loop, service: Service, words: memoryview, until_s: float) -> bool:

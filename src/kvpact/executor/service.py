@@ -108,6 +108,7 @@ class Service:
         self._readiness_stale = True
         self._tick_s = self._frozen_s = 0.0
         self._stop_by_s: float | None = None
+        self._abandoned_s: float | None = None  # when the rank ended without closing
 
         rank, size = config.rank, len(config.ranks)
         roster = msgpack.decode(channel.roster.get() or _encode(()), type=Roster)
@@ -174,8 +175,9 @@ class Service:
         the executor has ended."""
         now, operations = self._loop.now, self.operations
         self._turns += 1
-        for handle, request in self.scheduler.requests():
-            self._on_request(handle, request)
+        if self._abandoned_s is None:
+            for handle, request in self.scheduler.requests():
+                self._on_request(handle, request)
         if now >= self._tick_s:
             self._tick_s = now + (HEARTBEAT_S / 2 if self._spares_cores else TICK_S)
             self._tick()
@@ -184,11 +186,21 @@ class Service:
             operations.work()
         self._advance()
         self._note_debts()
+        if self._abandoned_s is not None:
+            in_doubt = any(operation.call.kind == OFFLOAD for operation in operations.open.values())
+            return TICK_S if in_doubt and now < self._abandoned_s + GOSSIP_S else None
         # The store must have this rank's verdicts before the links go.
         if self._stop_by_s is not None and (now >= self._stop_by_s or not self._nodes.owes):
             return None
         ticks = not self._spares_cores and (operations.open or not self._idle())
         return min(self._tick_s if ticks else self.member.heartbeat_s, operations.due_s) - now
+
+    def rank_ended(self) -> None:
+        """If all ranks have, nobody else would decide the offloads whose writes are complete. So
+        the executor ends only once it has their verdicts, which then go to the courier."""
+        if self._abandoned_s is None:
+            self._abandoned_s = self._loop.now
+            self._on_request(0, Cancel(None))
 
     def link_up(self, greeting: Greeting) -> None:
         self._greetings[greeting.rank] = greeting
@@ -368,7 +380,7 @@ class Service:
 
     def _note_debts(self) -> None:
         """Before a result too, since the scheduler may close as soon as it has that."""
-        self._words[OWES_VERDICTS] = self._verdicts.worth_staying_for
+        self._words[OWES_VERDICTS] = self._verdicts.stay_ms
 
     def _deliver(self, result: Result) -> None:
         self._note_debts()

@@ -14,7 +14,7 @@ LOAD = 7  # in thousandths: how near the replica is to shedding work
 RETRY_AFTER_US = 8  # for an operation that was shed
 TURNED_AWAY = 9  # of SHARES: how many new requests every rank is to refuse
 SHARES = 1 << 16
-OWES_VERDICTS = 10  # 1 while `close` should wait for the nodes to acknowledge some
+OWES_VERDICTS = 10  # 0 if it owes the nodes none, or else the ms that the rank's exit may wait
 # The scheduler's side writes these:
 SWITCHING = 11  # 1 from the start of a switch of generation until one has succeeded
 RESULTS_READ, REQUEST_BYTES = 12, 13

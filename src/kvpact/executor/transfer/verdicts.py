@@ -5,7 +5,7 @@ the verdict to the nodes itself, and owes it until they acknowledge it, with no 
 
 An offload is entered in a table in shared memory before its first slice is sent, and its verdict
 before anybody hears of that from this rank. A successor finds there what it has yet to report to
-the scheduler, and to tell the nodes.
+the scheduler, and to tell the nodes. After the last executor, a courier does the telling.
 """
 
 from array import array
@@ -78,10 +78,16 @@ class Verdicts:
         return not self._unsent
 
     @property
-    def worth_staying_for(self) -> bool:
-        """Whether a verdict is owed that a short fault may be keeping from its node."""
-        latest = next(reversed(self._debts.values()), None)
-        return latest is not None and self._loop.now - latest.since_s < CLOSING_S
+    def owed(self) -> bool:
+        return bool(self._debts)
+
+    @property
+    def stay_ms(self) -> int:
+        """For how much longer a short fault may be keeping a verdict from its node. At least 1
+        while any is owed."""
+        if (latest := next(reversed(self._debts.values()), None)) is None:
+            return 0
+        return max(int(1000 * (latest.since_s + CLOSING_S - self._loop.now)), 1)
 
     def tick(self) -> None:
         if self._unsent and any(node.linked for node in self._nodes.in_use.values()):

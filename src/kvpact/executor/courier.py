@@ -1,0 +1,43 @@
+"""Gives the nodes the verdicts that a rank's last executor still owed them when it ended.
+
+Without its verdict a complete write is not served, and hides the block's earlier one. Like
+`service.py`, this has no loop, clock or socket of its own.
+"""
+
+from kvpact.backends.base import Slots
+from kvpact.executor.transfer.transfers import Transfers
+from kvpact.ipc.channel import Channel
+from kvpact.ipc.records import Config
+from kvpact.ipc.table import Table
+from kvpact.memory import Region
+from kvpact.timing import COURIER_S, TICK_S
+from kvpact.wire.links import Network
+
+
+class Courier:
+    def __init__(self, network: Network, channel: Channel, config: Config, spare: Region) -> None:
+        """`spare` stands in for the pool, since no slice moves."""
+        self._loop = network.loop
+        self._until_s = self._loop.now + COURIER_S
+        self._transfers = Transfers(
+            config.store,
+            config.rank,
+            network,
+            Slots(spare, [(0, 1, 1)]),
+            on_done=_ignore,
+            on_health=_ignore,
+            on_told=_ignore,
+            offloads=Table(channel.offloads),
+            notes=channel.notes,
+            scheduler=config.scheduler,
+        )
+
+    def turn(self) -> float | None:
+        """Returns how long the caller may wait for input, or None once the courier has ended."""
+        self._transfers.tick(verdicts_can_come=False)
+        self._loop.flush()
+        return TICK_S if self._transfers.verdicts.owed and self._loop.now < self._until_s else None
+
+
+def _ignore(_: object) -> None:
+    pass

@@ -1,0 +1,114 @@
+"""An offload's verdict reaches its node although the whole replica has closed, or was killed."""
+
+import subprocess
+import sys
+import time
+
+import pytest
+from cluster import NAMESPACE, agreed, eventually
+from proxy import DOWN, UP, Proxy
+
+from kvpact.timing import VERDICT_S
+
+KEYS = [b"key"]
+# It offloads KEYS when it is told to. Its end is whatever it is told next.
+REPLICA = f"""
+import sys
+from kvpact import *
+store, *ranks = sys.argv[1:]
+namespace = Namespace({NAMESPACE.model!r}, {NAMESPACE.dtype!r})
+options = dict(store=store, ranks=ranks, generation="g1", namespace=namespace)
+executors = [Executor(HostPool(1, 4096), rank=rank, **options) for rank in range(len(ranks))]
+for executor in executors:
+    executor.wait_ready()
+for call in [executor.offload(0, [b"other"], [0]) for executor in executors]:
+    call.result()
+input("ready\\n")
+offloads = [executor.offload(1, [b"key"], [0]) for executor in executors]
+exec(input())
+"""
+
+
+@pytest.fixture
+def proxy(cluster):
+    with Proxy(cluster.node("64MiB", "--fixed-address").address) as proxy:
+        yield proxy
+
+
+@pytest.fixture
+def reader(cluster, proxy):
+    """It has stored the first write."""
+    reader = cluster.replica(ranks=2, store=proxy.address)
+    reader.fill(0, "old")
+    assert reader.run("offload", KEYS, [0]).ok[0]
+    return reader
+
+
+def reads_the_first_write(reader):
+    return eventually(lambda: reader.run("reload", KEYS, [1]).ok[0]) and reader.holds(1, "old")
+
+
+def complete_a_write(cluster, proxy, offload):
+    """The node has it all, and from then on hears nothing and says nothing. It must be the
+    writer's second offload, which needs no turn."""
+    proxy.hold(DOWN)
+    result = offload()
+    eventually(lambda: cluster.nodes[0].stats().slices_in == 6)
+    proxy.hold(UP, DOWN)
+    return result
+
+
+def heal(proxy):
+    """What was held is lost."""
+    proxy.cut()
+    proxy.release()
+
+
+def start_replica(cluster, proxy):
+    command = [sys.executable, "-c", REPLICA, proxy.address, cluster.address(), cluster.address()]
+    child = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    cluster.enter_context(child)
+    cluster.callback(child.kill)
+    assert child.stdout.readline() == b"ready\n"
+    complete_a_write(cluster, proxy, lambda: child.stdin.write(b"\n"))
+    return child
+
+
+def test_close_returns_at_once_and_frees_the_address_and_the_verdict_follows(
+    cluster, proxy, reader, couriers
+):
+    writer = cluster.replica(ranks=2, store=proxy.address)
+    writer.run("offload", [b"other"], [0])
+    offload = complete_a_write(cluster, proxy, lambda: writer.submit("offload", KEYS, [0]))
+    assert not agreed(offload).ok[0]
+    for rank in range(2):
+        began_s = time.monotonic()
+        writer.ranks[rank].close()
+        assert time.monotonic() - began_s < VERDICT_S
+    writer.ranks = [writer.open_rank(rank) for rank in range(2)]
+    heal(proxy)
+    writer.wait_ready()
+    assert reads_the_first_write(reader)
+    assert couriers and [courier.wait(10) for courier in couriers] == [0] * len(couriers)
+
+
+def test_a_replica_whose_ranks_are_all_killed_hides_no_stored_write(cluster, proxy, reader):
+    child = start_replica(cluster, proxy)
+    child.kill()
+    child.communicate(timeout=5)  # nothing that it leaves holds its output open
+    time.sleep(0.3)
+    heal(proxy)
+    assert reads_the_first_write(reader)
+
+
+@pytest.mark.parametrize("end", ["[executor.close() for executor in executors]", "pass"])
+def test_a_ranks_exit_waits_for_the_verdict_since_its_container_would_end_too(
+    cluster, proxy, reader, end
+):
+    child = start_replica(cluster, proxy)
+    child.stdin.write(end.encode() + b"\n")
+    with pytest.raises(subprocess.TimeoutExpired):
+        child.wait(3)
+    heal(proxy)
+    assert child.wait(5) == 0
+    assert cluster.nodes[0].stats().staged_writes == 0 and reads_the_first_write(reader)
