@@ -15,7 +15,5 @@ rank that owes a verdict and has no running epoch now probes by itself.
 **Test.** `tests/simulated/test_verdict_delivery.py`. The simulation no longer excuses a loss because the writer
 closed during a short fault.
 
-**Cost.** `close()` can take 11.5 s longer if a node has just gone away.
-
-**What no fix can reach.** If a node stays out of reach for longer than its writer lives, nobody is left who knows
-the verdict. The node cannot tell that run from one in which the offload was cancelled, so it serves neither write.
+**Cost.** `close()` could take 11.5 s longer if a node had just gone away. [K181](K181-verdict-dies-with-its-replica.md)
+has since moved that wait to a process of its own.

@@ -5,7 +5,6 @@ import random
 import signal
 import subprocess
 import sys
-import time
 from array import array
 from collections import Counter
 from contextlib import suppress
@@ -96,17 +95,3 @@ def test_a_node_in_a_session_of_its_own_ends_if_its_parent_ended_before_it_began
     finally:
         with suppress(psutil.NoSuchProcess):
             orphan.kill()
-
-
-@pytest.mark.xfail(reason="K182", strict=False, raises=AssertionError)
-def test_close_returns_its_completions_within_2_s_of_a_nodes_fault(cluster):
-    node = cluster.node()
-    (rank,) = cluster.replica(ranks=1).ranks
-    rank.offload(1, [b"a"], [0]).result(20)
-    node.pause()
-    cluster.callback(node.resume)
-    began_s = time.monotonic()
-    rank.offload(2, [b"a"], [0])
-    time.sleep(0.2)
-    rank.close()
-    assert time.monotonic() - began_s < 2

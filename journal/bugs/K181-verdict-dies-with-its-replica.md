@@ -1,0 +1,40 @@
+# K181, K182: A verdict dies with its replica, or `close()` waits for it
+
+K182 is fixed. K181 is fixed unless every process of the replica dies at once.
+
+**Found by** a review of the fix of [K55](K55-close-loses-stored.md).
+
+**How it showed.** All ranks of a replica were killed, or closed while a node was away for over 11.5 s. The block that they were
+writing then missed, and so did its earlier write (K181). And `close()` kept its completions for those 11.5 s (K182).
+
+**Cause.** Only a living executor told the nodes a verdict, and an executor ended at the moment that its rank did.
+
+**Fix.**
+
+- What an executor still owes when it ends goes to a *courier*. That is a new process, which reads the table in shared memory. It has no
+  port, pool or output of the rank, so a new executor can take the address at once, and a supervisor's pipes close. `close()` starts it, or
+  the keeper does if the rank was killed.
+- An executor whose rank has died cancels its calls, and stays for up to 0.6 s for the verdicts of its offloads. It keeps its port
+  meanwhile, since peers take a new listener there as proof that it has ended.
+- A container or a systemd unit ends with its main process. So the rank's *exit* waits as `close()` did, in a thread that Python joins.
+
+**Test.** `tests/faults/test_last_verdicts.py`, and `test_a_verdict_outlasts_close_and_a_broken_link` in the simulation.
+
+**Cost.** A process of an executor's size can outlive its rank by 10 minutes, if a node is away. A program that ends its container by
+`os._exit` right after `close()` skips the wait that it had before.
+
+**What no fix can reach.** The replica's machine or container may die whole, between a write becoming complete and its node hearing the verdict.
+
+- Take the runs of one offload in which the node's link is cut after 0, 1, 2, ... messages, and the replica dies once it has reported.
+  It must report within 2 s. The first run must say `failed`, since the node knows nothing and serves the old write. The last says `stored`.
+- So one more message turns `failed` into `stored` somewhere. If it went to the replica, the node saw the same in both runs. It may serve
+  the old write only in one and the new write only in the other, so it must miss. If it went to the node, the replica saw the same and
+  cannot have reported differently.
+
+This holds for any protocol. Designs that were weighed against it:
+
+- A further message, "all ranks have voted yes", before the verdict. The doubt then begins with that message, and lasts as long.
+- Taking a link's orderly end as "no verdict was sent". A proxy turns a reset into an orderly end.
+- Leaving the verdict with other nodes or etcd. The same cut can hide those too.
+
+A node that is away for over 10 minutes after its writer has ended is left in the same doubt.
