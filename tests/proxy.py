@@ -17,6 +17,8 @@ class Proxy:
         self.swallowed = self.held_bytes = 0
         self.target = target  # of new connections
         self.bytes_per_s = math.inf  # of each connection, each way
+        self.piece_bytes = 64 << 10  # that it passes on at a time
+        self.slowed = None  # keys of `sent_up`, if those two are to hold for them alone
         self.sent_up = {}  # bytes, by connection
         self._stalled = set()
         self._listener = socket.create_server((host, 0))
@@ -85,11 +87,18 @@ class Proxy:
                     with self._changed:
                         self._changed.wait_for(lambda: source not in self._stalled)
                     self.sent_up[source] = self.sent_up.get(source, 0) + len(data)
-                sink.sendall(data)
-                time.sleep(len(data) / self.bytes_per_s)
+                self._send(source, sink, data)
         self._pass(direction, 1)  # a close is held like any other packet
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_WR)
+
+    def _send(self, source, sink, data):
+        if self.slowed is not None and source not in self.slowed:
+            return sink.sendall(data)
+        while piece := data[: self.piece_bytes]:
+            sink.sendall(piece)
+            time.sleep(len(piece) / self.bytes_per_s)
+            data = data[len(piece) :]
 
     def _pass(self, direction, count):
         with self._changed:

@@ -106,6 +106,9 @@ class Client:
     def progress(self, writes):
         return self._model.links[writes].moved
 
+    def trickles(self):
+        return False
+
     def abandon(self, batch):
         if self._backend.grants_turns:
             for link in self._model.links:

@@ -13,7 +13,6 @@ import time
 from pathlib import Path
 
 import pytest
-from cluster import agreed
 from raw import RawClient
 
 from benchmarks.handshakes import connect
@@ -125,10 +124,3 @@ def test_a_submit_of_the_most_keys_takes_under_1_ms_of_cpu(cluster):
         took_s.append(time.thread_time() - began_s)
         submission.result(20)
     assert min(took_s) < 0.001
-
-
-@known("K38")
-def test_a_burst_of_offloads_of_one_key_is_stored_whole(cluster):
-    replica = cluster.replica(ranks=8, slots=1000, max_queued_blocks=2000)
-    calls = [replica.submit("offload", [b"key"], [slot]) for slot in range(1000)]
-    assert all(agreed(call).ok[0] for call in calls)

@@ -42,6 +42,18 @@ def test_a_rank_may_be_late_for_stored_blocks_by_all_of_a_long_peer_timeout(monk
         assert world.finish(offload).ok
 
 
+@pytest.mark.parametrize("if_absent", [False, True])
+def test_a_burst_of_offloads_that_share_keys_keeps_its_tail(if_absent):
+    with running(Clock(0), Setup(ranks=2, slots=600, delay_s=0.02)) as world:
+        world.wait_healthy()
+        world.checks.throttled_until_s = 60
+        [replica], keys = world.replicas, world.fresh_keys(301)
+        pairs = [keys[n : n + 2] for n in range(300)]
+        offloads = [world.start(replica, Kind.OFFLOAD, p, if_absent=if_absent) for p in pairs]
+        assert all(world.finish(offload).ok for offload in offloads)
+        assert offloads[-1].ended_s - offloads[-1].began_s > 3
+
+
 @pytest.mark.xfail(strict=True, reason="patience for rivals ends at a fixed age")
 def test_a_long_line_of_healthy_writers_is_waited_for():
     with running(Clock(0), Setup(ranks=1, replicas=16)) as world:

@@ -25,6 +25,7 @@ from kvpact.backends.base import (
 )
 from kvpact.backends.native_answers import answer_fits, reach_fits
 from kvpact.chains import PLACES
+from kvpact.health.pace import Pace
 from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEYS
 from kvpact.timing import HEARTBEAT_S, OVERDUE_S
@@ -137,6 +138,7 @@ class NativeClient:
         # When each frame of several slices began: puts by request and start, and answers by None.
         self._frames_s: dict[tuple[int, int] | None, float] = {}
         self._receiving: Batch | None = None  # its slices are on their way into its slots
+        self._pace = Pace()  # of those
         self._unasked_bytes = 0  # that the node lets this link have in flight without a turn
         self._put_slices = self._get_slices = 0  # of batches that are open, or still on the link
 
@@ -161,6 +163,10 @@ class NativeClient:
     @property
     def oldest_turn_s(self) -> float:
         return next(iter(self._frames_s.values()), inf)
+
+    def trickles(self) -> bool:
+        link, now = self._link, self._network.loop.now
+        return bool(link and self._receiving and self._pace.trickles(link.received, now))
 
     def progress(self, writes: bool) -> int:
         """Only the node's own word counts, since a paused node's kernel goes on taking bytes."""
@@ -482,7 +488,7 @@ class NativeClient:
             return None
         positions = pick(batch.positions[answer.start : answer.start + len(answer.codes)], hits)
         assert batch.task.pool
-        self._receiving = batch
+        self._receiving, self._pace.due_bytes = batch, 0
         payload = batch.task.pool.payload(pick(batch.task.slots, positions), sums)
         payload.arrived = partial(self._verify, batch, answer, hits, positions, sums)
         return payload

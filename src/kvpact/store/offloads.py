@@ -5,6 +5,7 @@ from math import inf
 from typing import TYPE_CHECKING
 
 from kvpact import codes, crashpoints
+from kvpact.health.pace import TRICKLE, Pace
 from kvpact.store.arena import Numbers
 from kvpact.store.batches import unpack_batch, unpack_ids
 from kvpact.store.extents import slice_extents
@@ -43,6 +44,7 @@ class Offloads:
         self._arriving_s = 0.0  # since when
         self._clock_lead_s = 0.0  # of the node's clock over its loop's, then
         self._reported_bytes = 0  # as received, in the last `Working`
+        self._pace = Pace()
 
     @property
     def owes_slices(self) -> bool:
@@ -82,7 +84,9 @@ class Offloads:
     def report_progress(self) -> None:
         """Slices are on their way in. While they move their offload is alive, and the sender must
         hear so, since it cannot tell a slow path from a paused node."""
-        if (received := self._session.link.received) != self._reported_bytes:
+        if self._pace.trickles(received := self._session.link.received, self._node.loop.now):
+            self._session.link.close(TRICKLE)
+        elif received != self._reported_bytes:
             self._reported_bytes = received
             self._index.on_link(self._arriving_tag, self._node.loop.now, HEARTBEAT_S)
             self._node.slow_puts[self] = self._arriving_s
@@ -118,7 +122,7 @@ class Offloads:
             arrival.staging.senders[part.rank] = self._session
         node.receiving[self] = self._arriving_s = now
         self._clock_lead_s = index.clock_s - now
-        self._arriving_tag = put.offload.tag
+        self._arriving_tag, self._pace.due_bytes = put.offload.tag, 0
         arrived = partial(self._arrived, answer, arrival, sums, slice_bytes)
         return Payload(node.region, extents, slice_bytes, sums, False, arrived)
 

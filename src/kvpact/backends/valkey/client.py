@@ -23,6 +23,7 @@ from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Setup
 from kvpact.backends.valkey.slices import SliceFields
 from kvpact.backends.valkey.visits import Visit
+from kvpact.health.pace import Pace
 from kvpact.wire.loop import Loop
 
 SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
@@ -57,6 +58,7 @@ class ValkeyClient:
         self._slices = cache(SliceFields)  # by pool and rank
         self._jobs: dict[Batch, BatchJob] = {}  # sent and not finished
         self._setups: list[Setup] = []
+        self._paces = {Step.GET: Pace(), Step.PUT: Pace()}
 
     @property
     def looking_up(self) -> bool:
@@ -103,6 +105,13 @@ class ValkeyClient:
     def progress(self, writes: bool) -> int:
         return self.links[-1 if writes else 0].moved // PROGRESS_BYTES
 
+    def trickles(self) -> bool:
+        steps, now = {batch.step for batch in self._jobs}, self._context.network.loop.now
+        return any(
+            step in steps and pace.trickles(self.progress(step is Step.PUT) * PROGRESS_BYTES, now)
+            for step, pace in self._paces.items()
+        )
+
     def abandon(self, batch: Batch) -> bool:
         return self._jobs[batch].abandon()
 
@@ -114,6 +123,8 @@ class ValkeyClient:
     def _finish(self, job: BatchJob) -> None:
         batch = job.batch
         del self._jobs[batch]
+        if pace := self._paces.get(batch.step):
+            pace.due_bytes = 0
         if MOVED in job.codes or (isinstance(job, WalkJob) and not job.reach):
             self._cluster.redirected(self.node)
         if isinstance(job, WalkJob):

@@ -228,6 +228,8 @@ class Operations:
         if operation.stage is WAITING and not held_up:
             operation.stage = WORKING
             task.moved_s = max(operation.moved_s, self._order.moved_s(operation.handle))
+            # The verdict of the one before is still to come, however long both have been in line.
+            task.long_transfer_s = self._order.moved_s(operation.handle)
             if operation.step:
                 return self._transfers.start(task, operation.step)
             task.codes[:], task.stamps = codes.whole(codes.STAGED) * len(task.codes), array("Q")

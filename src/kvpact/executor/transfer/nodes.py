@@ -2,7 +2,7 @@
 
 A node says itself when it is busy, so the only sickness is silence: it owes an answer, and nothing
 at all has come from it for NODE_SILENCE_S, not even for a ping. Only time in which this rank was
-listening counts. Its batches then fail at once.
+listening counts. Its batches then fail at once. Slices that only trickle are as bad as silence.
 Nothing is retried but verdicts, and what was sent on a link that is replaced with no blame.
 
 A node that is not in use has no record, no link and no timer here, and is taken to be well.
@@ -20,6 +20,7 @@ from kvpact.backends.base import Backend, Batch, Context, Slots, Task
 from kvpact.backends.serials import Serials
 from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.health.contact import Contact
+from kvpact.health.pace import TRICKLE
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.timing import (
     HEARTBEAT_S,
@@ -411,6 +412,8 @@ class Nodes:
         node.silent_s, node.looked_s = min(earlier_s + TICK_S, quiet_s), now
         if node.silent_s > NODE_SILENCE_S:
             return self.failed(node.address, f"no answer for {NODE_SILENCE_S:g} s", final=False)
+        if node.client.trickles():
+            return self.failed(node.address, TRICKLE, final=False)
         if node.keeps_slots_too_long(now) or self._is_clogged(node, now):
             self._dial_again(node)
         elif min(quiet_s, now - node.pinged_s) > HEARTBEAT_S and node.contact.connected:
