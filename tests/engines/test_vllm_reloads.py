@@ -192,7 +192,7 @@ def test_the_first_request_after_a_long_freeze_uses_the_store(start, monkeypatch
     finally:
         engine.signal_executors(signal.SIGCONT, [0])
     assert engine.planner._operations.stalled
-    assert engine.planner._operations._line._poller.poll(30_000)
+    assert engine.planner._operations._line._links[0].socket.poll(30_000)
     time.sleep(10)  # the promised recovery time
     assert engine.generate(PROMPT) == PREFIX
 
@@ -219,14 +219,15 @@ def test_a_request_does_not_wait_for_a_cut_line_and_caching_resumes_after_it(sta
 def test_the_line_brings_each_message_once_and_in_order_through_resets():
     worker, scheduler = WorkerEnd("127.0.0.1"), SchedulerEnd()
     scheduler.connect(WorkerGreeting(worker.address, worker.key, 1, 1, 1))
-    ((socket, _),) = scheduler._poller.sockets
+    socket = scheduler._links[0].socket
     matched, answered = [], []
 
     def exchange():
         for match in worker.receive():
             matched.append(match.op_id)
             worker.send(Outcome(match.op_id))
-        answered.extend(outcome.op_id for outcome in scheduler.receive(0.001))
+        socket.poll(1)
+        answered.extend(outcome.op_id for outcome in scheduler.receive())
         return len(answered) >= 200
 
     for op_id in range(200):
@@ -247,7 +248,7 @@ def test_the_line_runs_no_code_that_it_is_sent(tmp_path):
 
     worker, scheduler = WorkerEnd("127.0.0.1"), SchedulerEnd()
     scheduler.connect(WorkerGreeting(worker.address, worker.key, 1, 1, 1))
-    ((socket, _),) = scheduler._poller.sockets
+    socket = scheduler._links[0].socket
     socket.send_pyobj(Trap())
     assert worker.socket.poll(10_000, zmq.POLLIN)
     with pytest.raises(ValueError, match="Expected"):

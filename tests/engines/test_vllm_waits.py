@@ -40,29 +40,43 @@ class SlowEngine(Engine):
     def execute(self, scheduled):
         self.steps += 1
         self.planner._pace.note_report = lambda _: None
-        self.planner._pace.step_wait_s = 30
         result = super().execute(scheduled)
         for rank in self.ranks:
             reloads = rank.connector._worker._transfers.reloads
             eventually(lambda reloads=reloads: not reloads._jobs)
-        self.planner._operations.collect(0.2)
-        time.sleep(0.05)  # for the other ranks' outcomes to cross the line
+        time.sleep(0.25)  # for the ranks' outcomes to cross the line
         return result
 
     def steps_to_first_token(self, prompt):
         request, before = self.add(prompt), self.steps
+        eventually(lambda: self.planner._operations.collect() or self.is_matched(request))
         self.run(until=lambda: self.reused.get(request.request_id) is not None)
         self.run(until=lambda: request.num_computed_tokens >= len(prompt))
         return self.steps - before, self.reused[request.request_id]
 
 
 @pytest.mark.parametrize(("overlap", "after_a_hit"), [(False, 2), (True, 3)])
-def test_neither_a_match_nor_the_pool_costs_steps(cluster, start, overlap, after_a_hit):
+def test_neither_a_ready_match_nor_the_pool_costs_steps(cluster, start, overlap, after_a_hit):
     start().generate(PROMPT)
     engine = SlowEngine(cluster, overlap=overlap, pool_size=8 * SLICE_BYTES)
     engine.generate([1, 2, 3])  # the weights' fingerprint
     assert engine.steps_to_first_token(PROMPT) == (after_a_hit, PREFIX)
     assert engine.steps_to_first_token(OTHER) == (3, 0)  # as without the connector
+
+
+def test_a_step_does_not_wait_for_a_match(start, store):
+    engine = start(deadline_margin_s=30)
+    running = engine.add(range(10), new_tokens=2000)
+    engine.run(until=lambda: running.num_output_tokens)
+    scheduled = engine.scheduler.schedule()
+    time.sleep(2)  # a long step, so that waiting for any share of it would show
+    engine.scheduler.update_from_output(*engine.execute(scheduled))
+    store.pause()
+    request, began = engine.add(PROMPT), time.monotonic()
+    scheduled = engine.scheduler.schedule()
+    assert time.monotonic() - began < 0.1
+    assert set(scheduled.num_scheduled_tokens) == {running.request_id}
+    assert not engine.is_matched(request)
 
 
 def test_a_match_starts_when_its_request_arrives(start):

@@ -30,7 +30,6 @@ class Chain:
     generation: Generation
     preemptions: int
     spans_switch: bool = False  # the request began to run in another generation
-    asked: bool = False  # vLLM has tried to admit it
     admitted: bool = False  # vLLM has given it blocks, so it is too late for a reload
     local: int = 0  # leading blocks that vLLM has
     to_match: int = 0  # leading blocks to ask the store about; 0 until the asking begins

@@ -8,7 +8,6 @@ kept until the other end has confirmed them. The scheduler checks from time to t
 end repeats what the other lacks. Every message arrives once, and in order.
 """
 
-import math
 import time
 from collections import deque
 from collections.abc import Iterator
@@ -105,7 +104,6 @@ class WorkerEnd:
 class SchedulerEnd:
     def __init__(self) -> None:
         self._links: list[_Link[Outcome | Doubt]] = []
-        self._poller = zmq.Poller()
         self._check_at = 0.0
 
     def connect(self, worker: WorkerGreeting) -> None:
@@ -116,16 +114,12 @@ class SchedulerEnd:
         socket.curve_serverkey = worker.key
         socket.connect(worker.address)
         self._links.append(link)
-        self._poller.register(socket, _READABLE)
 
     def send(self, match: Match) -> None:
         for link in self._links:
             link.send(match)
 
-    def receive(self, timeout_s: float = 0) -> Iterator[Outcome | Doubt]:
-        """What has come, after waiting up to `timeout_s` for the first."""
-        if timeout_s:
-            self._poller.poll(math.ceil(min(timeout_s, CHECK_S) * 1000))
+    def receive(self) -> Iterator[Outcome | Doubt]:
         if checking := time.monotonic() >= self._check_at:
             self._check_at = time.monotonic() + CHECK_S
         for link in self._links:
@@ -137,4 +131,3 @@ class SchedulerEnd:
     def close(self) -> None:
         while self._links:
             self._links.pop().socket.close()
-        self._poller = zmq.Poller()

@@ -173,10 +173,10 @@ class OpenOperations:
         self.step += 1
         plan.reloads, self._reloads = self._reloads, []
 
-    def collect(self, timeout_s: float = 0) -> None:
-        """Take in the workers' outcomes, after waiting up to `timeout_s` for the first."""
+    def collect(self) -> None:
+        """Take in the workers' outcomes."""
         if self._open:
-            for message in self._line.receive(timeout_s):
+            for message in self._line.receive():
                 if isinstance(message, Doubt):
                     self._on_doubt()
                 else:

@@ -5,8 +5,6 @@ from collections import deque
 
 from kvpact.adapters.deadlines import Deadlines
 
-STEP_WAIT_SHARE = 0.25  # of a step's time. A request that misses a step loses a whole one
-
 
 class Pace(Deadlines):
     """Times each step from its plan to its report.
@@ -17,7 +15,6 @@ class Pace(Deadlines):
 
     def __init__(self, margin_s: float) -> None:
         super().__init__(margin_s)
-        self.step_wait_s = 0.0  # how long a step may be held back for the matches of new requests
         self._running: deque[tuple[int, float, int]] = deque()  # a step, its start and its tokens
 
     def note_plan(self, step: int, tokens: int) -> None:
@@ -27,6 +24,5 @@ class Pace(Deadlines):
         while self._running and self._running[0][0] <= step:
             _, planned_at, tokens = self._running.popleft()
             step_s = time.monotonic() - planned_at
-            self.step_wait_s = STEP_WAIT_SHARE * step_s
             if tokens:
                 self.seconds_per_token = min(self.seconds_per_token, step_s / tokens)

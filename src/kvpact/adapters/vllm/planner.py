@@ -57,8 +57,7 @@ class Planner:
         self._reloads = AwaitedReloads(
             layout, self._chains, self._operations, weights, self._waiting, self.counts
         )
-        # When vLLM first tried to admit a request in this step. If it has, it is not asleep.
-        self._asked_at: float | None = None
+        self._asked = False  # vLLM has tried to admit a request in this step, so it is not asleep
 
     def has_work(self) -> bool:
         """Whether the engine should keep stepping although no request needs it to."""
@@ -82,16 +81,16 @@ class Planner:
 
     def stored_tokens(self, request: Request, local_tokens: int) -> int | None:
         """How many tokens after `local_tokens` can be reloaded, or None if not known yet."""
-        self._asked_at = self._asked_at or time.monotonic()
+        self._asked = True
         self._provenance.note_question(request, local_tokens)
         tokens = None
         if not self._weights.holds_requests():
-            tokens = self._stored_tokens(request, local_tokens, self._asked_at)
+            tokens = self._stored_tokens(request, local_tokens)
         held = self._weights.holds_requests()  # a doubt may have come with the match
         self._waiting.held = request if held else None
         return None if held else tokens
 
-    def _stored_tokens(self, request: Request, local_tokens: int, asked_at: float) -> int | None:
+    def _stored_tokens(self, request: Request, local_tokens: int) -> int | None:
         if not self.inputs.is_cacheable(request):
             return 0
         chain, layout = self._chains.current(request), self._layout
@@ -103,7 +102,7 @@ class Planner:
             return 0
         reloadable = layout.blocks_in(request.num_tokens - 1)  # one token is always computed
         wanted = min(reloadable, chain.to_match) - chain.local
-        if wanted > 0 and self._is_worth_waiting(chain, layout.tokens_in(wanted), asked_at):
+        if wanted > 0 and self._is_worth_waiting(chain, layout.tokens_in(wanted)):
             return None
         return max(layout.tokens_in(min(chain.hits, reloadable)) - local_tokens, 0)
 
@@ -122,10 +121,10 @@ class Planner:
     def plan(self, scheduled_tokens: dict[str, int]) -> StepPlan:
         plan = self._weights.begin_plan(
             self._operations.step,
-            awake=self._asked_at is not None or bool(scheduled_tokens),
+            awake=self._asked or bool(scheduled_tokens),
             fills_cache=bool(scheduled_tokens or self._reloads),
         )
-        self._asked_at = None
+        self._asked = False
         self._pace.note_plan(plan.step, sum(scheduled_tokens.values()))
         self._chains.send_matches()
         self._provenance.end_step(scheduled_tokens)
@@ -157,19 +156,11 @@ class Planner:
         if (chain := self._chains.pop(request_id)) is not None:
             self._offloads.note_finished(chain)
 
-    def _is_worth_waiting(self, chain: Chain, tokens: int, asked_at: float) -> bool:
-        """Whether the request should sit out this step for its match.
-
-        The first time, the step itself waits a little, since a match takes far less than a step.
-        """
+    def _is_worth_waiting(self, chain: Chain, tokens: int) -> bool:
+        """Whether the request should sit out this step for its match. The step never waits."""
+        if chain.matching:
+            self._operations.collect()
         due_at = chain.matching_since + self._pace.for_match(tokens) + ANSWER_S
-        wait_until = 0.0 if chain.asked else min(due_at, asked_at + self._pace.step_wait_s)
-        chain.asked = True
-        while chain.matching:
-            wait_s = max(wait_until - time.monotonic(), 0)
-            self._operations.collect(wait_s)
-            if not wait_s:
-                break
         return chain.matching and time.monotonic() < due_at
 
     def _plan_offloads(self, scheduled_tokens: dict[str, int]) -> None:
