@@ -108,6 +108,17 @@ def test_a_joining_node_ramps_up_and_only_its_share_misses(store):
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(reason="K187", strict=True, raises=AssertionError)
+def test_a_planned_join_loses_no_block(store):
+    store.nodes(2)
+    replica = store.replica()
+    store_all(replica, "a")
+    store.node()
+    store.admin.wait_even(3, 30)
+    assert settled_hits(replica, "a") == len(KEYS)
+
+
+@pytest.mark.slow
 def test_ranges_that_come_back_after_a_drain_start_empty(store):
     store.nodes(2)
     replica = store.replica()

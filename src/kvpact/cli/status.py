@@ -25,7 +25,10 @@ LOAD_HEADINGS = ("NODE", "BUSY IN", "BUSY OUT", "WAIT IN", "WAIT OUT", "SHED/S",
 def add_parser(subparsers: Any) -> None:
     about = "show each store node's health, fill and rates, and the load on its link"
     parser = subparsers.add_parser(
-        "status", help=about, description=about, epilog="Exits with 1 unless every node is ok."
+        "status",
+        help=about,
+        description=about,
+        epilog="Exits with 0 if every node is ok, 1 if not, and 2 if etcd cannot be read.",
     )
     parser.add_argument(
         "--store",
