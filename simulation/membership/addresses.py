@@ -18,7 +18,8 @@ from simulation.membership.node import CLOCK_DRIFT
 ADDRESS, BLOCK = "front:7400", bytes(range(16))
 STORM_S = 120.0
 OUTAGES = ("refuses", "closes", "swallows")  # what the address does while it leads to nobody
-FAULTS = ("move", "move", "visit", "visit", "pause", "cut", "restart", "outage")
+FAULTS = ("move", "move", "visit", "visit", "pause", "cut", "restart", "outage", "glimpse")
+KEPT_S = 6.0  # no pause or cut this short ends a term
 
 
 class _Dial:
@@ -65,8 +66,6 @@ class _Dial:
 
 class _Node:
     """It is its own `Network`, and the `Keeper` of its terms."""
-
-    predates_terms = False
 
     def __init__(self, world, earlier=None):
         self.world = world
@@ -120,8 +119,9 @@ def simulate_moves(seed, trace=None):
     clock.run(clock.now + 2.5 * TERM_S)
     if not (name := node.name()):
         raise Violation("recovery", "the node at the address does not serve plain keys")
-    node.paused_until_s = clock.now + 3
-    clock.run(clock.now + 4)
+    for blindness in ("paused_until_s", "cut_until_s"):
+        setattr(node, blindness, clock.now + KEPT_S)
+        clock.run(clock.now + KEPT_S + 1.5)
     world.target = clock.rng.choice(OUTAGES)
     clock.run(clock.now + RECOVERY_S - 0.001)
     world.target = node
@@ -145,6 +145,15 @@ def _strike(world):
         if blindness := rng.choice([None, "paused_until_s", "cut_until_s"]):
             setattr(home, blindness, back_s)
         clock.run(back_s)
+        world.target = home
+    elif kind == "glimpse":  # during a visit it returns for a moment, just as its node can dial
+        other = world.target = rng.choice([other for other in world.nodes if other is not home])
+        home.cut_until_s = clock.now + rng.uniform(0, TERM_S)
+        clock.run(home.cut_until_s)
+        world.target = home
+        clock.run(clock.now + rng.uniform(0, 0.1))
+        world.target, home.cut_until_s = other, clock.now + seconds
+        clock.run(home.cut_until_s)
         world.target = home
     elif kind == "pause":
         node.paused_until_s = clock.now + seconds

@@ -130,6 +130,18 @@ def test_a_short_pause_or_restart_behind_a_proxy_loses_no_plain_key(cluster, tmp
 
 
 @pytest.mark.slow
+def test_a_pause_of_five_seconds_behind_a_proxy_loses_no_plain_key(cluster):
+    node = cluster.node()
+    proxy = cluster.enter_context(Proxy(node.address))
+    assert visit(cluster, proxy.address, "old") == "old"
+    node.pause()
+    time.sleep(5)
+    node.resume()
+    time.sleep(TERM_S)
+    assert visit(cluster, proxy.address) == "old"
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("moved", [False, True])
 def test_plain_keys_from_before_terms_are_kept_only_on_the_operators_word(cluster, tmp_path, moved):
     """With --fixed-address a node names its plain keys as release 0.2 did."""

@@ -25,9 +25,25 @@ from simulation.membership import addresses
 from simulation.scenarios import flooded, simulate
 
 
-@pytest.mark.xfail(reason="K2", strict=True, raises=Violation)
-def test_an_address_that_returns_for_a_moment_has_one_owner():
-    addresses.simulate_moves(392)
+@pytest.mark.xfail(reason="K2", strict=True, raises=AssertionError)
+def test_an_address_that_leads_each_of_two_nodes_to_itself_has_one_owner():
+    clock = Clock(0)
+    worlds = [SimpleNamespace(clock=clock, rng=clock.rng) for _ in range(2)]
+    for world in worlds:
+        world.target = addresses._Node(world)
+    clock.run(2 * TERM_S)
+    assert not all(world.target.name() for world in worlds)
+
+
+@pytest.mark.xfail(reason="K13", strict=True, raises=AssertionError)
+def test_a_node_that_is_cut_off_from_its_address_for_nine_seconds_keeps_its_plain_keys():
+    clock = Clock(0)
+    world = SimpleNamespace(clock=clock, rng=clock.rng)
+    node = world.target = addresses._Node(world)
+    clock.run(2 * TERM_S)
+    before, node.cut_until_s = node.name(), clock.now + 9
+    clock.run(5 * TERM_S)
+    assert node.name() == before
 
 
 @pytest.mark.xfail(reason="K5", strict=True, raises=AssertionError)

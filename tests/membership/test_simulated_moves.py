@@ -17,7 +17,7 @@ def test_no_replaced_write_is_served_while_an_address_moves(seeds):
 
 
 def newcomer_does_not_wait():
-    return patch.object(terms, "CLOCK_TOLERANCE", 0)
+    return patch.object(terms, "NEWCOMER_S", 0)
 
 
 def term_never_runs_out():
@@ -32,9 +32,9 @@ def any_failed_dial_keeps_the_term():
     return patch.object(terms._Dial, "got_through", True)
 
 
-def silence_counts_although_the_node_is_cut_off():
-    real = terms._Dial.give_up
-    return patch.object(terms._Dial, "give_up", lambda dial, _: real(dial, True))
+def one_dial_renews_the_term():
+    real = terms._Streak.add
+    return patch.object(terms._Streak, "add", lambda *dial: max(real(*dial), 1.01 * terms.GAP_S))
 
 
 def only_finding_itself_keeps_the_term():
@@ -47,8 +47,8 @@ def only_finding_itself_keeps_the_term():
         (newcomer_does_not_wait, "one owner"),
         (term_never_runs_out, "one owner"),
         (new_term_keeps_old_keys, "one write"),
-        (any_failed_dial_keeps_the_term, "one owner"),
-        (silence_counts_although_the_node_is_cut_off, "one owner"),
+        (any_failed_dial_keeps_the_term, "one write"),
+        (one_dial_renews_the_term, "one owner"),
         (only_finding_itself_keeps_the_term, "saved means readable"),
     ],
 )

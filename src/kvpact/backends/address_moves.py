@@ -64,13 +64,16 @@ class AddressMoves:
         self._notes = Notes(nodes, context.notes)
         self._clients: dict[str, NativeClient] = {}  # that the executor has
         self._has_work = False
+        self._reached: set[str] = set()  # the nodes that it has ever had a link to
         self._asking: dict[str, tuple[float, list[NativeClient]]] = {}  # until when, and whom
         self._visits: dict[NativeClient, float] = {}  # to neighbours not in use; until when
 
     def client(self, node: str) -> NativeClient:
         self._has_work = self._has_work or any(client.used for client in self._clients.values())
         serial = self._context.serials.draw(node)
-        greeting = ExecutorGreeting(serial, b"", node, not self._has_work, own_network())
+        # Being turned away would have the node's ramp follow its wait, and promise 6 broken.
+        can_wait = not self._has_work and node not in self._reached
+        greeting = ExecutorGreeting(serial, b"", node, can_wait, own_network())
         self._clients[node] = NativeClient(node, greeting.encode(), self._context, self)
         return self._clients[node]
 
@@ -89,6 +92,7 @@ class AddressMoves:
     def opened(self, client: NativeClient, server: bytes) -> None:
         if client in self._visits:
             return
+        self._reached.add(client.node)
         now_s = self._network.clock()
         look = partial(self._look_for_moves, client, server, now_s)
         if now_s - client.dialled_s < FRESH_GREETING_S:

@@ -5,15 +5,17 @@ serve an address of a fixed list, so the node asks the address itself. It keeps 
 address that callers use, and serves plain keys there only during a *term*: a time in which its
 dials show that no other node is there.
 
-- A term lasts TERM_S from the last dial that showed no other node there. It ends at once if a dial
-  finds one. A node that is paused, or cut off from the address, lets it run out.
-- A term begins once the node has found itself there for longer than TERM_S without a gap. So any
-  other node's term has ended by then.
+- A term lasts TERM_S from the last dial that found the node itself. It ends at once if a dial finds
+  another. A node that is paused, or cut off from the address, lets it run out.
+- Dials count only once they have found the same for longer than GAP_S. An address that comes back
+  for less may do so between two dials of the node that has it now.
+- A term begins once the node has found itself there for NEWCOMER_S. So any other node's has ended.
 - The index knows a plain key by a name that depends on the term, so each term starts empty.
 - A process that resumes from a data directory goes on in the terms that have not run out.
 
-A dial that gets through to the address and finds nobody behind it also keeps the term. Otherwise a
-short break between a proxy and the node would lose its blocks, against promise 2.
+While dials get through to the address and find nobody behind it, a term that runs out is only
+suspended, for up to RECOVERY_S from the last that found the node. Otherwise a short break between a
+proxy and the node would lose its blocks, against promise 2.
 
 Placed keys are written once, and need no term. Nor does the node's own IP address, for which the
 kernel vouches (see `own_addresses`).
@@ -29,11 +31,11 @@ from typing import NamedTuple, Protocol
 from kvpact.identity import ID_BYTES
 from kvpact.store.segment import salted
 from kvpact.store.staging import NOT_SERVED
-from kvpact.timing import RECOVERY_S, SUSPECT_S, TERM_CHECK_S, TERM_S
+from kvpact.timing import GAP_S, NEWCOMER_S, RECOVERY_S, SUSPECT_S, TERM_CHECK_S, TERM_S
 from kvpact.wire.links import REFUSED, Link, Network, Refusal
-from kvpact.wire.store_messages import CLOCK_TOLERANCE, PURPOSE, WHO_ANSWERS
+from kvpact.wire.store_messages import PURPOSE, WHO_ANSWERS
 
-OPEN_DIALS = 4  # the oldest is given up when another begins
+OPEN_DIALS = 1 + round(GAP_S / TERM_CHECK_S)  # the oldest is given up when another begins
 MAX_ADDRESSES = 16  # a node is called by one in each list that names it
 NO_SALT = b""
 # Stands for another machine's loopback address. The node cannot dial that, so it gets no term.
@@ -52,6 +54,7 @@ log = logging.getLogger(__name__)
 class SavedTerm(NamedTuple):
     salt: bytes
     until_s: float
+    kept_s: float = 0.0  # until when it may go on after that
 
 
 class Keeper(Protocol):
@@ -62,49 +65,66 @@ class Keeper(Protocol):
     def save_terms(self, terms: dict[str, SavedTerm]) -> None: ...
 
 
+class _Streak:
+    """The latest dials that found the same, with no gap between them."""
+
+    def __init__(self) -> None:
+        self.first_s = inf  # when the first ended
+        self.last_s = -inf  # when the last began
+
+    def add(self, dialled_s: float, found_by_s: float, now: float) -> float:
+        """Returns for how long they have surely found that."""
+        if found_by_s - self.last_s > GAP_S:
+            self.first_s = now
+        self.last_s = max(self.last_s, dialled_s)
+        return self.last_s - self.first_s
+
+
 class Term:
     """What the dials of one address have shown. Times are on a clock that counts pauses."""
 
     def __init__(self, rng: Random, saved: SavedTerm | None) -> None:
         self._rng = rng
-        self._salt, self._until_s = saved or (NO_SALT, -inf)
-        self._first_s = inf  # since when the node has found itself without a gap
-        self._last_s = self._until_s - TERM_S  # when it began the latest dial that did
+        self._salt, self._until_s, self._kept_s = saved or (NO_SALT, -inf, -inf)
+        self._itself, self._nobody = _Streak(), _Streak()
         self._other_s = -inf  # when it last found another node
         self.elsewhere_s = inf  # since when the address has led to others
 
     @property
     def saved(self) -> SavedTerm:
-        return SavedTerm(self._salt, max(self._until_s, 0))
+        return SavedTerm(self._salt, max(self._until_s, 0), max(self._kept_s, 0))
 
     def salt(self, now: float) -> bytes | None:
         return self._salt if now < self._until_s else None
 
     def is_coming(self, now: float) -> bool:
         """Whether the node is finding itself, and only waits for another's term to end."""
-        return now >= self._until_s and now - self._last_s < SUSPECT_S
+        return now >= self._until_s and now - self._itself.last_s < SUSPECT_S
 
     def found_itself(self, dialled_s: float, now: float) -> None:
         if dialled_s <= self._other_s:
             return
         self.elsewhere_s = inf
-        # Another node may have taken a longer gap for an address with nobody behind it.
-        if now - self._last_s > (OPEN_DIALS - 1) * TERM_CHECK_S:
-            self._first_s = now
-        self._last_s = max(self._last_s, dialled_s)
-        if now >= self._until_s:
-            if dialled_s - self._first_s < TERM_S * CLOCK_TOLERANCE:
-                return
-            self._salt = self._rng.randbytes(ID_BYTES)
-        self._until_s = self._last_s + TERM_S
+        for_s, in_time = self._itself.add(dialled_s, now, now), self._is_in_time(self._itself)
+        if for_s > (GAP_S if in_time else NEWCOMER_S):
+            if not in_time:
+                self._salt = self._rng.randbytes(ID_BYTES)
+            self._until_s = self._itself.last_s + TERM_S
 
     def found_nobody(self, dialled_s: float, now: float) -> None:
-        if now < self._until_s and dialled_s < self._last_s + RECOVERY_S:
-            self._until_s = max(self._until_s, dialled_s + TERM_S)
+        if self._nobody.add(dialled_s, dialled_s, now) > GAP_S and self._is_in_time(self._nobody):
+            # A firewall may turn away only the node's own dials, so this cannot go on for long.
+            latest_s = self._until_s - TERM_S + RECOVERY_S + GAP_S
+            self._kept_s = min(self._nobody.last_s + TERM_S, latest_s)
 
     def found_another(self, now: float) -> None:
-        self._until_s, self._last_s, self._other_s = -inf, -inf, now
+        self._until_s, self._kept_s, self._other_s = -inf, -inf, now
+        self._itself = _Streak()
         self.elsewhere_s = min(self.elsewhere_s, now)
+
+    def _is_in_time(self, streak: _Streak) -> bool:
+        """Whether it began before another node's term could."""
+        return streak.first_s < max(self._until_s, self._kept_s)
 
 
 class _Dial:
@@ -119,9 +139,8 @@ class _Dial:
         """Whether something at the address has accepted or refused the connection."""
         return self._refused or self._attempt.heard_s > self._attempt.started_s
 
-    def give_up(self, path_is_up: bool) -> None:
-        """Silence says that nobody is there only if the node could have heard an answer."""
-        if not self._ended and self.got_through and path_is_up:
+    def give_up(self) -> None:
+        if not self._ended and self.got_through:
             self._term.found_nobody(self._dialled_s, self._clock())
         self._attempt.abandon()
 
@@ -159,13 +178,13 @@ class _Address:
 
     def dial(self) -> None:
         if len(self._dials) == OPEN_DIALS:
-            self._dials.popleft().give_up(all(dial.got_through for dial in self._dials))
+            self._dials.popleft().give_up()
         self._dials.append(_Dial(self._network, self._address, self._own_greeting, self.term))
         self._log(self.term.salt(self._network.clock()) is not None)
 
     def close(self) -> None:
         for dial in self._dials:
-            dial.give_up(path_is_up=False)
+            dial.give_up()
 
     def _log(self, serves: bool) -> None:
         if serves == self._served or (self._served is None and not serves and self.is_starting):
@@ -188,7 +207,7 @@ class Terms:
         self._warned_of_tunnel = False
         self._due_s = -inf
         for address, saved in keeper.terms.items() if keeper else ():
-            if network.clock() < saved.until_s:
+            if network.clock() < max(saved.until_s, saved.kept_s):
                 self._watch(address, Term(network.rng, saved))
 
     def called_at(self, address: str) -> bool:

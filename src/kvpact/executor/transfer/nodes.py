@@ -23,6 +23,7 @@ from kvpact.health.contact import Contact
 from kvpact.health.pace import TRICKLE
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.timing import (
+    FIRST_TERM_S,
     HEARTBEAT_S,
     IDLE_LINK_S,
     LONGEST_WAIT_S,
@@ -283,7 +284,8 @@ class Nodes:
                 # A machine that loses power closes no link, so an idle one may be found dead long
                 # after the node is back. Only a new link can tell.
                 return self._dial_again(node)
-        if not (starting and node.greeting and now - node.greeted_s < OPENING_S):
+        patience_s = OPENING_S if self.backend.maps else FIRST_TERM_S
+        if not (starting and node.greeting and now - node.greeted_s < patience_s):
             if node.greeting:
                 self._greet_sample(2)
             node.cause, node.turned_away, node.greeting = cause, final, False
