@@ -236,6 +236,35 @@ def stand_in(world):
     _require_service(world, "the store did not come back")
 
 
+def stand_ins(world):
+    """Containers take turns at one socket, while etcd comes and goes. A directory can resume until
+    another node has started with its /dev/shm."""
+    clock, rng = world.clock, world.rng
+    clock.run(FORMED_S)
+    node = rng.choice(world.living())
+    owned = [rng.randbytes(16) for _ in range(200)]
+    store_map = world.snapshot().map
+    world.placed.blocks = [b for b in owned if world.address_of(store_map, b) == node.address][:4]
+    world.traffic(STORM_S, writes=True)
+    resumable = {node.applicant.shm_id: node}
+    while clock.now < STORM_S:
+        clock.run(clock.now + rng.uniform(1, 3))
+        node.stop_for_restart() if world.etcd.down_until_s < clock.now else node.lose_power()
+        if clock.chance(0.3):
+            world.restore(world.etcd.backup(), rng.uniform(2, 10))
+        container = rng.choice(["host", "one", "two"])
+        if (earlier := resumable.pop(container, None)) and clock.chance(0.7):
+            world.return_to(earlier)
+        else:
+            world.stand_in(node, container, keeps_blocks=clock.chance(0.6))
+        node = world.nodes[-1]
+        clock.note("fault", "start", node.applicant, node.directory.arena_id)
+        if node.applicant.keeps_blocks:
+            resumable[container] = node
+    clock.run(STORM_S + CALM_S)
+    _require_service(world, "the store did not come back")
+
+
 def nuisance(world):
     """Faults that must neither change the map nor lose a block, even if every probe is refused."""
     clock, rng = world.clock, world.rng
@@ -446,6 +475,6 @@ STORIES = {
     story.__name__: story
     for story in (
         *(storm, restore, undone, nuisance, breaks, comeback),
-        *(straggler, blackout, restart_in_blackout, stand_in, swap, succession),
+        *(straggler, blackout, restart_in_blackout, stand_in, stand_ins, swap, succession),
     )
 }

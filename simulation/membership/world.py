@@ -65,7 +65,7 @@ class World:
         """With an `address`, another machine claims it."""
         number, capacity = len(self.nodes), self.rng.choice([1, 1, 2])
         applicant = Applicant(
-            address or f"n{number}", f"s{number}", capacity, protocol=self.protocol
+            address or f"n{number}", f"s{number}", capacity, protocol=self.protocol, shm_id="host"
         )
         self.nodes.append(Node(self, applicant, note=self._any_note(applicant.address)))
 
@@ -75,6 +75,17 @@ class World:
         if same[-1] is node and not node.alive:
             found = (node.directory, None) if with_blocks else (None, self._any_note(node.address))
             self.nodes.append(Node(self, node.applicant, *found))
+
+    def stand_in(self, node, container, keeps_blocks):
+        """It has the node's socket but another /dev/shm. Its note is from a copy of any earlier
+        directory, or else from any earlier process that had none."""
+        applicant = node.applicant._replace(shm_id=container, keeps_blocks=keeps_blocks)
+        notes = [
+            other.directory.memory
+            for other in self.nodes
+            if (other.address, other.applicant.keeps_blocks) == (node.address, keeps_blocks)
+        ]
+        self.nodes.append(Node(self, applicant, note=self.rng.choice(notes or [None])))
 
     def return_to(self, node):
         """An earlier process's directory resumes: its successors could not see its witness."""

@@ -1,6 +1,5 @@
 """Who may vouch for an etcd that could have been restored, and what that costs."""
 
-from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -11,7 +10,7 @@ from kvpact.membership import storemap
 from kvpact.membership.timing import LEASE_S
 from simulation.checks import Violation
 from simulation.membership import World, simulate
-from simulation.membership.stories import FAILOVER_S, FORMED_S, succession, swap
+from simulation.membership.stories import FAILOVER_S, FORMED_S, stand_ins, succession, swap
 
 
 def eviction_opens_at_once():
@@ -133,14 +132,23 @@ def test_a_backups_nodes_serve_no_replaced_write_while_their_successor_is_down(w
     world.everywhere(world.read, 0)  # which checks each hit
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="only etcd could tell of the stand-in")
 def test_a_node_serves_no_placed_key_that_a_stand_in_wrote_again_while_etcd_was_away(world):
-    before, first, world.notes_are_current = world.snapshot().map, world.nodes[0], True
+    before, first = world.snapshot().map, world.nodes[0]
     world.placed.blocks = [b for b in world.blocks if world.address_of(before, b) == first.address]
     world.restore(world.etcd.backup(), 60)
-    for start in (partial(world.start, with_blocks=False), world.return_to):
-        assert world.placed.everywhere(before, before, write=True)
-        world.living()[-1 if not first.alive else 0].alive = False
-        start(first)
-        world.clock.run(world.clock.now + 2)
-    world.placed.everywhere(before, before, write=False)  # which checks each hit
+    assert world.placed.everywhere(before, before, write=True)
+    first.alive = False
+    world.stand_in(first, "a container", keeps_blocks=True)
+    world.clock.run(world.clock.now + 2)
+    world.placed.everywhere(before, before, write=True)
+    world.nodes[-1].alive = False
+    world.return_to(first)
+    world.clock.run(world.clock.now + 2)
+    assert world.placed.everywhere(before, before, write=False)  # which checks each hit
+
+
+@pytest.mark.parametrize(
+    "seeds", [range(4), pytest.param(range(4, 60), marks=pytest.mark.slow)], ids=["few", "many"]
+)
+def test_containers_that_take_turns_at_a_socket_serve_no_replaced_write(seeds):
+    assert all(simulate(seed, story=stand_ins)["placed hit"] for seed in seeds)

@@ -36,6 +36,7 @@ from kvpact.membership.timing import (
 )
 from kvpact.store.node import Node
 from kvpact.store.retired import RetiredCopy
+from kvpact.store.witness import FOLDER as WITNESSES
 from kvpact.store.witness import revoke_witnesses
 from kvpact.wire.address import join_address, split_address
 from kvpact.wire.proofs import PROTOCOL_VERSION
@@ -65,6 +66,14 @@ def _socket_id(listener: socket.socket, host_name: str) -> str:
     return digest(host_name, boot, network, str(listener.getsockname())).hex()
 
 
+def _shm_id() -> str:
+    """No other folder can have these numbers while a witness in this one lasts."""
+    with suppress(OSError):
+        folder = WITNESSES.stat()
+        return f"{folder.st_dev}:{folder.st_ino}"
+    return "none"
+
+
 class Agent:
     def __init__(
         self,
@@ -83,7 +92,7 @@ class Agent:
         self._host_name = (data_dir and self._load_memory().host_name) or socket.gethostname()
         socket_id = _socket_id(listener, self._host_name)
         self._node = Applicant(
-            address, socket_id, capacity_bytes, "", self._keeps_blocks, PROTOCOL_VERSION
+            address, socket_id, capacity_bytes, "", self._keeps_blocks, PROTOCOL_VERSION, _shm_id()
         )
         self._client = Client(location)  # for the loading thread, and then for the rounds
         self._saved = Memory()

@@ -49,6 +49,7 @@ class LastServed(Struct, frozen=True):
     packed_map: bytes
     retired: frozenset[bytes]
     arena_id: str = ""  # that the node's record named
+    shm_id: str = ""  # see `Applicant`; empty up to release 0.4
 
     def snapshot(self) -> Snapshot:
         """It has only the map and the retired generations. Raises ValueError."""
@@ -97,7 +98,7 @@ class Memory(Struct, frozen=True):
     def _is_about(self, current: StoreMap) -> bool:
         return current.origin == self.origin or current.era in self.eras
 
-    def after(self, snapshot: Snapshot, address: str, record: NodeRecord) -> "Memory":
+    def after(self, snapshot: Snapshot, address: str, record: NodeRecord, shm_id: str) -> "Memory":
         current = snapshot.map
         if current is None or not current.era:
             return self
@@ -107,7 +108,7 @@ class Memory(Struct, frozen=True):
             current.version,
             current.stamps[-1],
             len(snapshot.retired),
-            LastServed(*who, snapshot.packed_map, snapshot.retired, record.arena_id),
+            LastServed(*who, snapshot.packed_map, snapshot.retired, record.arena_id, shm_id),
             self.arena_id,
             current.origin,
             tuple(structs.replace(other, strayed=True) for other in self.others),

@@ -21,7 +21,7 @@ from msgspec import json, structs
 from kvpact.membership import storemap
 from kvpact.membership.editor import MapEditor
 from kvpact.membership.fence import Lease, PlacedPermit, permit_of, salts_of
-from kvpact.membership.history import Memory, close_roll_call
+from kvpact.membership.history import LastServed, Memory, close_roll_call
 from kvpact.membership.registry import (
     ALIVE,
     MAP,
@@ -53,19 +53,21 @@ class Applicant(NamedTuple):
     arena_id: str = ""  # random, and new whenever the node starts empty
     keeps_blocks: bool = True
     protocol: int = 0
+    shm_id: str = ""  # of its /dev/shm, where it has revoked the witness of any other directory
 
 
 class LeaseKeeper:
     def __init__(self, node: Applicant, memory: Memory, resumed: bool, rng: Random) -> None:
         """`resumed` says that the node has an earlier process's blocks. `memory` may be any
         earlier one."""
-        self._vouches_until_s = memory.leased_until_s if memory.is_of(node.arena_id, resumed) else 0
+        is_own = memory.is_of(node.arena_id, resumed)
+        self._vouches_until_s = memory.leased_until_s if is_own else 0
         self._last_seen = memory.version, memory.stamp
         self._vouched_call = ""  # a roll call that it has answered by then
         memory = memory.inherited(node.arena_id, resumed)
         last = memory.last
-        if last and (last.socket_id, last.address) != (node.socket_id, node.address):
-            last = None  # a tenure belongs to one socket, which no two processes have at once
+        if last and not _may_go_on(node, last, is_own):
+            last = None
         self.remembered = last.snapshot() if last else None  # for `Fence.resume`
         self.lease, self.permit = Lease(), PlacedPermit()
         if last and self.remembered:
@@ -208,7 +210,7 @@ class LeaseKeeper:
                     expect | snapshot.unchanged(OPENED),
                 )
             cause = f"{address} {why_anew}, so it starts empty"
-        elif snapshot.map and old and self._replaces_directory(snapshot, old):
+        elif snapshot.map and old and self._changes_directory(snapshot, old):
             new = storemap.next_version(snapshot.map, self._rng)
             cause = f"{address} has other blocks than before"
         else:
@@ -225,16 +227,20 @@ class LeaseKeeper:
         if self._resumed and old.arena_id not in known:
             self._give_up_tenure()
             return "was served by another node meanwhile"
-        # That directory may return, and serve in its tenure before it has reached etcd. Only blocks
-        # that this node has taken in the same way are worth the risk of two writes under one key.
-        if self._replaces_directory(snapshot, old) and not (self._resumed or self._served_unasked):
+        # Either may return, and serve in its tenure before it has reached etcd. A node that has
+        # done so itself has ruled that out: see `_may_go_on`.
+        tenure = snapshot.map.tenure_of.get(self._node.address) if snapshot.map else None
+        went_on = self._served_unasked and self.permit.tenure == tenure
+        if self._changes_directory(snapshot, old) and not (self._resumed or went_on):
             self._give_up_tenure()
-            return "is back without its data directory's blocks"
+            return "does not have the data directory that it had before"
         return "served by a map that etcd has lost" if self._has_undone_blocks(snapshot) else ""
 
-    def _replaces_directory(self, snapshot: Snapshot, old: NodeRecord) -> bool:
+    def _changes_directory(self, snapshot: Snapshot, old: NodeRecord) -> bool:
+        """To another, to none or from none."""
         is_member = snapshot.map is not None and self._node.address in snapshot.map.nodes
-        return is_member and old.keeps_blocks and old.arena_id not in ("", self._node.arena_id)
+        has_one = old.keeps_blocks or self._node.keeps_blocks
+        return is_member and has_one and old.arena_id not in ("", self._node.arena_id)
 
     def _has_undone_blocks(self, snapshot: Snapshot) -> bool:
         has_blocks = self._resumed or self._has_served or self.memory.last is not None
@@ -286,7 +292,7 @@ class LeaseKeeper:
             self._salted, self._salts = salted, salts_of(*salted)
         self.lease, self._saw_outage = Lease(asked_s + LEASE_S, self._salts), False
         self._is_slow = False
-        self.memory = self.memory.after(snapshot, address, record)
+        self.memory = self.memory.after(snapshot, address, record, self._node.shm_id)
         self.obstacle, self.registered, self._has_served, self.leaving = "", True, True, False
         self.busy = current is None or not snapshot.handed_over or now < self._alert_until_s
         if current and not snapshot.handed_over and record.applied < current.must_hear(address):
@@ -300,6 +306,20 @@ class LeaseKeeper:
             if change:
                 return change
         return _vouch(snapshot)
+
+
+def _may_go_on(node: Applicant, last: LastServed, has_its_blocks: bool) -> bool:
+    """Whether the node may serve in that tenure without asking etcd.
+
+    A tenure belongs to one socket, which no two processes have at once. But a directory outlives
+    its process. So a node without the tenure's blocks must know that they can never return: they
+    were in no directory, or it has revoked that directory's witness.
+    """
+    if (last.socket_id, last.address) != (node.socket_id, node.address):
+        return False
+    # Up to release 0.4, a directory could go on in the tenure of a node that had none.
+    never_kept = not node.keeps_blocks and last.shm_id != ""
+    return has_its_blocks or never_kept or last.shm_id == node.shm_id
 
 
 def _rewrite(snapshot: Snapshot, address: str, record: NodeRecord) -> Change:
