@@ -13,6 +13,7 @@ from kvpact.membership.timing import CALL_TIMEOUT_S, RESTART_S, ROUND_S
 
 CLOCK_DRIFT = 0.02
 NAME = "store"
+UNIX_S = 1.8e9  # when a run begins
 CUTS = ("held", "lost", "reset")  # what becomes of a call that is made during a cut
 
 
@@ -39,7 +40,9 @@ class Node:
         self.cut_after_next_s = 0.0  # one more snapshot reaches it, as late as can be
         rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
         self._rate = self.directory.clock_rate = self.directory.clock_rate or rate
-        self.fence = MapFence(self.directory, self.now)
+        self._frozen_s = self._thaws_s = 0.0  # in all, and when the last freeze ends
+        self.fence = MapFence(self.directory, self.now, lambda: UNIX_S + self.now() / self._rate)
+        self.fence.on_trail = lambda trail: self.keeper.hear(trail, self.now())
         memory = note or self.directory.memory
         applicant = applicant._replace(arena_id=self.directory.arena_id)
         self.keeper = LeaseKeeper(applicant, memory, bool(directory), world.rng)
@@ -52,7 +55,16 @@ class Node:
         self.soon(0, self._thread.switch)
 
     def now(self):
-        return self.world.clock.now * self._rate
+        return (max(self.world.clock.now, self._thaws_s) - self._frozen_s) * self._rate
+
+    @property
+    def was_frozen(self):
+        return self._frozen_s > 0
+
+    def freeze(self, seconds):
+        """Its machine stands still, clocks and all."""
+        self.pause(seconds)
+        self._frozen_s, self._thaws_s = self._frozen_s + seconds, self.world.clock.now + seconds
 
     def pause(self, seconds):
         self.paused_until_s = max(self.paused_until_s, self.world.clock.now + seconds)

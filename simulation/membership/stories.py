@@ -265,6 +265,23 @@ def stand_ins(world):
     _require_service(world, "the store did not come back")
 
 
+def freezes(world):
+    """Machines stand still with their clocks, and may wake up cut off from etcd."""
+    clock, rng = world.clock, world.rng
+    world.skew_s = rng.choice([0, rng.uniform(-5, 5), rng.uniform(0, 1000)])
+    clock.run(FORMED_S)
+    world.traffic(STORM_S + CALM_S, writes=True)
+    while clock.now < STORM_S:
+        clock.run(clock.now + rng.uniform(1, 10))
+        node, seconds = rng.choice(world.living()), rng.uniform(0, 25)
+        clock.note("fault", "freeze", node.address, f"{seconds:.1f}")
+        node.freeze(seconds)
+        node.cut(seconds + rng.choice([0, 6]))
+        clock.run(clock.now + seconds)
+    clock.run(clock.now + 2 * FAILOVER_S)
+    _require_service(world, "the store did not come back")
+
+
 def nuisance(world):
     """Faults that must neither change the map nor lose a block, even if every probe is refused."""
     clock, rng = world.clock, world.rng
@@ -475,6 +492,6 @@ STORIES = {
     story.__name__: story
     for story in (
         *(storm, restore, undone, nuisance, breaks, comeback),
-        *(straggler, blackout, restart_in_blackout, stand_in, stand_ins, swap, succession),
+        *(straggler, blackout, restart_in_blackout, stand_in, stand_ins, freezes, swap, succession),
     )
 }

@@ -11,10 +11,11 @@ from kvpact.membership.etcd import Etcd
 from kvpact.membership.lease import Applicant
 from kvpact.membership.registry import DRAIN, NODES, Change, retire
 from kvpact.membership.timing import LEASE_OVER_S
+from kvpact.wire.store_messages import NEEDS_LEASE, dated
 from simulation.checks import Violation
 from simulation.clock import Clock
 from simulation.membership.etcd import Server
-from simulation.membership.node import NAME, Node
+from simulation.membership.node import NAME, UNIX_S, Node
 from simulation.membership.placed import PlacedKeys
 
 BLOCKS = 24
@@ -39,6 +40,7 @@ class World:
         self.races_until_s = self._held_until_s = 0.0
         self.rejects_until_s = 0.0  # a firewall refuses connections to living nodes too
         self.generation, self.retired_s = 0, {}
+        self.skew_s = 0.0  # of the clients' clocks
         self._history = defaultdict(list)
         self.notes, self.notes_are_current = defaultdict(list), False  # memories, by address
         self._note_rng = Random(f"notes {seed}")
@@ -151,7 +153,7 @@ class World:
 
     def write(self, node, block, begun_s):
         """A block's id covers its generation, as in an executor."""
-        if name := self._name(node, block, self.generation):
+        if name := self._name(node, block, self.generation, begun_s):
             written = node.directory.blocks[name] = Written(begun_s, self.clock.now)
             self._history[block, self.generation].append(written)
             self.counts["stored"] += 1
@@ -159,7 +161,7 @@ class World:
 
     def read(self, node, block, begun_s, generation=None):
         generation = self.rng.randint(0, self.generation) if generation is None else generation
-        if not (served := node.directory.blocks.get(self._name(node, block, generation))):
+        if not (served := node.directory.blocks.get(self._name(node, block, generation, begun_s))):
             return False
         for other in self._history[block, generation]:
             if served.reported_s < other.begun_s and other.reported_s < begun_s:
@@ -175,10 +177,13 @@ class World:
         owners = [(self._owner(store_map, block), block) for block in self.blocks]
         return all(node and action(node, block, self.clock.now, *args) for node, block in owners)
 
-    def _name(self, node, block, generation):
+    def _name(self, node, block, generation, begun_s):
         if generation_id(str(generation)) in node.directory.retired:
             return b""
-        return node.fence.names([block[:-1] + bytes([generation])])[0]
+        return node.fence.names([block[:-1] + bytes([generation])], self._dated(begun_s))[0]
+
+    def _dated(self, at_s):
+        return dated(UNIX_S + at_s + self.skew_s)
 
     def address_of(self, store_map, block):
         index = int.from_bytes(block, "little") % len(store_map.owners)
@@ -191,7 +196,11 @@ class World:
 
     def _check_one_owner(self):
         nodes = self.living()
-        for names in zip(*(node.fence.names(self.blocks) for node in nodes), strict=True):
+        # A node's own clock must be enough, unless it has stood still.
+        dates = {n: self._dated(self.clock.now) if n.was_frozen else NEEDS_LEASE for n in nodes}
+        for names in zip(
+            *(node.fence.names(self.blocks, dates[node]) for node in nodes), strict=True
+        ):
             if len(names) - names.count(b"") > 1:
                 owners = [node.address for node, name in zip(nodes, names, strict=True) if name]
                 raise Violation("one owner", f"{owners} serve one block at {self.clock.now:.2f}")

@@ -44,10 +44,10 @@ class Store:
     def node(self, *flags, url=None):
         return self.cluster.node("64MiB", "--join", url or self.url, *flags)
 
-    def split(self, url):
+    def split(self, url, **env):
         """Two nodes, and a replica that can reach only the first. Those two reach etcd by `url`."""
         secrets = {"KVPACT_SECRET": "common" * 4, "KVPACT_OLD_SECRET": "private" * 4}
-        near = self.cluster.node("64MiB", "--join", url, env=secrets)
+        near = self.cluster.node("64MiB", "--join", url, env=secrets | env)
         self.cluster.node("64MiB", "--join", self.url, env={"KVPACT_SECRET": "common" * 4})
         self.admin.wait_even(2, 30)
         stale = self.replica(store=url, secret="private" * 4, ready=False)

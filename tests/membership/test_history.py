@@ -90,3 +90,29 @@ def test_a_node_of_another_store_at_a_members_address_is_not_used(
     assert node.stats().blocks == len(KEYS)
     assert main(["status", "--store", store.url, "--interval", "0.05"]) == 1
     assert "another store" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("witness", ["running", "restarted"])
+def test_a_rank_tells_a_backups_nodes_that_they_have_been_replaced(store_alone, tmp_path, witness):
+    """No node is up that saw what followed the backup."""
+    store, (member,) = store_alone, store_alone.members
+    founder = store.node("--data-dir", tmp_path / "a")
+    store.admin.wait_even(1, 30)
+    replica = store.replica()
+    store_all(replica, "old")
+    restore = back_up(member, tmp_path)
+    founder.kill()
+    successor = store.node()
+    store_all(replica, "new", 40)
+
+    successor.kill()
+    restore()
+    if witness == "restarted":
+        for rank in replica.ranks:
+            rank.close()
+    founder.start()
+    if witness == "restarted":
+        store.admin.wait_even(1, 30)
+        replica = store.replica(ready=False)
+    assert settled_hits(replica, "new", 30) == 0
+    store_all(replica, "newer", 30)

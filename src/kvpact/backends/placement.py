@@ -23,6 +23,9 @@ class Maps(Protocol):
 
     def tenure(self, node: str) -> int: ...
 
+    def leased(self) -> int:
+        """What a request that needs the node's lease names in place of a tenure."""
+
     def tick(self) -> None: ...
 
 

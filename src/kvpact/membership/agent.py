@@ -119,6 +119,7 @@ class Agent:
         connect = partial(connect_over, network)
         self._rounds = Rounds(etcd, self._keeper, address, lease_clock, self._enforce, connect)
         self._loop, self._fence = node.loop, MapFence(node.index, lease_clock)
+        self._fence.on_trail = lambda trail: self._keeper.hear(trail, lease_clock())
         node.fence_with(self._fence, self._obstacle)
         node.note_retired = self._note_retired
         if (last := self._keeper.remembered) and last.map:

@@ -10,17 +10,22 @@ kept its blocks on disk: the old blocks have no name left, and are evicted.
 """
 
 import struct
+import time
 from collections.abc import Callable, Iterable, Sequence
 from functools import cache
 from math import inf
 from typing import NamedTuple
 
+from msgspec import msgpack
+
 from kvpact.identity import ID_BYTES, digest
+from kvpact.membership.rank_clocks import RankClocks
 from kvpact.membership.registry import Snapshot
 from kvpact.membership.storemap import Era, StoreMap
+from kvpact.membership.trail import Trail
 from kvpact.store.index import Index
 from kvpact.store.segment import salted
-from kvpact.wire.store_messages import NEEDS_LEASE, MapNews
+from kvpact.wire.store_messages import NEEDS_LEASE, MapNews, date_of
 
 CLOSED = bytes(ID_BYTES)  # the salt of a range that the node may not serve
 
@@ -80,12 +85,16 @@ def _salts(
 
 
 class MapFence:
-    def __init__(self, index: Index, clock: Callable[[], float]) -> None:
-        """`clock` must go on while the process or its machine is paused."""
+    def __init__(
+        self, index: Index, clock: Callable[[], float], date: Callable[[], float] = time.time
+    ) -> None:
+        """`clock` must go on while the process is paused. `date` is what ranks' clocks show."""
         self.lease, self.permit = Lease(), PlacedPermit()
         self.store_id = b""  # executors that follow another store's maps are turned away
         self._index = index
-        self._clock = clock
+        self._clock, self._date = clock, date
+        self._rank_clocks = RankClocks(date(), clock())
+        self.on_trail: Callable[[Trail], None] = lambda _: None
         self._retired: frozenset[bytes] = frozenset()
         self._applied = False
 
@@ -105,10 +114,14 @@ class MapFence:
         _, _, map_id, packed_map = self.permit
         return MapNews(self.leased, map_id, b"" if map_id == known_map_id else packed_map)
 
+    def hear(self, trail: bytes) -> None:
+        self.on_trail(msgpack.decode(trail, type=Trail))
+
     def apply(
         self, lease: Lease, permit: PlacedPermit, retired: frozenset[bytes], store_id: bytes
     ) -> None:
         self._applied = True
+        self._lasts(self._date())  # in case the machine's date has been set
         if retired is not self._retired:
             self.retire(sorted(retired - self._retired))
         self.lease, self.permit, self._retired, self.store_id = lease, permit, retired, store_id
@@ -135,7 +148,7 @@ class MapFence:
         if tenure > 0:
             allowed, salts = tenure == self.permit.tenure, self.permit.salts
         else:
-            allowed, salts = self.leased, self.lease.salts
+            allowed, salts = self._lasts(date_of(tenure)), self.lease.salts
         if not allowed:
             return [b""] * len(blocks)
         ids, mask = b"".join(blocks), len(salts) - 1
@@ -144,3 +157,7 @@ class MapFence:
         if CLOSED not in chosen:
             return names
         return [b"" if salt is CLOSED else name for name, salt in zip(names, chosen, strict=True)]
+
+    def _lasts(self, unix_s: float) -> bool:
+        now, until_s = self._clock(), self.lease.until_s
+        return self._rank_clocks.lasts(until_s, unix_s, now) and now < until_s

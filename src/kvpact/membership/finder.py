@@ -1,7 +1,7 @@
 """How an executor finds a store's nodes: in etcd, or else in a file that an earlier one has left.
 
-Both can block, so a thread does the work. The file lies in the user's cache directory, and only
-says whom to ask for the map.
+Both can block, so a thread does the work. The file lies in the user's cache directory, and
+says whom to ask for the map, and how late a map the earlier one has seen.
 """
 
 import logging
@@ -23,6 +23,7 @@ from kvpact.membership.notes import cache_path, write_note
 from kvpact.membership.storemap import StoreMap, unpack_map
 from kvpact.membership.threads import start_beside
 from kvpact.membership.timing import LEASE_S, ROUND_S
+from kvpact.membership.trail import Trail
 from kvpact.wire.address import parse_addresses
 from kvpact.wire.links import EventLoop
 
@@ -35,6 +36,7 @@ log = logging.getLogger(__name__)
 class Seeds(Struct, frozen=True):
     store_id: bytes
     nodes: tuple[str, ...]
+    trail: Trail = Trail()
 
 
 class Finder:
@@ -52,6 +54,7 @@ class Finder:
         self._client = Client(location)
         self._look_s = inf  # when etcd may be asked again
         self._gap_s = ROUND_S / 4
+        self.noted = Trail()  # by an earlier executor; set before either is called
         self._jobs.put(self._look)
         start_beside(loop, self._work)
 
@@ -65,6 +68,8 @@ class Finder:
         self._jobs.put(partial(self._write_seeds, seeds))
 
     def _work(self) -> None:
+        if seeds := self._read_seeds():
+            self.noted = seeds.trail
         while True:
             self._jobs.get()()
 
@@ -93,7 +98,7 @@ class Finder:
     def _read_seeds(self) -> Seeds | None:
         with suppress(OSError, DecodeError, ValueError):
             seeds = json.decode(self._path().read_bytes(), type=Seeds)
-            return Seeds(seeds.store_id, tuple(parse_addresses(seeds.nodes)))
+            return Seeds(seeds.store_id, tuple(parse_addresses(seeds.nodes)), seeds.trail)
         return None
 
     def _write_seeds(self, seeds: Seeds) -> None:

@@ -5,9 +5,13 @@ has lost etcd. It asks etcd only at its start, and when no node has confirmed a 
 does not grow with the ranks.
 
 A stale map here costs misses, and never a wrong answer: see `fence` and `storemap`.
+
+It never goes back to an earlier map. If etcd has, this rank may be the only one who knows. So it
+tells each node that it asks what it has seen, and also asks the nodes of that earlier map.
 """
 
 import logging
+import time
 from array import array
 from collections.abc import Callable, Iterable, Sequence
 from math import inf
@@ -17,13 +21,15 @@ from msgspec import msgpack
 from kvpact.membership.finder import Finder, Seeds
 from kvpact.membership.location import Location
 from kvpact.membership.storemap import MAP_ID, StoreMap, unpack_map
-from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, LEASE_OVER_S, ROUND_S
+from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, ROUND_S
+from kvpact.membership.trail import Trail
 from kvpact.timing import NODE_SILENCE_S
 from kvpact.wire.links import Link, Network, ProtocolError, Refusal
-from kvpact.wire.store_messages import OF_ANOTHER_STORE, PURPOSE, AskMap, MapNews
+from kvpact.wire.store_messages import OF_ANOTHER_STORE, PURPOSE, AskMap, MapNews, dated
 
 MAX_FAILURES = 20  # nodes in a row that do not answer, before etcd is asked
 MAX_WANTED = 64
+NOBODYS_TENURE = 1 << 32
 MAX_NEWS_BYTES = 2 << 20  # more than etcd lets a map have
 
 _decode = msgpack.Decoder(MapNews).decode
@@ -44,9 +50,9 @@ class Follower:
         self._name, self._network, self._changed = location.name, network, changed
         self._map: StoreMap | None = None
         self._tenures: dict[str, int] = {}
-        self._adopted_s = -inf
+        self._trail: Trail | None = None  # None while an earlier executor has seen a later map
         self._wanted: dict[int, float] = {}  # later versions that keys have named, and until when
-        self._sources: list[str] = []  # the nodes, in the order in which they are asked
+        self._sources: list[tuple[str, bytes]] = []  # nodes and their stores' ids, next one first
         self._source: _Source | None = None
         self._ask_s = 0.0
         self._failures = self._unconfirmed = 0  # nodes in a row with no answer, and with no lease
@@ -54,6 +60,9 @@ class Follower:
 
     def tenure(self, node: str) -> int:
         return self._tenures[node]
+
+    def leased(self) -> int:
+        return dated(time.time()) if self._trail else NOBODYS_TENURE
 
     def unmoved(self, map_ids: bytes, places: Iterable[int]) -> list[bool]:
         assert self._map
@@ -77,11 +86,14 @@ class Follower:
         elif not self._sources:
             self._finder.look()
         elif now >= self._ask_s:
-            self._sources.append(address := self._sources.pop(0))
-            self._source = _Source(
-                address, self._network, self.store_id, self._heard, self._lost_source
-            )
-            self._source.ask(self.id)
+            address, store_id = self._sources.pop(0)
+            self._sources.append((address, store_id))
+            self._source = _Source(address, self._network, store_id, self._heard, self._lost_source)
+            self._source.ask(self.id, self._latest)
+
+    @property
+    def _latest(self) -> Trail:
+        return self._trail or self._finder.noted
 
     # What nodes say.
 
@@ -97,22 +109,22 @@ class Follower:
         if now < max(self._wanted.values(), default=-inf):
             self._move_on(0)
         elif news.leased and self._source:
-            self._source.ask(self.id)
+            self._source.ask(self.id, self._latest)
         else:
             self._unconfirmed += 1
             self._move_on(self._network.rng.uniform(ALIVE_TTL_S / 2, ALIVE_TTL_S))
 
     def _consider(self, heard: StoreMap, confirmed: bool) -> None:
-        """A node with a lease may be a moment behind. If it stays behind, etcd was restored."""
         own = self._map
-        if own is None or heard.descends_from(*MAP_ID.unpack(own.id)):
-            return self._adopt(heard)
-        is_recent = self._network.loop.now - self._adopted_s < LEASE_OVER_S
-        if confirmed and not (is_recent and self._is_past(heard)):
+        follows = own is None or heard.descends_from(*MAP_ID.unpack(own.id))
+        if follows or (confirmed and not self._is_past(heard)):
             self._adopt(heard)
 
     def _is_past(self, heard: StoreMap) -> bool:
-        return self._map is not None and self._map.descends_from(*MAP_ID.unpack(heard.id))
+        own = self._map
+        return own is not None and (
+            own.descends_from(*MAP_ID.unpack(heard.id)) or self._latest.contradicts(heard)
+        )
 
     def _lost_source(self, cause: str = "") -> None:
         if cause == OF_ANOTHER_STORE:  # as all are after a restore of etcd
@@ -131,8 +143,12 @@ class Follower:
     # What etcd says.
 
     def _found(self, heard: StoreMap) -> None:
-        if heard.id != self.id and not self._is_past(heard):
+        if not self._is_past(heard):
             self._adopt(heard)
+        elif heard.id != self.id:
+            others = [(node, heard.store_id(self._name)) for node in heard.nodes]
+            new = [other for other in others if other not in self._sources]
+            self._sources[:0] = self._network.rng.sample(new, len(new))
 
     def _not_found(self, obstacle: str, seeds: Seeds | None) -> None:
         if self._map is None:
@@ -142,11 +158,12 @@ class Follower:
                 self._use_sources(seeds)
 
     def _adopt(self, store_map: StoreMap) -> None:
-        self._map, self._adopted_s, nodes = store_map, self._network.loop.now, store_map.nodes
+        self._map, nodes = store_map, store_map.nodes
         self._wanted.clear()  # tasks that still wait will ask again
-        seeds = Seeds(store_map.store_id(self._name), nodes)
-        if seeds != Seeds(self.store_id, tuple(self.nodes)):
-            self._use_sources(seeds)
+        seeds = Seeds(store_map.store_id(self._name), nodes, Trail.of(store_map))
+        self._use_sources(seeds)
+        if self._trail or not self._finder.noted.contradicts(store_map):
+            self._trail = seeds.trail
             self._finder.remember(seeds)
         self.nodes, self.owners = nodes, [nodes[index] for index in store_map.owners]
         self.since = store_map.since
@@ -156,7 +173,9 @@ class Follower:
 
     def _use_sources(self, seeds: Seeds) -> None:
         self.store_id = seeds.store_id
-        self._sources = self._network.rng.sample(seeds.nodes, len(seeds.nodes))
+        sources = [(node, seeds.store_id) for node in seeds.nodes]
+        if set(sources) != set(self._sources):
+            self._sources = self._network.rng.sample(sources, len(sources))
 
 
 class _Source:
@@ -177,8 +196,9 @@ class _Source:
         self._closed = False
         self.attempt = network.dial(address, PURPOSE, store_id, self._opened, self._failed)
 
-    def ask(self, known_map_id: bytes) -> None:
-        self.asked_s, self._question = self._loop.now, msgpack.encode(AskMap(known_map_id))
+    def ask(self, known_map_id: bytes, trail: Trail) -> None:
+        question = AskMap(known_map_id, msgpack.encode(trail))
+        self.asked_s, self._question = self._loop.now, msgpack.encode(question)
         if self._link:
             self._link.send(self._question)
 

@@ -1,10 +1,11 @@
 """How nodes notice that etcd has gone back in time. Pure: no I/O and no clock.
 
 A restored etcd can show a node owning ranges that have since been written elsewhere. To a node
-that was away all along it looks like an etcd that was merely down, so only other nodes can tell:
+that was away all along it looks like an etcd that was merely down, so only others can tell:
 
 - Every node keeps a `Memory` of the latest map that it served by, in its data directory too. One
   that finds etcd without that map stops the store, and a new era begins with every range empty.
+- Ranks tell the nodes of the latest map that they have seen, which counts in the same way.
 - A node that starts, or was out of touch for a whole lease, serves nothing until a node that holds
   a lease has vouched for this etcd.
 - If none holds a lease, the first waiting node calls the roll. The era goes on only if every member
@@ -36,6 +37,7 @@ from kvpact.membership.registry import (
 from kvpact.membership.silences import Silences
 from kvpact.membership.storemap import MAX_ERAS, StoreMap
 from kvpact.membership.timing import LEASE_OVER_S, RESTART_S, ROLL_CALL_S
+from kvpact.membership.trail import Trail
 
 MAX_OTHER_STORES = 8
 
@@ -120,16 +122,12 @@ class Memory(Struct, frozen=True):
         return self.eras[-1:] == (era,) and not self.strayed
 
     def contradicts(self, snapshot: Snapshot) -> bool:
-        """Whether etcd lacks something that the node has seen in it. An era that is new to the
-        node began with no plain keys, so nothing from before it matters to them."""
+        """Whether etcd lacks something that the node has seen in it."""
         current = snapshot.map
         if current is None or not current.era:
             return bool(self.eras)
-        if self.eras[-1:] != (current.era,):
-            return current.era in self.eras
-        age = current.version - self.version
-        forked = 0 <= age < len(current.stamps) and current.stamps[-1 - age] != self.stamp
-        return age < 0 or forked or len(snapshot.retired) < self.retired
+        lacks_retired = self.eras[-1:] == (current.era,) and len(snapshot.retired) < self.retired
+        return lacks_retired or Trail(self.eras, self.version, self.stamp).contradicts(current)
 
     def was_undone(self, current: StoreMap | None) -> bool:
         """Whether etcd's map may descend from a backup that is older than this node's last map.

@@ -38,9 +38,11 @@ from kvpact.membership.registry import (
 from kvpact.membership.silences import Silences
 from kvpact.membership.storemap import StoreMap
 from kvpact.membership.timing import ALIVE_TTL_S, LEASE_S, PROBATION_S, ROUND_S, SLOW_S
+from kvpact.membership.trail import Trail
 from kvpact.timing import RECOVERY_S
 
 MAX_HURRIED = 4  # while more nodes wait to be vouched for, they ask etcd at their usual pace
+MAX_TRAILS = 64
 MAX_LOADS = 3  # starts in a row that keep a node's ranges, if none gets as far as serving
 
 
@@ -83,6 +85,7 @@ class LeaseKeeper:
         self.drained = False  # and etcd has been told, so the process should end
         self.resumes_s = inf  # when it serves by `remembered`, if etcd has not answered
         self._served_unasked = False
+        self._trails: dict[Trail, float] = {}  # from ranks, and when each came
         self._node, self._resumed, self._rng = node, resumed, rng
         self._silences = Silences()
         self._editor = MapEditor(self._silences, rng)
@@ -101,6 +104,11 @@ class LeaseKeeper:
         """The silent nodes to probe."""
         return self._silences.suspects() if self.reads_all else []
 
+    def hear(self, trail: Trail, now: float) -> None:
+        """From any thread. A rank repeats its trail, so one that finds no room comes again."""
+        if len(self._trails) < MAX_TRAILS:
+            self._trails.setdefault(trail, now)
+
     def observe(
         self, snapshot: Snapshot, asked_s: float, now: float, refusing: Container[str]
     ) -> Change | None:
@@ -113,7 +121,10 @@ class LeaseKeeper:
         if (memory := self.memory.about(snapshot.map)) is not self.memory:
             self.memory, self.permit = memory, PlacedPermit()
             self._incarnation, self.lease = "", Lease()
-        gone_back = self.memory.contradicts(snapshot) and not restored_revision
+        contradicted = self._ranks_contradict(snapshot, asked_s) or self.memory.contradicts(
+            snapshot
+        )
+        gone_back = contradicted and not restored_revision
         if (
             now - self._asked_s > LEASE_S
             or restored_revision > self._restored_revision
@@ -144,6 +155,15 @@ class LeaseKeeper:
         if snapshot.restored:  # having been vouched for before the restore no longer counts
             return self._register(snapshot, record, now)
         return self._serve(snapshot, record, asked_s, now)
+
+    def _ranks_contradict(self, snapshot: Snapshot, asked_s: float) -> bool:
+        """A trail that came after the snapshot was asked for may just be newer."""
+        due = [trail for trail, heard_s in self._trails.copy().items() if heard_s < asked_s]
+        for trail in due:
+            if trail.contradicts(snapshot.map):
+                return True
+            del self._trails[trail]
+        return False
 
     def _follow_last_lease(self, current: StoreMap | None, now: float) -> None:
         """The last process's lease counts while it lasts, and each map follows from the last."""

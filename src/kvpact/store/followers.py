@@ -18,6 +18,8 @@ class Source(Protocol):
 
     def news(self, known_map_id: bytes) -> MapNews: ...
 
+    def hear(self, trail: bytes) -> None: ...
+
 
 class Asker(Protocol):
     def send(self, message: Struct) -> None: ...
@@ -30,7 +32,9 @@ class Followers:
         self._held: dict[Asker, bytes] = {}  # questions, by the map that the asker has
         self._map_id, self._answer_s = b"", 0.0
 
-    def ask(self, asker: Asker, known_map_id: bytes) -> None:
+    def ask(self, asker: Asker, known_map_id: bytes, trail: bytes = b"") -> None:
+        if trail:
+            self._source.hear(trail)
         if self._told.get(asker) == self._source.map_id:
             self._held[asker] = known_map_id
         else:

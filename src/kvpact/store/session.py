@@ -133,7 +133,7 @@ class Session:
             case AskMap():
                 if node.followers is None:
                     raise ProtocolError("a node of a fixed list has no map")
-                node.followers.ask(self, request.known_map_id)
+                node.followers.ask(self, request.known_map_id, request.trail)
             case Ping():
                 self.answer(Answer(request.id))
             case Echo():

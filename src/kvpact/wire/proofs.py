@@ -20,7 +20,7 @@ from msgspec import Meta, Struct, msgpack
 
 from kvpact.wire.links import Refusal
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 NONCE_BYTES = 16
 MAX_HANDSHAKE_BYTES = 16 << 10
 MAX_SECRETS = 2

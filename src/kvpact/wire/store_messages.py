@@ -31,6 +31,7 @@ Blocks = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_BATCH_BLOCKS 
 Positions = Annotated[bytes, Meta(max_length=MAX_BATCH_BLOCKS * 2)]  # array("H")
 Stamps = bytes  # array("Q")
 # For placed keys in a store in etcd, that of the node which is meant. Otherwise one of these.
+# A request that needs a lease may have a lower one, which is `dated`.
 Tenure = int
 FIXED_LIST, NEEDS_LEASE, PLACED_IN_LIST = 0, -1, -2  # the first two are for plain keys
 # Under overload the highest are shed first. A conversation's offloads all have the same.
@@ -76,6 +77,15 @@ class Job(Plain):
 def first_stamp(tag: bytes) -> int:
     """The stamp that names the write at position 0 of an offload. The others follow it."""
     return int.from_bytes(tag[:8]) >> 2 | 1 << 62
+
+
+def dated(unix_s: float) -> Tenure:
+    """In place of NEEDS_LEASE. It says when the rank began the operation, by its own clock."""
+    return min(-int(unix_s * 1000), PLACED_IN_LIST - 1)
+
+
+def date_of(tenure: Tenure) -> float:
+    return -tenure / 1000
 
 
 class Serial(Plain):
@@ -359,6 +369,7 @@ class AskMap(Tagged, tag=40):
     """The answer is a `MapNews`. It comes a moment later, unless the map is new to this link."""
 
     known_map_id: bytes
+    trail: Annotated[bytes, Meta(max_length=1024)] = b""  # of the latest map that the rank has seen
 
 
 class MapNews(Tagged, tag=41):

@@ -45,7 +45,6 @@ from kvpact.wire.links import Network
 from kvpact.wire.store_messages import (
     MAX_BATCH_BLOCKS,
     MAX_DESCRIPTION_CHARACTERS,
-    NEEDS_LEASE,
     Identify,
     Part,
     Reach,
@@ -380,7 +379,7 @@ class Transfers:
         """A placed key that names no map needs the node's lease, as a plain key does."""
         if maps := self.backend.maps:
             needs_lease = not task.placed or task.map_ids == NO_MAP
-            task.tenures = {n: NEEDS_LEASE if needs_lease else maps.tenure(n) for n in nodes}
+            task.tenures = {n: maps.leased() if needs_lease else maps.tenure(n) for n in nodes}
 
     def _add(self, task: Task, node: str, step: Step, positions: Sequence[int]) -> None:
         for batch in self._batches(task, node, step, positions):

@@ -1,0 +1,75 @@
+"""A lease must also last by the rank's clock, since the node's own may have stood still."""
+
+import time
+from unittest.mock import patch
+
+import pytest
+from cluster import eventually
+from membership.blocks import hits, store_all
+from membership.test_standing import real
+from planted import assert_caught
+from proxy import UP, Proxy
+
+from kvpact.membership.rank_clocks import RankClocks
+from kvpact.membership.timing import LEASE_S
+from simulation.membership import simulate
+from simulation.membership.stories import freezes
+
+
+@pytest.mark.parametrize(
+    "seeds", [range(3), pytest.param(range(3, 60), marks=pytest.mark.slow)], ids=["few", "many"]
+)
+def test_a_machine_that_was_frozen_with_its_clock_serves_no_range_that_it_has_lost(seeds):
+    assert all(simulate(seed, story=freezes)["hit"] for seed in seeds)
+
+
+def test_that_story_catches_a_node_that_trusts_its_own_clock():
+    def own_clock_is_enough():
+        return patch.object(RankClocks, "lasts", lambda *_: True)
+
+    assert_caught(own_clock_is_enough, "one owner", lambda seed: simulate(seed, story=freezes), 20)
+
+
+def test_a_clock_that_is_ahead_is_believed_from_the_next_lease_on():
+    clocks = RankClocks(1000, 0)
+    assert clocks.lasts(LEASE_S, 1001, 1) and clocks.lasts(LEASE_S, 900, 1)
+    assert not clocks.lasts(LEASE_S, 1101, 1)
+    assert not clocks.lasts(0.9 + LEASE_S, 1102, 2)
+    assert clocks.lasts(1.1 + LEASE_S, 1102, 2)
+
+
+# Makes a process's clocks lose as many seconds as a file says.
+LOSING_TIME = """
+import os, time
+
+def losing(clock):
+    def read(*which):
+        with open(os.environ["LOST_FILE"]) as file:
+            return clock(*which) - float(file.read())
+    return read
+
+time.time, time.clock_gettime = losing(time.time), losing(time.clock_gettime)
+"""
+
+
+@real
+def test_a_rank_with_an_old_map_reads_no_replaced_write_from_a_thawed_node(
+    store, cluster, tmp_path
+):
+    (tmp_path / "sitecustomize.py").write_text(LOSING_TIME)
+    (lost := tmp_path / "lost").write_text("0")
+    proxy = cluster.enter_context(Proxy(store.members[0].address))
+    url = f"etcd://{proxy.address}/{store.name}"
+    frozen, stale, current = store.split(url, PYTHONPATH=str(tmp_path), LOST_FILE=str(lost))
+    store_all(current, "old")
+    assert eventually(lambda: hits(stale, "old"))
+    frozen.pause()
+    frozen_s = time.monotonic()
+    proxy.hold(UP)
+    store_all(current, "new", 30)
+    (tmp_path / "draft").write_text(str(time.monotonic() - frozen_s))
+    (tmp_path / "draft").replace(lost)
+    frozen.resume()
+    until_s = time.monotonic() + LEASE_S
+    while time.monotonic() < until_s:
+        assert hits(stale, "new") == 0
