@@ -113,3 +113,10 @@ def test_a_retirement_or_a_failure_makes_nobody_read_them_all_again(busy_etcd):
     assert busy_etcd.sent < 10
     busy_etcd.server.restore(backup)
     assert node.snapshot().retired == busy_etcd.retired
+
+
+def test_a_generation_that_the_first_release_retired_is_known():
+    server = Server(Clock(0, None))
+    link = SimpleNamespace(call=lambda path, request, _: server.call(path, request))
+    Etcd(link, "s", time.monotonic).commit(Change(put={RETIRED + FIRST.hex(): b"name"}))
+    assert Etcd(link, "s", time.monotonic).snapshot().retired == {FIRST}

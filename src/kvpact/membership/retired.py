@@ -9,6 +9,7 @@ from kvpact.membership.client import EtcdError
 from kvpact.membership.registry import LAST_RETIRED, Snapshot
 
 PAGE_KEYS = 1000
+UNKNOWN = b"", -1
 
 
 class Page(NamedTuple):
@@ -23,7 +24,8 @@ ReadPage = Callable[[str, int], Page]
 
 class RetiredReader:
     def __init__(self) -> None:
-        self._marker = (b"", 0)  # for which `_known` is right
+        # For which `_known` is right. An absent marker says nothing: release 0.1 wrote none.
+        self._marker = UNKNOWN
         self._known: frozenset[bytes] = frozenset()
         # A reading of all of them goes on where it failed, so that it ends even on a busy etcd.
         self._paged: set[bytes] = set()
@@ -32,7 +34,7 @@ class RetiredReader:
     def read(self, snapshot: Snapshot, read_page: ReadPage) -> frozenset[bytes]:
         """As they were at the snapshot or later. The same object until they change."""
         if (snapshot.last_retired, snapshot.revisions.get(LAST_RETIRED, 0)) != self._marker:
-            self._marker = (b"", -1)
+            self._marker = UNKNOWN
             if not self._add_latest(read_page):
                 self._read_all(read_page)
                 if not self._add_latest(read_page):
