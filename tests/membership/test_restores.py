@@ -7,6 +7,7 @@ from msgspec import structs
 from planted import assert_caught
 
 from kvpact.membership import storemap
+from kvpact.membership.lease import keep_while_loading
 from kvpact.membership.timing import LEASE_S
 from simulation.checks import Violation
 from simulation.membership import World, simulate
@@ -77,6 +78,22 @@ def test_a_node_that_starts_empty_at_a_joint_restart_costs_only_its_own_blocks(
         world.restart(node, away_s, with_blocks=True)
     world.clock.run(world.clock.now + away_s + FAILOVER_S)
     assert others_keep_their_blocks(world, before, empty)
+
+
+def test_a_joint_restart_waits_for_a_node_that_is_still_loading(world):
+    slow, *others = world.living()
+    for node in world.living():
+        node.stop_for_restart()
+    for node in others:
+        world.restart(node, 2 * LEASE_S, with_blocks=True)
+    world.restore(world.etcd.backup(), 1)
+    world.clock.run(world.clock.now + 55)
+    for _ in range(30):
+        world.operator.commit(keep_while_loading(world.snapshot(), slow.applicant, "a load"))
+        world.clock.run(world.clock.now + 1)
+    world.start(slow, with_blocks=True)
+    world.clock.run(world.clock.now + FAILOVER_S)
+    assert world.everywhere(world.read, 0)
 
 
 @LIKE_A_RESTORE

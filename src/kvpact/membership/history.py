@@ -197,5 +197,6 @@ def _awaits(
     # Waiting for one node's planned restart must not become the outage of those that were serving.
     if any(answer.interrupted for answer in answers):
         return False
-    records = [snapshot.records[node] for node in absent if node in snapshot.records]
-    return any(waited_s <= record.away_s for record in records)
+    # A node that is loading rewrites its record, and so starts the count again.
+    away_s = {node: snapshot.records[node].away_s for node in absent if node in snapshot.records}
+    return any(away_s[node] and silences.silent_s(node) <= away_s[node] for node in away_s)

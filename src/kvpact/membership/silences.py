@@ -46,6 +46,11 @@ class Silences:
         (alive, _), since_s = self._states[node]
         return self._now - since_s if alive else 0
 
+    def silent_s(self, node: str) -> float:
+        """Since its record last changed, too."""
+        (alive, _), since_s = self._states[node]
+        return 0 if alive else self._now - since_s
+
     def stopped(self) -> dict[str, float]:
         """The nodes that have certainly stopped serving, and for how long."""
         return {node: s - LEASE_OVER_S for node, s in self._silent_s().items() if s > LEASE_OVER_S}
