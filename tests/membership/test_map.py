@@ -104,7 +104,7 @@ def test_an_eviction_moves_only_the_victims_ranges(victims, others):
 
 
 def name_by(store_map, block):
-    fence = MapFence(None, lambda: 0)
+    fence = MapFence(None, lambda: 0, lambda: 1000)
     fence.lease = Lease(1, salts_of(store_map, "a:1", "contents", True))
     return fence.names([block])[0]
 

@@ -118,7 +118,7 @@ class Agent:
         etcd, address = Etcd(self._client, self._location.name, lease_clock), self._node.address
         connect = partial(connect_over, network)
         self._rounds = Rounds(etcd, self._keeper, address, lease_clock, self._enforce, connect)
-        self._loop, self._fence = node.loop, MapFence(node.index, lease_clock)
+        self._loop, self._fence = node.loop, MapFence(node.index, lease_clock, time.time)
         self._fence.on_trail = lambda trail: self._keeper.hear(trail, lease_clock())
         node.fence_with(self._fence, self._obstacle)
         node.note_retired = self._note_retired

@@ -10,7 +10,6 @@ kept its blocks on disk: the old blocks have no name left, and are evicted.
 """
 
 import struct
-import time
 from collections.abc import Callable, Iterable, Sequence
 from functools import cache
 from math import inf
@@ -85,9 +84,7 @@ def _salts(
 
 
 class MapFence:
-    def __init__(
-        self, index: Index, clock: Callable[[], float], date: Callable[[], float] = time.time
-    ) -> None:
+    def __init__(self, index: Index, clock: Callable[[], float], date: Callable[[], float]) -> None:
         """`clock` must go on while the process is paused. `date` is what ranks' clocks show."""
         self.lease, self.permit = Lease(), PlacedPermit()
         self.store_id = b""  # executors that follow another store's maps are turned away
