@@ -8,6 +8,10 @@ from pathlib import Path
 import pytest
 from valkey import ResponseError, Valkey
 
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.preparation import prepare
+from kvpact.backends.valkey.retirements import Retirements
+from kvpact.backends.valkey.server import Server
 from kvpact.harness.cluster import local_store
 from kvpact.wire.address import split_address
 
@@ -31,6 +35,11 @@ class ValkeyServer:
             if re.match(r"unknown subcommand.*(MIGRATESLOTS|SLOTMIGRATION)", str(error)):
                 pytest.skip("atomic migrations came with Valkey 9")
             raise
+
+    def connect(self, login=""):
+        """As an executor that has never seen the store does. Returns what it found."""
+        with Server(parse_location(f"valkey://{login}{self.address}"), self.address) as client:
+            return prepare(client, Retirements())
 
     def calls(self, command):
         found = re.search(rf"_{re.escape(command)}:calls=(\d+)", self.ask("INFO", "all").decode())

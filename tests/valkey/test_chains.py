@@ -81,7 +81,7 @@ def test_long_chains_are_found_whole_however_replicas_raced(cluster, start):
 
 def test_a_walk_counts_leading_blocks_in_any_of_a_servers_hash_slots(start):
     server = start(2)[0]  # it has the lower half
-    server.ask("FUNCTION", "LOAD", LIBRARY)
+    server.connect()
     own, other, absent, foreign = (key_in_slot(slot, b"0") for slot in (1, 2, 3, 9000))
     for key in (own, other):
         write(server, key, 1)

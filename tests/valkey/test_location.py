@@ -80,4 +80,6 @@ def test_a_clusters_topology_is_read():
         asked="seed:7000",
     )
     assert topology.owners()[9:13] == ["seed:7000", "[::1]:7001", "seed:7000", "[::1]:7001"]
-    assert (topology.unassigned, topology.replicas) == (1, ("10.0.0.3:7002",))
+    assert topology.replicas == ("10.0.0.3:7002",)
+    assert sum(slots.bit_count() for slots in topology.slots.values()) == 16383
+    assert len(topology.owners()) == 16384

@@ -5,7 +5,6 @@ The tests play the executors' part themselves, so they decide what each server g
 
 import os
 import random
-from binascii import crc_hqx
 from contextlib import ExitStack, suppress
 from functools import partial
 
@@ -15,18 +14,16 @@ from valkey.exceptions import ResponseError
 
 from kvpact import codes
 from kvpact.backends.valkey import library
-from kvpact.backends.valkey.keys import HASH_SLOTS, block_keys, write_key
+from kvpact.backends.valkey.handover import take_slots
+from kvpact.backends.valkey.keys import block_keys, write_key
+from kvpact.backends.valkey.keys import slot_of_key as key_slot
 from kvpact.backends.valkey.location import parse_location
-from kvpact.backends.valkey.reclaim import concedes, reclaim_slots
+from kvpact.backends.valkey.retirements import Retirements
 from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.backends.valkey.topology import Topology
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 SEEDS = int(os.environ.get("KVPACT_MIGRATION_SEEDS", "500"))
-
-
-def key_slot(key):
-    return crc_hqx(key[key.index(b"{") + 1 : key.index(b"}")], 0) % HASH_SLOTS
 
 
 class Rig:
@@ -40,7 +37,7 @@ class Rig:
         self.latest, self.stamp, self.runs = {}, 0, 0
         for server in store:
             server.ask("FUNCTION", "LOAD", library.LIBRARY)
-            self.call(server, "check")
+        self.visit()
 
     def blocks(self, owner, count=1):
         """Keys in a hash slot that has not been used."""
@@ -74,7 +71,10 @@ class Rig:
             server.ask("HSET", write_key(key, self.stamp), "slice", self.stamp)
         except ResponseError:
             return False
-        stored = self.call(server, "put", key, stamp, 1, "g")[0] == codes.STORED
+        if (code := self.call(server, "put", key, stamp, 1, "g")[0]) == codes.NODE_UNHEALTHY:
+            self.visit(server)
+            code = self.call(server, "put", key, stamp, 1, "g")[0]
+        stored = code == codes.STORED
         self.call(server, "publish" if stored else "abort", key, stamp)
         if stored:
             self.latest[key] = self.stamp
@@ -93,7 +93,7 @@ class Rig:
     def visit(self, *servers):
         """As an executor's follower does."""
         for server in servers or self.servers:
-            reclaim_slots(self.links[server])
+            take_slots(self.links[server], Retirements())
 
     def settled_read(self, server, key):
         self.visit()
@@ -339,32 +339,104 @@ def test_a_failover_in_mid_migration_brings_nothing_back(rig):
     assert not rig.read(b, key)
 
 
-def test_a_cancelled_export_stops_only_its_own_slots_and_only_until_its_target_answers(rig):
+def test_a_cancelled_export_costs_no_block_while_its_target_is_silent(rig):
     a, b, _ = rig.servers
-    (key,), (kept,) = rig.blocks(a), rig.blocks(a)
+    (key,), (other,) = rig.blocks(a), rig.blocks(a)
     assert rig.write(a, key)
     b.pause()
     rig.export(a, b, key)
-    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
-    reclaim_slots(rig.links[a])
     assert not rig.write(a, key)
-    assert rig.write(a, kept) and rig.read(a, kept)
+    assert rig.write(a, other) and rig.read(a, other)
+    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
+    assert rig.read(a, key) and rig.write(a, key)
     b.resume()
-    rig.visit(a)
-    assert rig.write(a, key) and rig.read(a, key) and rig.read(a, kept)
+    rig.visit()
+    assert rig.read(a, key) and rig.read(a, other)
 
 
-def test_a_target_that_may_still_take_over_concedes_nothing(rig):
+@pytest.mark.parametrize("restarted", [False, True])
+def test_one_server_serves_a_slot_whose_export_failed_only_on_its_source(rig, restarted):
+    a, b, c = rig.servers
+    (key,) = rig.blocks(a)
+    assert rig.write(a, key)
+    rig.deafen(a)
+    rig.export(a, b, key)
+    rig.wait_for(b, b"success")
+    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
+    if restarted:  # as far as the library can tell, and with no log of the export
+        a.ask("FUNCTION", "LOAD", "REPLACE", library.LIBRARY)
+    for server in (a, b, a, b, c):
+        rig.visit(server)
+        rig.write(server, key)
+        assert not (rig.read(a, key) & rig.read(b, key))
+    assert rig.read(b, key)
+
+
+@pytest.mark.parametrize("outranks", [False, True])
+def test_a_slot_is_taken_by_hand_with_no_mark_on_its_owner(rig, outranks):
+    a, _, c = rig.servers
+    owner, taker = (a, c) if outranks else (c, a)
+    (key,) = rig.blocks(owner)
+    assert rig.write(owner, key)
+    for server in rig.servers:
+        rig.deafen(server)
+    rig.order(taker, key, "NODE", taker)
+    for server in (taker, owner) * 2:
+        assert rig.write(server, key) == (server is c)
+        assert rig.read(c, key) and not rig.read(a, key)
+
+
+def test_of_two_servers_that_take_a_slot_at_once_only_one_gets_it(rig):
+    a, b, c = rig.servers
+    (key,) = rig.blocks(a)
+    for server in rig.servers:
+        rig.deafen(server)
+    rig.order(a, key, "MIGRATING", b)
+    for server in (b, c):
+        rig.order(server, key, "NODE", server)
+    _, epoch, (ticket, (slot,)) = rig.call(b, "wanted")
+    rig.order(c, key, "MIGRATING", a)
+    assert not any(rig.call(server, "yield", epoch, ticket, slot)[0] for server in (a, c))
+    rig.order(c, key, "STABLE")
+    assert rig.write(c, key)
+    rig.call(b, "take", ticket, slot)
+    assert not rig.write(b, key)
+
+
+def test_a_silent_server_that_may_hold_a_slot_keeps_others_from_it(rig):
     a, b, _ = rig.servers
     (key,) = rig.blocks(a)
-    b.ask("DEBUG", "SLOTMIGRATION", "PREVENT-FAILOVER", 1)
-    rig.export(a, b, key)
-    migration = rig.wait_for(b, b"failover-granted")
-    question = rig.links[b], rig.names[b].decode(), migration, rig.names[a].decode()
-    assert not concedes(*question, 1 << key_slot(key))
-    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
-    rig.wait_for(b, b"failed")
-    assert concedes(*question, 1 << key_slot(key))
+    assert rig.write(a, key)
+    a.pause()
+    rig.order(b, key, "NODE", b)
+    assert not rig.write(b, key)
+    a.kill()
+    eventually(lambda: rig.write(b, key))
+
+
+def test_a_slot_that_its_holder_yields_waits_for_no_third_server(rig):
+    a, b, c = rig.servers
+    (key,) = rig.blocks(a)
+    assert rig.write(a, key)
+    rig.move(a, b, key)
+    c.pause()
+    rig.visit(b)
+    assert rig.read(b, key)
+
+
+def test_a_reset_that_other_calls_hide_hides_no_migration(rig):
+    a, b, _ = rig.servers
+    (key,) = rig.blocks(a)
+    a.ask("FUNCTION", "LOAD", "#!lua name=other\nredis.register_function('other', function() end)")
+    assert rig.write(a, key)
+    rig.leave_copies(a, b, [key], "COPY", marked=False)
+    before = a.calls("fcall")
+    a.ask("CONFIG", "RESETSTAT")
+    for _ in range(before):
+        a.ask("FCALL", "other", 0)
+    rig.replace_and_evict(a, key)
+    rig.send_back(b, a, key)
+    assert not rig.settled_read(a, key)
 
 
 @pytest.mark.parametrize("winner", ["target", "source", "third"])
@@ -403,7 +475,8 @@ class Scenario:
         self.rig, self.rng = rig, random.Random(seed)
         self.owner = self.rng.choice(rig.servers)
         self.keys = rig.blocks(self.owner, 3)
-        self.hits = 0
+        self.inherited_hits = 0  # on another server than took the write
+        self.writers = {}  # by key
 
     def run(self):
         """Most runs leave copies early, since a replaced write can come back only from those."""
@@ -432,12 +505,15 @@ class Scenario:
 
     def write(self, first_key=None):
         key = first_key or self.rng.choice(self.keys)
-        if self.rig.write(self.owner, key) and not first_key and self.rng.random() < 0.7:
-            self.owner.ask("DEL", key)  # evicted
+        if self.rig.write(self.owner, key):
+            self.writers[key] = self.owner
+            if not first_key and self.rng.random() < 0.7:
+                self.owner.ask("DEL", key)  # evicted
 
     def read(self):
         for key in self.keys:
-            self.hits += self.rig.read(self.owner, key)
+            if self.rig.read(self.owner, key):
+                self.inherited_hits += self.writers[key] is not self.owner
 
     def visit(self):
         self.rig.visit(self.rng.choice(self.rig.servers))
@@ -489,10 +565,10 @@ class Scenario:
 
 
 def test_no_sequence_of_migrations_brings_a_replaced_write_back(rig):
-    hits = 0
+    inherited_hits = 0
     for seed in range(SEEDS):
         print("seed", seed)
         scenario = Scenario(rig, seed)
         scenario.run()
-        hits += scenario.hits
-    assert hits > SEEDS / 50
+        inherited_hits += scenario.inherited_hits
+    assert inherited_hits > SEEDS / 10

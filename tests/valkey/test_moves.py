@@ -5,9 +5,11 @@ import signal
 
 import pytest
 from cluster import eventually
-from valkey import Valkey
+from valkey import ResponseError, Valkey
 
 from kvpact.backends.valkey.keys import HASH_SLOTS
+from kvpact.backends.valkey.library import FUNCTION, LIBRARY
+from kvpact.backends.valkey.server import ServerError
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import MAX_VISITS, Visits
 from kvpact.harness.cluster import LocalStore
@@ -104,6 +106,49 @@ class TestOnServers:
         replica.close()
         address.move()
         assert found(cluster.replica(ranks=1, **options), "replaced", "newer") == {None, "newer"}
+
+    def test_a_server_is_not_used_while_all_its_witnesses_are_silent(self, start):
+        server, *witnesses = start(3)
+        server.connect()
+        witnesses[0].pause()
+        server.connect()
+        witnesses[1].pause()
+        with pytest.raises(ServerError, match="vouch"):
+            server.connect()
+
+    def test_any_member_can_testify(self, start):
+        server, *witnesses = start(4)
+        server.connect()
+        name = server.ask("CLUSTER", "MYID")
+        for witness in witnesses:
+            assert witness.ask("FCALL", FUNCTION, 0, "witness", name, "another") >= 0
+        for witness in witnesses[:2]:
+            witness.pause()
+        assert server.connect().replaced_s
+
+    def test_a_clock_that_steps_back_hides_no_report(self, start):
+        (server,) = start()
+        clock = b"{tonumber(call('GET', 'clock')), 0}"
+        server.ask("FUNCTION", "LOAD", LIBRARY.replace(b"call('TIME')", clock))
+        for now_s, report, emptied in [(2000, (), 0), (1000, (5,), 1), (1001, (5000,), 0)]:
+            server.ask("SET", "clock", now_s)
+            assert server.ask("FCALL", FUNCTION, 0, "check", *report) == emptied
+
+    @pytest.mark.parametrize("servers", [1, 2])
+    def test_keys_that_are_restored_by_hand_bring_nothing_back(self, cluster, start, servers):
+        store = start(servers)
+        replica = cluster.replica(ranks=1, store=store.url, slots=32)
+        write(replica, "replaced")
+        copies = [(server, key, server.ask("DUMP", key)) for server, key in store.held()]
+        write(replica, "newer")
+        for server, key, copy in copies:
+            with pytest.raises(ResponseError, match="BUSYKEY"):
+                server.ask("RESTORE", key, 0, copy)
+        assert found(replica, "replaced", "newer") == {"newer"}
+        for server, key, copy in copies:
+            server.ask("RESTORE", key, 0, copy, "REPLACE")
+        assert found(replica, "replaced", "newer") == {None}
+        write(replica, "again")
 
     @pytest.mark.parametrize("servers", [1, 2])
     def test_a_late_report_of_a_restart_loses_no_newer_block(self, cluster, start, servers):

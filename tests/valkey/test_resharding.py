@@ -1,6 +1,6 @@
 """Hash slots that move between the servers of a cluster, key by key or atomically.
 
-A reshard costs only misses, and offloads are stored again within 10 s.
+A reshard keeps every block, and offloads are stored again within 10 s.
 """
 
 import subprocess
@@ -10,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 from cluster import agreed, eventually
+
+from kvpact import Verdict
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS = [b"%d" % n for n in range(24)]
@@ -117,30 +119,29 @@ def undecided_rewrite(cluster, store, stored=True):
     return replica, Move(store, server, key), decide
 
 
-def assert_misses_and_is_stored_again(cluster, store):
-    reader = cluster.replica(ranks=2, store=store.url)
-    assert found(reader) == {None}
-    for pool in reader.pools:
-        pool[0][:] = b"n" * 4096
-    eventually(lambda: reader.run("offload", [b"a"], [0], if_absent=True).ok == (True,), 10)
-    assert reader.run("reload", [b"a"], [1]).ok == (True,)
-    assert reader.pools[0][1] == b"n" * 4096
+def assert_reloads(cluster, store, label):
+    assert found(cluster.replica(ranks=2, store=store.url), "earlier", "later") == {label}
 
 
+@pytest.mark.parametrize("taken", [True, False])
 @pytest.mark.parametrize("stored", [True, False])
 @pytest.mark.parametrize("way", [Move.by_key, Move.atomic])
-def test_a_slot_moves_between_a_write_and_its_verdict(cluster, start, way, stored):
+def test_a_verdict_follows_its_slot(cluster, start, way, stored, taken):
     store = start(2)
-    _, move, decide = undecided_rewrite(cluster, store, stored)
+    replica, move, decide = undecided_rewrite(cluster, store, stored)
     way(move)
+    if taken:
+        cluster.replica(ranks=1, store=store.url).close()
     decide()
-    assert_misses_and_is_stored_again(cluster, store)
+    replica.close()
+    assert_reloads(cluster, store, "later" if stored else "earlier")
+    assert store.held() == [(move.target, only_block(store)[1])]
 
 
 @pytest.mark.parametrize("end", [Move.finish, Move.abandon])
 @pytest.mark.parametrize("block_moved", [False, True])
 @pytest.mark.parametrize("write_moved", [False, True])
-def test_a_verdict_comes_to_a_half_migrated_slot(cluster, start, block_moved, write_moved, end):
+def test_a_verdict_reaches_a_half_migrated_slot(cluster, start, block_moved, write_moved, end):
     store = start(2)
     replica, move, decide = undecided_rewrite(cluster, store)
     move.begin()
@@ -148,7 +149,9 @@ def test_a_verdict_comes_to_a_half_migrated_slot(cluster, start, block_moved, wr
     decide()
     replica.close()
     end(move)
-    assert_misses_and_is_stored_again(cluster, store)
+    is_stranded = end is Move.abandon and write_moved | block_moved  # on the wrong server
+    assert_reloads(cluster, store, None if is_stranded else "later")
+    write(cluster.replica(store=store.url), "again")
 
 
 def test_the_documented_permissions_suffice_for_a_migration(cluster, start, rules):
@@ -161,12 +164,12 @@ def test_the_documented_permissions_suffice_for_a_migration(cluster, start, rule
     move.carry()
     decide()
     move.finish()
-    assert_misses_and_is_stored_again(cluster, store)
+    assert_reloads(cluster, store, "later")
     write(cluster.replica(store=store.url, slots=32), "afterwards", KEYS)
     assert [server.ask("ACL", "LOG") for server in store] == [[]] * 3
 
 
-def test_a_verdict_comes_during_an_atomic_migration(cluster, start):
+def test_a_verdict_goes_along_with_an_atomic_migration(cluster, start):
     store = start(2)
     replica, move, decide = undecided_rewrite(cluster, store)
     move.target.ask("CLIENT", "PAUSE", 30_000, "WRITE")
@@ -175,32 +178,34 @@ def test_a_verdict_comes_during_an_atomic_migration(cluster, start):
     replica.close()
     move.target.ask("CLIENT", "UNPAUSE")
     move.wait()
-    assert_misses_and_is_stored_again(cluster, store)
+    assert_reloads(cluster, store, "later")
 
 
-def test_a_server_gives_its_last_slots_away_before_a_verdict(cluster, start):
+def test_a_verdict_follows_the_last_slots_of_a_server(cluster, start):
     store = start(2, "--cluster-allow-replica-migration", "no")
     _, move, decide = undecided_rewrite(cluster, store)
     move.slot = 8192 * (move.slot // 8192)
     move.order(move.slot + 8191)
     move.wait()
+    cluster.replica(ranks=1, store=store.url).close()
+    time.sleep(3.5)  # for the rank that runs to follow
     decide()
-    assert_misses_and_is_stored_again(cluster, store)
+    assert_reloads(cluster, store, "later")
 
 
 @pytest.mark.parametrize("way", [Move.by_key, Move.atomic])
-def test_a_slot_goes_round_the_cluster(cluster, start, way):
+def test_no_block_is_lost_as_a_slot_goes_round_the_cluster(cluster, start, way):
     store = start(3)
     replica = cluster.replica(store=store.url, slots=32)
-    write(replica, 0, KEYS)
+    write(replica, "kept", KEYS)
     source, key = store.held()[0]
-    for turn, target in enumerate((store[1], store[2], store[0], store[1])):
+    for target in (store[1], store[2], store[0], store[1]):
         way(Move(store, source, key, target))
-        assert found(replica, *range(turn + 1), keys=KEYS) <= {turn, None}
-        write(replica, turn + 1, KEYS)
+        assert found(replica, "kept", keys=KEYS) == {"kept"}
         assert target.ask("EXISTS", key)
         source = target
         eventually(lambda: len({str(sorted(s.ask("CLUSTER", "SLOTS"))) for s in store}) == 1)
+    assert set(replica.run("offload", KEYS, [0] * 24, if_absent=True).verdicts) == {Verdict.HIT}
 
 
 @pytest.mark.parametrize("atomic", [False, True])
@@ -214,32 +219,31 @@ def test_a_slot_on_its_way_stops_no_other(cluster, start, atomic):
         move.order()
     else:
         move.begin()
-    stored = 23 - atomic * move.target.ask("DBSIZE")
-    eventually(lambda: sum(replica.run("offload", KEYS, [0] * 24).ok) == stored, 10)
+    hits = 23 - atomic * move.target.ask("DBSIZE")
     for reader in (replica, cluster.replica(store=f"valkey://{move.source.address}", slots=32)):
-        assert sum(reader.run("reload", KEYS, range(24)).ok) == stored
+        assert sum(reader.run("reload", KEYS, range(24)).ok) == hits
+    eventually(lambda: sum(replica.run("offload", KEYS, [0] * 24).ok) == hits, 10)
 
 
-def test_an_atomic_migration_costs_other_servers_no_block(cluster, start):
-    store = start(3)
-    replica = cluster.replica(store=store.url, slots=32)
+def test_a_slot_with_very_many_keys_keeps_its_blocks(cluster, start):
+    store = start(2)
+    replica = cluster.replica(ranks=1, store=store.url, slots=32)
     write(replica, "kept", KEYS)
-    Move(store, *store.held()[0], store[1]).atomic()
-    assert found(replica, "kept", keys=KEYS) == {"kept", None}
-    assert sum(replica.run("lookup", KEYS).ok) == store[2].ask("DBSIZE")
+    source, target = store
+    for key in source.ask("KEYS", "*")[:4]:
+        source.ask("MSET", *[word for n in range(6000) for word in (b"%b-%d-" % (key, n), "")])
+    source.ask("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, 8190, "NODE", name(target))
+    Move(store, source, key).wait()
+    assert found(replica, "kept", keys=KEYS) == {"kept"}
 
 
-def test_a_placed_chain_is_stored_again_after_its_slot_has_moved(cluster, start):
+def test_a_placed_chain_follows_its_slot(cluster, start):
     store = start(2)
     replica = cluster.replica(store=store.url, slots=32)
-
-    def is_stored_and_found():
-        stored = replica.run("offload", replica.run("match", KEYS).keys, range(24)).ok
-        return all(stored) and replica.run("match", KEYS).leading_hits == 24
-
-    assert is_stored_and_found()
+    assert all(replica.run("offload", replica.run("match", KEYS).keys, range(24)).ok)
+    assert replica.run("match", KEYS).leading_hits == 24
     Move(store, *store.held()[0]).by_key()
-    eventually(is_stored_and_found, 10)
+    eventually(lambda: replica.run("match", KEYS).leading_hits == 24, 10)
 
 
 @pytest.mark.parametrize("restarted", ["source", "target"])
@@ -250,7 +254,7 @@ def test_what_an_old_file_brings_back_stays_dead_when_its_slot_moves(cluster, st
     server, key = only_block(store)
     if restarted == "target":
         Move(store, server, key).by_key()
-        write(replica, "replaced")
+        assert found(replica, "replaced") == {"replaced"}
         server, key = only_block(store)
     server.ask("SAVE")
     write(replica, "lost")
@@ -286,7 +290,7 @@ def test_what_an_abandoned_migration_left_behind_stays_dead(cluster, start, seen
 
 
 @pytest.mark.parametrize("way", [Move.by_key, Move.atomic])
-def test_every_hit_is_the_latest_write_while_slots_move_under_load(cluster, start, way):
+def test_every_stored_write_is_read_back_while_slots_move_under_load(cluster, start, way):
     store = start(2)
     replica = cluster.replica(store=store.url, slots=32)
     write(replica, 0, KEYS)
@@ -300,16 +304,18 @@ def test_every_hit_is_the_latest_write_while_slots_move_under_load(cluster, star
         hits = replica.run("reload", KEYS, range(1, 25)).ok
         assert all(replica.holds(n + 1, latest[n]) for n in range(24) if hits[n])
     mover.result()
+    eventually(lambda: all(replica.run("reload", KEYS, range(1, 25)).ok), 10)
+    assert all(replica.holds(slot, label) for slot, label in enumerate(latest, 1))
     write(replica, "afterwards", KEYS)
     assert store[0].ask("DBSIZE") == 0
 
 
-def test_an_ordinary_reshard_and_its_reverse_cost_only_misses(cluster, start, binary):
+def test_an_ordinary_reshard_and_its_reverse_keep_every_block(cluster, start, binary):
     store = start(3)
     replica = cluster.replica(store=store.url, slots=1001, slice_bytes=64)
     keys, busy_keys = ([b"%b %d" % (kind, n) for n in range(1000)] for kind in (b"kept", b"busy"))
-    write(replica, 0, keys)
-    for turn, (source, target) in enumerate((store[:2], store[1::-1])):
+    write(replica, "kept", keys)
+    for source, target in (store[:2], store[1::-1]):
         held = set(source.ask("KEYS", "*"))
         command = [binary.with_name("valkey-cli"), "--cluster", "reshard", source.address]
         command += ["--cluster-from", name(source), "--cluster-to", name(target)]
@@ -319,5 +325,4 @@ def test_an_ordinary_reshard_and_its_reverse_cost_only_misses(cluster, start, bi
                 replica.run("offload", busy_keys, [0] * 1000)
         assert reshard.returncode == 0
         assert len(held & set(target.ask("KEYS", "*"))) > 10
-        assert found(replica, *range(turn + 1), keys=keys) <= {turn, None}
-        write(replica, turn + 1, keys)
+        assert found(replica, "kept", keys=keys) == {"kept"}

@@ -201,13 +201,14 @@ def test_a_slot_that_migrates_misses_meanwhile_and_is_followed_after(cluster, st
     assert not read(replica, "before")
     for server in (target, source):
         server.ask("CLUSTER", "SETSLOT", slot, "NODE", name(target))
-    assert settled_read(replica) == "absent"
+    assert settled_read(replica) is None
+    assert replica.holds(1, "before")
     write(replica, "after")
     assert {server.address for server, _ in store.held()} == {target.address}
 
 
 @pytest.mark.parametrize("end", ["success", "cancelled", "failed", "forgotten"])
-def test_an_atomic_migration_stops_its_slot_until_its_target_has_spoken(cluster, start, end):
+def test_an_atomic_migration_stops_its_slot_only_while_it_runs(cluster, start, end):
     store = start(2)
     replica = cluster.replica(store=store.url)
     write(replica, "before")
@@ -221,13 +222,14 @@ def test_an_atomic_migration_stops_its_slot_until_its_target_has_spoken(cluster,
         eventually(lambda: b"success" in source.ask("CLUSTER", "GETSLOTMIGRATIONS")[0])
     elif end == "cancelled":
         source.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
-        assert not read(replica, "before")
+        assert read(replica, "before")
         target.resume()
     else:
         target.kill()
         eventually(lambda: b"failed" in source.ask("CLUSTER", "GETSLOTMIGRATIONS")[0])
-        assert not read(replica, "before")
+        write(replica, "before")
         target.start() if end == "failed" else source.ask("CLUSTER", "FORGET", order[-1])
+    eventually(lambda: read(replica, "before"), 10)
     write(replica, "after")
     if end == "forgotten":
         return

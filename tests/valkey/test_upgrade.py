@@ -1,6 +1,7 @@
-"""Servers that hold blocks of kvpact 0.2 or 0.3, whose libraries are kept beside this file."""
+"""Servers that hold blocks of kvpact 0.2 to 0.4, whose libraries are kept beside this file."""
 
 import gzip
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,14 +11,13 @@ from valkey import ResponseError
 
 from kvpact import codes
 from kvpact.backends.valkey.keys import key_in_slot, write_key
-from kvpact.backends.valkey.library import FUNCTION
-from kvpact.backends.valkey.location import parse_location
-from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.library import EARLIER_FUNCTIONS, FUNCTION
+from kvpact.backends.valkey.server import ServerError
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 LIBRARIES = {
     release: gzip.decompress(Path(__file__).with_name(f"library-{release}.lua.gz").read_bytes())
-    for release in ("0.2", "0.3")
+    for release in ("0.2", "0.3", "0.4")
 }
 UPGRADE_RULES = ("+multi", "+exec", "+function|delete")
 KEYS = [key_in_slot(slot, b"ab") for slot in (0, 1, 300, 8191)]  # of a cluster's first server
@@ -34,11 +34,6 @@ def stamps(server, function=FUNCTION):
     return [int(answer[1:], 16) if answer[0] == codes.HIT else None for answer in answers]
 
 
-def connect(server, login=""):
-    with Server(parse_location(f"valkey://{login}{server.address}"), server.address) as client:
-        client.prepare()
-
-
 def load(server, release):
     """Returns the name of its function."""
     return server.ask("FUNCTION", "LOAD", LIBRARIES[release])
@@ -51,7 +46,9 @@ def release(request):
 
 @pytest.fixture(params=[1, 2], ids=["alone", "cluster"])
 def server(request, start, release):
-    server = start(request.param)[0]
+    server, *others = start(request.param)
+    for other in others:
+        other.ask("ACL", "SETUSER", "ranks", "on", ">word", "~*", "+@all")
     server.old = load(server, release)
     for key in KEYS:
         write(server, server.old, key, 1)
@@ -59,19 +56,21 @@ def server(request, start, release):
 
 
 def test_the_library_is_the_one_that_was_released():
-    """If this fails, put the old name first in EARLIER_FUNCTIONS, and its library in LIBRARIES."""
-    assert FUNCTION == b"kvpact_276a0f653d23"
+    """If this fails after a release, put the old name first in EARLIER_FUNCTIONS, and its library
+    in LIBRARIES."""
+    assert FUNCTION == b"kvpact_108fc4567f3b"
+    names = [library.split(b"\n")[0].partition(b"=")[2] for library in LIBRARIES.values()]
+    assert tuple(reversed(names)) == EARLIER_FUNCTIONS
 
 
 def test_both_releases_serve_each_others_blocks(server, rules):
     server.ask("ACL", "SETUSER", "ranks", "on", ">word", *rules["server"], *rules["cluster"])
     server.ask("ACL", "SETUSER", "ranks", *UPGRADE_RULES)
-    server.ask("ACL", "SETUSER", "ranks", "+cluster|getkeysinslot")  # which 0.2 needed
-    connect(server, "ranks:word@")
+    server.connect("ranks:word@")
     assert sorted(server.ask("KEYS", "*")) == sorted(KEYS)
     write(server, FUNCTION, KEYS[0], 2)
     write(server, server.old, KEYS[1], 3)
-    connect(server)
+    server.connect()
     assert stamps(server) == stamps(server, server.old) == [2, 3, 1, 1]
 
 
@@ -85,7 +84,7 @@ def test_each_slot_keeps_its_own_label_after_a_reshard(start):
     for key in KEYS[:2]:  # which relabels their slots
         write(server, old, key, 2)
     server.ask("HSET", KEYS[1], "state", stale)  # its label still counts in other slots
-    connect(server)
+    server.connect()
     assert stamps(server) == [2, None, 1, 1]
 
 
@@ -94,10 +93,10 @@ def test_blocks_stay_dead_once_another_server_has_answered_for_them(server, told
     answered_s = time.monotonic() + 0.1
     time.sleep(0.2)
     if told == "new library":
-        connect(server)
+        server.connect()
     function = FUNCTION if told == "new library" else server.old
     assert server.ask("FCALL", function, 0, "check", (time.monotonic() - answered_s) * 1000) == 1
-    connect(server)
+    server.connect()
     assert stamps(server) == [None] * 4
 
 
@@ -105,25 +104,25 @@ def test_an_old_file_brings_nothing_back(server):
     server.ask("SAVE")
     server.kill()
     server.start()
-    connect(server)
+    server.connect()
     assert server.ask("DBSIZE") == 4
     assert stamps(server) == [None] * 4
 
 
 def test_an_old_replica_that_comes_late_costs_no_new_block_and_shares_them(start, release):
     server = start()[0]
-    connect(server)
+    server.connect()
     write(server, FUNCTION, KEYS[0], 1)
     with pytest.raises(ResponseError, match="already exists"):  # which its replicas pass over
         load(server, release)
-    connect(server)
+    server.connect()
     old = LIBRARIES[release].split(b"\n")[0].partition(b"=")[2]
     assert stamps(server)[0] == stamps(server, old)[0] == 1
 
 
 @pytest.mark.parametrize("told", ["old release", "new release"])
 def test_what_one_release_hears_of_another_server_holds_for_both(server, told):
-    connect(server)
+    server.connect()
     function = FUNCTION if told == "new release" else server.old
     time.sleep(0.01)
     assert server.ask("FCALL", function, 0, "check", 0) == 1
@@ -137,7 +136,7 @@ def test_an_old_replica_gets_the_answers_that_its_own_library_gave(server, relea
         return walk[:4], len(walk), opening
 
     before = answers()
-    connect(server)
+    server.connect()
     assert answers() == before
 
 
@@ -146,36 +145,75 @@ def test_a_slot_that_is_half_moved_does_not_stop_the_upgrade(start):
     old = load(server, "0.3")
     server.ask("CLUSTER", "SETSLOT", 0, "MIGRATING", other.ask("CLUSTER", "MYID"))
     write(server, old, KEYS[1], 1)
-    connect(server)
+    server.connect()
     assert stamps(server)[1] == 1
 
 
 def test_ranks_that_start_together_keep_every_block(server):
     with ThreadPoolExecutor(16) as threads:
-        list(threads.map(connect, [server] * 16))
+        list(threads.map(server.connect, [""] * 16))
     assert sorted(server.ask("KEYS", "*")) == sorted(KEYS)
     assert stamps(server) == [1] * 4
 
 
 def test_without_the_permissions_for_the_upgrade_nothing_changes(server, rules):
     server.ask("ACL", "SETUSER", "ranks", "on", ">word", *rules["server"], *rules["cluster"])
-    server.ask("ACL", "SETUSER", "ranks", "+cluster|getkeysinslot")
     for missing in UPGRADE_RULES:
         server.ask("ACL", "SETUSER", "ranks", *UPGRADE_RULES, missing.replace("+", "-"))
         with pytest.raises(ServerError, match="permission"):
-            connect(server, "ranks:word@")
+            server.connect("ranks:word@")
         assert len(server.ask("FUNCTION", "LIST", "LIBRARYNAME", server.old)) == 1
-    connect(server)
+    server.connect()
     assert stamps(server) == [1] * 4
 
 
-def test_the_library_of_0_2_needs_no_permission_once_0_3_has_followed_it(start, rules):
-    server = start(2)[0]
+def test_a_library_of_0_2_that_nobody_uses_costs_0_3_no_block(start, rules):
+    server, _ = store = start(2)
     load(server, "0.2")
     old = load(server, "0.3")
     write(server, old, KEYS[0], 1)
     allowed = *rules["server"], *rules["cluster"], *UPGRADE_RULES
-    server.ask("ACL", "SETUSER", "ranks", "on", ">word", *allowed)
-    connect(server, "ranks:word@")
+    for each in store:
+        each.ask("ACL", "SETUSER", "ranks", "on", ">word", *allowed)
+    server.connect("ranks:word@")
     assert stamps(server)[0] == 1
     assert len(server.ask("FUNCTION", "LIST")) == 1
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+@pytest.mark.parametrize("emptied", [False, True])
+def test_of_two_libraries_in_use_each_is_asked_which_blocks_count(start, servers, emptied):
+    server = start(servers)[0]
+    oldest = load(server, "0.2")
+    for key in KEYS:
+        write(server, oldest, key, 1)
+    old, probes = load(server, "0.3"), b" ".join(key + b"c" for key in KEYS)
+    server.ask("FCALL", old, 0, "check")
+    server.ask("FCALL", oldest, 0, "put", probes, "1" * 16 * len(KEYS), 0, "upgrade")
+    server.ask("FCALL", old, 0, "inherit", probes, "1" * 16)
+    assert stamps(server, old) == [1] * 4
+    time.sleep(0.01)
+    if emptied:
+        assert server.ask("FCALL", oldest, 0, "check", 0) == 1
+    server.connect()
+    assert stamps(server) == [None if emptied else 1] * 4
+
+
+@pytest.mark.parametrize("replaced", [False, True])
+def test_what_a_server_has_witnessed_outlasts_its_upgrade(start, release, replaced):
+    witness, member = start(2)
+    old, name = load(witness, release), member.ask("CLUSTER", "MYID")
+    process = re.search(rb"run_id:(\w+)", member.ask("INFO", "server"))[1]
+    witness.ask("FCALL", old, 0, "witness", name, "another" if replaced else process)
+    witness.connect()
+    assert (member.connect().replaced_s is not None) == replaced
+
+
+def test_a_user_that_may_not_list_a_slots_keys_leaves_the_old_library_in_place(start, rules):
+    server = start(2)[0]
+    old = load(server, "0.4")
+    allowed = *rules["server"], *rules["cluster"], *UPGRADE_RULES, "-cluster|getkeysinslot"
+    server.ask("ACL", "SETUSER", "ranks", "on", ">word", *allowed)
+    with pytest.raises(ServerError, match="permission"):
+        server.connect("ranks:word@")
+    assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", old)

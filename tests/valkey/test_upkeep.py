@@ -2,10 +2,12 @@
 
 import itertools
 import subprocess
+from contextlib import suppress
 
 import pytest
 from cluster import eventually
 from proxy import Proxy
+from valkey import ResponseError
 
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import parse_location
@@ -74,6 +76,59 @@ def test_a_replicaof_that_changes_nothing_costs_no_block(cluster, start, back_up
     assert stores(replica)
     server.ask("REPLICAOF", "NO", "ONE")
     back_up(server)
+    assert finds(replica)
+
+
+@pytest.mark.parametrize(
+    "order",
+    [
+        ("CONFIG", "RESETSTAT"),
+        ("CLUSTER", "ADDSLOTSRANGE", 0, 16383),
+        ("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, 0, "NODE", "nobody"),
+        ("CLUSTER", "BUMPEPOCH"),
+    ],
+    ids=lambda order: order[1],
+)
+def test_an_order_that_moves_no_slot_costs_no_block(cluster, start, order):
+    store = start(2)
+    replica = cluster.replica(ranks=1, store=store.url)
+    assert stores(replica)
+    for server in store:
+        with suppress(ResponseError):
+            server.ask(*order)
+    assert finds(replica)
+    assert replica.run("offload", [b"another"], [0]).ok == (True,)
+    assert finds(replica)
+
+
+def test_a_new_replica_uses_the_others_once_a_dead_server_is_forgotten(cluster, start):
+    *others, dead = store = start(3)
+    assert stores(cluster.replica(ranks=1, store=store.url))
+    name, kept = dead.ask("CLUSTER", "MYID"), len(KEYS) - dead.ask("DBSIZE")
+    dead.kill()
+    for server in others:
+        server.ask("CLUSTER", "FORGET", name)
+    replica = cluster.replica(ranks=1, store=store.url)
+    assert 0 < sum(replica.run("lookup", KEYS).ok) == kept < len(KEYS)
+    assert sum(replica.run("offload", KEYS, range(16)).ok) == kept
+    assert set(replica.ranks[0].stats().nodes.values()) == {1}
+    others[0].ask("CLUSTER", "ADDSLOTSRANGE", 10922, 16383)
+    eventually(lambda: stores(replica), 10)
+
+
+def test_a_server_is_used_again_once_the_one_that_it_emptied_is_removed(cluster, start):
+    """Valkey makes a server that loses its last slot a replica of the one that took it."""
+    taker, other, leaving = store = start(3, "--repl-diskless-sync-delay", 0)
+    replica = cluster.replica(ranks=1, store=store.url)
+    assert stores(replica)
+    slots = "SLOTSRANGE", 10922, 16383
+    leaving.ask("CLUSTER", "MIGRATESLOTS", *slots, "NODE", taker.ask("CLUSTER", "MYID"))
+    eventually(lambda: b"master_link_status:up" in leaving.ask("INFO", "replication"))
+    name = leaving.ask("CLUSTER", "MYID")
+    leaving.kill()
+    for server in (taker, other):
+        server.ask("CLUSTER", "FORGET", name)
+    eventually(lambda: stores(replica), 10)
     assert finds(replica)
 
 

@@ -2,17 +2,20 @@
 
 import logging
 import random
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from kvpact.backends.base import Context, Task
 from kvpact.backends.valkey.client import ValkeyClient
 from kvpact.backends.valkey.follower import TopologyFollower
+from kvpact.backends.valkey.forwarder import Forwarder, Verdict
 from kvpact.backends.valkey.jobs import Check, Open
 from kvpact.backends.valkey.keys import HASH_SLOTS, hash_slot
 from kvpact.backends.valkey.link import start_thread
 from kvpact.backends.valkey.location import ValkeyLocation
-from kvpact.backends.valkey.server import ServerError, Setup
+from kvpact.backends.valkey.preparation import Setup, prepare
+from kvpact.backends.valkey.retirements import Retirements
+from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import Visits
 from kvpact.chains import Groups
@@ -36,9 +39,11 @@ class ValkeyBackend:
         self._topology: Topology | None = None
         self._clients: dict[str, ValkeyClient] = {}
         self._visits = Visits(context.notes)
+        self._retirements, loop = Retirements(), context.network.loop
         self._follower = TopologyFollower(
-            location, context.network.loop, self._worth_asking, self._adopt
+            location, loop, self._worth_asking, self._adopt, self._retirements, self._locate
         )
+        self._forwarder = Forwarder(location, loop, lambda slot: self.owners[slot], self.redirected)
 
     def places(self, task: Task) -> Sequence[int]:
         if len(self.nodes) == 1:
@@ -52,7 +57,13 @@ class ValkeyBackend:
         self._clients[node] = ValkeyClient(node, self.location, self.context, self)
         return self._clients[node]
 
-    # What the clients report.
+    # What the clients ask for, and report.
+
+    def prepare(self, server: Server) -> Setup:
+        return prepare(server, self._retirements, self._locate)
+
+    def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None:
+        self._forwarder.forward(verdicts, done)
 
     def redirected(self, node: str) -> None:
         self._follower.redirected(node)
@@ -82,6 +93,7 @@ class ValkeyBackend:
         node = client.node
         if check.emptied:
             log.warning("another server has answered in place of %s, so it starts empty", node)
+            self.redirected(node)  # it has to take its hash slots again
         client.visit = self._visits.begin(setup.process, setup.topology, check.sent_s)
         self._adopt(setup.topology)
         if node in self.nodes:
@@ -95,22 +107,28 @@ class ValkeyBackend:
                 "after a failover the old primary could serve replaced blocks; remove the replicas",
                 final=True,
             )
-        if topology.unassigned:
-            raise ServerError(f"{topology.unassigned} of the cluster's hash slots have no server")
+        if not topology.ranges:
+            raise ServerError("none of the cluster's hash slots has a server")
         if setup.advice:
             log.warning("Valkey at %s %s", node, setup.advice)
 
     def _adopt(self, topology: Topology) -> None:
-        if topology.unassigned:
+        if not topology.ranges:
             return
-        if self._topology:  # before that, an address may be a seed that leads to several servers
-            topology = topology.moved(self._answering())
-        if self._topology is None and topology.clustered:
-            start_thread(self._follower.run)
-        if self._topology is None or topology.ranges != self._topology.ranges:
-            self._topology, self.owners, self.nodes = topology, topology.owners(), topology.servers
+        before, topology = self._topology, self._locate(topology)
+        if before is None:
+            start_thread(partial(self._follower.run, topology))
+        # A server that has given its last slot away is still owed verdicts, and passes them on.
+        primaries = {at for name, at in topology.addresses.items() if name not in topology.idle}
+        nodes = sorted({*topology.servers, *primaries.intersection(self.nodes if before else ())})
+        if before is None or topology.ranges != before.ranges or nodes != self.nodes:
+            self._topology, self.owners, self.nodes = topology, topology.owners(), nodes
             self._visits.follow(topology)
             self.context.listener.nodes_changed()
+
+    def _locate(self, topology: Topology) -> Topology:
+        """Until there is a topology, an address may be a seed that leads to several servers."""
+        return topology.moved(self._answering()) if self._topology else topology
 
     def _answering(self) -> dict[str, str]:
         """Where each server has answered, by its name in the cluster. That outweighs what it says

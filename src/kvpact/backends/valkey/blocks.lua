@@ -12,12 +12,23 @@ local AWAITED_MS = 2250 -- of silence, after which no reader waits; an open offl
 local MAX_IN_DOUBT = 256
 local VERDICT_LOST_MS = 15000 -- of silence, as for a node
 
+-- Each step takes one block's key, a write's stamp and the call's arguments. It returns a code
+-- (STAGED if none) and perhaps a stamp.
+local steps = {}
+
 -- The setup is checked on first use in each call. Most calls only count slices, and need no check.
 local checked = false
 
 local function check_once()
-  if not checked then check_setup() end
+  if checked then return end
+  check_setup()
   checked = true
+  for slot, verdicts in pairs(deferred) do
+    for write, verdict in pairs(owned[slot] and verdicts or {}) do
+      if pcall(steps[verdict[1]], verdict[2], verdict[3]) then verdicts[write] = nil end
+    end
+    if not next(verdicts) then deferred[slot] = nil end
+  end
 end
 
 local written_ms = bounded_table(4096) -- when each generation was last written, for `kvpact retire`
@@ -38,6 +49,8 @@ end
 local function parse_state(block, state)
   local label = label_of(block)
   if not state or sub(state, 1, STAMP) ~= label then return NO_STAMP, '' end
+  -- A block that was on its way between two servers has escaped the sweep of `retire`.
+  if retired_list[1] and retired[call('HGET', block, 'generation')] then return NO_STAMP, '' end
   return sub(state, STAMP + 1, 2 * STAMP), sub(state, 2 * STAMP + 1)
 end
 
@@ -68,10 +81,6 @@ end
 local function remove_earlier(block, in_doubt, at)
   for start = 1, at - 1, ENTRY do call('DEL', block .. sub(in_doubt, start, start + STAMP - 1)) end
 end
-
--- Each step takes one block's key, a write's stamp and the call's arguments. It returns a code
--- (STAGED if none) and perhaps a stamp.
-local steps = {}
 
 function steps.publish(block, stamp)
   local write = block .. stamp
@@ -116,6 +125,10 @@ end
 -- An `if_absent` write is judged again here, since its claim may have been overtaken.
 function steps.put(block, stamp, arguments)
   local write = block .. stamp
+  if retired[arguments[5]] then
+    call('DEL', write)
+    return RETIRED
+  end
   local missing = tonumber(arguments[4]) - call('HLEN', write)
   call('EXPIRE', write, missing < 0 and BLOCK_LIFE_S or STAGING_LIFE_S)
   -- The rank that completed it may be asking again, having lost the answer with its link.
@@ -133,6 +146,8 @@ function steps.put(block, stamp, arguments)
     remove_earlier(block, in_doubt, ENTRY + 1)
     published, in_doubt = NO_STAMP, sub(in_doubt, ENTRY + 1)
   end
+  disown_copies(block)
+  complete.set(write, true)
   save(block, published, in_doubt .. stamp .. string.format('%013d', now_ms))
   call('HSET', write, 'generation', arguments[5])
   call('EXPIRE', write, BLOCK_LIFE_S)
@@ -142,7 +157,8 @@ end
 
 -- Answered once for each write, so that all ranks hear the same. Were the answer evicted, they
 -- might not, and would then agree on `failed`.
-function steps.claim(block, stamp)
+function steps.claim(block, stamp, arguments)
+  if retired[arguments[4] or ''] then return RETIRED end
   local note = block .. stamp .. '?'
   local present = call('GET', note)
   if not present then
@@ -173,8 +189,22 @@ end
 
 -- After a `pcall` on the block's keys has failed, for which only a move is an excuse.
 local function excuse(block, failure)
+  check_once()
   if not is_elsewhere(block) then check_setup(true) end -- gossip leaves no other sign
   if not is_elsewhere(block) then error(type(failure) == 'table' and failure or {err = failure}) end
+end
+
+-- The code for a step whose block is elsewhere. A verdict waits here for the slot's next holder, or
+-- is turned away if there is one already. Most aborts are of writes that were turned away too.
+local function turn_away(block, stamp, arguments)
+  local step, slot = arguments[1], slot_of(block)
+  if step ~= 'publish' and step ~= 'abort' then return MOVED end
+  if step == 'abort' and arguments[4] ~= 'forwarded' and not complete.get(block .. stamp) then
+    return STAGED
+  end
+  if not labels[slot] then return MOVED end
+  defer(slot, step, block, stamp)
+  return STAGED
 end
 
 -- The arguments are the step's name, the blocks' keys with spaces between, and their writes' stamps
@@ -189,7 +219,7 @@ local function for_each_block(arguments)
     local done, code, stamp = pcall(step, block, own, arguments)
     if not done then
       excuse(block, code)
-      code = MOVED
+      code = turn_away(block, own, arguments)
     end
     codes[i], found[i] = code or STAGED, stamp or NO_STAMP
   end

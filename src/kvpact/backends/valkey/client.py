@@ -8,6 +8,7 @@ from typing import Protocol
 
 from kvpact import codes
 from kvpact.backends.base import Batch, Context, Step, Task
+from kvpact.backends.valkey.forwarder import Verdict
 from kvpact.backends.valkey.jobs import (
     JOBS,
     MOVED,
@@ -20,7 +21,8 @@ from kvpact.backends.valkey.jobs import (
 )
 from kvpact.backends.valkey.link import ValkeyLink
 from kvpact.backends.valkey.location import ValkeyLocation
-from kvpact.backends.valkey.server import Setup
+from kvpact.backends.valkey.preparation import Setup
+from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import SliceFields
 from kvpact.backends.valkey.visits import Visit
 from kvpact.health.pace import Pace
@@ -32,6 +34,11 @@ PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone seldom add up to th
 
 class Cluster(Protocol):
     """Knows all the servers."""
+
+    def prepare(self, server: Server) -> Setup:
+        """Called on a link's thread."""
+
+    def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None: ...
 
     def connected(self, client: "ValkeyClient", setups: list[Setup]) -> None: ...
 
@@ -69,7 +76,8 @@ class ValkeyClient:
             count = 1 + (self._context.slots.slice_bytes >= SEPARATE_LINK_BYTES)
             loop = self._context.network.loop
             assert isinstance(loop, Loop), "links use real sockets"
-            self.links = [ValkeyLink(self._location, self.node, loop, self) for _ in range(count)]
+            link = partial(ValkeyLink, self._location, self.node, loop, self, self._cluster.prepare)
+            self.links = [link() for _ in range(count)]
         elif self.visit:
             self.links[0].add(Check(), partial(self._listener.answered, self.node))
 
@@ -89,8 +97,15 @@ class ValkeyClient:
             if code != codes.HIT:
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
         calls = [(step, keys_at(task, at), own_stamps(task, at)) for step, at in steps.items()]
-        # A write whose hash slot has left needs no verdict: it will count on no server.
-        self.links[0].add(WriteSteps(calls), done)
+        job = WriteSteps(calls)
+        self.links[0].add(job, partial(self._settled, job, done))
+
+    def _settled(self, job: WriteSteps, done: Callable[[], None]) -> None:
+        if late := job.turned_away():
+            self._cluster.redirected(self.node)
+            self._cluster.forward(late, done)
+        else:
+            done()
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         calls = []

@@ -1,9 +1,9 @@
 -- A server's era: a stretch of time in which it has missed no write to its blocks.
 --
--- A block's state names the era in which it was written, and state of another era counts as none.
--- So ending the era empties the server as far as kvpact is concerned, at once and for every reader.
--- It ends at a restart, at a promotion, when hash slots or keys change hands, and when an executor
--- reports that another server has answered in this one's place.
+-- The labels under which blocks count (see labels.lua) last no longer than the era. So ending it
+-- empties the server as far as kvpact is concerned, at once and for every reader. It ends at a
+-- restart, at a promotion, when keys are restored by hand, and when an executor reports that
+-- another server has answered in this one's place.
 --
 -- The era lives in this library's variables, since Valkey could evict a key. Losing the variables
 -- starts a new era, which is safe.
@@ -15,8 +15,8 @@ local STAMP = 16 -- characters
 local era -- nil once it has ended, until the next call starts another
 local era_began_ms
 local eras = 0 -- since the library was loaded
-local inherited_labels -- by hash slot, what stands for the era there; see upgrade.lua
-local now_ms -- as of the last `read_clock`
+local now_ms = 0 -- as of the last `read_clock`
+local clustered
 
 local seen_replid, had_backlog -- what the last check found
 local replicating = false -- true from the first sign of a replica until its backlog is gone
@@ -28,27 +28,50 @@ local function refuse(reason)
 end
 
 local function read_clock()
-  local clock = call('TIME')
+  local clock, before_ms = call('TIME'), now_ms
   now_ms = clock[1] * 1000 + math.floor(clock[2] / 1000)
+  if now_ms < before_ms then era_began_ms = -math.huge end -- its age can no longer be told
   return clock
 end
 
-local function count_calls(used, command)
+-- `outcome` is 'rejected' or 'failed', to count only such calls.
+local function count_calls(used, command, outcome)
   local _, at = find(used, '_' .. command .. ':calls=', 1, true)
-  return at and tonumber(match(used, '^%d+', at + 1)) or 0
+  local pattern = outcome and outcome .. '_calls=(%d+)' or '^%d+'
+  return at and tonumber(match(used, pattern, at + 1)) or 0
+end
+
+local uncounted_calls = 0 -- this library's calls less the server's count of all, at the last check
+
+-- Whether CONFIG RESETSTAT has run, after which counts may climb back to what they were. The count
+-- of FCALL then falls behind, unless other programs make up for it. So this also leaves a mark
+-- among the counts: one rejected TIME.
+local function were_counts_reset(used)
+  local before, is_marked = uncounted_calls, count_calls(used, 'time', 'rejected') > 0
+  uncounted_calls = calls - count_calls(used, 'fcall')
+  if not is_marked then redis.pcall('TIME', 'mark') end
+  return not is_marked or uncounted_calls > before
+end
+
+local seen_restores = 0
+
+-- A key that RESTORE puts back may come from any backup.
+local function check_restores(used, was_reset)
+  local restores = count_calls(used, 'restore') - count_calls(used, 'restore', 'failed')
+  if restores ~= (was_reset and 0 or seen_restores) then era = nil end
+  seen_restores = restores
 end
 
 -- The backlog outlasts a replica's link, so a primary that is cut off still knows of it. But a
 -- backup over SYNC also leaves a backlog and changes the replication id, and so does a restart from
 -- a file. The commands that the server has run tell these apart. The id changes again when a backlog
--- is freed.
-local function check_replication(info)
+-- is freed. In a cluster, a replica is gone once the cluster no longer lists it.
+local function check_replication(info, used)
   local replid = match(info, 'master_replid:(%x+)')
   local backlog = find(info, 'repl_backlog_active:1', 1, true)
   local primary = find(info, 'role:master', 1, true)
   if replid == seen_replid and primary and not backlog and not replicating then return end
 
-  local used = call('INFO', 'commandstats')
   local syncs = count_calls(used, 'psync')
   local turns = count_calls(used, 'replicaof') + count_calls(used, 'slaveof')
     + count_calls(used, 'cluster|replicate')
@@ -60,9 +83,13 @@ local function check_replication(info)
   local replicated = (syncs ~= 0 and syncs ~= past_syncs)
     or (has_turned and has_second_id and second_id ~= harmless_second_id)
   local has_replica = find(info, ',port=[1-9]') -- a backup's client names no port
-  if not primary or has_replica or (backlog and replicated) then
+  local may_have_replica = backlog
+  if backlog and clustered and (replicated or replicating) then
+    era, may_have_replica = nil, find(call('CLUSTER', 'NODES'), '[ ,]slave[ ,]')
+  end
+  if not primary or has_replica or (may_have_replica and replicated) then
     replicating = true
-  elseif not backlog then
+  elseif not may_have_replica then
     replicating, past_syncs, past_turns = false, syncs, turns
   end
   local backlog_was_freed = had_backlog and not backlog and not has_second_id
@@ -75,19 +102,22 @@ local function check_replication(info)
   end
 end
 
-local follow_slots -- see slots.lua
+local follow_slots, forget_slots -- see slots.lua and handover.lua
 
 local function begin_era(clock)
   era = sub(redis.sha1hex(table.concat({seen_replid, clock[1], clock[2], eras}, ' ')), 1, STAMP)
-  era_began_ms, eras, inherited_labels = now_ms, eras + 1, {}
+  era_began_ms, eras = now_ms, eras + 1
+  forget_slots()
 end
 
 -- Raises if the server is unsafe. Otherwise `era` and `now_ms` are up to date afterwards.
 local function check_setup(look_anyway)
-  local info = call('INFO', 'replication', 'cluster')
-  check_replication(info)
-  local clock = read_clock()
-  if find(info, 'cluster_enabled:1', 1, true) then follow_slots(look_anyway) end
+  local info, used = call('INFO', 'replication', 'cluster'), call('INFO', 'commandstats')
+  clustered = find(info, 'cluster_enabled:1', 1, true)
+  check_replication(info, used)
+  local clock, was_reset = read_clock(), were_counts_reset(used)
+  check_restores(used, was_reset)
+  if clustered then follow_slots(used, was_reset, look_anyway) end
   if not era then begin_era(clock) end
 end
 
@@ -103,21 +133,4 @@ function requests.check(arguments)
   era = nil
   check_setup()
   return 1
-end
-
-local TESTIMONY_LIFE_MS = 3600 * 1000 -- so that the drift between two servers' clocks stays small
-local members = {} -- the other servers of the cluster, by their name in it
-
--- An executor has reached process `arguments[3]` under the cluster name `arguments[2]`. Answers how
--- many milliseconds ago another process was last reached under that name, or -1.
-function requests.witness(arguments)
-  read_clock()
-  local name, process = arguments[2], arguments[3]
-  local member = members[name] or {}
-  if member.process ~= process then
-    member = {process = process, since_ms = now_ms, other_ms = member.reached_ms}
-  end
-  members[name], member.reached_ms = member, now_ms
-  if not member.other_ms or now_ms - member.since_ms > TESTIMONY_LIFE_MS then return -1 end
-  return math.max(0, now_ms - member.other_ms)
 end

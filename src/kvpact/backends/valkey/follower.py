@@ -1,4 +1,4 @@
-"""Follows a cluster's hash slots as they move, on a thread that no operation waits for."""
+"""Follows hash slots and retirements, on a thread that no operation waits for."""
 
 import random
 import time
@@ -7,14 +7,16 @@ from contextlib import suppress
 from functools import partial
 from queue import Empty, Full, Queue
 
+from kvpact.backends.valkey.handover import Locate, take_slots
 from kvpact.backends.valkey.location import ValkeyLocation
-from kvpact.backends.valkey.reclaim import reclaim_slots
+from kvpact.backends.valkey.retirements import Retirements
 from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.backends.valkey.topology import Topology
 from kvpact.wire.links import EventLoop
 
 TOPOLOGY_GAP_S = (1.0, 3.0)
 SHORTEST_GAP_S = 0.25  # a slot that is on its way turns blocks away for as long as that takes
+TAKER_TIMEOUT_S = 0.5
 
 
 class TopologyFollower:
@@ -24,10 +26,13 @@ class TopologyFollower:
         loop: EventLoop,
         servers: Callable[[], list[str]],
         adopt: Callable[[Topology], None],
+        retirements: Retirements,
+        locate: Locate,
     ) -> None:
         """`servers` gives those to try in turn. `adopt` is called on the loop's thread."""
         self._location, self._call_loop = location, loop.call_from_thread
         self._servers, self._adopt = servers, adopt
+        self._retirements, self._locate = retirements, locate
         self._redirecting: Queue[str] = Queue(maxsize=1)
 
     def redirected(self, address: str) -> None:
@@ -35,7 +40,7 @@ class TopologyFollower:
         with suppress(Full):
             self._redirecting.put_nowait(address)
 
-    def run(self) -> None:
+    def run(self, known: Topology) -> None:
         while True:
             try:
                 addresses = [self._redirecting.get(timeout=random.uniform(*TOPOLOGY_GAP_S))]
@@ -43,7 +48,20 @@ class TopologyFollower:
                 addresses = self._servers()
             for address in addresses:
                 with suppress(ServerError), Server(self._location, address) as server:
-                    self._call_loop(partial(self._adopt, server.topology()))
-                    reclaim_slots(server)
+                    before, known = known, server.topology()
+                    if known.clustered:
+                        self._call_loop(partial(self._adopt, known))
+                        self._visit_takers(before, self._locate(known))
+                        take_slots(server, self._retirements, self._locate)
+                    self._retirements.exchange(server)
                     break
             time.sleep(SHORTEST_GAP_S)
+
+    def _visit_takers(self, before: Topology, now: Topology) -> None:
+        for name, address in now.addresses.items():
+            if name != now.myself and now.slots[name] & ~before.slots.get(name, 0):
+                with (
+                    suppress(ServerError),
+                    Server(self._location, address, TAKER_TIMEOUT_S) as taker,
+                ):
+                    take_slots(taker, self._retirements, self._locate)

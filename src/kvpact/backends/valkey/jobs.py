@@ -9,11 +9,10 @@ import threading
 import time
 from binascii import hexlify, unhexlify
 from collections.abc import Callable, Sequence
-from functools import lru_cache
 
 from kvpact import codes
 from kvpact.backends.base import Batch, Step, Task, salts
-from kvpact.backends.valkey.keys import block_keys, retirement, write_key
+from kvpact.backends.valkey.keys import block_keys, write_key
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.slices import FIELDS_A_SLICE, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
@@ -87,6 +86,16 @@ class WriteSteps(LinkJob):
         self.codes = [stream.string(count * ANSWER_BYTES)[:count] for count in counts]
         return True
 
+    def turned_away(self) -> list[tuple[bytes, bytes, int]]:
+        """The step, key and stamp of each write whose hash slot is elsewhere."""
+        return [
+            (step, key, stamp)
+            for (step, keys, stamps), answer in zip(self._calls, self.codes, strict=True)
+            if MOVED in answer
+            for key, stamp, code in zip(keys, stamps, answer, strict=True)
+            if code == MOVED
+        ]
+
 
 class BatchJob(LinkJob):
     def __init__(
@@ -120,16 +129,6 @@ class BatchJob(LinkJob):
         stamps = struct.unpack(f">{count}Q", unhexlify(answer[count:]))
         for i, code, stamp in zip(self._open, answer[:count], stamps, strict=True):
             self.codes[i], self.stamps[i] = code, stamp
-
-    def _read_retirement(self, stream: Stream) -> None:
-        if stream.skip_reply():
-            self.codes[:] = codes.whole(codes.RETIRED) * len(self.codes)
-
-    def _ask_retirement(self) -> bytes:
-        """Asked after the write. So a write that races with `retire` either fails here, or is
-        already there when `retire` scans."""
-        assert self._task.offload
-        return _list_retirement(self._task.offload.generation)
 
     def _done_waiting(self) -> bool:
         out_of_time = self._asked_s >= self._patient_until_s  # the answer is no older than that
@@ -166,12 +165,12 @@ class LookupJob(_Read):
 class ClaimJob(BatchJob):
     def send(self, stream: Stream) -> None:
         positions, keys = self._asked()
-        claim = _for_each_block(b"claim", keys, own_stamps(self._task, positions))
-        stream.send([claim, self._ask_retirement()])
+        assert self._task.offload
+        stamps, generation = own_stamps(self._task, positions), self._task.offload.generation
+        stream.send([_for_each_block(b"claim", keys, stamps, generation)])
 
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)
-        self._read_retirement(stream)
         return self._done_waiting() or codes.STAGED in self.codes  # others may wait for those
 
 
@@ -241,7 +240,7 @@ class PutJob(BatchJob):
             manner = b"if_absent" if task.if_absent else b"replace"
             details = fields, task.offload.generation, manner, *[b"again"] * self.batch.repeated
             put = _call(b"on_link", *_words(self._serial), b"put", *_writes(keys, stamps), *details)
-            stream.send([put, self._ask_retirement()])
+            stream.send([put])
 
     def receive(self, stream: Stream) -> bool:
         if not self._sent:
@@ -262,7 +261,6 @@ class PutJob(BatchJob):
         self._read_answer(stream)
         for i, code in refused.items():
             self.codes[i] = code
-        self._read_retirement(stream)
         return self._done_waiting()
 
 
@@ -316,8 +314,3 @@ def _writes(keys: list[bytes], stamps: list[int]) -> tuple[bytes, bytes]:
 
 def _words(serial: Serial) -> tuple[bytes, bytes]:
     return serial.caller, b"%d" % serial.number
-
-
-@lru_cache(maxsize=4)
-def _list_retirement(generation: bytes) -> bytes:
-    return command(b"FUNCTION", b"LIST", b"LIBRARYNAME", retirement(generation))

@@ -28,12 +28,16 @@ def hash_slot(block: bytes, placed: bool = False) -> int:
     return crc_hqx(hexlify(block), 0) % HASH_SLOTS
 
 
+def slot_of_key(key: bytes) -> int:
+    return crc_hqx(key[key.index(b"{") + 1 : key.index(b"}")], 0) % HASH_SLOTS
+
+
 def key_in_slot(slot: int, name: bytes) -> bytes:
     return b"kvpact:{%b}%b" % (_hash_tags()[slot], name)
 
 
 def retirement(generation: bytes) -> bytes:
-    """The function library whose presence retires a generation. A key could be evicted."""
+    """The function library that marks a generation as retired on disk. A key could be evicted."""
     return b"kvpact_retired_" + hexlify(generation)
 
 

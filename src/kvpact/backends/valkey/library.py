@@ -4,10 +4,13 @@ from hashlib import blake2b
 from importlib.resources import files
 
 # Each may use the names that earlier ones define.
-_FILES = ("era", "slots", "upgrade", "rivals", "blocks", "links", "walk")
+_FILES = (
+    *("era", "witness", "retired", "rivals", "labels", "slots", "handover"),
+    *("upgrade", "blocks", "links", "walk"),
+)
 
-# Those of releases 0.3 and 0.2, the latest first. A library has the name of its first function.
-EARLIER_FUNCTIONS = (b"kvpact_1a4d93356449", b"kvpact_d9457a2ce3ec")
+# Those of 0.4, 0.3 and 0.2, the latest first. A library has the name of its first function.
+EARLIER_FUNCTIONS = (b"kvpact_276a0f653d23", b"kvpact_1a4d93356449", b"kvpact_d9457a2ce3ec")
 
 # Valkey lets a library call nothing while it loads, so the files run at the first call. Their
 # local variables then last from call to call. The function is not declared read-only even for

@@ -19,8 +19,9 @@ from typing import Protocol
 
 from kvpact.backends.valkey.jobs import Check, LinkJob
 from kvpact.backends.valkey.location import ValkeyLocation
+from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.progress import Progress
-from kvpact.backends.valkey.server import Server, ServerError, Setup
+from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.backends.valkey.stream import Stream
 from kvpact.wire.loop import Loop
 
@@ -55,9 +56,14 @@ def start_thread(work: Callable[[], None]) -> None:
 
 class ValkeyLink:
     def __init__(
-        self, location: ValkeyLocation, address: str, loop: Loop, owner: LinkOwner
+        self,
+        location: ValkeyLocation,
+        address: str,
+        loop: Loop,
+        owner: LinkOwner,
+        prepare: Callable[[Server], Setup],
     ) -> None:
-        self._loop, self._owner = loop, owner
+        self._loop, self._owner, self._prepare = loop, owner, prepare
         self._jobs: SimpleQueue[list[LinkJob]] = SimpleQueue()
         self._added: list[LinkJob] = []
         self.looking_up = True  # until the server's name has led to its last address
@@ -119,7 +125,7 @@ class ValkeyLink:
         try:
             with Server(location, address, on_last_address=self._found) as server:
                 self._found()
-                setup = server.prepare()
+                setup = self._prepare(server)
                 stream = self._open(server)
                 self._report(partial(self._owner.opened, setup))
                 jobs = self._serve(stream, [])

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from kvpact.backends.valkey.keys import HASH_SLOTS, KEY_PATTERN, retirement
 from kvpact.backends.valkey.location import ValkeyLocation
-from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.server import FULL, Server, ServerError
 from kvpact.backends.valkey.slices import STAGING_LIFE_S
 from kvpact.identity import generation_id
 
@@ -95,10 +95,22 @@ def _members(location: ValkeyLocation) -> tuple[dict[str, list[str]], int]:
 
 
 def _retire_on(server: Server, generation: bytes) -> None:
-    name = retirement(generation)
-    server.ask("FUNCTION", "LOAD", "REPLACE", _MARK % (name, name))
+    try:
+        _refuse(server, generation)
+    except ServerError as error:
+        if str(error) != FULL:
+            raise
+        _sweep(server, generation)  # to make room
+        _refuse(server, generation)
     _sweep(server, generation)
     _sweep(server, generation)  # publishing renames a key, which a scan may then miss
+
+
+def _refuse(server: Server, generation: bytes) -> None:
+    server.load_library()
+    server.call("retire", "", generation)
+    name = retirement(generation)
+    server.ask("FUNCTION", "LOAD", "REPLACE", _MARK % (name, name))
 
 
 def _sweep(server: Server, generation: bytes) -> None:

@@ -5,7 +5,7 @@
 
 -- As in codes.py, and jobs.py for MOVED and GIVE_UP.
 local STAGED, STORED, HIT, ABSENT, RIVAL_WRITE = '\1', '\2', '\3', '\4', '\5'
-local MOVED, CANCELLED, GIVE_UP = '\9', '\15', '\255'
+local RETIRED, MOVED, CANCELLED, GIVE_UP = '\8', '\9', '\15', '\255'
 
 -- Two offloads may each wait for the other, so the lower stamp has more patience with a complete
 -- write and less with a claim. A server sees progress only when a batch has arrived in full.

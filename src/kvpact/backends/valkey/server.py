@@ -1,12 +1,10 @@
-"""Connecting to one Valkey server, and deciding whether it is safe to use. Everything blocks."""
+"""A connection to one Valkey server. Everything blocks."""
 
 import os
 import re
 import socket
-import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any
 
 from valkey import Connection, exceptions
@@ -18,19 +16,18 @@ from kvpact.backends.valkey.upgrade import replace_earlier_libraries
 from kvpact.wire.address import split_address
 
 PASSWORD_VARIABLE = "KVPACT_VALKEY_PASSWORD"
-OLDEST_VERSION = (7, 2)
 TIMEOUT_S = 2.0
-WITNESSES = 2
-WITNESS_TIMEOUT_S = 0.1  # so that one which is down does not make this server seem down
 REFUSED = "REFUSED "
+FULL = "it is too full to load a function; raise its maxmemory, or retire a generation"
 
 
 class ServerError(ConnectionError):
-    """Safe to show. `final` means that only a change of setup can help."""
+    """Safe to show. `final` means that only a change of setup can help, and `vacant` that the
+    server is not at its address."""
 
-    def __init__(self, cause: str, final: bool = False) -> None:
+    def __init__(self, cause: str, final: bool = False, vacant: bool = False) -> None:
         super().__init__(cause)
-        self.final = final
+        self.final, self.vacant = final, vacant
 
 
 def error_from_reply(text: str) -> ServerError:
@@ -39,14 +36,6 @@ def error_from_reply(text: str) -> ServerError:
     if refused:
         return ServerError(f"unsafe for kvpact: {reason}", final=True)
     return ServerError(f"Valkey answered: {text[:200]}", final="ACL failure" in text)
-
-
-@dataclass(frozen=True)
-class Setup:
-    topology: Topology
-    process: str  # differs between servers, and after a restart
-    advice: str
-    replaced_s: float | None  # when the cluster last saw another process in this one's place
 
 
 class _Connection(Connection):
@@ -115,7 +104,15 @@ class Server:
         connection = self._connection
         with self._explained():
             connection.send_packed_command(connection.pack_commands(commands))
-            return [connection.read_response() for _ in commands]
+            replies, errors = [], []
+            for _ in commands:  # all are read, so that the connection can go on
+                try:
+                    replies.append(connection.read_response())
+                except exceptions.ResponseError as error:
+                    errors.append(error)
+            if errors:
+                raise errors[0]
+            return replies
 
     def info(self, *sections: str) -> dict[str, str]:
         lines = self.ask("INFO", *sections).decode(errors="replace").splitlines()
@@ -131,18 +128,14 @@ class Server:
             )
         return Topology.of_one(self.address)
 
-    def prepare(self) -> Setup:
-        """Check the setup and load the library, which repeats at each call what can change."""
-        version = self.info("server").get("redis_version", "0")
-        if tuple(int(part) for part in version.split(".")[:2] if part.isdigit()) < OLDEST_VERSION:
-            raise ServerError("it is too old; use Valkey 7.2 or later", final=True)
-        topology = self.topology()
-        self.load_library()
-        self.call("check")
-        process = self.process()
-        return Setup(
-            topology, process, self._eviction_advice(), self._ask_witnesses(topology, process)
-        )
+    def meet(
+        self, topology: Topology, name: str, timeout_s: float, stack: ExitStack
+    ) -> tuple["Server", Topology]:
+        """Another member of its cluster, and that one's view."""
+        other = stack.enter_context(Server(self.location, topology.addresses[name], timeout_s))
+        if (seen := other.topology()).myself != name:
+            raise ServerError("another server answers there", vacant=True)
+        return other, seen
 
     def process(self) -> str:
         return self.info("server")["run_id"]
@@ -161,23 +154,6 @@ class Server:
                 if "already exists" not in str(error):  # another executor was quicker
                     raise
 
-    def _ask_witnesses(self, topology: Topology, process: str) -> float | None:
-        """Tell the next servers of the cluster who answers here, and hear who did before."""
-        others = sorted(set(topology.servers) - {self.address}, key=lambda a: (a < self.address, a))
-        times_s = []
-        for address in others[:WITNESSES] if topology.clustered else ():
-            with suppress(ServerError), Server(self.location, address, WITNESS_TIMEOUT_S) as other:
-                other.load_library()
-                if (ago_ms := other.call("witness", topology.myself, process)) >= 0:
-                    times_s.append(time.monotonic() - ago_ms / 1000)
-        return max(times_s, default=None)
-
-    def _eviction_advice(self) -> str:
-        memory = self.info("memory")
-        if memory.get("maxmemory") != "0" and memory.get("maxmemory_policy", "").endswith("-lru"):
-            return ""
-        return "may fill up and stay full; set maxmemory, and maxmemory-policy allkeys-lru"
-
     @contextmanager
     def _explained(self) -> Iterator[None]:
         """The client's own errors may quote a command, so they are never chained."""
@@ -192,12 +168,15 @@ class Server:
         except exceptions.ReadOnlyError:
             cause = "unsafe for kvpact: it is a replica; use servers without replicas"
             failure = ServerError(cause, final=True)
+        except exceptions.OutOfMemoryError:
+            failure = ServerError(FULL)
         except exceptions.ResponseError as error:
             failure = error_from_reply(str(error).partition(", with args")[0])
         except exceptions.InvalidResponse:
             failure = ServerError("it does not answer as Valkey does", final=True)
         except exceptions.ValkeyError as error:
-            failure = ServerError(str(error))
+            refused = isinstance(error.__context__, ConnectionRefusedError)
+            failure = ServerError(str(error), vacant=refused)
         else:
             return
         raise failure from None

@@ -12,7 +12,7 @@ from kvpact.wire.address import tune
 READ_BUFFER_BYTES = 64 << 10
 CHUNK_BYTES = 1 << 20  # of what is copied before it is sent, or read to be thrown away
 MAX_LINE_BYTES = 1024
-REDIRECTS = (b"-MOVED ", b"-ASK ")
+REDIRECTS = (b"-MOVED ", b"-ASK ", b"-CLUSTERDOWN Hash slot not served")
 
 Buffer = bytes | memoryview
 

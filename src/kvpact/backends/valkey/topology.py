@@ -18,6 +18,10 @@ class Topology:
     slots: dict[str, int] = field(default_factory=lambda: {"": (1 << HASH_SLOTS) - 1})
     addresses: dict[str, str] = field(default_factory=dict)  # by name
     members: tuple[str, ...] = ()  # the name of each range's server
+    # Names. Replicas and servers that are still being introduced serve nothing.
+    idle: frozenset[str] = frozenset()
+    unlinked: frozenset[str] = frozenset()  # from the server that was asked
+    failed: frozenset[str] = frozenset()  # by a majority's word, so they have stopped serving
 
     @classmethod
     def of_one(cls, address: str) -> "Topology":
@@ -28,8 +32,10 @@ class Topology:
         """From the answer that the server at `asked` gave to CLUSTER NODES."""
         ranges, replicas = [], []
         myself, masks, addresses = "", {}, {}
+        states: dict[str, set[str]] = {}
         for line in cluster_nodes.splitlines():
-            name, endpoint, flags, _, _, _, _, _, *slots = line.split()
+            name, endpoint, flags, _, _, _, _, link, *slots = line.split()
+            states[name] = {*flags.split(","), link}
             host, _, port = endpoint.partition("@")[0].rpartition(":")
             address = join_address(host or split_address(asked)[0], int(port))
             if "myself" in flags.split(","):
@@ -41,7 +47,17 @@ class Topology:
             masks[name], addresses[name] = slot_mask(slots), address
         ranges.sort()
         served, members = tuple(each[:3] for each in ranges), tuple(each[3] for each in ranges)
-        return cls(served, True, tuple(replicas), myself, masks, addresses, members)
+        idle, unlinked, failed = (
+            frozenset(name for name, state in states.items() if state & words)
+            for words in ({"slave", "handshake"}, {"disconnected"}, {"fail"})
+        )
+        return cls(
+            served, True, tuple(replicas), myself, masks, addresses, members, idle, unlinked, failed
+        )
+
+    def has_stopped(self, name: str, is_vacant: bool) -> bool:
+        """Whether a member that does not answer is known to serve nobody else either."""
+        return name in self.failed or (is_vacant and name in self.unlinked)
 
     def moved(self, addresses: Mapping[str, str]) -> "Topology":
         """With other addresses for the servers that are named."""
@@ -56,13 +72,12 @@ class Topology:
     def servers(self) -> list[str]:
         return sorted({server for _, _, server in self.ranges})
 
-    @property
-    def unassigned(self) -> int:
-        return HASH_SLOTS - sum(last + 1 - first for first, last, _ in self.ranges)
-
     def owners(self) -> list[str]:
-        """By hash slot, if none is unassigned."""
-        return [server for first, last, server in self.ranges for _ in range(first, last + 1)]
+        """By hash slot. One that has no server goes to a neighbour, which turns its blocks away."""
+        owners: list[str] = []
+        for _, last, server in self.ranges:
+            owners += [server] * (last + 1 - len(owners))
+        return owners + owners[-1:] * (HASH_SLOTS - len(owners))
 
 
 def slot_mask(ranges: Iterable[str]) -> int:

@@ -1,21 +1,40 @@
 -- Takes over the labels under which an earlier release's library kept blocks. See upgrade.py.
 
--- `arguments[2]` is the keys of blocks on which that library has just begun write `arguments[3]`.
+-- By slot, the labels of the keys on which an earlier library has just begun write `stamp`.
+local function read_labels(keys, stamp)
+  local found = {}
+  for block in string.gmatch(keys or '', '%S+') do
+    local state = redis.pcall('HGET', block, 'state')
+    if type(state) == 'string' then found[slot_of(block)] = sub(state, 1, STAMP) end
+    redis.pcall('DEL', block, block .. stamp) -- fails if the slot has just left
+  end
+  return found
+end
+
+-- The arguments are that stamp, and the keys that show the latest library's labels. If an older one
+-- stood beside it, two more lists show its labels before and after it was told to end any era but a
+-- brand new one. Where those differ it was in use, and may have known of a write that the other
+-- missed: so there the two must agree.
 function requests.inherit(arguments)
   local is_first = calls == 1 -- or else this library began those writes itself
   check_setup()
-  for block in string.gmatch(arguments[2], '%S+') do
-    local state = redis.pcall('HGET', block, 'state')
-    if is_first and type(state) == 'string' then
-      inherited_labels[slot_of(block)] = sub(state, 1, STAMP)
+  local stamp = arguments[2]
+  local latest, older = read_labels(arguments[3], stamp), read_labels(arguments[4], stamp)
+  local afterwards = read_labels(arguments[5], stamp)
+  for slot, label in pairs(is_first and latest or {}) do
+    local is_unused = older[slot] and older[slot] == afterwards[slot]
+    if not arguments[4] or is_unused or older[slot] == label then
+      labels[slot], unconfirmed[slot] = label, true
     end
-    redis.pcall('DEL', block, block .. arguments[3]) -- fails if the slot has just left
   end
   if is_first then -- those blocks may be as old as the process
     era_began_ms = now_ms - 1000 * (match(call('INFO', 'server'), 'uptime_in_seconds:(%d+)') + 1)
   end
   return 0
 end
+
+-- Replicas of every earlier release ask this. No export needs their help any more.
+function requests.failed_exports() return {} end
 
 -- Replicas of 0.2 must get through their opening questions, or they could not report a move.
 requests['kvpact_d9457a2ce3ec bequests'] = function() return {0} end

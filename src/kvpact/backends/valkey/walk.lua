@@ -89,8 +89,8 @@ end
 -- shared, viral and copy, and then the fork points, as `Reach` describes them. It is a lone 0 if
 -- the walk comes to a block whose slot is elsewhere.
 function requests.walk(arguments)
-  check_setup()
-  checked = true
+  checked = false
+  check_once()
   local blocks = {}
   for block in string.gmatch(arguments[2], '%S+') do blocks[#blocks + 1] = block end
   local done, answer = pcall(walk, blocks, arguments[3] == 'wait')

@@ -1,0 +1,81 @@
+"""Takes a verdict to its write, if the write's hash slot has been handed over since."""
+
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from queue import SimpleQueue
+
+from kvpact.backends.valkey.jobs import MOVED
+from kvpact.backends.valkey.keys import slot_of_key
+from kvpact.backends.valkey.link import start_thread
+from kvpact.backends.valkey.location import ValkeyLocation
+from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.wire.links import EventLoop
+
+TIMEOUT_S = 0.5
+GAP_S = 0.05
+AWAITED_S = 0.5  # after which `stored` is reported, and the verdict goes on alone
+LIFE_S = 60.0
+
+Verdict = tuple[bytes, bytes, int]
+"""A step, a block's key and a write's stamp."""
+
+
+@dataclass
+class _Parcel:
+    verdicts: list[Verdict]
+    done: Callable[[], None] | None
+    since_s: float
+
+
+class Forwarder:
+    def __init__(
+        self,
+        location: ValkeyLocation,
+        loop: EventLoop,
+        owner: Callable[[int], str],
+        redirected: Callable[[str], None],
+    ) -> None:
+        """`owner` gives a hash slot's server. `redirected` is told of one that refused."""
+        self._location, self._call_loop = location, loop.call_from_thread
+        self._owner, self._redirected = owner, redirected
+        self._parcels: SimpleQueue[_Parcel] = SimpleQueue()
+        self._started = False
+
+    def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None:
+        """Called on the loop's thread, as `done` will be."""
+        self._parcels.put(_Parcel(verdicts, done, time.monotonic()))
+        if not self._started:
+            self._started = True
+            start_thread(self._run)
+
+    def _run(self) -> None:
+        parcels: list[_Parcel] = []
+        while True:
+            while not (parcels and self._parcels.empty()):
+                parcels.append(self._parcels.get())
+            arrived = self._deliver({verdict for each in parcels for verdict in each.verdicts})
+            now_s = time.monotonic()
+            for parcel in parcels:
+                parcel.verdicts = [verdict for verdict in parcel.verdicts if verdict not in arrived]
+                if parcel.done and (not parcel.verdicts or now_s - parcel.since_s > AWAITED_S):
+                    self._call_loop(parcel.done)
+                    parcel.done = None
+            parcels = [each for each in parcels if each.verdicts and now_s - each.since_s < LIFE_S]
+            time.sleep(GAP_S)
+
+    def _deliver(self, verdicts: set[Verdict]) -> set[Verdict]:
+        by_address = defaultdict(list)
+        for verdict in verdicts:
+            by_address[self._owner(slot_of_key(verdict[1]))].append(verdict)
+        arrived = set()
+        for address, some in by_address.items():
+            with suppress(ServerError), Server(self._location, address, TIMEOUT_S) as server:
+                for step, key, stamp in some:
+                    if server.call(step, key, b"%016x" % stamp, "forwarded")[0] == MOVED:
+                        self._redirected(address)
+                    else:
+                        arrived.add((step, key, stamp))
+        return arrived

@@ -1,0 +1,58 @@
+-- Which blocks count in each hash slot. A block's state starts with a label, and counts only if
+-- that is its slot's. A server that stands alone has one slot, 0.
+--
+-- A migration that is abandoned leaves copies of keys on another server, and a later one can bring
+-- them into service. The library runs only when called, and cannot tell afterwards which keys went
+-- where. So it keeps one rule: no write becomes complete under a label that a copy may bear. Before
+-- such a write, the keys that are here get a new label. Every copy that counts is thus up to date.
+
+local labels -- by slot, for those that this server holds; see handover.lua
+local uncopied -- true by slot, if no key can have been copied since it got its label
+local label_count = 0
+
+local CRC = {}
+for byte = 0, 255 do
+  local crc = byte * 256
+  for _ = 1, 8 do crc = crc < 32768 and crc * 2 or bit.bxor(crc * 2, 0x11021) end
+  CRC[byte] = crc
+end
+
+local last_block, last_slot
+
+local function slot_of(block)
+  if not clustered then return 0 end
+  if block ~= last_block then
+    local tag, crc, xor = match(block, '{(.-)}'), 0, bit.bxor
+    for i = 1, #tag do
+      crc = xor(crc % 256 * 256, CRC[xor((crc - crc % 256) / 256, string.byte(tag, i))])
+    end
+    last_block, last_slot = block, crc % 16384
+  end
+  return last_slot
+end
+
+local complete = bounded_table(16384) -- the keys of the latest writes that have been in doubt here
+
+-- Gives the slot a label that no copy bears. The blocks that bear `old`, if any, go on counting.
+-- Returns how many keys that took.
+local function relabel(slot, old)
+  label_count = label_count + 1
+  local new = sub(redis.sha1hex(era .. label_count), 1, STAMP)
+  local keys = old and call('CLUSTER', 'GETKEYSINSLOT', slot, 2147483647) or {}
+  for _, key in ipairs(keys) do
+    local state = find(key, '^kvpact:{.*[%x}]$') and redis.pcall('HGET', key, 'state')
+    if type(state) == 'string' and sub(state, 1, STAMP) == old then
+      call('HSET', key, 'state', new .. sub(state, STAMP + 1))
+      for at = 2 * STAMP + 1, #state, ENTRY do
+        complete.set(key .. sub(state, at, at + STAMP - 1), true)
+      end
+    end
+  end
+  labels[slot], uncopied[slot] = new, true
+  return #keys
+end
+
+local function disown_copies(block)
+  local slot = slot_of(block)
+  if clustered and not uncopied[slot] then relabel(slot, labels[slot]) end
+end

@@ -1,0 +1,73 @@
+"""Makes a server ready for a link's work, or says why it is not safe to use."""
+
+import time
+from contextlib import ExitStack
+from dataclasses import dataclass
+
+from kvpact.backends.valkey.handover import Locate, take_slots
+from kvpact.backends.valkey.retirements import Retirements
+from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.topology import Topology
+
+OLDEST_VERSION = (7, 2)
+WITNESSES = 2
+WITNESS_TIMEOUTS_S = (0.1, 1.0)  # at first, one that is down must not make this server seem down
+
+
+@dataclass(frozen=True)
+class Setup:
+    topology: Topology
+    process: str  # differs between servers, and after a restart
+    advice: str
+    replaced_s: float | None  # when the cluster last saw another process in this one's place
+
+
+def prepare(server: Server, retirements: Retirements, locate: Locate = lambda seen: seen) -> Setup:
+    """Check the setup and load the library, which repeats at each call what can change."""
+    version = server.info("server").get("redis_version", "0")
+    if tuple(int(part) for part in version.split(".")[:2] if part.isdigit()) < OLDEST_VERSION:
+        raise ServerError("it is too old; use Valkey 7.2 or later", final=True)
+    topology = server.topology()
+    server.load_library()
+    server.call("check")
+    retirements.exchange(server)
+    process, replaced_s = server.process(), None
+    if topology.clustered:
+        replaced_s = _ask_witnesses(server, locate(topology), process)
+        take_slots(server, retirements, locate)
+    return Setup(topology, process, _eviction_advice(server), replaced_s)
+
+
+def _ask_witnesses(server: Server, topology: Topology, process: str) -> float | None:
+    """Tell the next servers of the cluster who answers here, and hear who did before.
+
+    A process tells all members of itself when it takes its hash slots, so any one can testify.
+    """
+    others = topology.addresses.keys() - topology.idle - {topology.myself}
+    unheard = sorted(others, key=lambda name: (name < topology.myself, name))
+    answers: list[float | None] = []
+    for timeout_s in WITNESS_TIMEOUTS_S:
+        asked, unheard = unheard, []
+        for name in asked:
+            try:
+                with ExitStack() as stack:
+                    witness, _ = server.meet(topology, name, timeout_s, stack)
+                    witness.load_library()
+                    ago_ms = witness.call("witness", topology.myself, process)
+                answers.append(time.monotonic() - ago_ms / 1000 if ago_ms >= 0 else None)
+            except ServerError as error:
+                if not topology.has_stopped(name, error.vacant):
+                    unheard.append(name)
+                    cause = f"{topology.addresses[name]}: {error}"
+            if answers and len(answers) + len(unheard) >= WITNESSES:
+                break
+        if answers or not unheard:
+            return max((at_s for at_s in answers if at_s is not None), default=None)
+    raise ServerError(f"no other server of its cluster can vouch for it; {cause}")
+
+
+def _eviction_advice(server: Server) -> str:
+    memory = server.info("memory")
+    if memory.get("maxmemory") != "0" and memory.get("maxmemory_policy", "").endswith("-lru"):
+        return ""
+    return "may fill up and stay full; set maxmemory, and maxmemory-policy allkeys-lru"

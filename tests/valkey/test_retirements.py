@@ -1,0 +1,91 @@
+"""A retired generation stays retired, whatever a server forgets."""
+
+import pytest
+from cluster import eventually
+
+from kvpact import Reason
+from kvpact.backends.valkey.library import FUNCTION
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.retire import retire
+from kvpact.identity import generation_id
+
+pytestmark = [pytest.mark.valkey, pytest.mark.slow]
+KEYS = [b"%d" % n for n in range(16)]
+
+
+def offload(replica):
+    return set(replica.run("offload", KEYS, range(16)).reasons)
+
+
+def retire_old(store):
+    assert retire(parse_location(store.url), "old") == [None] * len(store)
+
+
+def straggler(cluster, store):
+    return cluster.replica(ranks=1, store=store.url, generation="old")
+
+
+def restart(server):
+    server.kill()
+    server.start()
+
+
+def test_a_restarted_server_hears_of_retirements_from_the_others(cluster, start):
+    store = start(2)
+    retire_old(store)
+    restart(store[0])
+    assert offload(straggler(cluster, store)) == {Reason.RETIRED}
+
+
+def test_a_restarted_server_reads_its_own_marks(cluster, start):
+    store = (server,) = start()
+    retire_old(store)
+    server.ask("SAVE")
+    restart(server)
+    assert offload(straggler(cluster, store)) == {Reason.RETIRED}
+
+
+@pytest.mark.parametrize("forget", [restart, lambda server: server.ask("FUNCTION", "FLUSH")])
+def test_a_lone_server_hears_of_retirements_from_a_replica_of_any_generation(
+    cluster, start, forget
+):
+    store = (server,) = start()
+    replica = cluster.replica(ranks=1, store=store.url, generation="new")
+    retire_old(store)
+    looks = server.calls("function|list")
+    eventually(lambda: server.calls("function|list") > looks)
+    forget(server)
+    eventually(lambda: offload(replica) == {None}, 10)
+    assert offload(straggler(cluster, store)) == {Reason.RETIRED}
+
+
+def test_a_block_that_escapes_the_sweep_is_not_served(cluster, start):
+    store = (server,) = start()
+    replica = straggler(cluster, store)
+    assert offload(replica) == {None}
+    server.ask("FCALL", FUNCTION, 0, "retire", "", generation_id("old"))
+    assert not any(replica.run("lookup", KEYS).ok)
+
+
+def test_an_offload_searches_no_list_of_retirements(cluster, start):
+    store = (server,) = start()
+    retire_old(store)
+    replica = cluster.replica(ranks=1, store=store.url, generation="new")
+    looks = server.calls("function|list")
+    for _ in range(20):
+        assert offload(replica) == {None}
+    assert server.calls("function|list") == looks
+
+
+@pytest.mark.parametrize("has_library", [True, False])
+def test_a_full_server_that_evicts_nothing_can_retire(cluster, start, has_library):
+    store = (server,) = start(1, "--maxmemory-policy", "noeviction")
+    replica = cluster.replica(ranks=1, store=store.url, generation="old", slice_bytes=1 << 20)
+    assert offload(replica) == {None}
+    replica.close()
+    if not has_library:
+        server.ask("FUNCTION", "FLUSH")
+    server.ask("CONFIG", "SET", "maxmemory", "12mb")
+    retire_old(store)
+    assert server.ask("DBSIZE") == 0
+    assert offload(straggler(cluster, store)) == {Reason.RETIRED}
