@@ -1,5 +1,7 @@
 """Work that arrives late, or that nobody waits for any more, changes nothing on a server."""
 
+import math
+import re
 import time
 
 import pytest
@@ -16,6 +18,12 @@ SLICE_BYTES = 256 << 10
 def offload(replica, label):
     replica.fill(0, label)
     return replica.run("offload", [b"a"], [0]).ok == (True,)
+
+
+def linked(server):
+    """The ids of the connections whose last command was a call of the library."""
+    clients = server.ask("CLIENT", "LIST")
+    return set(re.findall(rb"(?m)^id=(\d+) .* cmd=fcall", clients))
 
 
 def test_slices_that_arrive_on_a_replaced_link_make_no_write(cluster, start):
@@ -79,3 +87,44 @@ def test_reloads_that_have_ended_are_not_fetched(cluster, start):
     proxy.release()
     eventually(lambda: replica.run("lookup", [b"a"]).ok == (True,))
     assert server.calls("hmget") <= 2
+
+
+def test_a_deadline_in_the_middle_of_a_slice_frees_its_slot_and_closes_no_link(cluster, start):
+    (server,) = start()
+    proxy = cluster.enter_context(Proxy(server.address))
+    replica = cluster.replica(ranks=1, store=f"valkey://{proxy.address}", slice_bytes=1 << 20)
+    assert offload(replica, "first")
+    links = linked(server)
+    proxy.hold(DOWN, after_bytes=600 << 10)
+    assert replica.run("reload", [b"a"], [1], deadline_s=0.2).reasons == ("deadline",)
+    replica.fill(1, "reused")
+    proxy.release()
+    assert replica.run("lookup", [b"a"]).ok == (True,)
+    assert replica.holds(1, "reused")
+    assert linked(server) >= links
+
+
+@pytest.mark.parametrize("cancelled", [False, True])
+def test_an_offload_that_has_ended_gives_its_slots_back_while_its_bytes_move(
+    cluster, start, cancelled
+):
+    (server,) = start()
+    proxy = cluster.enter_context(Proxy(server.address))
+    replica = cluster.replica(
+        ranks=1, store=f"valkey://{proxy.address}", slots=2, slice_bytes=16 << 20
+    )
+    assert offload(replica, "first")
+    replica.fill(1, "ended")
+    proxy.bytes_per_s, sent = 8 << 20, sum(proxy.sent_up.values())
+    (ended,) = replica.submit("offload", [b"a"], [1], **({} if cancelled else {"deadline_s": 0.3}))
+    (other,) = replica.submit("offload", [b"b"], [0])
+    if cancelled:
+        eventually(lambda: sum(proxy.sent_up.values()) > sent + (1 << 20))
+        ended.cancel()
+    assert ended.result(10).ok == (False,)
+    assert sum(proxy.sent_up.values()) < sent + (16 << 20)
+    replica.fill(1, "reused")
+    proxy.bytes_per_s = math.inf
+    assert other.result(10).ok == (True,)
+    assert replica.run("reload", [b"a"], [1]).ok == (True,)
+    assert replica.holds(1, "first")

@@ -128,7 +128,8 @@ class ValkeyClient:
         )
 
     def abandon(self, batch: Batch) -> bool:
-        return self._jobs[batch].abandon()
+        self._jobs[batch].abandon()
+        return True
 
     def close(self) -> None:
         for link in self.links:

@@ -5,7 +5,6 @@ write may be published in between, so a slice counts only with the stamp that th
 """
 
 import struct
-import threading
 import time
 from binascii import hexlify, unhexlify
 from collections.abc import Callable, Sequence
@@ -14,7 +13,7 @@ from kvpact import codes
 from kvpact.backends.base import Batch, Step, Task, salts
 from kvpact.backends.valkey.keys import block_keys, write_key
 from kvpact.backends.valkey.library import FUNCTION
-from kvpact.backends.valkey.slices import FIELDS_A_SLICE, SliceFields
+from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
 from kvpact.timing import NODE_SILENCE_S
 from kvpact.wire.store_messages import HELD, Reach, Serial, first_stamp
@@ -108,12 +107,15 @@ class BatchJob(LinkJob):
         self._open = list(range(len(batch.positions)))  # indexes that have no answer yet
         patience_s = self._patience_s(queued_for_s) * batch.task.patient
         self._patient_until_s = time.monotonic() + patience_s
-        # Taken by whoever has the slots: the link while it may touch them, or `abandon` for good.
-        self._slots_lock = threading.Lock()
+        self._loan = Loan()
 
-    def abandon(self) -> bool:
-        """Called on the loop's thread. True if the job will not touch its slots from now on."""
-        return self._slots_lock.acquire(blocking=False)
+    def abandon(self) -> None:
+        """Called on the loop's thread. The job writes to no slot from now on.
+
+        Slices that are being sent may still be read. That is harmless: this rank will not vote for
+        their write, so it is never served.
+        """
+        self._loan.end()
 
     def _patience_s(self, queued_for_s: float) -> float:
         return PATIENCE_S
@@ -182,7 +184,7 @@ class GetJob(_Read):
     def send(self, stream: Stream) -> None:
         keys = self._asked()[1]
         # Replies that wait for this link count against the server's memory, and evict its blocks.
-        self._abandoned = self._slots_lock.locked()
+        self._abandoned = self._loan.has_ended
         if self._abandoned:
             return
         fetches = map(self._slices.fetch, keys) if self._fetching else ()
@@ -209,14 +211,8 @@ class GetJob(_Read):
     def _read_slice(self, stream: Stream, i: int, slot: int, salt: int) -> None:
         if self.codes[i] != codes.HIT:
             stream.skip_reply()
-        elif self._slots_lock.acquire(blocking=False):
-            try:
-                self.codes[i] = self._slices.read(stream, slot, self.stamps[i], salt)
-            finally:
-                self._slots_lock.release()
         else:
-            self.codes[i] = codes.CANCELLED
-            stream.skip_reply()
+            self.codes[i] = self._slices.read(stream, self._loan, slot, self.stamps[i], salt)
 
 
 class PutJob(BatchJob):
@@ -229,8 +225,7 @@ class PutJob(BatchJob):
         assert task.offload
         positions, keys = self._asked()
         stamps = own_stamps(task, positions)
-        # The lock is kept, since the kernel may read the slots until the server has answered.
-        self._sending = not self._sent and self._slots_lock.acquire(blocking=False)
+        self._sending = not (self._sent or self._loan.has_ended)
         if self._sending:
             self._sent, salted = True, salts(task, positions, stamps)
             for position, key, stamp, salt in zip(positions, keys, stamps, salted, strict=True):

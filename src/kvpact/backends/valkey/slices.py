@@ -5,13 +5,14 @@ one, and the allocator would round it up by a quarter. So its last bytes go in a
 """
 
 import struct
+import threading
 from collections.abc import Sequence
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 from kvpact import codes
 from kvpact.backends.base import Slots
-from kvpact.backends.valkey.stream import Stream, command
+from kvpact.backends.valkey.stream import PIECE_BYTES, Stream, command
 
 FIELDS_A_SLICE = 2
 TAIL_BYTES = 32
@@ -20,6 +21,24 @@ SEND_FILE_BYTES = 32 << 10  # a span, on average
 TRAILER = struct.Struct("<QQ")  # the stamp and the checksum
 
 Span = tuple[int, int, int]
+
+
+class Loan:
+    """A job's right to write to its slots, which the loop's thread can end at any moment."""
+
+    def __init__(self) -> None:
+        self.has_ended = False
+        self._lock = threading.Lock()
+
+    def end(self) -> None:
+        self.has_ended = True
+        with self._lock:
+            pass
+
+    def copy(self, source: memoryview, target: memoryview) -> None:
+        with self._lock:
+            if not self.has_ended:
+                target[:] = source
 
 
 class SliceFields:
@@ -54,24 +73,25 @@ class SliceFields:
         """The command whose reply `read` takes."""
         return self._fetch % (len(key), key)
 
-    def read(self, stream: Stream, slot: int, stamp: int, salt: int) -> int:
+    def read(self, stream: Stream, loan: Loan, slot: int, stamp: int, salt: int) -> int:
         """HIT if the slot now holds the slice of the write with this stamp, or why not."""
         stream.number(b"*")
         if (length := stream.number(b"$")) != self._body_bytes:
             stream.skip_string(length)
             stream.skip_reply()
             return codes.ABSENT if length < 0 else codes.CHECKSUM
-        for view in self._views(self._body, slot):
-            stream.read_into(view)
+        state = xxh3_64()
+        _fill(self._views(self._body, slot), stream, loan, state)
         stream.read(2)
         if (length := stream.number(b"$")) != self._tail_bytes:
             stream.skip_string(length)
             return codes.CHECKSUM
-        for view in self._views(self._tail, slot):
-            stream.read_into(view)
+        _fill(self._views(self._tail, slot), stream, loan, state)
         found_stamp, checksum = TRAILER.unpack_from(stream.read(TRAILER.size + 2))
-        if checksum ^ self._checksum(slot) != salt ^ stamp ^ found_stamp:
+        if checksum ^ state.intdigest() != salt ^ stamp ^ found_stamp:
             return codes.CHECKSUM
+        if loan.has_ended:
+            return codes.CANCELLED
         return codes.HIT if found_stamp == stamp else codes.RIVAL_WRITE
 
     def _views(self, spans: Sequence[Span], slot: int) -> list[memoryview]:
@@ -86,6 +106,16 @@ class SliceFields:
         for view in views:
             state.update(view)
         return state.intdigest()
+
+
+def _fill(views: list[memoryview], stream: Stream, loan: Loan, checksum: xxh3_64) -> None:
+    """By way of a buffer, so that no wait for the server holds a slot."""
+    for view in views:
+        for at in range(0, len(view), PIECE_BYTES):
+            target = view[at : at + PIECE_BYTES]
+            piece = stream.read_piece(len(target))
+            checksum.update(piece)
+            loan.copy(piece, target)
 
 
 def cut(spans: Sequence[Span], count: int) -> tuple[list[Span], list[Span]]:

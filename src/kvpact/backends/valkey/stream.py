@@ -11,6 +11,7 @@ from kvpact.wire.address import tune
 
 READ_BUFFER_BYTES = 64 << 10
 CHUNK_BYTES = 1 << 20  # of what is copied before it is sent, or read to be thrown away
+PIECE_BYTES = 256 << 10  # it stays in a core's cache
 MAX_LINE_BYTES = 1024
 REDIRECTS = (b"-MOVED ", b"-ASK ", b"-CLUSTERDOWN Hash slot not served")
 
@@ -35,6 +36,7 @@ class Stream:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         self.slice_bytes_read = 0
         self._sock = sock
+        self._piece = memoryview(b"")
         self._unsent: list[Buffer] = []
         self._unsent_bytes = 0
         self._reader = io.BufferedReader(io.FileIO(sock.fileno(), closefd=False), READ_BUFFER_BYTES)
@@ -82,10 +84,15 @@ class Stream:
             raise ServerError("Valkey closed the connection")
         return data
 
-    def read_into(self, view: memoryview) -> None:
-        if self._reader.readinto(view) != len(view):
+    def read_piece(self, count: int) -> memoryview:
+        """Up to PIECE_BYTES of a slice. The next piece overwrites them."""
+        if len(self._piece) < count:
+            self._piece = memoryview(bytearray(count))
+        piece = self._piece[:count]
+        if self._reader.readinto(piece) != count:
             raise ServerError("Valkey closed the connection")
-        self.slice_bytes_read += len(view)
+        self.slice_bytes_read += count
+        return piece
 
     def skip_string(self, length: int) -> None:
         """The rest of a string whose length has been read. A null's is negative."""
