@@ -363,7 +363,9 @@ def test_one_server_serves_a_slot_whose_export_failed_only_on_its_source(rig, re
     rig.export(a, b, key)
     rig.wait_for(b, b"success")
     a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
-    if restarted:  # as far as the library can tell, and with no log of the export
+    if restarted:  # as far as the library can tell: a real restart would end its deafness
+        a.ask("CONFIG", "SET", "cluster-slot-migration-log-max-len", 0)
+        eventually(lambda: not a.ask("CLUSTER", "GETSLOTMIGRATIONS"))
         a.ask("FUNCTION", "LOAD", "REPLACE", library.LIBRARY)
     for server in (a, b, a, b, c):
         rig.visit(server)

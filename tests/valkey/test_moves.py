@@ -5,6 +5,7 @@ import signal
 
 import pytest
 from cluster import eventually
+from proxy import Proxy
 from valkey import ResponseError, Valkey
 
 from kvpact.backends.valkey.keys import HASH_SLOTS
@@ -107,6 +108,15 @@ class TestOnServers:
         address.move()
         assert found(cluster.replica(ranks=1, **options), "replaced", "newer") == {None, "newer"}
 
+    def test_a_replica_leaves_a_server_that_only_its_old_links_lead_to(self, cluster, start):
+        proxy = cluster.enter_context(Proxy(start()[0].address))
+        options = {"ranks": 1, "store": f"valkey://{proxy.address}", "slots": 32}
+        replica = cluster.replica(**options)
+        write(replica, "replaced")
+        proxy.target = start()[0].address
+        write(cluster.replica(**options), "newer")
+        eventually(lambda: found(replica, "replaced", "newer") != {"replaced"}, 10)
+
     def test_a_server_is_not_used_while_all_its_witnesses_are_silent(self, start):
         server, *witnesses = start(3)
         server.connect()
@@ -176,6 +186,7 @@ def test_only_another_holder_of_the_same_slots_counts_as_a_replacement():
     visits.begin("b1", member("b", a=0b01, b=0b10), 2.0)
     assert visits.replaced_s("a1", member("a", a=0b01, b=0b10)) is None
     assert visits.replaced_s("a1", member("a", a=0b11, b=0b00)) is None  # a resharding
+    assert visits.replaced_s("a1", member("a", a=0b11)) is None  # and then a removal
     assert visits.replaced_s("a2", member("a", a=0b01, b=0b10)) == 1.0
     visits.begin("x1", member("x", x=0b10, y=0b01), 3.0)  # of another cluster
     assert visits.replaced_s("a1", member("a", a=0b01, b=0b10)) is None

@@ -121,13 +121,15 @@ def test_a_server_is_used_again_once_the_one_that_it_emptied_is_removed(cluster,
     taker, other, leaving = store = start(3, "--repl-diskless-sync-delay", 0)
     replica = cluster.replica(ranks=1, store=store.url)
     assert stores(replica)
-    slots = "SLOTSRANGE", 10922, 16383
+    slots, kept = ("SLOTSRANGE", 10922, 16383), len(KEYS) - leaving.ask("DBSIZE")
     leaving.ask("CLUSTER", "MIGRATESLOTS", *slots, "NODE", taker.ask("CLUSTER", "MYID"))
     eventually(lambda: b"master_link_status:up" in leaving.ask("INFO", "replication"))
     name = leaving.ask("CLUSTER", "MYID")
+    assert not finds(replica)
     leaving.kill()
     for server in (taker, other):
         server.ask("CLUSTER", "FORGET", name)
+    eventually(lambda: sum(replica.run("lookup", KEYS).ok) >= kept, 10)
     eventually(lambda: stores(replica), 10)
     assert finds(replica)
 

@@ -41,7 +41,13 @@ class ValkeyBackend:
         self._visits = Visits(context.notes)
         self._retirements, loop = Retirements(), context.network.loop
         self._follower = TopologyFollower(
-            location, loop, self._worth_asking, self._adopt, self._retirements, self._locate
+            location,
+            loop,
+            self._worth_asking,
+            self._adopt,
+            self._reached,
+            self._retirements,
+            self._locate,
         )
         self._forwarder = Forwarder(location, loop, lambda slot: self.owners[slot], self.redirected)
 
@@ -94,6 +100,7 @@ class ValkeyBackend:
         if check.emptied:
             log.warning("another server has answered in place of %s, so it starts empty", node)
             self.redirected(node)  # it has to take its hash slots again
+        client.process, client.admitted_s = setup.process, check.sent_s
         client.visit = self._visits.begin(setup.process, setup.topology, check.sent_s)
         self._adopt(setup.topology)
         if node in self.nodes:
@@ -125,6 +132,12 @@ class ValkeyBackend:
             self._topology, self.owners, self.nodes = topology, topology.owners(), nodes
             self._visits.follow(topology)
             self.context.listener.nodes_changed()
+
+    def _reached(self, node: str, process: str, dialled_s: float) -> None:
+        """A proxy may keep old links to one server while it leads everybody new to another."""
+        client = self._clients.get(node)
+        if client and client.admitted_s < dialled_s and client.process != process:
+            self.context.listener.failed(node, "another server has its address", False)
 
     def _locate(self, topology: Topology) -> Topology:
         """Until there is a topology, an address may be a seed that leads to several servers."""

@@ -56,6 +56,7 @@ class ValkeyClient:
     ) -> None:
         self.node = node
         self.visit: Visit | None = None  # set once the server may be given work
+        self.process, self.admitted_s = "", inf  # likewise
         self.links: list[ValkeyLink] = []
         self.serial = context.serials.draw(node)
         self._location = location

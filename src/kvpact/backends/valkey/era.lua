@@ -85,7 +85,7 @@ local function check_replication(info, used)
   local has_replica = find(info, ',port=[1-9]') -- a backup's client names no port
   local may_have_replica = backlog
   if backlog and clustered and (replicated or replicating) then
-    era, may_have_replica = nil, find(call('CLUSTER', 'NODES'), '[ ,]slave[ ,]')
+    may_have_replica = find(call('CLUSTER', 'NODES'), '[ ,]slave[ ,]')
   end
   if not primary or has_replica or (may_have_replica and replicated) then
     replicating = true
@@ -94,7 +94,11 @@ local function check_replication(info, used)
   end
   local backlog_was_freed = had_backlog and not backlog and not has_second_id
   local is_harmless = not replicated and (count_calls(used, 'sync') > 0 or backlog_was_freed)
-  if replicating or (replid ~= seen_replid and not is_harmless) then era = nil end
+  -- A replica of a cluster's primary can take no write until the primary has yielded its slots.
+  local has_stayed_primary = clustered and primary and not has_second_id
+  if (replicating or (replid ~= seen_replid and not is_harmless)) and not has_stayed_primary then
+    era = nil
+  end
   seen_replid, had_backlog = replid, backlog
   if replicating then
     refuse('it is, has or recently had a replica, and after a failover the old primary could '

@@ -26,12 +26,14 @@ class TopologyFollower:
         loop: EventLoop,
         servers: Callable[[], list[str]],
         adopt: Callable[[Topology], None],
+        reached: Callable[[str, str, float], None],
         retirements: Retirements,
         locate: Locate,
     ) -> None:
-        """`servers` gives those to try in turn. `adopt` is called on the loop's thread."""
+        """`servers` gives those to try in turn. `reached` is told an address, the process that
+        answered there, and when it was dialled. It and `adopt` are called on the loop's thread."""
         self._location, self._call_loop = location, loop.call_from_thread
-        self._servers, self._adopt = servers, adopt
+        self._servers, self._adopt, self._reached = servers, adopt, reached
         self._retirements, self._locate = retirements, locate
         self._redirecting: Queue[str] = Queue(maxsize=1)
 
@@ -47,7 +49,9 @@ class TopologyFollower:
             except Empty:  # a server that is gone cannot say so itself
                 addresses = self._servers()
             for address in addresses:
+                dialled_s = time.monotonic()
                 with suppress(ServerError), Server(self._location, address) as server:
+                    self._call_loop(partial(self._reached, address, server.process(), dialled_s))
                     before, known = known, server.topology()
                     if known.clustered:
                         self._call_loop(partial(self._adopt, known))

@@ -6,7 +6,7 @@ local ORDERS = { -- the commands by which slots change hands
   'cluster|setslot', 'cluster|addslots', 'cluster|addslotsrange',
   'cluster|delslots', 'cluster|delslotsrange', 'cluster|flushslots',
 }
-local COPIES = {'migrate', 'cluster|migrateslots', 'dump'} -- and those by which keys are copied
+local COPIES = {'migrate', 'cluster|migrateslots', 'dump', 'psync'} -- and those that copy keys
 
 local ENDED = {success = true, failed = true, cancelled = true} -- states of an atomic migration
 

@@ -22,6 +22,7 @@ class Visit(Struct, array_like=True):
     member: str  # the server's name in its cluster, or "" if it stands alone
     slots: bytes  # a bit for each hash slot that it served
     answered_s: float  # on the machine's monotonic clock
+    cluster: str  # named after the first of its members that this rank visited
 
 
 class Visits:
@@ -40,21 +41,27 @@ class Visits:
         """
         own = self._by_process.get(process)
         since_s, slots = own.answered_s if own else NEVER, topology.slots[topology.myself]
+        cluster = self._cluster_of(topology)
         others = [
             visit.answered_s
             for visit in self._by_process.values()
             if visit.answered_s > since_s
-            and (visit.member == topology.myself or visit.member not in topology.slots)
+            and (visit.member == topology.myself or not _is_of(visit, topology, cluster))
             and int.from_bytes(visit.slots) & slots
         ]
         return max(others, default=None)
 
     def begin(self, process: str, topology: Topology, now_s: float) -> Visit:
         """The process has been told what `replaced_s` said. Keep `answered_s` up to date."""
+        visit = Visit(topology.myself, b"", now_s, self._cluster_of(topology))
         self._by_process.pop(process, None)
-        visit = self._by_process[process] = Visit(topology.myself, b"", now_s)
+        self._by_process[process] = visit
         self.follow(topology)
         return visit
+
+    def _cluster_of(self, topology: Topology) -> str:
+        known = (v.cluster for v in self._by_process.values() if v.member in topology.slots)
+        return next(known, topology.myself)
 
     def follow(self, topology: Topology) -> None:
         """Note which hash slots each server of this topology has now."""
@@ -70,9 +77,14 @@ class Visits:
         if len(data) > len(self._copies[0]):  # very scattered slots: count them all as served
             every_slot = b"\xff" * (HASH_SLOTS // 8)
             coarse = {
-                process: Visit(visit.member, every_slot, visit.answered_s)
+                process: Visit(visit.member, every_slot, visit.answered_s, visit.cluster)
                 for process, visit in self._by_process.items()
             }
             data = zlib.compress(msgpack.encode(coarse))
         for copy in self._copies:
             copy[: len(data)] = data
+
+
+def _is_of(visit: Visit, topology: Topology, cluster: str) -> bool:
+    """Whether its server is a member, or was one until it was removed."""
+    return visit.member in topology.slots or visit.cluster == cluster

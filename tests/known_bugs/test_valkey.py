@@ -1,0 +1,105 @@
+"""Open bugs with Valkey as the store. The README describes each."""
+
+import pytest
+from cluster import eventually
+from proxy import Proxy
+
+from kvpact import Reason
+from kvpact.backends.valkey.keys import write_key
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.retire import retire
+from kvpact.backends.valkey.server import ServerError
+from tests.valkey.conftest import binary, start  # noqa: F401
+from tests.valkey.test_upgrade import KEYS as OLD_KEYS
+from tests.valkey.test_upgrade import load
+
+# ruff: noqa: F811
+pytestmark = [pytest.mark.valkey, pytest.mark.slow]
+KEYS = [b"%d" % n for n in range(16)]
+
+
+def open_bug(bug, raises=AssertionError, strict=True):
+    return pytest.mark.xfail(reason=bug, strict=strict, raises=raises)
+
+
+def stored(cluster, url, label="kept", **options):
+    replica = cluster.replica(ranks=1, store=url, **options)
+    replica.fill(0, label)
+    if not all(replica.run("offload", KEYS, [0] * len(KEYS)).ok):
+        pytest.fail("the scene could not be set")
+    return replica
+
+
+def finds(replica):
+    return all(replica.run("lookup", KEYS).ok)
+
+
+@open_bug("K3")
+def test_a_lone_server_whose_address_returns_unseen_serves_no_replaced_write(cluster, start):
+    (first,), (second,) = start(), start()
+    proxy = cluster.enter_context(Proxy(first.address))
+    url = f"valkey://{proxy.address}"
+    for server, label in ((first, "replaced"), (second, "newer")):
+        proxy.target = server.address
+        stored(cluster, url, label).close()
+    proxy.target = first.address
+    assert not finds(cluster.replica(ranks=1, store=url))
+
+
+@open_bug("K6")
+def test_a_retirement_outlasts_every_server_and_replica_that_knew_it(cluster, start):
+    store = (server,) = start()
+    retire(parse_location(store.url), "old")
+    server.kill()
+    server.start()
+    replica = cluster.replica(ranks=1, store=store.url, generation="old")
+    assert replica.run("offload", KEYS[:1], [0]).reasons == (Reason.RETIRED,)
+
+
+@open_bug("K15")
+def test_a_server_that_restarts_from_its_latest_file_keeps_its_blocks(cluster, start):
+    store = (server,) = start()
+    stored(cluster, store.url).close()
+    server.ask("SAVE")
+    server.kill()
+    server.start()
+    assert finds(cluster.replica(ranks=1, store=store.url))
+
+
+@open_bug("K15", strict=False)
+def test_a_full_server_evicts_no_new_block(cluster, start):
+    store = start(capacity=32 << 20)
+    replica = cluster.replica(ranks=1, store=store.url, slice_bytes=64 << 10)
+    for turn in range(100):
+        earlier, later = ([b"%d %d %b" % (turn, n, key) for key in KEYS] for n in range(2))
+        for keys in (earlier, later):
+            replica.run("offload", keys, [0] * len(keys))
+        assert all(replica.run("lookup", earlier).ok)
+
+
+@open_bug("K84")
+def test_a_server_that_takes_anothers_last_slots_stays_in_use(cluster, start):
+    taker, _, leaving = store = start(3, "--repl-diskless-sync-delay", 0)
+    replica = stored(cluster, store.url)
+    slots = "SLOTSRANGE", 10922, 16383
+    leaving.ask("CLUSTER", "MIGRATESLOTS", *slots, "NODE", taker.ask("CLUSTER", "MYID"))
+    eventually(lambda: b"master_link_status:up" in leaving.ask("INFO", "replication"))
+    eventually(lambda: finds(replica), 10)
+
+
+@open_bug("K151", raises=ServerError)
+def test_a_full_server_that_evicts_nothing_can_be_upgraded(start):
+    (server,) = start(1, "--maxmemory-policy", "noeviction")
+    load(server, "0.4")
+    server.ask("HSET", write_key(OLD_KEYS[0], 1), "slice", bytes(16 << 20))
+    server.ask("CONFIG", "SET", "maxmemory", "12mb")
+    server.connect()
+
+
+@open_bug("K164")
+def test_one_dead_server_of_two_does_not_stop_the_other(cluster, start):
+    kept, dead = store = start(2, "--cluster-node-timeout", 1000)
+    replica = stored(cluster, store.url)
+    dead.kill()
+    eventually(lambda: b"cluster_state:fail" in kept.ask("CLUSTER", "INFO"))
+    assert any(replica.run("lookup", KEYS).ok)
