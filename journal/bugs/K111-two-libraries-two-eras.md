@@ -22,6 +22,4 @@ Lua cannot drop the last release's blocks unnoticed.
 once, for all its hash slots together.
 
 **An independent test of the fix** found that the swap failed while the slot of its key was migrating; it now
-goes on without the turn. It also found K180, which is open: if replicas of 0.2 still use a server beside
-0.3's library, the swap takes only 0.3's labels, and loses an emptying that only 0.2 knew of. The swap also
-forgets what the old library had witnessed of other members.
+goes on without the turn. It also found [K180](K180-swap-of-two-libraries.md).

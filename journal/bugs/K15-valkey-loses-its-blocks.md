@@ -1,0 +1,36 @@
+# K15, K173: Valkey loses its blocks at a reshard, a reset, or an order that moves nothing
+
+**Found by** the project's own notes, and by independent tests of Valkey as the store.
+
+**How it showed.** Moving one hash slot lost 1,000 of 1,000 blocks. So did `CONFIG RESETSTAT`. A rejected
+`ADDSLOTS` or a new epoch emptied a server (K173).
+
+**Cause.** A slot might have been away and written elsewhere between two calls of the library. Nothing said which,
+so any sign of a move ended the server's one era.
+
+**Fix.** A slot can no longer be written elsewhere without its holder's knowing, since the holder must yield it
+(see [K3](K3-valkey-serves-a-replaced-write.md)). So no such sign ends the era. Each slot has a label, which goes to
+the next holder. As in 0.2, a slot's keys get a new label before a write if any may have been copied; a reset of the
+counts is taken for a copy. Unlike 0.2, no clocks are compared and nobody vouches for the past.
+
+A verdict that comes while its slot is leaving waits in the library, and goes along with the label. One that comes
+after the handover is forwarded by the executor.
+
+Counting only the orders that succeed was not needed, and would not have covered the epoch.
+
+**Test.** `tests/valkey/test_resharding.py` again demands every block, as it did in 0.2, and the model again demands
+hits on another server than took the write. `test_upkeep.py` has the orders that move nothing. A load of three replicas
+under 17 migrations and reshards had no wrong answer in 273,453 verdicts, and no loss at its end (*once*).
+
+**Cost.** An ACL user needs `cluster|getkeysinslot`. The first write in each slot after any `MIGRATE`, `DUMP`, reset
+or upgrade touches all of that slot's keys. Every step in a cluster works out its block's slot. Replicas of earlier
+releases cannot hand slots over.
+
+**What is left.**
+
+- A restart, even from the latest file. A server that is given the file of time T cannot tell whether it took writes
+  after T, and must hit in one case and miss in the other. A mark in the data does not help, since an old file has its
+  mark too. Placed keys are never replaced, but the file may be older than a `retire`, and would bring the retired
+  generation's blocks back. So they miss too.
+- Valkey's sampled LRU may evict a new block. Nothing that a client sends chooses the victim.
+- Keys that an abandoned migration leaves on the wrong server miss.

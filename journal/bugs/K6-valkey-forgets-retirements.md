@@ -1,0 +1,22 @@
+# K6, K152, K85: retirements on Valkey were forgotten, slow, or refused
+
+**Found by** a review of the manual's stated limits (K6), and independent tests of Valkey as the store.
+
+**How it showed.** A server that restarted without its files took a retired generation again (K6). After 10,000
+retirements, 117 of 1,600 offloads were stored (K152). `retire` failed on a full server with `noeviction` (K85).
+
+**Cause.** A retirement was only a function library. Nobody loaded it again, each batch searched all libraries for
+it, and Valkey loads none while it is over `maxmemory`.
+
+**Fix.** kvpact's library keeps the list, and checks it in each claim, write and read. The marks stay, as the record on
+disk. An executor exchanges lists with a server when it connects, and with some server every 1 to 3 s. A server hears
+from all members before it takes its hash slots. On a full server, `retire` first deletes the generation's blocks.
+
+**Test.** `tests/valkey/test_retirements.py`. After 10,000 retirements, 1,600 of 1,600 offloads were stored (*once*).
+
+**Cost.** Each executor keeps the list, and fetches it whole after each retirement. A retirement by the command of an
+earlier release takes some seconds to be refused by this release's replicas.
+
+**What is left.** If every server has lost its files and no executor that knew is running, the store equals a new
+one, which must accept the generation. And if deleting the generation leaves a server over `maxmemory`, `retire` fails,
+as it cannot write its mark; a server that has kvpact's library refuses the generation all the same.
