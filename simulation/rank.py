@@ -140,6 +140,12 @@ class Rank:
         if self._calls_before_switch:
             self._catch_up()
 
+    def vouch_if_asked(self):
+        """For when all ranks hold the same weights."""
+        if self.up and "same_weights=True" in self.api.stats().obstacle:
+            self._world.history.counts["vouches"] += 1
+            self._block(self._switch, True)
+
     def crash(self, down_s, silent=False):
         """With `silent` the machine goes, so no peer is told."""
         self._leave(down_s if silent else 0)
@@ -263,15 +269,16 @@ class Rank:
             self.replica.unsettled = True
             self._block(self._switch)
 
-    def _switch(self, system, api):
+    def _switch(self, system, api, vouching=False):
         self._clock.note(self.name, "switches to weights", self._latest_weights)
         self._switches += 1
         for call in self.calls.values():
             call.cancelled = True
         name = self._generation_name()
+        same_weights = name in self.names_held if name else vouching
         while system.alive:
             try:
-                completions = api.switch_generation(name, same_weights=name in self.names_held)
+                completions = api.switch_generation(name, same_weights=same_weights)
             except TimeoutError:
                 continue
             if system.alive:

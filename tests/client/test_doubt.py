@@ -48,7 +48,7 @@ def test_calls_with_labels_work_at_once_after_a_rank_restarts(cluster):
 def test_a_private_name_forms_only_when_every_rank_has_switched_or_opened(cluster):
     replica = cluster.replica(3, generation=None)
     ranks, names = replica.ranks, set()
-    for update in ([0, 1, 2], [1, 1, 0, 1, 2], [1, "restart", 0], ["restart", 0, 1]):
+    for update in ([0, 1, 2], [2, 1, 0], [1, "restart", 0], ["restart", 0, 1]):
         assert stores(replica)
         names.add(ranks[0].generation)
         for step in update:

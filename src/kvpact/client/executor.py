@@ -285,8 +285,9 @@ class Executor:
         """Move to new weights, and return the completions of all earlier operations.
 
         The current name and names once left are refused, unless `same_weights` says that the name
-        means the weights that it meant before. After a switch that was refused or timed out, work
-        is refused until one succeeds.
+        means the weights that it meant before. With None, it says that all ranks hold the same
+        weights, and that this switch stands for no update. After a switch that was refused or timed
+        out, work is refused until one succeeds.
         """
         completions = self._switch(number := self._ask_switch(), name, timeout_s, same_weights)
         self._confirm_switch(number)
@@ -491,6 +492,12 @@ class Executor:
         pressure = self._pressure()
         if pressure is Pressure.WRONG_GENERATION:
             return "a call of switch_generation has yet to succeed"
+        if pressure is Pressure.AWAITING_SWITCH and self._generations.astray:
+            ranks = ", ".join(map(str, self._generations.astray))
+            return (
+                "the ranks have not switched equally often. Once all hold the same weights, call "
+                f"switch_generation(None, same_weights=True) on rank {ranks}"
+            )
         if pressure is Pressure.AWAITING_SWITCH:
             ranks = ", ".join(map(str, self._generations.awaited))
             return f"a new private generation waits for switch_generation(None) on rank {ranks}"

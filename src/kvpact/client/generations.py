@@ -5,6 +5,13 @@ a random token when it opens or switches, and the name is a digest of all the to
 has made a call under that name, those tokens are *spent* and make no other name. So the next name
 forms only after every rank has switched or opened again.
 
+That alone would let a rank that has switched twice meet one that has switched once. So the ranks
+must also have switched equally often. But a rank may be ahead only because it has repeated a
+switch, and the counts would then be level just when the weights differ. A caller shows that it
+takes the ranks to be level by making calls. So a rank that gets a call while all have switched, and
+it is behind, has gone *astray*: its count is never trusted again. `same_weights=True` is the
+caller's word that all ranks hold the same weights. It is not counted, and makes the rank level.
+
 A replica may return to a name that it has left, as in A, B, A. Keys that it matched during the
 first A must stay refused. So a placed key carries a *visit* number, which rises at each switch with
 `same_weights=True`. Ranks that make the same switches thus have the same number, without talking to
@@ -21,9 +28,10 @@ from msgspec import msgpack, structs
 from kvpact.chains import VISIT_BYTES
 from kvpact.identity import ID_BYTES, digest, generation_id
 from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, SWITCHING, Channel
-from kvpact.ipc.records import PrivateName, Token
+from kvpact.ipc.records import Count, PrivateName, Token
 
 MAX_NAME_CHARS = 1024
+OPENING_BYTES = 8
 
 _decode = msgpack.Decoder(PrivateName).decode
 
@@ -51,7 +59,7 @@ class Generations:
         self._channel = channel
         self._random_bytes = random_bytes
         self._changed = changed
-        self._token = Token()
+        self._token = Token(count=Count(random_bytes(OPENING_BYTES)))
         # The executor's last `PrivateName`: as read, decoded, and as the name that it makes.
         self._private_data, self._private = b"", PrivateName()
         self._formed_name: str | None = None
@@ -78,6 +86,11 @@ class Generations:
         """The ranks that must switch before a private name can form."""
         return self._read_private().awaited
 
+    @property
+    def astray(self) -> tuple[int, ...]:
+        """Those of them that must pass `same_weights=True`."""
+        return self._read_private().astray
+
     def has_left(self, name: str, visit: int) -> bool:
         return visit <= self._left_in.get(name, -1)
 
@@ -99,20 +112,36 @@ class Generations:
         """The same as `name`, for a call that is being made. It spends a private name's tokens."""
         name = self.name
         if name and name != self.in_use:
-            self._enter(name, structs.replace(self._token, spent=self._private.tokens))
+            tokens, level = self._private.tokens, self._private.level
+            self._enter(name, structs.replace(self._token, spent=tokens, level=level))
+        elif not name and not self._token.astray and self._is_lapped():
+            self._enter(self.in_use, structs.replace(self._token, astray=True))
         if (visit := self._peers_visit()) > self.visit:
             self._enter(self.in_use, structs.replace(self._token, visit=visit))
         return name
 
-    def switch(self, name: str | None, may_return: bool = False) -> None:
+    def switch(self, name: str | None, same_weights: bool = False) -> None:
         visit = max(self.visit, self._peers_visit())
         if self.in_use is not None:
             self._left_in[self.in_use] = visit
-        visit += may_return and name is not None
+        visit += same_weights and name is not None
         self._channel.words[GENERATION_PRIVATE] = name is None
         self._channel.words[GENERATION_RETIRED] = 0
         own = b"" if name else self._random_bytes(ID_BYTES)
-        self._enter(name, structs.replace(self._token, own=own, visit=visit))
+        token = structs.replace(self._token, own=own, visit=visit)
+        switches = token.count.switches + 1
+        if name:
+            token.count = Count(token.count.opening, switches, generation_id(name), switches)
+        elif same_weights:
+            token.count = self._read_private().caught_up or token.count
+        else:
+            token.count = structs.replace(token.count, switches=switches)
+        token.astray &= not (name or same_weights)
+        self._enter(name, token)
+
+    def _is_lapped(self) -> bool:
+        private = self._read_private()
+        return private.uneven and private.caught_up is not None
 
     def _enter(self, name: str | None, token: Token) -> None:
         name_id = generation_id(name or "")

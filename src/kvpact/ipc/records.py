@@ -117,6 +117,19 @@ class Readiness(Struct):
     obstacle_is_final: bool = False  # waiting cannot help, as when the secret is wrong
 
 
+class Count(Struct, array_like=True, frozen=True):
+    """How far a rank has got with its switches. Opening is the first."""
+
+    opening: bytes = b""  # random
+    switches: int = 0
+    named: bytes = b""  # the id of the last given name
+    named_at: int = 0  # `switches`, at that one
+
+
+Level = tuple[tuple[bytes, int], ...]
+"""Every rank's opening and number of switches, at a time when they made a private name."""
+
+
 class Token(Struct, array_like=True):
     """A rank's weights: their name, or the rank's part in a private one."""
 
@@ -125,6 +138,9 @@ class Token(Struct, array_like=True):
     spent: tuple[bytes, ...] = ()  # every rank's token, in the private name that was last used
     visit: int = 0  # see `client/generations.py`
     visited: bytes = b""  # the id of the name that the visit is to; empty for a private one
+    count: Count = Count()
+    level: Level = ()  # when a private name was last used
+    astray: bool = False  # its count no longer says which weights it has
 
 
 class PrivateName(Struct, array_like=True):
@@ -135,3 +151,7 @@ class PrivateName(Struct, array_like=True):
     tokens: tuple[bytes, ...] = ()  # every rank's, if they make a name
     awaited: tuple[int, ...] = ()  # or else the ranks that have yet to switch
     visits: dict[bytes, int] = {}  # by `Token.visited`, the highest of any peer, unless that is 0
+    level: Level = ()  # if `tokens` make a name
+    caught_up: Count | None = None  # if this rank is behind, the count that would make it level
+    uneven: bool = False  # every rank has switched, but not equally often
+    astray: tuple[int, ...] = ()  # those of `awaited` for which a plain switch will not do

@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct, msgpack
 
+from kvpact.executor.replica.switch_counts import behind
 from kvpact.ipc.records import PrivateName, Token
 from kvpact.timing import SUSPECT_S
 
@@ -21,6 +22,7 @@ log = logging.getLogger(__name__)
 class TokenNews(Struct, array_like=True, tag=31):
     token: Token
     seen: bytes | None  # the receiver's token, as far as the sender knows it
+    first_met: tuple[bytes, ...] = ()  # every rank's opening, as the sender first saw them
 
 
 class PrivateNames:
@@ -37,11 +39,17 @@ class PrivateNames:
         self._send = send
         self._publish = publish
         self._news: dict[int, TokenNews] = {}  # each linked peer's last
+        self._first_met: tuple[bytes, ...] = ()
         self._published: PrivateName | None = None
         self._retell_s = 0.0
         self._named_s = 0.0  # when this rank last had a given name
 
     def own_changed(self, token: Token) -> None:
+        if token.astray and not self.token.astray:
+            log.warning(
+                "a peer has switched more often, so work is refused until all ranks hold the same "
+                "weights and this one calls switch_generation(None, same_weights=True)"
+            )
         if token != self.token:
             self.token = token
             self._update()
@@ -63,7 +71,9 @@ class PrivateNames:
 
     def tell(self, peer: int) -> None:
         news = self._news.get(peer)
-        self._send((peer,), TokenNews(self.token, news.token.own if news else None))
+        self._send(
+            (peer,), TokenNews(self.token, news.token.own if news else None, self._first_met)
+        )
 
     def receive(self, peer: int, news: TokenNews) -> None:
         last, self._news[peer] = self._news.get(peer), news
@@ -80,17 +90,16 @@ class PrivateNames:
         for token in [news.token for news in self._news.values()]:
             if token.visit > name.visits.get(token.visited, 0):
                 name.visits[token.visited] = token.visit
-        if own and len(self._news) == self._size - 1:
-            name.known = all(news.seen == own for news in self._news.values())
+        if len(self._news) == self._size - 1:
             ranks = [
                 self._news[r].token if r != self._rank else self.token for r in range(self._size)
             ]
-            tokens = tuple(token.own for token in ranks)
-            spent = {t for token in ranks if token.spent != tokens for t in token.spent}
-            if name.known:
-                name.awaited = tuple(r for r, t in enumerate(tokens) if not t or t in spent)
-                name.tokens = () if name.awaited else tokens
-        if self._rank in name.awaited and self._published and not self._published.known:
+            if not self._first_met and all(token.count.opening for token in ranks):
+                self._first_met = tuple(token.count.opening for token in ranks)
+            if own and all(news.seen == own for news in self._news.values()):
+                self._add_up(name, ranks)
+        spent = self._rank in name.awaited and not (name.uneven or name.astray)
+        if spent and self._published and not self._published.known:
             log.warning(
                 "a rank has restarted, so the private generation is over: work is refused until "
                 "this rank calls switch_generation(None)"
@@ -98,3 +107,19 @@ class PrivateNames:
         if name != self._published:
             self._published = name
             self._publish(msgpack.encode(name))
+
+    def _add_up(self, name: PrivateName, ranks: list[Token]) -> None:
+        name.known = True
+        tokens = tuple(token.own for token in ranks)
+        spent = {t for token in ranks if token.spent != tokens for t in token.spent}
+        name.astray = tuple(rank for rank, token in enumerate(ranks) if token.astray)
+        awaited = {rank for rank, token in enumerate(tokens) if not token or token in spent}
+        if all(token.spent != tokens for token in ranks):
+            met = [self._first_met, *(news.first_met for news in self._news.values())]
+            caught_up = behind(ranks, [openings for openings in met if len(openings) == self._size])
+            name.caught_up, name.uneven = caught_up.get(self._rank), bool(caught_up and not awaited)
+            awaited = awaited or set(caught_up)
+        name.awaited = tuple(sorted(awaited.union(name.astray)))
+        if not name.awaited:
+            name.tokens = tokens
+            name.level = tuple((token.count.opening, token.count.switches) for token in ranks)
