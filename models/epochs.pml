@@ -7,7 +7,8 @@
  *
  * Checked: no rank acts on the empty Sealed reply in an epoch that every rank joined, which is
  * the only kind that can hold a positive verdict; and no rank drops an epoch's log while
- * another is in doubt about it.
+ * another is in doubt about it. Without a TWIN, no rank even joins a later epoch while another is
+ * in doubt about an earlier one, which is why the few endings that a rank keeps are enough.
  */
 #ifndef TWIN
 #define TWIN N
@@ -63,7 +64,8 @@ inline join(r, e) {
     follows = follows && incarnations[i] == incarnations[e];
     for (j : 0 .. N - 1) { follows = follows && TICKET(e, j) > TICKET(i, j) }
 #endif
-    if :: follows -> dropped[i] = 1; kept[r] = kept[r] & ~(1 << i) :: else fi
+    if :: follows || TWIN == N && IN(kept[r], i) -> dropped[i] = 1 :: else fi;
+    if :: follows -> kept[r] = kept[r] & ~(1 << i) :: else fi
   }
   phase[r] = RUNNING; epoch[r] = e; serial[r]++; ADD(joined[e], r);
   check()
