@@ -143,13 +143,15 @@ class Deliveries:
     def on_host(self, host):
         return self._deliveries[host].values()
 
-    def lack_verdicts(self, host=None):
-        """How many complete writes still await theirs, on one node or on all."""
+    def lack_verdicts(self):
+        """Whether any complete write still awaits its own."""
         wholes = (whole for same in self._wholes.values() for whole in same)
-        return sum(
-            host in (None, w.delivery.node.host) and doubt_ended_s(w.delivery, self._durable) == inf
-            for w in wholes
-        )
+        return any(doubt_ended_s(whole.delivery, self._durable) == inf for whole in wholes)
+
+    def verdict_is_lost(self, host, tag):
+        """Whether the node never had it, and every executor that knew it was killed."""
+        untold = all(delivery.verdict_s == inf for delivery in self._runs[host, tag])
+        return untold and all(executor.killed for executor in self._shipments[tag].knowers)
 
     def _delivery(self, node, tag):
         deliveries = self._deliveries[node.host]

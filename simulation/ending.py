@@ -96,7 +96,11 @@ def _check_at_rest(world):
         clock.run(rest_s)
     for node in world.nodes:
         stats = node.stats()
-        clean = stats.staged_writes <= deliveries.lack_verdicts(node.name) and not stats.connections
+        # No timer drops a complete write, so one stays if nobody is left who can tell its verdict.
+        lost = (
+            w for w in node.staged() if w.order and deliveries.verdict_is_lost(node.name, w.tag)
+        )
+        clean = stats.staged_writes == sum(len(w.ids) for w in lost) and not stats.connections
         clean &= bool(stats.staged_bytes) == bool(stats.staged_writes)
         clean &= stats.used_bytes == (stats.blocks + stats.staged_writes) * world.setup.block_bytes
         checks.require(clean, "bounded state", f"{node.name} is not at rest: {stats}")

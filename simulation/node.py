@@ -46,6 +46,11 @@ class NodeHost:
     def stats(self):
         return self._node.stats()
 
+    def staged(self):
+        """The writes that await a verdict, in groups that have one offload's tag."""
+        stagings = self._node.index._by_tag.values()
+        return [writes for staging in stagings for writes in staging.distinct_writes()]
+
     def _open_index(self):
         if self._disk is None:
             return Index(self._capacity_bytes)
