@@ -24,3 +24,16 @@ in the other it is paused, or cut off from the node, and has reported `stored`. 
 in both. In the first, promise 2 says that the rival must store within 10 s, so it stores in the second too. Both
 offloads are then `stored`, and the later write is the one that is served. That is the same history as if the
 first block had been evicted in between, and no reload mixes the two.
+
+**The argument was checked, and holds.** Each way out was followed up.
+
+| Change | Result |
+|---|---|
+| No rival overtakes a complete write, or none for 11.5 s, so that a break of 10 s is outlasted | Tried. The test passes, and all 40 seeds of `stuck_replica` fail, of which all pass today. With no limit, one dead replica keeps the whole fleet from storing a shared prompt until the node needs the room |
+| The rival writes, but reports `hit` | The block that is served is then a write that no rank reported `stored`, against promise 1 |
+| The node publishes the write in doubt, and the rival gets `hit` | Its verdict may have been `failed`, against promise 1 |
+| The first replica reports `stored` only once the node has acknowledged it | It cannot tell a lost verdict from a lost acknowledgement. `failed` would leave a failed write published, and waiting breaks promise 3 |
+| The rival or the node asks the first replica's ranks | The same cut or pause hides them |
+
+So of "written once", "a stuck replica keeps no other out for more than 10 s" and promise 1, one must give. Today it is
+the only one whose breach no reader can see: every hit is still all of one `stored` write, and the latest.
