@@ -5,20 +5,32 @@ then retries under the same name. Rank 0 raises, but rank 1's retry is paired wi
 
 **Cause.** A name is all that pairs calls, and rank 0's first attempt stayed open after its repeat had raised.
 
-**Fix, in part.** The repeat cancels the open offload with that id or name and those keys. Reads are left alone: they
-store nothing, and SGLang repeats their names.
+**First fix.** The repeat cancels the open offload with that id or name and those keys. Reads are left alone: they
+store nothing, and SGLang repeats their names. An independent test showed that the cancel can lose the race, since with
+ids a follower has often voted yes already. And it does nothing if the skipper's second call comes first. The mixed
+block then stayed in the store, and was served for as long as it lasted.
+
+**Second fix: the block is withdrawn.** An executor remembers the writes of its last 16,384 stored offloads. At a
+repeat it asks, in an operation of its own, whether every rank has repeated the call. If so, none skipped it and nothing
+changes. Otherwise, after at most 1 s, it has the nodes drop that very write, by its stamp, so a retry under a new name
+is safe. The drop is owed as a verdict is, and so outlasts a broken link and the rank's closing. From the repeat on, the
+replica's own reloads of those keys wait for the answer.
+
+| Also weighed | |
+|---|---|
+| Withdraw at once, without asking | A repeat on all ranks, which mixes nothing, would lose a stored block. SGLang makes such repeats |
+| Vote only once all ranks have made the call | It adds a round to every offload, and closes only the race of the cancel, which the withdrawal covers |
+| Refuse a name that has failed, on the rank that skipped it too | It fails there already: a rank that made the first call never makes a second, so there is nothing to pair with. Now tested |
 
 **What is left cannot be fixed.** Take two runs in which rank 0 offloads under a name, and rank 1 does so a moment
 later. In one, rank 1 is a little late with the same attempt, and the block must be stored. In the other it has
 skipped that attempt and makes the next, and rank 0 has yet to repeat. Every call and message is the same, and slices
-of different ranks cannot be compared. Only the caller knows which attempt is meant. [pairing.md](../pairing.md) has the
-counting and timing rules that were tried.
+of different ranks cannot be compared. To miss in both would be to store nothing, ever. So the block can be hit until
+the repeat, and by other replicas for up to 1 s more. [pairing.md](../pairing.md) has the counting and timing rules that
+were tried. Nor is it withdrawn if the repeating rank's executor has died since the first attempt, or its ring is full.
 
-**Test.** `tests/client/test_repeated_calls.py`, where the second run is expected to fail.
+**Test.** `tests/client/test_repeated_calls.py`, where the run with no repeat is expected to fail, and
+`tests/valkey/test_withdrawal.py`.
 
-**Cost.** This one misuse changes something: in a replica of several ranks, the first attempt may fail.
-
-**The cancel can lose the race.** An independent test showed that with ids a follower has often voted yes already, and
-its cancel is only on its way when the repeat raises. A peer's call just after that still mixed 1 to 6 blocks in 100,
-and nearly all if the follower's executor was 20 ms late. Closing that would make the repeat wait, against promise 4,
-or add a round to every offload, and the run above would stay. It is expected to fail too.
+**Cost.** This one misuse changes something: unless all ranks make it within 1 s, the first attempt's blocks are lost.
+An executor keeps about 3 MB more.

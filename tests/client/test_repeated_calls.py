@@ -39,8 +39,75 @@ def test_a_second_attempt_is_not_paired_with_a_first_that_no_rank_repeats(cluste
     assert not is_mixed(replica)
 
 
-@pytest.mark.xfail(strict=True, reason="the repeat may not wait for its cancel to be heard")
-def test_a_repeat_that_has_raised_keeps_a_later_call_from_the_first_attempt(cluster):
+def store_two_attempts(replica, op_id, label, keys=(b"key",)):
+    """Rank 1 skips the first attempt. Returns rank 0's second, which is yet to be made."""
+    replica.fill(0, "first"), replica.fill(1, "second")
+    calls = [e.offload(op_id, keys, [e.rank] * len(keys), label=label) for e in replica.ranks]
+    assert all(agreed(calls).ok)
+    return lambda: repeat(replica.ranks[0], op_id, label, keys)
+
+
+def repeat(executor, op_id, label, keys=(b"key",)):
+    with pytest.raises(ValueError, match=r"new label|does not rise"):
+        executor.offload(op_id, keys, [1] * len(keys), label=label)
+
+
+def any_hit(replica, keys=(b"key",)):
+    return any(replica.run("reload", keys, range(2, 2 + len(keys))).ok)
+
+
+@pytest.mark.parametrize("placed", [False, True])
+@pytest.mark.parametrize(("op_id", "label"), NAMINGS)
+def test_a_repeat_withdraws_what_was_stored_of_two_attempts(cluster, op_id, label, placed):
+    cluster.node(), cluster.node()
+    replica, reader = cluster.replica(2, peer_timeout_s=60), cluster.replica(2)
+    keys = [b"key %d" % n for n in range(8)]
+    keys = replica.run("match", keys).keys if placed else keys
+    store_two_attempts(replica, op_id, label, keys)()
+    assert not any_hit(replica, keys)
+    eventually(lambda: not any_hit(reader, keys))
+    assert all(reader.run("offload", keys, range(8), if_absent=True).ok) and any_hit(replica, keys)
+
+
+def test_the_withdrawal_outlasts_a_rank_that_closes_at_the_error_and_a_paused_node(cluster):
+    replica, reader = cluster.replica(2), cluster.replica(2)
+    second_attempt = store_two_attempts(replica, 7, None)
+    cluster.nodes[0].pause()
+    try:
+        second_attempt()
+        replica.close()
+    finally:
+        cluster.nodes[0].resume()
+    eventually(lambda: not cluster.nodes[0].stats().blocks)
+    assert not any_hit(reader)
+
+
+def test_the_withdrawal_leaves_a_later_write_of_the_key(cluster):
+    replica = cluster.replica(2)
+    store_two_attempts(replica, None, "request")()
+    assert all(agreed([e.offload(None, [b"key"], [1], label="retry") for e in replica.ranks]).ok)
+    assert any_hit(replica) and replica.holds(2, "second")
+
+
+@pytest.mark.parametrize(("op_id", "label"), NAMINGS)
+def test_a_repeat_on_every_rank_changes_nothing(cluster, op_id, label):
+    replica = cluster.replica(3)
+    replica.fill(0, "first"), replica.fill(1, "second")
+    assert all(agreed([e.offload(op_id, [b"key"], [0], label=label) for e in replica.ranks]).ok)
+    for executor in replica.ranks:
+        repeat(executor, op_id, label)
+    assert any_hit(replica) and replica.holds(2, "first")
+
+
+@pytest.mark.parametrize(("op_id", "label"), NAMINGS)
+def test_a_name_that_has_failed_is_not_stored_by_the_rank_that_skipped_it(cluster, op_id, label):
+    replica = cluster.replica(2)
+    assert replica.ranks[0].offload(op_id, [b"key"], [0], label=label).result(10).ok == (False,)
+    assert replica.ranks[1].offload(op_id, [b"key"], [1], label=label).result(10).ok == (False,)
+    assert not any_hit(replica)
+
+
+def test_a_repeat_whose_cancel_comes_too_late_withdraws_the_block(cluster):
     replica = cluster.replica(3, peer_timeout_s=60)
     replica.fill(0, "first"), replica.fill(1, "second")
     *others, repeater = replica.ranks
@@ -49,9 +116,10 @@ def test_a_repeat_that_has_raised_keeps_a_later_call_from_the_first_attempt(clus
     time.sleep(0.3)  # for its vote
     os.kill(pid := repeater.stats().executor_pid, signal.SIGSTOP)
     try:
-        with pytest.raises(ValueError, match="does not rise"):
-            repeater.offload(7, [b"key"], [1])
-        agreed([executor.offload(7, [b"key"], [1]) for executor in others])
+        repeat(repeater, 7, None)
+        agreed(calls := [executor.offload(7, [b"key"], [1]) for executor in others])
     finally:
         os.kill(pid, signal.SIGCONT)
-    assert first.result(10).ok == (False,)
+    agreed([first, *calls])
+    assert not any_hit(replica)
+    eventually(lambda: not cluster.nodes[0].stats().blocks)

@@ -261,6 +261,10 @@ class NativeClient:
                 self._guard.served(self.node, server, sent_s)
             done()
 
+        if verdict[0] == codes.WITHDRAWN:
+            first = first_stamp(task.offload.tag)
+            for position in task.nodes[self.node]:
+                self._tell(Drop(task.blocks[position], first + position, self._tenure(task)))
         self._tell(Settle(task.offload.tag, verdict, self._expect(acknowledged)))
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:

@@ -13,6 +13,7 @@ from msgspec import msgpack
 from kvpact.chains import NO_ORIGIN, Cursor
 from kvpact.client._collector import hold_collections, release_all, release_collections
 from kvpact.client.arguments import (
+    MAX_ID,
     PLACED_HASH,
     Keys,
     Label,
@@ -51,6 +52,7 @@ from kvpact.ipc.records import (
     Config,
     Readiness,
     Refused,
+    Repeated,
     Submit,
     keys_digest,
 )
@@ -390,9 +392,8 @@ class Executor:
                 elif label is not None:
                     self._used_names.check(name)
             except ValueError:
-                # A peer that skipped the first attempt would pair its second with that one.
                 if kind == OFFLOAD and len(self.ranks) > 1:
-                    calls.cancel_offload(op_id, name, keys)
+                    self._undo_first_attempt(op_id, name, checked, if_absent)
                 raise
             try:
                 calls.slots.take(packed, kind == RELOAD)
@@ -436,6 +437,16 @@ class Executor:
             except BaseException:
                 calls.mend()
                 raise
+
+    def _undo_first_attempt(
+        self, op_id: int | None, name: bytes, keys: Keys, if_absent: bool
+    ) -> None:
+        """A peer that skipped it would pair its second attempt with that one."""
+        op_id = None if op_id is None else operator.index(op_id)
+        if self._generations.in_use and abs(op_id or 0) <= MAX_ID:
+            self._calls.cancel_offload(op_id, name, keys.keys)
+            call = (self._generations.id, keys.lengths, keys.joined, keys.pieces, b"", if_absent)
+            self._calls.send(Repeated(Submit(OFFLOAD, op_id, name, *call, map_ids=keys.map_ids)))
 
     def _name(self, kind: int, op_id: int | None, label: Label, keys: Keys) -> bytes:
         """A digest of the kind, the keys and the label. It is empty for a call with an id."""

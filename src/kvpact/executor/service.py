@@ -64,6 +64,7 @@ from kvpact.ipc.records import (
     Config,
     Done,
     Refused,
+    Repeated,
     Request,
     Result,
     Stop,
@@ -345,11 +346,16 @@ class Service:
                     self.member.skip((kind, op_id))
                 else:
                     self.member.decline((kind, op_id))
+            case Repeated():
+                self.operations.repeat(handle, request.call)
             case Cancel():
+                if request.handle is None:
+                    self.operations.repeats.stop_asking(inf)
                 for call in [*self.operations.open] if request.handle is None else [request.handle]:
                     self.member.cancel(call)
                     self.operations.stop_waiting_for_nodes(call)
             case Stop():
+                self.operations.repeats.stop_asking(inf)
                 self._stop_by_s = self._loop.now + NODE_SILENCE_S / 2
                 self._peers.send(list(self._peers.links), Leaving())
                 self._advance()

@@ -60,6 +60,12 @@ class TokenChanged(RingRecord, tag=4):
     """The channel's `token` cell is worth reading now. It is read at each tick too."""
 
 
+class Repeated(RingRecord, tag=5):
+    """An offload raised because its id or name had been used."""
+
+    call: Submit  # without slots
+
+
 class Done(RingRecord, tag=10):
     handle: int
     codes: bytes  # one a block, or one negative code for all
@@ -88,7 +94,7 @@ class Recovered(RingRecord, tag=13):
     code: int
 
 
-Request = Submit | Refused | Cancel | Stop | TokenChanged
+Request = Submit | Refused | Cancel | Stop | TokenChanged | Repeated
 Result = Done | Named | Inherited | Recovered
 
 

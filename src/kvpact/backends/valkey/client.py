@@ -95,7 +95,9 @@ class ValkeyClient:
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
         for position in task.nodes[self.node]:
             code = verdict[min(position, len(verdict) - 1)]
-            if code != codes.HIT:
+            if code == codes.WITHDRAWN:
+                steps[b"drop"].append(position)
+            elif code != codes.HIT:
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
         calls = [(step, keys_at(task, at), own_stamps(task, at)) for step, at in steps.items()]
         job = WriteSteps(calls)

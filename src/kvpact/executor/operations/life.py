@@ -46,6 +46,7 @@ from kvpact.executor.operations.copier import Copier, CopyStep
 from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.operations.offload_order import OffloadOrder
 from kvpact.executor.operations.tasks import Tasks, checksums
+from kvpact.executor.replica.repeats import Repeats, attempt_of
 from kvpact.executor.replica.roll_call import RollCall
 from kvpact.executor.replica.welcome import Welcome
 from kvpact.executor.transfer.transfers import Transfers
@@ -113,6 +114,7 @@ class Operations:
         self.open: dict[int, _Operation] = {}  # by handle, the oldest first
         self.longest_bytes = 0  # that one call moves, since the caller last cleared this
         self.welcome = Welcome()
+        self.repeats = Repeats(member, self._withdraw, self._resume)
         self._member = member
         self._transfers, self._verdicts = transfers, transfers.verdicts
         self._roll_call = roll_call
@@ -138,9 +140,7 @@ class Operations:
     # From the call to the I/O.
 
     def take(self, handle: int, submit: Submit, deadline_s: float) -> None:
-        keys = submit.name or (submit.lengths, submit.keys, submit.pieces, submit.map_ids)
-        call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after, submit.visit)
-        operation = self._add(handle, submit, xxh3_128_digest(_encode(call)))
+        operation = self._add(handle, submit, _digest(submit))
         if deadline_s < inf:
             self._set_deadline(operation, deadline_s)
         moved_bytes = len(submit.slots) // 4 * self._pool.slice_bytes
@@ -157,6 +157,8 @@ class Operations:
 
     def start(self, started: Started) -> None:
         """The operation has its id, and no rank is known to have voted no."""
+        if started.handle in self.repeats.open:
+            return self.repeats.started(started)
         operation = self.open[started.handle]
         call, operation.id = operation.call, started.operation
         crashpoints.reach("taken")
@@ -183,7 +185,10 @@ class Operations:
 
     def _read(self, operation: _Operation) -> None:
         """Begin a reload, a lookup or a match. For the last two, one rank asks for all."""
-        call, member, operation.stage = operation.call, self._member, WORKING
+        call, member = operation.call, self._member
+        if isinstance(call, Submit) and self.repeats.holds_up(operation.handle, call):
+            return
+        operation.stage = WORKING
         if call.kind != RELOAD and operation.digest[0] % member.size != member.rank:
             assert isinstance(call, Submit)
             yes = _YES if call.kind == MATCH else _YES * len(call.lengths)
@@ -241,6 +246,22 @@ class Operations:
         task.deadline_s, task.moved_s = operation.deadline_s, operation.moved_s
         task.epoch, task.taken_s, operation.task = operation.epoch, operation.taken_s, task
         return task, step
+
+    # An offload whose id or name is used again.
+
+    def repeat(self, handle: int, submit: Submit) -> None:
+        digest, unended = _digest(submit), self.open.keys() - self._unacknowledged.keys()
+        alike = (self.open[each].call for each in unended if self.open[each].digest == digest)
+        is_open = any(call.op_id == submit.op_id for call in alike)
+        self.repeats.add(handle, submit, attempt_of(submit.op_id, digest), is_open, self._loop.now)
+
+    def _withdraw(self, submit: Submit, tag: bytes) -> None:
+        self._verdicts.withdraw(self._tasks.build(0, submit, b"")[0], tag, self._transfers.route)
+
+    def _resume(self, handle: int) -> None:
+        if (operation := self.open.get(handle)) and operation.stage is WAITING:
+            operation.moved_s = self._loop.now
+            self._read(operation)
 
     # From the I/O to the vote.
 
@@ -315,6 +336,7 @@ class Operations:
 
     def tick(self) -> None:
         now = self._loop.now
+        self.repeats.tick(now)
         for walk in list(self._walks.values()):
             walk.tick(now)
         for handle, until_s in list(self._unacknowledged.items()):
@@ -366,6 +388,8 @@ class Operations:
     # From the verdict to the result.
 
     def decide(self, verdict: Decided) -> None:
+        if verdict.handle in self.repeats.open:
+            return self.repeats.decided(verdict)
         operation = self.open[verdict.handle]
         if verdict.digest and verdict.digest != operation.digest:
             verdict.codes = codes.whole(codes.PEER_MISMATCH)  # such as a peer's retired generation
@@ -403,6 +427,9 @@ class Operations:
         else:
             self._report(operation, verdict, result.plan if result else None)
         self._order.leave(verdict.handle, -inf)
+        if call.kind == OFFLOAD and isinstance(call, Submit) and self._member.size > 1:
+            tag = task.offload.tag if task and task.offload else b""
+            self.repeats.ended(attempt_of(call.op_id, operation.digest), tag, verdict.codes)
         same_epoch = operation.epoch == self._member.epoch
         if isinstance(call, CopyStep):
             self._copier.ended(verdict.codes if same_epoch else codes.whole(codes.CANCELLED))
@@ -440,3 +467,9 @@ class Operations:
                 crashpoints.reach("reported")
         if operation.task and operation.task.offload:
             self._verdicts.reported(operation.task)
+
+
+def _digest(submit: Submit) -> bytes:
+    keys = submit.name or (submit.lengths, submit.keys, submit.pieces, submit.map_ids)
+    call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after, submit.visit)
+    return xxh3_128_digest(_encode(call))

@@ -19,7 +19,7 @@ from kvpact.executor.transfer.nodes import Nodes
 from kvpact.ipc.table import Table
 from kvpact.timing import CLOSING_S
 from kvpact.wire.links import EventLoop
-from kvpact.wire.store_messages import Offload, Part
+from kvpact.wire.store_messages import NEEDS_LEASE, Offload, Part
 
 
 class _Entry(Struct, array_like=True, gc=False):
@@ -33,12 +33,13 @@ class _Entry(Struct, array_like=True, gc=False):
     ids: bytes  # of its blocks, if the backend's verdicts name them
     nodes: dict[str, bytes]  # with the packed positions on each, likewise
     verdict: bytes  # zeroes until it is known
+    tenures: dict[str, int] = {}  # of its nodes, for a withdrawal
 
     def task(self) -> Task:
         """Only what `NodeClient.settle` needs. A whole task would take far more memory."""
         none = array("Q")
         task = Task(0, self.part, self.ids, none, (), self.offload, bytearray(), none)
-        task.placed = self.placed
+        task.placed, task.tenures = self.placed, self.tenures
         task.nodes = {node: array("H", positions) for node, positions in self.nodes.items()}
         return task
 
@@ -100,10 +101,13 @@ class Verdicts:
     def enter(self, task: Task) -> bool:
         """Once the task has its nodes. False if there is no room, and nothing may be sent."""
         assert task.offload
-        by_id, tag = self._nodes.backend.settles_by_id, task.offload.tag
+        withdrawal, maps = task.codes[0] == codes.WITHDRAWN, self._nodes.backend.maps
+        by_id, tag = withdrawal or self._nodes.backend.settles_by_id, task.offload.tag
         nodes = {n: array("H", at).tobytes() if by_id else b"" for n, at in task.nodes.items()}
         what = task.part, task.placed, task.packed_ids if by_id else b"", nodes
         entry = _Entry(task.offload, task.operation, task.handle, *what, bytes(len(task.codes)))
+        if withdrawal and maps:
+            entry.tenures = {n: maps.tenure(n) if task.placed else NEEDS_LEASE for n in nodes}
         value = _encode(entry)
         if not self._table.has_room(value):
             # A node that never returns must not stop all offloads. This process still owes them.
@@ -132,6 +136,17 @@ class Verdicts:
             nodes = [node for node in nodes if not self._nodes.is_sick(node, task.taken_s)]
         self._debts[tag] = _Debt(self._loop.now)
         self._send(tag, nodes)
+
+    def withdraw(self, task: Task, tag: bytes, route: Callable[[Task], None]) -> None:
+        """Have the nodes drop the task's blocks, where they hold the write with that tag. This is
+        owed as a verdict is, and reaches each node after the write's own."""
+        assert task.offload
+        # It keeps the write's `first_stamp`, but not its tag, whose verdict may still be owed.
+        task.offload.tag = tag[:-1] + bytes([tag[-1] ^ 1])
+        task.fail(range(len(task.codes)), codes.WITHDRAWN)
+        route(task)
+        task.sent_by_twin = False  # so sick nodes are owed it too
+        self.give(task, bytes(task.codes))
 
     def awaits(self, task: Task) -> bool:
         """Whether a node that is up has yet to acknowledge the task's verdict."""
