@@ -67,13 +67,13 @@ _HIT = codes.whole(codes.HIT)
 
 
 class OpenCalls:
-    def __init__(self, system: System, process: Process, slots: int) -> None:
+    def __init__(self, system: System, process: Process, slots: int, scheduler: int) -> None:
         self._lock = threading.RLock()  # which knows its holder; see `lock`
         self.channel = process.channel
         self.words = self.channel.words
         self.slots = SlotClaims(slots)
         self.generations = Generations(
-            self.channel, system.random_bytes, lambda: self.send(records.TokenChanged())
+            self.channel, scheduler, system.random_bytes, lambda: self.send(records.TokenChanged())
         )
         self.open_matches = 0
         self.closed = False

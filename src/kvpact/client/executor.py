@@ -138,7 +138,7 @@ class Executor:
         options = Options(ranks, exchange, listen, checked_cpus(cpus), metrics)
         process = system.start(config, pool, options)
         self.ranks, self.metrics_address = config.ranks, process.metrics_address
-        self._calls = OpenCalls(system, process, pool.slots)
+        self._calls = OpenCalls(system, process, pool.slots, config.scheduler)
         pool._watch(self._calls.slots)
         self._close = weakref.finalize(self, _shut, self._calls)
         self._generations = self._calls.generations

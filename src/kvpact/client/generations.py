@@ -31,7 +31,6 @@ from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, SWITCHING
 from kvpact.ipc.records import Count, PrivateName, Token
 
 MAX_NAME_CHARS = 1024
-OPENING_BYTES = 8
 
 _decode = msgpack.Decoder(PrivateName).decode
 
@@ -50,7 +49,11 @@ def origin_of(name: str, visit: int) -> bytes:
 
 class Generations:
     def __init__(
-        self, channel: Channel, random_bytes: Callable[[int], bytes], changed: Callable[[], object]
+        self,
+        channel: Channel,
+        opening: int,
+        random_bytes: Callable[[int], bytes],
+        changed: Callable[[], object],
     ) -> None:
         """`changed` tells the executor to read the token again."""
         self.in_use: str | None = None  # None until a private name has formed and been used
@@ -59,7 +62,7 @@ class Generations:
         self._channel = channel
         self._random_bytes = random_bytes
         self._changed = changed
-        self._token = Token(count=Count(random_bytes(OPENING_BYTES)))
+        self._token = Token(count=Count(opening))
         # The executor's last `PrivateName`: as read, decoded, and as the name that it makes.
         self._private_data, self._private = b"", PrivateName()
         self._formed_name: str | None = None

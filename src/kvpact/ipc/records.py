@@ -126,13 +126,13 @@ class Readiness(Struct):
 class Count(Struct, array_like=True, frozen=True):
     """How far a rank has got with its switches. Opening is the first."""
 
-    opening: bytes = b""  # random
+    opening: int = 0  # its `Config.scheduler`
     switches: int = 0
     named: bytes = b""  # the id of the last given name
     named_at: int = 0  # `switches`, at that one
 
 
-Level = tuple[tuple[bytes, int], ...]
+Level = tuple[tuple[int, int], ...]
 """Every rank's opening and number of switches, at a time when they made a private name."""
 
 

@@ -22,7 +22,7 @@ log = logging.getLogger(__name__)
 class TokenNews(Struct, array_like=True, tag=31):
     token: Token
     seen: bytes | None  # the receiver's token, as far as the sender knows it
-    first_met: tuple[bytes, ...] = ()  # every rank's opening, as the sender first saw them
+    first_met: tuple[int, ...] = ()  # every rank's opening, as the sender first saw them
 
 
 class PrivateNames:
@@ -39,7 +39,7 @@ class PrivateNames:
         self._send = send
         self._publish = publish
         self._news: dict[int, TokenNews] = {}  # each linked peer's last
-        self._first_met: tuple[bytes, ...] = ()
+        self._first_met: tuple[int, ...] = ()
         self._published: PrivateName | None = None
         self._retell_s = 0.0
         self._named_s = 0.0  # when this rank last had a given name

@@ -14,7 +14,7 @@ _Progress = tuple[int, bytes]
 """A number of switches, and the given name that they followed, if any."""
 
 
-def behind(tokens: Sequence[Token], first_met: Collection[tuple[bytes, ...]]) -> dict[int, Count]:
+def behind(tokens: Sequence[Token], first_met: Collection[tuple[int, ...]]) -> dict[int, Count]:
     """Those ranks, each with the count that would make it level.
 
     `first_met` has every rank's opening, as each executor first saw them.
