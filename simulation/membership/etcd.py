@@ -19,6 +19,7 @@ from kvpact.membership.timing import ALIVE_TTL_S
 class Server:
     def __init__(self, clock):
         self.clock, self.down_until_s = clock, 0.0
+        self.starts, self.shows_process = 0, True  # a proxy may hide it
         self._revision, self._keys, self._expiries = 1, {}, {}  # a key's pair, and its lease
 
     def call(self, path, request, stale=None):
@@ -42,7 +43,8 @@ class Server:
         return copy
 
     def restore(self, backup):
-        """Leases start again, as they do after any election."""
+        """It takes a new process. Leases start again, as they do after any election."""
+        self.starts += 1
         self._revision, self._keys, self._expiries = backup._revision, dict(backup._keys), {}
         for lease in backup._expiries:
             self._renew(lease, max(self.down_until_s - self.clock.now, 0))

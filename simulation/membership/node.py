@@ -102,7 +102,9 @@ class Node:
 
     def _run(self):
         etcd = Etcd(self, NAME, self.now)
-        rounds = Rounds(etcd, self.keeper, self.address, self.now, self._enforce, self._connect)
+        rounds = Rounds(
+            etcd, self.keeper, self.address, self.now, self._enforce, self._connect, self._look
+        )
         while not self.keeper.drained:
             self._sleep(rounds.run_one())
         self.alive = False
@@ -120,6 +122,12 @@ class Node:
         slowest_s = CALL_TIMEOUT_S if not refused or self.world.clock.chance(0.1) else 0.003
         self.world.counts["probe"] += 1
         self.soon(self.world.rng.uniform(0, slowest_s), done, refused)
+
+    def _look(self, found):
+        etcd, now = self.world.etcd, self.world.clock.now
+        answers = etcd.shows_process and now >= max(self.cut_until_s, etcd.down_until_s)
+        delay_s = CALL_TIMEOUT_S if now < self.slow_until_s or not answers else 0.02
+        self.soon(delay_s, found, f"start-{etcd.starts}" if answers else "")
 
     def call(self, path, request, _):
         """A call that timed out may still take effect, much later."""

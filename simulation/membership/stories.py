@@ -5,7 +5,7 @@ from math import inf
 from kvpact.membership.fence import CLOSED
 from kvpact.membership.registry import DRAIN, Change
 from kvpact.membership.storemap import is_even
-from kvpact.membership.timing import CALL_TIMEOUT_S, LEASE_OVER_S
+from kvpact.membership.timing import CALL_TIMEOUT_S, LEASE_OVER_S, RESTART_S
 from simulation.checks import Violation
 from simulation.membership.world import World
 
@@ -337,6 +337,30 @@ def straggler(world):
         raise Violation("steady map", "a restart during an outage changed the map or lost a block")
 
 
+def unbroken(world):
+    """All nodes lose their leases, though etcd never restarts. Some die, or return empty."""
+    clock, rng, world.etcd.shows_process = world.clock, world.rng, True
+    clock.run(FORMED_S)
+    before, nodes, away_s = world.snapshot().map, world.living(), rng.uniform(6, 50)
+    _require_service(world, "the store did not form")
+    losers = rng.sample(nodes, rng.randrange(1, len(nodes)))
+    stopped = clock.chance(0.5)
+    world.etcd.down_until_s = 0 if stopped else clock.now + away_s
+    for node in nodes:
+        if stopped:
+            node.stop_for_restart()
+        if node in losers and clock.chance(0.5):
+            node.lose_power()
+        elif stopped or node in losers:
+            world.restart(node, away_s + rng.uniform(-3, 0), with_blocks=node not in losers)
+    gone = [node.address for node in losers]
+    world.blocks = [b for b in world.blocks if world.address_of(before, b) not in gone]
+    for wait_s in away_s + 3, 2 * RESTART_S:
+        clock.run(clock.now + wait_s)
+        if not world.everywhere(world.read, 0):
+            raise Violation("kept", "a node that kept its blocks does not serve them")
+
+
 def blackout(world):
     """etcd is away for long. Placed keys notice nothing, and outlive a node that dies meanwhile."""
     clock, rng, placed = world.clock, world.rng, world.placed
@@ -492,6 +516,7 @@ STORIES = {
     story.__name__: story
     for story in (
         *(storm, restore, undone, nuisance, breaks, comeback),
-        *(straggler, blackout, restart_in_blackout, stand_in, stand_ins, freezes, swap, succession),
+        *(straggler, blackout, restart_in_blackout, unbroken),
+        *(stand_in, stand_ins, freezes, swap, succession),
     )
 }

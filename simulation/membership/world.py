@@ -34,6 +34,7 @@ class World:
     def __init__(self, seed, trace=None):
         self.clock = Clock(seed, trace)
         self.rng, self.etcd, self.counts = self.clock.rng, Server(self.clock), Counter()
+        self.etcd.shows_process = seed % 2 == 0
         self.operator = self._direct()
         self.blocks = [self.rng.randbytes(16) for _ in range(BLOCKS)]
         self.nodes, self.maps = [], []

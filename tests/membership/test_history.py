@@ -4,9 +4,11 @@ import shutil
 import time
 
 import pytest
+from cluster import eventually
 from membership.blocks import KEYS, hits, offload, settled_hits, store_all
 
 from kvpact.cli import main
+from kvpact.membership.timing import LEASE_S
 
 pytestmark = [pytest.mark.etcd, pytest.mark.slow]
 
@@ -116,3 +118,17 @@ def test_a_rank_tells_a_backups_nodes_that_they_have_been_replaced(store_alone, 
         replica = store.replica(ready=False)
     assert settled_hits(replica, "new", 30) == 0
     store_all(replica, "newer", 30)
+
+
+def test_a_node_that_dies_while_etcd_has_no_quorum_costs_only_its_own_keys(store_on_three):
+    store = store_on_three
+    dead, *_ = store.nodes(3)
+    store_all(replica := store.replica(), "a")
+    eventually(lambda: len(store.admin.snapshot().processes) == 3, 30)
+    own = dead.stats().blocks
+    for member in store.members[1:]:
+        member.kill()
+    dead.kill()
+    time.sleep(LEASE_S + 2)
+    store.members[1].start()
+    assert settled_hits(replica, "a", 40) == len(KEYS) - own

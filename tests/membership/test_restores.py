@@ -1,5 +1,6 @@
 """Who may vouch for an etcd that could have been restored, and what that costs."""
 
+from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
@@ -7,15 +8,33 @@ from msgspec import structs
 from planted import assert_caught
 
 from kvpact.membership import storemap
+from kvpact.membership.continuity import Continuity
 from kvpact.membership.lease import keep_while_loading
 from kvpact.membership.timing import LEASE_S
 from simulation.checks import Violation
 from simulation.membership import World, simulate
-from simulation.membership.stories import FAILOVER_S, FORMED_S, stand_ins, succession, swap
+from simulation.membership.stories import (
+    FAILOVER_S,
+    FORMED_S,
+    restore,
+    stand_ins,
+    succession,
+    swap,
+    unbroken,
+)
 
 
 def eviction_opens_at_once():
     return patch.object(storemap, "seize", lambda new, _: new)
+
+
+def any_process_of_etcd_is_proof():
+    return patch.object(Continuity, "is_proved", lambda *_: True)
+
+
+def an_earlier_look_is_proof():
+    real = Continuity.is_proved
+    return patch.object(Continuity, "is_proved", lambda me, snapshot, _: real(me, snapshot, 0))
 
 
 def era_forgets_its_past():
@@ -36,7 +55,12 @@ def test_a_restore_that_few_could_notice_brings_back_no_replaced_write(story, se
 
 
 @pytest.mark.parametrize(
-    ("bug", "story"), [(eviction_opens_at_once, swap), (era_forgets_its_past, succession)]
+    ("bug", "story"),
+    [
+        (eviction_opens_at_once, swap),
+        (era_forgets_its_past, succession),
+        (any_process_of_etcd_is_proof, restore),
+    ],
 )
 def test_those_stories_catch_a_planted_bug(bug, story):
     assert_caught(bug, "one write", lambda seed: simulate(seed, story=story), 40)
@@ -60,13 +84,8 @@ def others_keep_their_blocks(world, before, lost):
     return world.everywhere(world.read, 0)
 
 
-LIKE_A_RESTORE = pytest.mark.xfail(
-    strict=True, reason="the others cannot tell it from their eviction and a restore of etcd"
-)
-
-
 @pytest.mark.parametrize("empty_first", [False, True])
-@pytest.mark.parametrize("away_s", [0.5, 3, pytest.param(2 * LEASE_S, marks=LIKE_A_RESTORE)])
+@pytest.mark.parametrize("away_s", [0.5, 3, 2 * LEASE_S])
 def test_a_node_that_starts_empty_at_a_joint_restart_costs_only_its_own_blocks(
     world, away_s, empty_first
 ):
@@ -78,6 +97,22 @@ def test_a_node_that_starts_empty_at_a_joint_restart_costs_only_its_own_blocks(
         world.restart(node, away_s, with_blocks=True)
     world.clock.run(world.clock.now + away_s + FAILOVER_S)
     assert others_keep_their_blocks(world, before, empty)
+
+
+@pytest.mark.parametrize("bug", [None, an_earlier_look_is_proof])
+def test_a_process_of_etcd_that_was_seen_before_a_restore_proves_nothing(world, bug):
+    (*sleepers, knower), backup = world.living(), world.etcd.backup()
+    for node in sleepers:
+        node.pause(2 * FAILOVER_S)
+    world.clock.run(world.clock.now + 2 * FAILOVER_S - 1)
+    assert world.everywhere(world.write)
+    knower.alive = False
+    world.restore(backup, 0)
+    with bug() if bug else nullcontext(), pytest.raises(Violation) if bug else nullcontext():
+        world.clock.run(world.clock.now + 2 * FAILOVER_S)
+        for block in world.blocks:
+            for node in sleepers:
+                world.read(node, block, world.clock.now, 0)
 
 
 def test_a_joint_restart_waits_for_a_node_that_is_still_loading(world):
@@ -96,8 +131,17 @@ def test_a_joint_restart_waits_for_a_node_that_is_still_loading(world):
     assert world.everywhere(world.read, 0)
 
 
-@LIKE_A_RESTORE
-def test_a_node_that_dies_during_an_outage_of_etcd_costs_only_its_own_plain_keys(world):
+@pytest.mark.parametrize(
+    "seeds", [range(6), pytest.param(range(6, 80), marks=pytest.mark.slow)], ids=["few", "many"]
+)
+def test_nodes_keep_their_plain_keys_whoever_is_missing_if_etcd_never_stopped(seeds):
+    assert sum(simulate(seed, story=unbroken)["hit"] for seed in seeds)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the others cannot tell it from their eviction and a restore of etcd"
+)
+def test_a_node_that_dies_during_a_restart_of_all_of_etcd_costs_only_its_own_plain_keys(world):
     before, dead = world.snapshot().map, world.nodes[0]
     world.restore(world.etcd.backup(), 7)
     dead.alive = False

@@ -173,6 +173,13 @@ class Client:
             response = self._post_as_user(path, request)
             return json.decode(response.read(MAX_REPLY_BYTES), type=reply, strict=False)
 
+    def metrics(self) -> str:
+        """Of one member's process. They need no login."""
+        with self._member():
+            connection = self._connected(CALL_TIMEOUT_S)
+            connection.request("GET", "/metrics")
+            return connection.getresponse().read(MAX_REPLY_BYTES).decode(errors="replace")
+
     def move_on(self) -> None:
         """The next call goes to another member."""
         self.close()
@@ -217,16 +224,19 @@ class Client:
             raise
         self._token, self._login_s = json.decode(reply, type=_LoggedIn).token, LEASE_S
 
-    def _post(
-        self, path: str, request: Request, token: str = "", timeout_s: float = CALL_TIMEOUT_S
-    ) -> http.client.HTTPResponse:
+    def _connected(self, timeout_s: float) -> http.client.HTTPConnection:
         if not (self._connection and self._connection.sock):
             for endpoint in self._endpoints:
                 endpoint.prepare()
             self._answered = False
             self._connection = self._endpoints[0].connect()
-        connection = self._connection
-        connection.sock.settimeout(timeout_s)
+        self._connection.sock.settimeout(timeout_s)
+        return self._connection
+
+    def _post(
+        self, path: str, request: Request, token: str = "", timeout_s: float = CALL_TIMEOUT_S
+    ) -> http.client.HTTPResponse:
+        connection = self._connected(timeout_s)
         headers = {"Authorization": token} if token else {}
         if self._login:  # or etcd would take the gateway's own certificate for this user's
             headers["Accept"] = "application/json"

@@ -11,6 +11,7 @@ that was away all along it looks like an etcd that was merely down, so only othe
 - If none holds a lease, the first waiting node calls the roll. The era goes on only if every member
   remembers it and misses nothing. Any one of them may have evicted the others and taken their
   writes, so no majority is enough. Otherwise a new era begins, in which only placed keys are kept.
+- No member is missed if etcd itself has never stopped: see `continuity`.
 - A node that has restarted within its last lease vouches as if it had gone on running.
 - Ranges that are taken from a node without its knowledge stay closed until every member has saved
   that map, or has outlived its lease. So whoever can vouch knows of them.
@@ -144,13 +145,13 @@ class Memory(Struct, frozen=True):
 
 
 def close_roll_call(
-    snapshot: Snapshot, caller: str, silences: Silences, rng: Random
+    snapshot: Snapshot, caller: str, silences: Silences, rng: Random, unbroken: bool
 ) -> Change | None:
     """The change that lets `caller` serve, and so vouch for the others; None while it must wait.
 
     Absent members get a whole lease to appear. That is time to restart, and any lease from a lost
     etcd ends within it. They get longer if they may be behind a short break, or if the whole store
-    is being restarted.
+    is being restarted. None is needed if etcd has run `unbroken`, as `continuity` proves.
     """
     waited_s = silences.alive_s(caller)
     current, call = snapshot.map, snapshot.records[caller].incarnation
@@ -161,10 +162,12 @@ def close_roll_call(
     patience_s = RESTART_S if current and not current.era else LEASE_OVER_S
     if not answers.keys() >= snapshot.alive and waited_s <= ROLL_CALL_S:
         return None
-    vouched = any(answer.within_lease for answer in answers.values())
+    remembered = any(answer.remembers for answer in answers.values())
+    vouched = (unbroken and remembered) or any(answer.within_lease for answer in answers.values())
     if (snapshot.restored or (absent and not vouched)) and waited_s <= patience_s:
         return None
     all_vouch = vouched or (not absent and all(answers[node].remembers for node in members))
+    proof_may_come = remembered and snapshot.processes and waited_s <= LEASE_OVER_S
     expect = snapshot.unchanged(MAP, RESTORED, NODES + caller)
     delete = (WAITING + caller, RESTORED, *(() if current else (OPENED,)))
     if snapshot.restored:
@@ -177,7 +180,7 @@ def close_roll_call(
         return Change(expect, delete=delete)
     elif all_vouch:
         new, cause = storemap.begin_era(current, rng, keep_blocks=True), "the map is upgraded"
-    elif _awaits(snapshot, absent, silences, waited_s):
+    elif proof_may_come or _awaits(snapshot, absent, silences, waited_s):
         return None
     else:
         new = storemap.forget_plain_keys(current, rng)

@@ -19,6 +19,7 @@ from typing import NamedTuple
 from msgspec import json, structs
 
 from kvpact.membership import storemap
+from kvpact.membership.continuity import Continuity
 from kvpact.membership.editor import MapEditor
 from kvpact.membership.fence import Lease, PlacedPermit, permit_of, salts_of
 from kvpact.membership.history import LastServed, Memory, close_roll_call
@@ -84,6 +85,7 @@ class LeaseKeeper:
         self.leaving = False  # it was drained while this process ran
         self.drained = False  # and etcd has been told, so the process should end
         self.resumes_s = inf  # when it serves by `remembered`, if etcd has not answered
+        self.continuity = Continuity()
         self._served_unasked = False
         self._trails: dict[Trail, float] = {}  # from ranks, and when each came
         self._node, self._resumed, self._rng = node, resumed, rng
@@ -151,7 +153,7 @@ class LeaseKeeper:
         if not (record and record.incarnation == self._incarnation and address in snapshot.alive):
             return self._register(snapshot, record, now)
         if address in snapshot.waiting:
-            return self._wait(snapshot)
+            return self._wait(snapshot, now)
         if snapshot.restored:  # having been vouched for before the restore no longer counts
             return self._register(snapshot, record, now)
         return self._serve(snapshot, record, asked_s, now)
@@ -195,6 +197,7 @@ class LeaseKeeper:
         why_anew = self._why_anew(snapshot, old) if old else ""
         self.obstacle = "it is registering in etcd"
         self._silences.forget()
+        self.continuity.hurry()
         put = {ALIVE + address: b""}
         if old and old.incarnation == self._incarnation and now < self.lease.until_s:
             record = old  # etcd dropped the key too soon; the node serves on meanwhile
@@ -269,7 +272,7 @@ class LeaseKeeper:
     def _give_up_tenure(self) -> None:
         self.permit, self.memory = PlacedPermit(), structs.replace(self.memory, last=None)
 
-    def _wait(self, snapshot: Snapshot) -> Change | None:
+    def _wait(self, snapshot: Snapshot, now: float) -> Change | None:
         """The first waiting node calls the roll once nobody is left to vouch; the others answer."""
         address, first = self._node.address, snapshot.first_waiting
         # One node in a hurry is enough to end a roll call. All of them would swamp a weak etcd.
@@ -283,7 +286,8 @@ class LeaseKeeper:
             key = WAITING + address
             return Change(snapshot.unchanged(key, NODES + address), {key: json.encode(answer)})
         if calls:
-            return close_roll_call(snapshot, address, self._silences, self._rng)
+            unbroken = self.continuity.is_proved(snapshot, now - self._silences.alive_s(address))
+            return close_roll_call(snapshot, address, self._silences, self._rng, unbroken)
         return None
 
     def _answer(self, caller: str, snapshot: Snapshot) -> Waiting:
@@ -323,8 +327,7 @@ class LeaseKeeper:
         if snapshot.whole and address in snapshot.editors:
             change = self._editor.propose(snapshot, now)
             self.busy |= self._editor.busy
-            if change:
-                return change
+            return change or _vouch(snapshot) or self.continuity.listing(snapshot, asked_s)
         return _vouch(snapshot)
 
 

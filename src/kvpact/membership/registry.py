@@ -12,6 +12,7 @@ from kvpact.membership.storemap import StoreMap, decode_map
 MAP = "map"
 OPENED = "opened"  # the last handover whose givers have all let go, and then perhaps NEEDS
 RESTORED = "restored"  # a node has seen etcd go back in time; nobody serves until a new era
+PROCESSES = "processes"  # of etcd itself: see `continuity`
 NODES = "nodes/"  # a node's record, rewritten whenever its key under ALIVE is made
 ALIVE = "alive/"  # vanishes with an etcd lease, about two seconds after its node falls silent
 WAITING = "waiting/"  # the node is alive, but nobody has vouched for this etcd to it yet
@@ -68,6 +69,7 @@ class Snapshot:
     waiting: Mapping[str, Waiting]
     unwanted: frozenset[str]  # the nodes under DRAIN, whether or not they have left
     last_retired: bytes
+    processes: tuple[str, ...] = ()  # if it is whole
     retired: frozenset[bytes] = frozenset()
     is_full: bool = False  # etcd answers, but lets no node register
 
@@ -135,7 +137,7 @@ def small_keys(node: str | None) -> list[tuple[str, int]]:
     prefix (0 for all). ALIVE comes first, since its count is wanted."""
     shared = OPENED, RESTORED, LAST_RETIRED
     if node is None:
-        return [(key, 0) for key in (ALIVE, WAITING, NODES, DRAIN, *shared)]
+        return [(key, 0) for key in (ALIVE, WAITING, NODES, DRAIN, PROCESSES, *shared)]
     own = [prefix + node for prefix in (ALIVE, WAITING, NODES, DRAIN)]
     return [(ALIVE, EDITORS), (WAITING, MAX_VOUCHED), *((k, 0) for k in (*own, *shared))]
 
@@ -162,6 +164,7 @@ def read_snapshot(entries: Entries, whole: bool, alive_count: int) -> Snapshot:
             {n: json.decode(value, type=Waiting) for n, value in sorted(under[WAITING].items())},
             frozenset(under[DRAIN]),
             entries.get(LAST_RETIRED, (b"", 0))[0],
+            tuple(entries.get(PROCESSES, (b"", 0))[0].decode().split()),
         )
     except (DecodeError, ValueError) as error:
         raise ValueError(f"its keys in etcd are not a kvpact store's: {error}") from None

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from math import inf
 
 from kvpact.membership.client import EtcdError
+from kvpact.membership.continuity import Look
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.lease import LeaseKeeper
 from kvpact.membership.probes import Connect, Probes
@@ -25,12 +26,13 @@ class Rounds:
         clock: Callable[[], float],
         enforce: Callable[[Snapshot], None],
         connect: Connect,
+        look: Look = lambda found: None,
     ) -> None:
         """`enforce` returns once the keeper's memory is saved and its lease is in force."""
         self.trouble = keeper.obstacle  # why the last round gave no lease
         self.failing = False  # etcd did not answer in the last round
         self._etcd, self._keeper, self._address = etcd, keeper, address
-        self._clock, self._enforce = clock, enforce
+        self._clock, self._enforce, self._look = clock, enforce, look
         self._probes = Probes(connect)
         self._kept_s = -inf
         self._crowd_gap_s = 0.0
@@ -59,6 +61,8 @@ class Rounds:
         snapshot = self._etcd.snapshot(None if keeper.reads_all else self._address)
         change = keeper.observe(snapshot, asked_s, self._clock(), self._probes.refusing())
         self._probes.aim_at(keeper.suspects, self._clock())
+        if keeper.reads_all and keeper.registered:
+            keeper.continuity.look(self._look, self._clock)
         self.trouble = keeper.obstacle
         self._enforce(snapshot)
         self._crowd_gap_s = min(snapshot.alive_count / ROUNDS_A_SECOND, LONGEST_ROUND_S)
