@@ -3,11 +3,12 @@
 from greenlet import greenlet
 from msgspec import structs
 
-from kvpact.membership.client import EtcdError
+from kvpact.membership.client import LOCKED_OUT, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.fence import MapFence
 from kvpact.membership.history import Memory
 from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges
+from kvpact.membership.probes import Finding
 from kvpact.membership.rounds import Rounds
 from kvpact.membership.timing import CALL_TIMEOUT_S, RESTART_S, ROUND_S
 
@@ -36,6 +37,7 @@ class Node:
         self.alive, self.paused_until_s, self.cut_until_s, self.slow_until_s = True, 0.0, 0.0, 0.0
         self.stale, self.stale_until_s = None, 0.0
         self.cut_kind, self.delay_s = "held", 0.0  # of every call
+        self.locked_out = False  # etcd turns its login down
         self.machine_is_up = True  # and so refuses connections once the process is gone
         self.cut_after_next_s = 0.0  # one more snapshot reaches it, as late as can be
         rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
@@ -121,7 +123,10 @@ class Node:
         refused = self.world.refuses(address)
         slowest_s = CALL_TIMEOUT_S if not refused or self.world.clock.chance(0.1) else 0.003
         self.world.counts["probe"] += 1
-        self.soon(self.world.rng.uniform(0, slowest_s), done, refused)
+        finding = Finding.REFUSED if refused else Finding.NOTHING
+        if any(node.locked_out for node in self.world.living() if node.address == address):
+            finding, slowest_s = Finding.LOCKED_OUT, 0.003
+        self.soon(self.world.rng.uniform(0, slowest_s), done, finding)
 
     def _look(self, found):
         etcd, now = self.world.etcd, self.world.clock.now
@@ -134,6 +139,9 @@ class Node:
         world, clock, rng, replies = self.world, self.world.clock, self.world.rng, [None]
         world.counts["calls to etcd"] += 1
         there_s, back_s = self.delay_s + rng.uniform(0, 0.003), rng.uniform(0, 0.003)
+        if self.locked_out:
+            self._sleep(there_s)
+            raise EtcdError(LOCKED_OUT)
         if clock.now < self.cut_until_s and self.cut_kind != "held":
             self._sleep(CALL_TIMEOUT_S if self.cut_kind == "lost" else there_s)
             raise EtcdError("no answer")

@@ -361,6 +361,25 @@ def unbroken(world):
             raise Violation("kept", "a node that kept its blocks does not serve them")
 
 
+def new_login(world):
+    """etcd locks all nodes out, and they are restarted with a login, slowly and in any order."""
+    clock, rng, world.etcd.shows_process = world.clock, world.rng, True
+    for _ in range(rng.choice([0, 3])):
+        world.join()
+    clock.run(FORMED_S)
+    before, nodes = world.snapshot().map, world.living()
+    _require_service(world, "the store did not form")
+    for node in nodes:
+        node.locked_out = True
+    for node in rng.sample(nodes, len(nodes)):
+        clock.run(clock.now + rng.choice([rng.uniform(0, 10), rng.uniform(0, 90)]))
+        world.restart(node, down_s := rng.uniform(0, 4), with_blocks=True)
+        clock.run(clock.now + down_s)
+    clock.run(clock.now + FAILOVER_S)
+    if world.snapshot().map != before or not world.everywhere(world.read, 0):
+        raise Violation("steady map", "a new login changed the map or lost a block")
+
+
 def blackout(world):
     """etcd is away for long. Placed keys notice nothing, and outlive a node that dies meanwhile."""
     clock, rng, placed = world.clock, world.rng, world.placed
@@ -516,7 +535,7 @@ STORIES = {
     story.__name__: story
     for story in (
         *(storm, restore, undone, nuisance, breaks, comeback),
-        *(straggler, blackout, restart_in_blackout, unbroken),
+        *(straggler, blackout, restart_in_blackout, unbroken, new_login),
         *(stand_in, stand_ins, freezes, swap, succession),
     )
 }

@@ -7,11 +7,15 @@ import time
 
 import pytest
 from cluster import eventually
+from membership.blocks import KEYS, settled_hits, store_all
+from membership.test_standing import real, stop
 
 from kvpact.membership import client
 from kvpact.membership.client import Client, EtcdError, Transacted
 from kvpact.membership.location import parse_location
 from kvpact.membership.timing import LEASE_S
+from simulation.membership import simulate
+from simulation.membership.stories import SILENT_FAILOVER_S, new_login
 
 WRITE = {"success": [{"request_delete_range": {"key": b"nothing"}}]}
 
@@ -141,3 +145,36 @@ def test_a_frozen_member_costs_a_new_client_no_more_than_a_call(store_on_three, 
         began_s = time.monotonic()
         assert works(Client(location), tries=4)
         assert time.monotonic() - began_s < LEASE_S
+
+
+@pytest.mark.parametrize(
+    "seeds", [range(2), pytest.param(range(2, 30), marks=pytest.mark.slow)], ids=["few", "many"]
+)
+def test_nodes_that_are_locked_out_keep_their_share_until_they_have_the_login(seeds):
+    assert all(simulate(seed, story=new_login)["hit"] for seed in seeds)
+
+
+@real
+@pytest.mark.parametrize("first", [True, False], ids=["authentication", "password"])
+def test_a_login_that_changes_before_the_nodes_have_it_costs_no_block(
+    store_alone, tmp_path, user, first
+):
+    store, root = store_alone, Client(parse_location(store_alone.url))
+    old = {"KVPACT_ETCD_USER": "", "KVPACT_ETCD_PASSWORD": ""} if first else {}
+    nodes = [
+        store.cluster.node("64MiB", "--join", store.url, "--data-dir", tmp_path / name, env=old)
+        for name in "ab"
+    ]
+    store.admin.wait_even(2, 30)
+    store_all(replica := store.replica(), "a")
+    eventually(lambda: store.admin.snapshot().processes)
+    turn_on_authentication(root)
+    password = "sesame" if first else "another"
+    if not first:
+        root.call("auth/user/changepw", {"name": "root", "password": password}, dict)
+    for node, wait_s in zip(nodes, (LEASE_S + 1, SILENT_FAILOVER_S), strict=True):
+        time.sleep(wait_s)
+        stop(node)
+        node.env |= {"KVPACT_ETCD_USER": "root", "KVPACT_ETCD_PASSWORD": password}
+        node.start()
+    assert settled_hits(replica, "a", 30) == len(KEYS)

@@ -178,6 +178,8 @@ def test_an_old_owner_and_its_client_serve_on_under_keys_that_nobody_else_stores
     old_owner.kill()
     assert main(["retire", "g2", "--force", "--store", store.url]) == 1  # it may start again
     assert main(["drain", old_owner.address, "--store", store.url]) == 0
+    assert main(["retire", "g2", "--force", "--store", store.url]) == 1  # it has not heard
+    assert main(["drain", "--gone", old_owner.address, "--store", store.url]) == 0
     assert main(["retire", "g2", "--force", "--store", store.url]) == 0
 
 

@@ -6,7 +6,7 @@ import threading
 import pytest
 from proxy import Proxy
 
-from kvpact.membership.probes import connect_over
+from kvpact.membership.probes import Finding, connect_over
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.tcp import TcpNetwork
@@ -19,7 +19,7 @@ def refuses(address):
         loop.run_once(0.05)
     loop.close()
     (answer,) = answers
-    return answer
+    return answer is Finding.REFUSED
 
 
 def test_only_an_address_where_nothing_listens_refuses(cluster):

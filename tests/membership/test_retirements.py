@@ -63,6 +63,23 @@ def test_a_node_that_was_drained_without_hearing_of_it_is_told_of_a_retirement(s
     assert "127.0.0.1:9" in asked and len(unconfirmed) == 1
 
 
+@real
+def test_retire_fails_while_a_drained_node_that_is_out_of_reach_may_serve(store):
+    silent, polite, _ = store.nodes(3)
+    silent.pause()
+    for node in silent, polite:
+        store.admin.start_drain(node.address)
+    for node in silent, polite:
+        store.admin.wait_drained(node.address, 30)
+    assert polite.process.wait(20) == 0
+    (unconfirmed,) = store.admin.retire("g1")
+    assert silent.address in str(unconfirmed)
+    silent.resume()
+    assert silent.process.wait(20) == 0
+    store.admin.start_drain(silent.address)
+    assert store.admin.retire("g1") == []
+
+
 @pytest.fixture
 def busy_etcd():
     """With 5,000 retired generations. It counts the keys that it sends, and can fail calls."""

@@ -13,6 +13,11 @@ def add_parser(subparsers: Any) -> None:
     parser.add_argument("--store", required=True, metavar="etcd://HOST:PORT,.../NAME")
     how = parser.add_mutually_exclusive_group()
     how.add_argument("--no-wait", action="store_true", help="return once the drain has begun")
+    how.add_argument(
+        "--gone",
+        action="store_true",
+        help="the node will never run again, so `kvpact retire` need not reach it",
+    )
     how.add_argument("--undo", action="store_true", help="let a drained node join again")
     parser.set_defaults(run=run)
 
@@ -36,8 +41,10 @@ def run(arguments: argparse.Namespace) -> None:
         admin.end_drain(node)
         print(f"{node} may join {location} again")
         return
-    admin.start_drain(node)
+    admin.start_drain(node, arguments.gone)
     print(f"draining {node}", flush=True)
     if not arguments.no_wait:
         admin.wait_drained(node, TIMEOUT_S)
         print(f"{node} has left {location}, and stays out until `kvpact drain --undo`")
+        if node in admin.snapshot().unheard:
+            print("it has not heard of this; if it is gone for good, run this again with --gone")

@@ -104,7 +104,7 @@ def _retire_in_etcd(store: "EtcdStore", generation: str) -> int:
         print(f"kvpact retire: not confirmed by {error}", file=sys.stderr)
     print(
         "kvpact retire: they may serve it until they reach etcd; run this again with --force. "
-        "Drain a node that is gone for good",
+        "For a node that is gone for good, first run `kvpact drain --gone`",
         file=sys.stderr,
     )
     return 1

@@ -11,7 +11,7 @@ from kvpact.membership import registry, storemap
 from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import Location
-from kvpact.membership.registry import DRAIN, NODES, Change, Snapshot
+from kvpact.membership.registry import DRAIN, NODES, UNHEARD, Change, Snapshot
 from kvpact.membership.timing import LEASE_S, ROUND_S
 from kvpact.store.index import MAX_RETIRED
 from kvpact.wire.query import ask_nodes
@@ -55,21 +55,24 @@ class Admin:
 
     def retire(self, generation: str) -> list[ConnectionError]:
         """Returns why some nodes have not confirmed. They may go on serving its placed keys until
-        they reach etcd. So may an evicted node, even if its process must first start again."""
+        they reach etcd. So may an evicted node, even if its process must first start again, and
+        one that has not heard that it was drained."""
         retired, name = generation_id(generation), generation.encode(errors="replace")
         while retired not in (snapshot := self.existing()).retired:
             if len(snapshot.retired) >= MAX_RETIRED:
                 raise ValueError(f"a store remembers up to {MAX_RETIRED} retired generations")
             self._commit(registry.retire(snapshot, retired, name))
-        nodes, greeting = [*snapshot.nodes, *snapshot.missing], self.store_id(snapshot)
-        # A node that was drained while it could not reach etcd may still serve. Only its operator
-        # can know that it is gone, so it is asked, but need not confirm.
+        nodes = sorted({*snapshot.nodes, *snapshot.missing, *snapshot.unheard})
+        greeting = self.store_id(snapshot)
+        # Up to release 0.4 a drain left no sign of whether it was heard. So the other drained nodes
+        # are asked too, but need not confirm.
         drained = sorted(snapshot.unwanted.difference(nodes))
         outcomes = ask_nodes([*nodes, *drained], Retire(1, retired), None, LEASE_S, greeting)
         return [error for error in outcomes[: len(nodes)] if isinstance(error, ConnectionError)]
 
-    def start_drain(self, address: str) -> None:
-        """The node stays out until `end_drain`. One that was evicted is no longer missed."""
+    def start_drain(self, address: str, gone: bool = False) -> None:
+        """The node stays out until `end_drain`. One that was evicted is no longer missed. Only
+        the operator can know that it is `gone`, and not just out of reach."""
         deadline_s = inf
         while True:
             snapshot = self.existing()
@@ -85,7 +88,10 @@ class Admin:
                         f"no other node could take the share of {address}; add one first"
                     )
                 time.sleep(ROUND_S / 4)
-            elif self._commit(Change(snapshot.unchanged(NODES + address), {DRAIN + address: b""})):
+                continue
+            has_left = address in snapshot.unwanted - snapshot.unheard
+            put = {DRAIN + address: b"" if gone or has_left else UNHEARD}
+            if self._commit(Change(snapshot.unchanged(NODES + address, DRAIN + address), put)):
                 return
 
     def end_drain(self, address: str) -> None:

@@ -9,8 +9,10 @@ import random
 import socket
 import ssl
 import threading
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
+from math import inf
 from typing import Any, Protocol, TypeVar
 
 from msgspec import DecodeError, Struct, json
@@ -26,6 +28,9 @@ LONGEST_LOGIN_S = 4 * LEASE_S
 # How etcd's versions say that a call has no user, or a token that no longer counts.
 _NO_USER = "user name is empty"
 _NEEDS_LOGIN = (_NO_USER, "auth token", "auth store", "revision in header is old")
+
+LOCKED_OUT = "it does not let this user in"  # other nodes look for it in a node's obstacle
+_LOCK_OUTS = ("authentication failed", "permission denied")
 
 _HANG_UPS = (ssl.SSLError, BrokenPipeError, ConnectionResetError)
 _FAILURES = (OSError, http.client.HTTPException, DecodeError, ValueError, RecursionError)
@@ -160,6 +165,7 @@ class Client:
         self._login = login()
         self._token = ""
         self._token_in_doubt = False  # a call has failed since it last worked
+        self._turned_down = "", -inf  # why the last login was, and until when none is tried
         self._login_s = LEASE_S  # how long the next login may take
 
     def copy(self) -> "Client":
@@ -216,11 +222,17 @@ class Client:
     def _log_in(self) -> None:
         """etcd goes on hashing for a caller that has given up, so each try waits longer."""
         assert self._login
+        if time.monotonic() < self._turned_down[1]:
+            raise http.client.HTTPException(self._turned_down[0])
         self._token, user = "", {"name": self._login[0], "password": self._login[1]}
         try:
             reply = self._post("auth/authenticate", user, "", self._login_s).read(MAX_REPLY_BYTES)
         except TimeoutError:
             self._login_s = min(2 * self._login_s, LONGEST_LOGIN_S)
+            raise
+        except http.client.HTTPException as error:
+            if LOCKED_OUT in str(error):  # a wrong password costs etcd as much as a right one
+                self._turned_down = str(error), time.monotonic() + LEASE_S / 2
             raise
         self._token, self._login_s = json.decode(reply, type=_LoggedIn).token, LEASE_S
 
@@ -294,7 +306,9 @@ def _message(response: http.client.HTTPResponse) -> str:
 def _explain_reply(status: int, message: str) -> str:
     """`etcdctl` speaks gRPC, so it works with several set-ups in which the gateway does not."""
     if _NO_USER in message:
-        return "it wants a user: set KVPACT_ETCD_USER and KVPACT_ETCD_PASSWORD"
+        return f"{LOCKED_OUT}; it wants a user: set KVPACT_ETCD_USER and KVPACT_ETCD_PASSWORD"
+    if any(sign in message for sign in _LOCK_OUTS):
+        return f"{LOCKED_OUT}: {message}"
     if message.startswith("etcdserver:"):
         return message
     if status == http.HTTPStatus.NOT_FOUND:

@@ -10,7 +10,7 @@ snapshot until it has a lease by another, and so does the next process at its so
          ^------- a lease's time without a snapshot, an eviction, or a restored etcd
 """
 
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from dataclasses import replace
 from math import inf
 from random import Random
@@ -25,6 +25,7 @@ from kvpact.membership.fence import Lease, PlacedPermit, permit_of, salts_of
 from kvpact.membership.history import LastServed, Memory, close_roll_call
 from kvpact.membership.registry import (
     ALIVE,
+    DRAIN,
     MAP,
     MAX_VOUCHED,
     NODES,
@@ -106,6 +107,9 @@ class LeaseKeeper:
         """The silent nodes to probe."""
         return self._silences.suspects() if self.reads_all else []
 
+    def note_locked_out(self, nodes: Iterable[str], now: float) -> None:
+        self._silences.note_locked_out(nodes, now)
+
     def hear(self, trail: Trail, now: float) -> None:
         """From any thread. A rank repeats its trail, so one that finds no room comes again."""
         if len(self._trails) < MAX_TRAILS:
@@ -182,10 +186,13 @@ class LeaseKeeper:
         self.obstacle = f"it was drained; `kvpact drain --undo {address}` lets it join again"
         self.leaving = self._has_served
         self.drained = self.leaving and not (record and record.socket_id == self._node.socket_id)
+        # By the time that this is committed, the node has stopped and has saved that it has.
+        heard = {DRAIN + address: b""} if address in snapshot.unheard else {}
+        self.drained &= not heard
+        expect = snapshot.unchanged(MAP, NODES + address, DRAIN + address)
         if record and record.socket_id == self._node.socket_id:
-            keys = (NODES + address, ALIVE + address, WAITING + address)
-            return Change(snapshot.unchanged(MAP, NODES + address), delete=keys)
-        return None
+            return Change(expect, heard, (NODES + address, ALIVE + address, WAITING + address))
+        return Change(expect, heard) if heard else None
 
     def _register(self, snapshot: Snapshot, old: NodeRecord | None, now: float) -> Change | None:
         address, socket_id = self._node.address, self._node.socket_id

@@ -17,6 +17,7 @@ NODES = "nodes/"  # a node's record, rewritten whenever its key under ALIVE is m
 ALIVE = "alive/"  # vanishes with an etcd lease, about two seconds after its node falls silent
 WAITING = "waiting/"  # the node is alive, but nobody has vouched for this etcd to it yet
 DRAIN = "drain/"  # the node must leave, and stay out until an operator removes the key
+UNHEARD = b"unheard"  # its value, until the node has stopped serving or is said to be gone
 RETIRED = "retired/"  # a generation's id in hex; the value is its name
 LAST_RETIRED = "last-retired"  # the latest ids of those, so that the rest need not be read again
 
@@ -68,6 +69,7 @@ class Snapshot:
     alive_count: int
     waiting: Mapping[str, Waiting]
     unwanted: frozenset[str]  # the nodes under DRAIN, whether or not they have left
+    unheard: frozenset[str]  # those of them that may still serve placed keys
     last_retired: bytes
     processes: tuple[str, ...] = ()  # if it is whole
     retired: frozenset[bytes] = frozenset()
@@ -163,6 +165,7 @@ def read_snapshot(entries: Entries, whole: bool, alive_count: int) -> Snapshot:
             alive_count,
             {n: json.decode(value, type=Waiting) for n, value in sorted(under[WAITING].items())},
             frozenset(under[DRAIN]),
+            frozenset(node for node, value in under[DRAIN].items() if value == UNHEARD),
             entries.get(LAST_RETIRED, (b"", 0))[0],
             tuple(entries.get(PROCESSES, (b"", 0))[0].decode().split()),
         )

@@ -59,6 +59,7 @@ class Rounds:
         """Returns the gap that a small store would leave."""
         keeper, asked_s = self._keeper, self._clock()
         snapshot = self._etcd.snapshot(None if keeper.reads_all else self._address)
+        keeper.note_locked_out(self._probes.locked_out(), self._clock())
         change = keeper.observe(snapshot, asked_s, self._clock(), self._probes.refusing())
         self._probes.aim_at(keeper.suspects, self._clock())
         if keeper.reads_all and keeper.registered:

@@ -9,13 +9,16 @@ Promise 2 asks for more patience than safety does: a link broken for under 10 s 
 silent node is awaited for RECOVERY_S, unless its address refuses connections (see `probes`).
 That count starts only when the node's key ends, at least 1.2 s into the break. This margin covers
 a call to etcd that is lost at the very end of the break.
+
+A node that etcd has locked out is waiting for a restart with a new login. So it is awaited for as
+long as it says so, and then for as long as a restart may take.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from math import inf
 
 from kvpact.membership.registry import ALIVE, NODES, Snapshot
-from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, LEASE_OVER_S, LEASE_S
+from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, LEASE_OVER_S, LEASE_S, RESTART_S
 from kvpact.timing import RECOVERY_S
 
 
@@ -24,6 +27,7 @@ class Silences:
         self._now = -inf
         self._states: dict[str, tuple[tuple[bool, int], float]] = {}  # and when each was first seen
         self._refusing: Container[str] = ()
+        self._locked_out_s: dict[str, float] = {}  # when each last said so
 
     def note(self, snapshot: Snapshot, refusing: Container[str], now: float) -> None:
         """`refusing` are the `suspects` whose addresses refuse connections."""
@@ -37,6 +41,14 @@ class Silences:
             known = self._states.get(node)
             states[node] = known if known and known[0] == state else (state, now)
         self._now, self._states, self._refusing = now, states, refusing
+        self._locked_out_s = {
+            node: said_s
+            for node, said_s in self._locked_out_s.items()
+            if now - said_s <= RESTART_S and node not in snapshot.alive
+        }
+
+    def note_locked_out(self, nodes: Iterable[str], now: float) -> None:
+        self._locked_out_s.update(dict.fromkeys(nodes, now))
 
     def forget(self) -> None:
         """Whatever kept this node from etcd may have kept the others, so they get a fresh start."""
@@ -56,14 +68,16 @@ class Silences:
         return {node: s - LEASE_OVER_S for node, s in self._silent_s().items() if s > LEASE_OVER_S}
 
     def awaited(self) -> set[str]:
-        """The silent nodes that may be behind a link that breaks for under 10 s."""
+        """The silent nodes that may be behind a link that breaks for under 10 s, or locked out."""
         silent_s = self._silent_s()
-        return {n for n in silent_s if silent_s[n] <= RECOVERY_S and n not in self._refusing}
+        broken = {n for n in silent_s if silent_s[n] <= RECOVERY_S and n not in self._refusing}
+        return broken | (silent_s.keys() & self._locked_out_s)
 
     def suspects(self) -> list[str]:
-        """The nodes for which a refusal would shorten the wait."""
+        """The nodes for which a probe could change the wait."""
         early_s = LEASE_S - 2 * CALL_TIMEOUT_S  # so that a slow name look-up delays no eviction
-        return [node for node, s in self._silent_s().items() if early_s < s <= RECOVERY_S]
+        silent_s = self._silent_s().items()
+        return [n for n, s in silent_s if early_s < s <= RECOVERY_S or n in self._locked_out_s]
 
     def _silent_s(self) -> dict[str, float]:
         states = self._states.items()
