@@ -104,6 +104,28 @@ def test_a_drain_does_not_wait_for_a_node_whose_probation_never_ends():
             node.end()
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_a_drain_does_not_wait_for_a_node_that_is_restarting(seed):
+    world = World(seed)
+    try:
+        world.join()
+        world.clock.run(3)
+        resting, leaver = world.rng.sample(world.living(), 2)
+        share = world.snapshot().map.shares()[resting.address]
+        resting.stop_for_restart()
+        world.drain(leaver)
+        world.clock.run(3 + RECOVERY_S)
+        shares = world.snapshot().map.shares()
+        assert leaver.address not in shares and shares[resting.address] == share
+        world.start(resting, with_blocks=True)
+        world.clock.run(3 + 2 * RECOVERY_S)
+        snapshot = world.snapshot()
+        assert storemap.is_even(snapshot.map, snapshot.capacities(sorted(shares)))
+    finally:
+        for node in world.nodes:
+            node.end()
+
+
 def test_a_store_of_the_first_release_keeps_its_blocks_when_its_nodes_restart_slowly():
     world = World(0)
     for node in (nodes := world.living()):

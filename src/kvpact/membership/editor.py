@@ -53,12 +53,16 @@ class MapEditor:
         # Nodes on probation are about to return, so their shares are kept for them. Otherwise the
         # first to be let in would take the others' shares too. That does not apply during a drain,
         # which needs takers for all its ranges and cannot wait for a probation that may never end.
-        expected = on_probation if wanted.keys() >= set(current.nodes) else []
-        state = (current.version, current.stamps[-1:], wanted, silent, expected)
+        draining = not wanted.keys() >= set(current.nodes)
+        expected = [] if draining else on_probation
+        # Nor does a drain wait for a node that is restarting, which can take its part later.
+        resting = _restarting_owners(snapshot, current) if draining else []
+        takers = [node for node in wanted if node not in resting] or list(wanted)
+        state = (current.version, current.stamps[-1:], wanted, takers, silent, expected)
         self.busy = state != self._at_rest or bool(on_probation)
         if state == self._at_rest or now < self._step_s:
             return None
-        capacities = snapshot.capacities([*wanted, *expected])
+        capacities = snapshot.capacities([*takers, *expected])
         if new := storemap.step(current, capacities, silent, self._rng, expected):
             return _publish(snapshot, new, _purpose(current, new, wanted))
         self._at_rest = state
@@ -122,6 +126,11 @@ class MapEditor:
 def _on_probation(snapshot: Snapshot, current: StoreMap) -> list[str]:
     outside = snapshot.alive.difference(current.nodes, snapshot.unwanted)
     return [n for n, record in snapshot.records.items() if record.on_probation and n in outside]
+
+
+def _restarting_owners(snapshot: Snapshot, current: StoreMap) -> list[str]:
+    shares = current.shares()
+    return [n for n, record in snapshot.records.items() if record.away_s and shares.get(n)]
 
 
 def _wanted(snapshot: Snapshot, current: StoreMap, on_probation: list[str]) -> list[str]:
