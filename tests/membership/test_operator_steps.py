@@ -1,5 +1,6 @@
 """Ordinary steps of an operator, just after something else has happened."""
 
+import json
 import threading
 import time
 from types import SimpleNamespace
@@ -7,6 +8,7 @@ from types import SimpleNamespace
 import psutil
 from cluster import eventually
 from durable import witness_of
+from membership.blocks import KEYS, settled_hits, store_all
 from membership.test_standing import real, stop
 
 from kvpact import memory
@@ -105,14 +107,51 @@ def test_the_time_that_etcd_is_full_counts_towards_no_eviction(store_alone, tmp_
 
 
 @real
-def test_a_node_that_cannot_remove_its_old_memory_serves_on_and_restarts_empty(store, tmp_path):
+def test_a_node_that_can_keep_its_memory_nowhere_serves_on_and_restarts_empty(store, tmp_path):
     node = store.node("--data-dir", tmp_path / "a")
     store.admin.wait_even(1, 30)
+    process = psutil.Process(node.process.pid)
+    process.rlimit(psutil.RLIMIT_FSIZE, (10, process.rlimit(psutil.RLIMIT_FSIZE)[1]))
     (path := tmp_path / "a" / MEMORY_FILE).unlink()
     path.mkdir()  # which, like a read-only disk, can be neither replaced nor unlinked
     store.node()
     store.admin.wait_even(2, 30)
     assert node.alive and not witness_of(node.address).exists()
+
+
+@real
+def test_a_memory_that_a_directory_cannot_take_is_kept_beside_the_witness(store, tmp_path):
+    node = store.node("--data-dir", tmp_path / "a")
+    store.admin.wait_even(1, 30)
+    old = (path := tmp_path / "a" / MEMORY_FILE).read_bytes()
+    path.unlink()
+    path.mkdir()
+    store.node()
+    store.admin.wait_even(2, 30)
+    store_all(replica := store.replica(), "a")
+    node.kill()
+    path.rmdir()
+    path.write_bytes(old)
+    store.members[0].pause()
+    try:
+        node.start()
+        assert json.loads(path.read_bytes())[store.name]["version"] > 1
+    finally:
+        store.members[0].resume()
+    assert settled_hits(replica, "a") == len(KEYS)
+
+
+@real
+def test_a_start_with_a_mistyped_name_of_the_store_leaves_the_memory(store_alone, tmp_path):
+    store, node = store_alone, store_alone.node("--data-dir", tmp_path / "a")
+    store.admin.wait_even(1, 30)
+    store_all(replica := store.replica(), "a")
+    for old, new in (store.url, store.url + "x"), (store.url + "x", store.url):
+        stop(node)
+        node.command[node.command.index(old)] = new
+        node.start()
+        Admin(parse_location(new)).wait_even(1, 30)
+    assert settled_hits(replica, "a") == len(KEYS)
 
 
 @real

@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 from random import SystemRandom
 
-from msgspec import DecodeError, json, structs
+from msgspec import structs
 
 from kvpact.identity import digest
 from kvpact.membership.client import Client, EtcdError
@@ -21,7 +21,8 @@ from kvpact.membership.fence import Lease, MapFence, PlacedPermit
 from kvpact.membership.history import Memory
 from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges, keep_while_loading
 from kvpact.membership.location import Location
-from kvpact.membership.notes import cache_path, write_note
+from kvpact.membership.memory_file import MemoryFile
+from kvpact.membership.notes import cache_path
 from kvpact.membership.probes import connect_over
 from kvpact.membership.processes import look_with
 from kvpact.membership.registry import Change, Snapshot
@@ -38,7 +39,6 @@ from kvpact.membership.timing import (
 from kvpact.store.node import Node
 from kvpact.store.retired import RetiredCopy
 from kvpact.store.witness import FOLDER as WITNESSES
-from kvpact.store.witness import revoke_witnesses
 from kvpact.wire.address import join_address, split_address
 from kvpact.wire.proofs import PROTOCOL_VERSION
 from kvpact.wire.tcp import TcpNetwork
@@ -88,16 +88,15 @@ class Agent:
         self._location, self._listener = location, listener
         address, self._keeps_blocks = _dialable(address), data_dir is not None
         cached = cache_path("node", str(location), address)
-        self._memory_path = data_dir / MEMORY_FILE if data_dir else cached
+        path = data_dir / MEMORY_FILE if data_dir else cached
+        self._file = MemoryFile(path, location.name, listener, self._keeps_blocks)
         # A machine that is renamed is still the one that has the directory's blocks.
-        self._host_name = (data_dir and self._load_memory().host_name) or socket.gethostname()
+        self._host_name = (data_dir and self._file.memory.host_name) or socket.gethostname()
         socket_id = _socket_id(listener, self._host_name)
         self._node = Applicant(
             address, socket_id, capacity_bytes, "", self._keeps_blocks, PROTOCOL_VERSION, _shm_id()
         )
         self._client = Client(location)  # for the loading thread, and then for the rounds
-        self._saved = Memory()
-        self._save_failed = False
         self._leased_until_s = 0.0  # once it has left
         self._saving = threading.Lock()
         self._confirmed: frozenset[bytes] = frozenset()  # retired, perhaps since the last snapshot
@@ -113,8 +112,8 @@ class Agent:
         """`arena_id` is new whenever the node starts empty, and `resumed` says that it has not."""
         self._loaded.set()
         self._node = self._node._replace(arena_id=arena_id.hex())
-        self._saved = self._load_memory()
-        self._keeper = LeaseKeeper(self._node, self._saved, resumed, SystemRandom())
+        self._file.open(arena_id.hex(), resumed)
+        self._keeper = LeaseKeeper(self._node, self._file.memory, resumed, SystemRandom())
         self._save_memory(self._keeper.memory)  # so that no later process believes more of the old
         etcd, address = Etcd(self._client, self._location.name, lease_clock), self._node.address
         connect = partial(connect_over, network)
@@ -142,7 +141,7 @@ class Agent:
         if self._fence:
             with self._saving:
                 self._leased_until_s = max(self._fence.lease.until_s, 0)
-                self._save_memory(self._saved)
+                self._save_memory(self._file.memory)
             self._fence.lease, self._fence.permit = Lease(), PlacedPermit()
         if self._fence and not (self._keeper.drained or etcd_is_away):
             etcd, deadline_s = self._for_record(self._client.copy()), lease_clock() + LEAVE_S
@@ -227,47 +226,13 @@ class Agent:
             self._retired_copy.add([generation])
         with self._saving:
             self._confirmed |= {generation}
-            self._save_memory(self._saved)
-
-    def _load_memory(self) -> Memory:
-        """A node without it cannot answer a roll call, and waits for etcd to serve at all."""
-        with suppress(OSError, DecodeError, ValueError, KeyError):
-            stores = json.decode(self._memory_path.read_bytes(), type=dict[str, Memory])
-            memory = stores[self._location.name]
-            if memory.last:
-                memory.last.snapshot()  # which may be damaged
-            return memory
-        return Memory()
+            self._save_memory(self._file.memory)
 
     def _save_memory(self, memory: Memory) -> None:
-        """Not synced: after a reboot the blocks are gone, and the socket is another."""
         memory = structs.replace(
             memory, host_name=self._host_name, leased_until_s=self._leased_until_s
         )
         if last := memory.last:
             last = structs.replace(last, retired=last.retired | self._confirmed)
             memory = structs.replace(memory, last=last)
-        if memory == self._saved and not self._save_failed:
-            return
-        self._saved, failed_before = memory, self._save_failed
-        error = self._write_memory()
-        if error and self._keeps_blocks:  # an old one would vouch wrongly, and misname them
-            try:
-                self._memory_path.unlink(missing_ok=True)
-            except OSError:  # so the next process must start empty, and believe none of it
-                revoke_witnesses(self._listener)
-            error = self._write_memory()  # into the room that this has made
-        self._save_failed = error is not None
-        if error and not failed_before:
-            log.warning(
-                "cannot write %s (%s), so for now this node could not restart while etcd is away",
-                self._memory_path,
-                error.strerror,
-            )
-
-    def _write_memory(self) -> OSError | None:
-        try:
-            write_note(self._memory_path, {self._location.name: self._saved})
-        except OSError as error:
-            return error
-        return None
+        self._file.save(memory)
