@@ -12,8 +12,13 @@ from membership.test_standing import real, stop
 
 from kvpact.membership import client
 from kvpact.membership.client import Client, EtcdError, Transacted
+from kvpact.membership.follower import Follower
 from kvpact.membership.location import parse_location
 from kvpact.membership.timing import LEASE_S
+from kvpact.wire.address import resolve_secret
+from kvpact.wire.loop import Loop
+from kvpact.wire.pump import Pump
+from kvpact.wire.tcp import TcpNetwork
 from simulation.membership import simulate
 from simulation.membership.stories import SILENT_FAILOVER_S, new_login
 
@@ -178,3 +183,23 @@ def test_a_login_that_changes_before_the_nodes_have_it_costs_no_block(
         node.env |= {"KVPACT_ETCD_USER": "root", "KVPACT_ETCD_PASSWORD": password}
         node.start()
     assert settled_hits(replica, "a", 30) == len(KEYS)
+
+
+@real
+def test_ranks_that_start_together_on_one_machine_share_one_login(store_alone, user, monkeypatch):
+    store_alone.nodes(1)
+    turn_on_authentication(Client(location := parse_location(store_alone.url)))
+    logins, log_in, loop = [], Client._log_in, Loop()
+    monkeypatch.setattr(Client, "_log_in", lambda me: [logins.append(me), log_in(me)])
+    network = TcpNetwork(loop, Pump(loop, 1), resolve_secret(None))
+    followers = [Follower(location, network, lambda: None) for _ in range(8)]
+
+    def all_have_the_map():
+        for follower in followers:
+            follower.tick()
+        loop.flush()
+        loop.run_once(0.01)
+        return all(follower.nodes for follower in followers)
+
+    eventually(all_have_the_map, 30)
+    assert len(logins) == 1

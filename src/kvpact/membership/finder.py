@@ -18,7 +18,8 @@ from msgspec import DecodeError, Struct, json
 
 from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
-from kvpact.membership.location import Location
+from kvpact.membership.location import Location, login
+from kvpact.membership.login_turns import LoginTurns
 from kvpact.membership.notes import cache_path, write_note
 from kvpact.membership.storemap import StoreMap, unpack_map
 from kvpact.membership.threads import start_beside
@@ -52,6 +53,7 @@ class Finder:
         self._found, self._not_found = found, not_found
         self._jobs = SimpleQueue[Callable[[], None]]()
         self._client = Client(location)
+        self._turns = LoginTurns(self._path().with_suffix(".lock") if login() else None)
         self._look_s = inf  # when etcd may be asked again
         self._gap_s = ROUND_S / 4
         self.noted = Trail()  # by an earlier executor; set before either is called
@@ -74,11 +76,22 @@ class Finder:
             self._jobs.get()()
 
     def _look(self) -> None:
-        report: Callable[[], None]
         self._gap_s = min(GAP_GROWTH * self._gap_s, LEASE_S / 2)
+        with self._turns.take() as is_own_turn:
+            if is_own_turn:
+                report = self._ask_etcd()
+            else:
+                cause = f"another rank on this machine is asking {self._location}"
+                report = partial(self._not_found, cause, self._read_seeds())
+        self._look_s = time.monotonic() + self._gap_s * random.uniform(0.5, 1.5)
+        self._loop.call_from_thread(report)
+
+    def _ask_etcd(self) -> Callable[[], None]:
+        report: Callable[[], None]
         try:
             if packed := Etcd(self._client, self._location.name, time.monotonic).recent_map():
-                report = partial(self._found, unpack_map(packed))
+                report = partial(self._found, found := unpack_map(packed))
+                self._share(found)
                 self._gap_s = LEASE_S / 2
             else:
                 report = partial(self._not_found, f"no node has joined {self._location}", None)
@@ -89,8 +102,14 @@ class Finder:
             cause = f"the map in etcd is not a kvpact store's: {error}"
             report = partial(self._not_found, cause, None)
             self._client.move_on()
-        self._look_s = time.monotonic() + self._gap_s * random.uniform(0.5, 1.5)
-        self._loop.call_from_thread(report)
+        return report
+
+    def _share(self, found: StoreMap) -> None:
+        """Whether the map is later than the file's trail is for the follower to judge."""
+        if self._turns.in_use:
+            trail = seeds.trail if (seeds := self._read_seeds()) else Trail()
+            self._write_seeds(Seeds(found.store_id(self._location.name), found.nodes, trail))
+            self._turns.note_answer()
 
     def _path(self) -> Path:
         return cache_path("nodes", str(self._location))
