@@ -105,7 +105,14 @@ class Node:
     def _run(self):
         etcd = Etcd(self, NAME, self.now)
         rounds = Rounds(
-            etcd, self.keeper, self.address, self.now, self._enforce, self._connect, self._look
+            etcd,
+            self.keeper,
+            self.address,
+            self.now,
+            self._enforce,
+            self._connect,
+            self._look,
+            self._fetch,
         )
         while not self.keeper.drained:
             self._sleep(rounds.run_one())
@@ -127,6 +134,16 @@ class Node:
         if any(node.locked_out for node in self.world.living() if node.address == address):
             finding, slowest_s = Finding.LOCKED_OUT, 0.003
         self.soon(self.world.rng.uniform(0, slowest_s), done, finding)
+
+    def _fetch(self, address, store_id, known_map_id, done):
+        now = self.world.clock.now
+        maps = [
+            node.fence.news(known_map_id).packed_map
+            for node in self.world.living()
+            if (node.address, node.fence.store_id) == (address, store_id)
+            and now >= max(self.cut_until_s, node.cut_until_s, node.paused_until_s)
+        ]
+        self.soon(0.003 if maps else CALL_TIMEOUT_S, done, maps[-1] if maps else b"")
 
     def _look(self, found):
         etcd, now = self.world.etcd, self.world.clock.now

@@ -400,6 +400,28 @@ def blackout(world):
     _require_service(world, "plain keys did not come back after an outage")
 
 
+def last_map(world):
+    """etcd goes away just after an eviction, which not every heir has read."""
+    clock, rng, placed, world.notes_are_current = world.clock, world.rng, world.placed, True
+    for _ in range(rng.choice([1, 1, 12])):
+        world.join()
+    clock.run(FORMED_S)
+    dead, placed.blocks = rng.choice(world.living()), [rng.randbytes(16) for _ in range(200)]
+    dead.alive = False
+    while all(node.fence.map_id == dead.fence.map_id for node in world.living()):
+        clock.run(clock.now + 0.001)
+    after = world.snapshot().map
+    world.restore(world.etcd.backup(), 30)
+    for _ in range(2):
+        clock.run(clock.now + FAILOVER_S)
+        if not placed.everywhere(after, after, write=True):
+            raise Violation("no etcd", "an heir does not serve its placed keys")
+        world.restart(rng.choice(world.living()), 1, with_blocks=True)
+    clock.run(world.etcd.down_until_s + FAILOVER_S)
+    if world.snapshot().map != after or not placed.everywhere(after, after, write=False):
+        raise Violation("no etcd", "the map changed, or a placed key was lost")
+
+
 def restart_in_blackout(world):
     """Nodes restart while etcd is away, with their blocks or without, and serve placed keys. What
     they store then outlasts the outage. Plain keys return in time, though one node is silent."""
@@ -535,7 +557,7 @@ STORIES = {
     story.__name__: story
     for story in (
         *(storm, restore, undone, nuisance, breaks, comeback),
-        *(straggler, blackout, restart_in_blackout, unbroken, new_login),
+        *(straggler, blackout, restart_in_blackout, last_map, unbroken, new_login),
         *(stand_in, stand_ins, freezes, swap, succession),
     )
 }

@@ -20,6 +20,7 @@ from simulation.membership.stories import (
     blackout,
     breaks,
     comeback,
+    last_map,
     nuisance,
     restart_in_blackout,
     restore,
@@ -58,6 +59,10 @@ def test_placed_keys_are_served_and_stored_through_an_outage():
 def test_nodes_that_restart_during_an_outage_serve_and_plain_keys_return_in_time():
     runs = [simulate(seed, story=restart_in_blackout) for seed in range(10)]
     assert all(run["placed hit with no lease"] for run in runs)
+
+
+def test_an_heir_that_missed_the_last_map_before_an_outage_learns_it_from_the_others():
+    assert all(simulate(seed, story=last_map)["placed hit with no lease"] for seed in range(6))
 
 
 def test_an_empty_node_begins_a_new_tenure_if_etcd_has_lost_the_map_that_it_inherited():
@@ -377,7 +382,7 @@ def placed_key_follows_its_range():
 
 def tenure_is_not_checked():
     def any_will_do(real, me, blocks, tenure=0):
-        return real(me, blocks, tenure and (me.permit.tenure or tenure))
+        return real(me, blocks, (tenure > 0 and me.permit.tenure) or tenure)
 
     return around(fence.MapFence, "names", any_will_do)
 

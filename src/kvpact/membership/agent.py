@@ -23,6 +23,7 @@ from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges, keep_wh
 from kvpact.membership.location import Location
 from kvpact.membership.memory_file import MemoryFile
 from kvpact.membership.notes import cache_path
+from kvpact.membership.peers import fetch_map_over
 from kvpact.membership.probes import connect_over
 from kvpact.membership.processes import look_with
 from kvpact.membership.registry import Change, Snapshot
@@ -117,9 +118,9 @@ class Agent:
         self._save_memory(self._keeper.memory)  # so that no later process believes more of the old
         etcd, address = Etcd(self._client, self._location.name, lease_clock), self._node.address
         connect = partial(connect_over, network)
-        look = partial(look_with, Client(self._location))
+        look, fetch = partial(look_with, Client(self._location)), partial(fetch_map_over, network)
         self._rounds = Rounds(
-            etcd, self._keeper, address, lease_clock, self._enforce, connect, look
+            etcd, self._keeper, address, lease_clock, self._enforce, connect, look, fetch
         )
         self._loop, self._fence = node.loop, MapFence(node.index, lease_clock, time.time)
         self._fence.on_trail = lambda trail: self._keeper.hear(trail, lease_clock())

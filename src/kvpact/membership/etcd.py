@@ -46,7 +46,7 @@ class Etcd:
     ) -> None:
         """Without `with_retired`, its snapshots lack the retired generations, which may be many."""
         self._retired = RetiredReader() if with_retired else None
-        self._gateway, self._clock = gateway, clock
+        self.name, self._gateway, self._clock = name, gateway, clock
         self._prefix = f"/kvpact/{name}/".encode()
         self._lease = 0
         self._is_full = False

@@ -20,7 +20,7 @@ from msgspec import msgpack
 
 from kvpact.membership.finder import Finder, Seeds
 from kvpact.membership.location import Location
-from kvpact.membership.storemap import MAP_ID, StoreMap, unpack_map
+from kvpact.membership.storemap import MAP_ID, MAX_NEWS_BYTES, StoreMap, unpack_map
 from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, ROUND_S
 from kvpact.membership.trail import Trail
 from kvpact.timing import NODE_SILENCE_S
@@ -30,7 +30,6 @@ from kvpact.wire.store_messages import OF_ANOTHER_STORE, PURPOSE, AskMap, MapNew
 MAX_FAILURES = 20  # nodes in a row that do not answer, before etcd is asked
 MAX_WANTED = 64
 NOBODYS_TENURE = 1 << 32
-MAX_NEWS_BYTES = 2 << 20  # more than etcd lets a map have
 
 _decode = msgpack.Decoder(MapNews).decode
 
@@ -154,7 +153,7 @@ class Follower:
         if self._map is None:
             self.obstacle = obstacle
             self._changed()
-            if seeds and not self._sources:
+            if seeds:
                 self._use_sources(seeds)
 
     def _adopt(self, store_map: StoreMap) -> None:

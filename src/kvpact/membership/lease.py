@@ -89,7 +89,7 @@ class LeaseKeeper:
         self.continuity = Continuity()
         self._served_unasked = False
         self._trails: dict[Trail, float] = {}  # from ranks, and when each came
-        self._node, self._resumed, self._rng = node, resumed, rng
+        self._node, self._resumed, self.rng = node, resumed, rng
         self._silences = Silences()
         self._editor = MapEditor(self._silences, rng)
         self._incarnation = ""  # of a registration since which the node has stayed in touch
@@ -114,6 +114,25 @@ class LeaseKeeper:
         """From any thread. A rank repeats its trail, so one that finds no room comes again."""
         if len(self._trails) < MAX_TRAILS:
             self._trails.setdefault(trail, now)
+
+    def catch_up(self, packed_map: bytes) -> Snapshot | None:
+        """With another node's map, while etcd is away: ranks may have that map, and send this node
+        placed keys of ranges that it has gained. Returns what to put into force, if anything."""
+        if not (self.permit.tenure and (last := self.memory.last)):
+            return None
+        later = structs.replace(last, packed_map=packed_map)
+        try:
+            own, snapshot = last.snapshot().map, later.snapshot()
+        except ValueError:
+            return None
+        new, permit = snapshot.map, permit_of(snapshot, last.address, last.contents_id)
+        if not (own and new and new.era == own.era and permit.tenure == self.permit.tenure):
+            return None
+        if not new.descends_from(*storemap.MAP_ID.unpack(own.id)):
+            return None
+        seen = {"version": new.version, "stamp": new.stamps[-1]} if self.memory.eras else {}
+        self.permit, self.memory = permit, structs.replace(self.memory, last=later, **seen)
+        return snapshot
 
     def observe(
         self, snapshot: Snapshot, asked_s: float, now: float, refusing: Container[str]
@@ -209,7 +228,7 @@ class LeaseKeeper:
         if old and old.incarnation == self._incarnation and now < self.lease.until_s:
             record = old  # etcd dropped the key too soon; the node serves on meanwhile
         else:
-            self._incarnation, self.lease = self._rng.randbytes(12).hex(), Lease()
+            self._incarnation, self.lease = self.rng.randbytes(12).hex(), Lease()
             contents_id = old.contents_id if old and not why_anew else self._incarnation
             version = snapshot.map.version if snapshot.map else 0
             record = NodeRecord(
@@ -233,7 +252,7 @@ class LeaseKeeper:
         expect = snapshot.unchanged(MAP, NODES + address)
         # A new map also lets a backup from before it be noticed.
         if snapshot.map and why_anew:
-            new = storemap.begin_tenure(snapshot.map, address, self._rng)
+            new = storemap.begin_tenure(snapshot.map, address, self.rng)
             if address in new.nodes:
                 new, expect = (
                     storemap.seize(new, snapshot.handed_over),
@@ -241,7 +260,7 @@ class LeaseKeeper:
                 )
             cause = f"{address} {why_anew}, so it starts empty"
         elif snapshot.map and old and self._changes_directory(snapshot, old):
-            new = storemap.next_version(snapshot.map, self._rng)
+            new = storemap.next_version(snapshot.map, self.rng)
             cause = f"{address} has other blocks than before"
         else:
             return Change(expect, put)
@@ -294,7 +313,7 @@ class LeaseKeeper:
             return Change(snapshot.unchanged(key, NODES + address), {key: json.encode(answer)})
         if calls:
             unbroken = self.continuity.is_proved(snapshot, now - self._silences.alive_s(address))
-            return close_roll_call(snapshot, address, self._silences, self._rng, unbroken)
+            return close_roll_call(snapshot, address, self._silences, self.rng, unbroken)
         return None
 
     def _answer(self, caller: str, snapshot: Snapshot) -> Waiting:

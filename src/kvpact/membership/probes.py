@@ -5,19 +5,16 @@ The answer decides when a node that has stopped serving is evicted, and never wh
 stopped. So a wrong one costs time or blocks, and cannot give a range two owners.
 """
 
-from array import array
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from enum import Enum, auto
-from functools import partial
 from math import inf
 
-from msgspec import msgpack
-
 from kvpact.membership.client import LOCKED_OUT
-from kvpact.membership.timing import CALL_TIMEOUT_S, ROUND_S
-from kvpact.wire.links import REFUSED, Link, Refusal
-from kvpact.wire.store_messages import MAX_MESSAGE_BYTES, PURPOSE, AskStats, NodeStats
+from kvpact.membership.peers import ask_peer
+from kvpact.membership.timing import ROUND_S
+from kvpact.wire.links import REFUSED, Refusal
+from kvpact.wire.store_messages import AskStats, NodeStats
 from kvpact.wire.tcp import TcpNetwork
 
 
@@ -67,38 +64,11 @@ class Probes:
 def connect_over(network: TcpNetwork, address: str, done: Callable[[Finding], None]) -> None:
     """A `Connect`. A reset is no refusal: a proxy gives one for a broken link too."""
 
-    def dial() -> None:
-        _Dial(network, address, done)
-
-    network.loop.call_from_thread(dial)
-
-
-class _Dial:
-    def __init__(self, network: TcpNetwork, address: str, done: Callable[[Finding], None]) -> None:
-        self._waiting = [done]
-        try:
-            self._attempt = network.dial(address, PURPOSE, b"", self._opened, self._failed)
-        except ValueError:  # a key in etcd that is no address
-            done(Finding.NOTHING)
+    def answered(answer: NodeStats | Refusal) -> None:
+        cause = answer.reason if isinstance(answer, Refusal) else answer.obstacle
+        if answer == REFUSED:
+            done(Finding.REFUSED)
         else:
-            network.loop.call_later(CALL_TIMEOUT_S, partial(self.on_close, ""))
+            done(Finding.LOCKED_OUT if LOCKED_OUT in cause else Finding.NOTHING)
 
-    def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
-        self.on_close(msgpack.decode(message, type=NodeStats).obstacle)
-
-    def on_close(self, cause: str) -> None:
-        self._finish(Finding.LOCKED_OUT if LOCKED_OUT in cause else Finding.NOTHING)
-
-    def _opened(self, link: Link, _: bytes) -> None:
-        link.handler, link.max_message = self, MAX_MESSAGE_BYTES
-        link.send(msgpack.encode(AskStats(0)))
-
-    def _failed(self, refusal: Refusal) -> None:
-        if refusal == REFUSED:
-            self._finish(Finding.REFUSED)
-        self.on_close(refusal.reason)
-
-    def _finish(self, finding: Finding) -> None:
-        if self._waiting:
-            self._waiting.pop()(finding)
-            self._attempt.abandon()
+    ask_peer(network, address, b"", AskStats(0), NodeStats, answered)

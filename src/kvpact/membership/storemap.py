@@ -24,6 +24,7 @@ from kvpact.identity import digest
 from kvpact.sizes import MIN_RANGES
 
 MAX_RANGES = 1 << 17  # the map must fit in one request to etcd
+MAX_NEWS_BYTES = 2 << 20  # of a message with a map: more than etcd lets one have
 RANGES_A_NODE = 24  # at least; so one range more or less changes a share by under 5%
 RAMP_STEPS = 3  # a node takes or gives up its share in up to this many maps
 SMALL_STEP = 1 / 256  # of all ranges: so much may always move at once
