@@ -36,5 +36,11 @@ def node_of(key, operation):
     return owner(nodes, int.from_bytes(place, "little")).name
 
 
+def moved_to(node, keys, operation):
+    """The placed keys that this match would have given, had it chosen that node for all."""
+    place = _nodes(operation).index(node).to_bytes(4, "little")
+    return [key[: MAX_KEY_BYTES - 4] + place + key[MAX_KEY_BYTES:] for key in keys]
+
+
 def _nodes(operation):
     return sorted(operation.replica.world.nodes, key=lambda node: node.address)

@@ -4,6 +4,7 @@ import gc
 import logging
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from functools import partial
 from itertools import count
 from math import inf
 from unittest.mock import patch
@@ -16,6 +17,7 @@ from simulation.deliveries import Deliveries
 from simulation.history import History
 from simulation.network import Network
 from simulation.node import NodeHost
+from simulation.places import moved_to
 from simulation.rank import Replica
 from simulation.success import Success
 
@@ -167,10 +169,12 @@ class World:
         match.chain = match.keys
         return self.finish(match)
 
-    def store_chain(self, replica, chain):
-        """Match it, and offload all of it. Returns the offload."""
+    def store_chain(self, replica, chain, node=None):
+        """Match it, and offload all of it, perhaps to a given node. Returns the offload."""
         match = self.match(replica, chain)
-        offload = self.start(replica, Kind.OFFLOAD, match.first.completion.keys, if_absent=True)
+        keys = match.first.completion.keys
+        keys = moved_to(node, keys, match) if node else keys
+        offload = self.start(replica, Kind.OFFLOAD, keys, if_absent=True)
         offload.chain, offload.match = match.chain, match
         return self.finish(offload)
 
@@ -183,9 +187,12 @@ class World:
             waiting -= self.history.deliveries.hosts_of(offload)
             # Until its verdict arrives, this probe may fill a tiny node for the next.
             self.clock.run(self.clock.now + self.setup.delay_s)
-            # New chains may all go past the busiest node, but never past the idlest.
-            if len(waiting) == 1 and probes > PROBES_A_NODE * len(self.nodes):
-                waiting &= waiting if store == self.store_plain else {self._idlest().name}
+            # New chains may all go past the busiest node, so one is aimed at it. They never go
+            # past the idlest.
+            is_last = len(waiting) == 1 and probes > PROBES_A_NODE * len(self.nodes)
+            if is_last and store == self.store_chain and self._idlest().name not in waiting:
+                (last,) = [node for node in self.nodes if node.name in waiting]
+                store = partial(self.store_chain, node=last)
             if not waiting:
                 return True
 
