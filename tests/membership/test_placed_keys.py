@@ -134,20 +134,22 @@ def test_a_replica_on_a_new_machine_finds_the_store_in_an_etcd_without_a_quorum(
 
 
 @pytest.mark.slow
-def test_a_node_that_dies_during_an_outage_costs_no_other_nodes_placed_keys(store_alone):
+@pytest.mark.parametrize("restarts", [False, True], ids=["paused", "restarted"])
+def test_a_node_that_dies_during_an_outage_costs_no_other_nodes_placed_keys(store_alone, restarts):
     store, (etcd,) = store_alone, store_alone.members
     *_, victim = store.nodes(3)
     replica = store.replica()
     store_all(replica, "plain")
+    plain = len(KEYS) - victim.stats().blocks
     keys = [store_chain(replica, "a")[1] for _ in range(4)]
-    etcd.pause()
+    etcd.kill() if restarts else etcd.pause()
     time.sleep(LEASE_S + 1)
     victim.kill()
     before = [read(replica, some, "a") for some in keys]
-    etcd.resume()
+    etcd.start() if restarts else etcd.resume()
     eventually(lambda: victim.address not in replica.ranks[0].stats().nodes, 20)
     assert [read(replica, some, "a") for some in keys] == before and any(map(any, before))
-    assert hits(replica, "plain") == 0
+    assert hits(replica, "plain") == (0 if restarts else plain)
 
 
 @pytest.mark.slow
