@@ -15,5 +15,16 @@ under them.
 
 **Cost.** None.
 
-**What is left.** If it is turned on first, etcd locks out the nodes that have no login yet. To the
-others those equal nodes that are cut off, which must be evicted after 12 s.
+## Authentication first, or a new password
+
+**Cause.** etcd locks out the nodes that lack the login. The first to be restarted with it found no other member,
+emptied the plain keys, and evicted the rest.
+
+**Fix.** A probe now asks a silent node why it has no lease. One that is locked out is awaited for as long as it says
+so, and then for 60 s. The plain keys are kept by the fix of [K12](K12-death-during-an-outage.md). A login that was
+turned down is not tried again for 2.5 s.
+
+**Test.** `tests/membership/test_logins.py`, with a real etcd and the story `new_login`.
+
+**Cost.** The plain keys of a node that is locked out fail until it is restarted or drained. If it dies, its share
+waits 60 s.

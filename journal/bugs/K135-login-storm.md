@@ -15,5 +15,13 @@ times out is given twice as long, up to 20 s.
 
 **Cost.** One more call before each login.
 
-**What is left.** etcd still has to hash once for each rank. With 160 ranks on one core, all were
-ready after about 20 s, and plain keys were away for at least the first 10 s of that.
+## One login for a machine
+
+etcd still hashed once for each rank, so 160 ranks on one core took about 20 s.
+
+**Fix.** Ranks that share a cache directory take turns by a file lock. One asks etcd, and the others ask the nodes that
+it has noted. A rank asks etcd itself after 10 s, in case the holder is paused.
+
+**Test.** `tests/membership/test_logins.py`: eight ranks log in once.
+
+**Cost.** None without a login. Ranks that share no directory still log in one by one.

@@ -19,6 +19,23 @@ silent for a lease, or a lease has passed. So whoever can vouch knows.
 **Cost.** Each member writes its record once for each eviction. Heirs serve plain keys about one
 round later, and up to 5 s later while another member has just fallen silent.
 
-**What is left.** If every member of the backup missed all that followed, and no node that knows is
-up when they return, then all that they can see is a true earlier state. That equals an outage of
-etcd, after which they must serve. They stop as soon as a node that knows appears.
+## With no node that knows
+
+This page used to argue that nobody can know of the restore once the successors are down. That overlooked the ranks.
+
+**Fix.** A rank never goes back to an earlier map. It names its latest in every question for the map, and also asks
+the nodes of whatever earlier map etcd shows. A node checks that against a snapshot that it asked for afterwards,
+and stops the store as it does for its own memory. The rank's note in its cache directory has that map too, so a
+new process knows as much, and uses no plain key until the store has a later one.
+
+**Test.** `tests/membership/test_history.py`. Without the fix a new rank got replaced writes, and a running one never
+found the store again.
+
+**Cost.** Up to 400 bytes in each question for the map, and a small file written at each change of the map.
+
+**What is left.** No node and no rank that knows is there, and their cache directories are gone; or, for a rank that
+does not know, the few seconds until one that does has told a node. Take two runs. In one, all nodes and etcd stop
+and start again. In the other, etcd is copied once the nodes have stopped, newcomers evict them and take writes,
+all of those go, and the copy is put back. The nodes, etcd and a new rank are in the same state in both. To miss
+in both would end plain keys at every restart of a whole store. To rule out the second, a newcomer would need the
+word of an old member, and a store whose nodes have all died would never work again.

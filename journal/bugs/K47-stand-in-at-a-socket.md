@@ -20,6 +20,18 @@ in 9 of 24 seeds.
 **Cost.** A member that lost its directory's blocks costs one map, with the same owners. Placed keys
 matched for it earlier fail until a new match.
 
-**What is left.** A stand-in that starts while etcd is away serves placed keys in the old tenure, as
-it must. If the directory returns, it serves its own copy of such a key until it reaches etcd. Plain
-keys are not affected.
+## Without etcd
+
+**How it showed.** A stand-in that started while etcd was away served placed keys in the old tenure, from a copy of
+the node's note. When the directory returned, it served its own, older copy of such a key.
+
+**Cause.** Holding the socket proves that the last process is dead, but not that its directory is.
+
+**Fix.** A note names its `/dev/shm`. A node with a directory but without the tenure's blocks uses the note only
+in that same one, where it has revoked the witness. Nodes with and without a directory never share a tenure, so
+those without need no such proof. Having served without etcd keeps a tenure only if it was that very tenure.
+
+**Test.** `tests/membership/test_restores.py`, with the story `stand_ins`. Without the rule, 27 of 60 seeds failed.
+
+**Cost.** A node with a data directory and a new `/dev/shm` waits for etcd. It has no blocks then. Giving a node
+its first directory costs one map.

@@ -14,7 +14,16 @@ exited with 0. A listed node with no data directory took the generation again af
 **Cost.** `retire` waits up to 5 s for a drained machine that is silent. A node with no directory
 may leave one small file.
 
-**What is left.** A drained node that neither etcd nor the command can reach. To the command it
-equals a machine that is gone, for which it must succeed. To the node and its rank it equals an
-outage of etcd, through which they must serve placed keys. No rule satisfies both. Likewise a listed
-node whose machine has rebooted with no disk equals a new one.
+## A drained node that is out of reach
+
+This page used to argue that `retire` cannot tell such a node from one that is gone, and so must succeed. It cannot
+tell, but it need not succeed: a drain said both "keep it out" and "it is dead", and only the first was checked.
+
+**Fix.** A drain is marked as unheard until the node has stopped serving and has saved that. `retire` needs the word
+of such a node, or `kvpact drain --gone`, by which the operator says that it is dead.
+
+**Test.** `tests/membership/test_retirements.py`.
+
+**Cost.** For a dead node, `retire` exits with 1 until the drain has `--gone`.
+
+**What is left.** A listed node whose machine has rebooted with no disk equals a new one.

@@ -14,7 +14,6 @@ old one could have. That rests on the same rule as any lease: see K4.
 
 **Cost.** None.
 
-**What is left.** Nodes that take over 5 s to come back. By then the third node may have evicted
-them, since a drain or another machine at the address cuts the 60 s short, taken their writes, and
-lost its blocks, with etcd restored since. They see the same in both cases. K12 has the argument.
-The test marks this case as expected to fail.
+**Nodes that take over 5 s** to come back have no lease left. They are covered by the fix of
+[K12](K12-death-during-an-outage.md), since etcd has run throughout. If all of etcd restarts too, what is left of K12
+applies.
