@@ -29,8 +29,6 @@ from kvpact.wire.transfer import Payload, sending_bytes
 MAX_QUEUED_BYTES = 32 << 20
 MAX_QUEUED_TRANSFERS = 1024
 
-_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
-
 
 class Connection(Framer):
     def __init__(
@@ -50,6 +48,10 @@ class Connection(Framer):
         self.handler, self.max_message = handler, max_message
         loop.watch(self._fd, EPOLLIN, self._on_events)
         pump.listeners[self._fd] = self._on_pumped
+
+    def end_by_reset(self, reset: bool) -> None:
+        """Whether unsent bytes are dropped when the socket closes, also by the process's death."""
+        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
 
     @property
     def busy(self) -> bool:
@@ -162,8 +164,7 @@ class Connection(Framer):
         self.closed = True
         self._pump.forget(self._fd)
         self._loop.forget(self._fd)
-        if reset:
-            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+        self.end_by_reset(reset)
         self.sock.close()
         self._sending.clear()
         self._put_off, self._takes_slices = 0, False

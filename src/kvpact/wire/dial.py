@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import msgpack
 
-from kvpact.wire import proofs
+from kvpact.wire import proofs, store_messages
 from kvpact.wire.address import numeric_address, split_address, tune
 from kvpact.wire.connection import Connection
 from kvpact.wire.links import Opened, Refusal
@@ -118,6 +118,8 @@ class Dial:
         self._connection = Connection(
             network.loop, network.pump, sock, self, proofs.MAX_HANDSHAKE_BYTES
         )
+        # A dead rank's kernel would go on sending its writes, to which no verdict can follow.
+        self._connection.end_by_reset(self._hello.purpose == store_messages.PURPOSE)
         self._connection.send(msgpack.encode(self._hello))
 
     def _stop_connecting(self) -> None:
