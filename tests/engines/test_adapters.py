@@ -3,7 +3,10 @@
 import copy
 import dataclasses
 import enum
+import os
 import random
+import subprocess
+import sys
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -185,3 +188,35 @@ def test_the_store_is_shown_no_text_but_can_tell_texts_apart():
 def test_another_ranks_settings_are_listed_only_where_they_differ():
     joined = join_ranks([{"a": "1", "b": "2"}, {"a": "1", "b": "2"}, {"a": "3"}])
     assert joined == {"a": "1", "b": "2", "a (on rank 2)": "3", "b (on rank 2)": "unset"}
+
+
+DIGEST_OF_ACME = """
+import sys, torch, acme.model
+from kvpact.adapters.code import digest_code
+print(digest_code(acme.model.Layer() if sys.argv[1] == "layer" else torch.nn.Identity()).hex())
+"""
+
+
+@pytest.mark.parametrize("brings", ["layer", "plugin"])
+def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, brings):
+    def digest_with(folder, scale=1, kernels="1.0"):
+        files = {
+            "acme/__init__.py": "",
+            "acme/model.py": "import torch\nclass Layer(torch.nn.Module): ...",
+            "acme/ops.py": f"SCALE = {scale}",
+            "acme-1.dist-info/METADATA": "Name: acme\nVersion: 1\nRequires-Dist: acme-kernels>0",
+            "acme_kernels-1.dist-info/METADATA": f"Name: acme-kernels\nVersion: {kernels}",
+        }
+        if brings == "plugin":
+            files["acme-1.dist-info/entry_points.txt"] = "[vllm.general_plugins]\nacme = acme:patch"
+        for name, text in files.items():
+            (tmp_path / folder / name).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / folder / name).write_text(text)
+        environment = os.environ | {"PYTHONPATH": str(tmp_path / folder)}
+        command = [sys.executable, "-c", DIGEST_OF_ACME, brings]
+        return subprocess.check_output(command, env=environment)
+
+    first = digest_with("first")
+    assert digest_with("copy") == first
+    assert digest_with("corrected", scale=8) != first
+    assert digest_with("newer kernels", kernels="1.1") != first
