@@ -68,3 +68,29 @@ def test_a_frozen_executor_holds_no_request(before, ranks, monkeypatch):
         while replica.prefetch(1, 4, "a") != [["a"] * 4] * ranks:
             assert time.monotonic() < deadline
             time.sleep(0.1)
+
+
+def test_a_read_that_waits_for_a_late_peer_costs_no_executor():
+    settings = {"rank_class": Rank, "extra": {"deadline_margin_s": 0.5, "peer_timeout_s": 5}}
+    with store_node() as node, Replica(node.address, ranks=3, **settings) as replica:
+        assert replica.backup([1], 4, "a") == [[4]] * 3
+        before = replica.executor_pid()
+        assert replica.prefetch(1, 4, "a", skip_read=1) == [[]] * 3
+        assert replica.executor_pid() == before
+
+
+def test_a_switch_that_waits_for_a_frozen_executor_holds_no_query():
+    settings = {"rank_class": Rank, "extra": {"deadline_margin_s": 0.05}}
+    with store_node() as node, Replica(node.address, ranks=3, **settings) as replica:
+        os.kill(frozen := replica.executor_pid()[2], signal.SIGSTOP)
+        try:
+            replica.prefetch(1, 4, "a")  # given up at its deadline, and left open
+            replica.name_weights("ckpt-2")
+            began = time.monotonic()
+            assert [replica.prefetch(1, 4, "a") for _ in range(4)] == [[[]] * 3] * 4
+            assert time.monotonic() - began < 4
+        finally:
+            os.kill(frozen, signal.SIGCONT)
+        deadline = time.monotonic() + RECOVERY_S
+        while replica.backup([1], 4, "b") != [[4]] * 3:
+            assert time.monotonic() < deadline

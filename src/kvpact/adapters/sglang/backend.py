@@ -21,15 +21,16 @@ from sglang.srt.mem_cache.hicache_storage import (
 from sglang.srt.runtime_context import get_parallel
 
 from kvpact import Executor, GenerationError, HostPool
-from kvpact.adapters.deadlines import Deadlines
+from kvpact.adapters.deadlines import ANSWER_S, Deadlines
 from kvpact.adapters.sglang import config, hooks, identity, pool
 from kvpact.adapters.sglang.pages import StoredPages, Stretch
 from kvpact.adapters.sglang.ranks import gather
+from kvpact.adapters.sglang.waits import Waits
 from kvpact.adapters.sglang.weights import Version
 from kvpact.adapters.startup import await_store, metrics_address
 from kvpact.client.names import NameUsedError
 
-SWITCH_TIMEOUT_S = 2.0
+BACKUP_SWITCH_S = 2.0  # no request waits for a backup, so it may wait this long for a switch
 
 Answer = TypeVar("Answer")
 ExtraInfo: TypeAlias = "HiCacheStorageExtraInfo | None"
@@ -85,7 +86,8 @@ class KvpactStorage(HiCacheStorage):
                 gather,
             ),
         )
-        self._pages = StoredPages(self._executor, self._deadlines, mem_pool_host.page_size)
+        waits = Waits(self._executor, self._options.peer_timeout_s)
+        self._pages = StoredPages(self._executor, waits, self._deadlines, mem_pool_host.page_size)
         await_store(self._executor, log)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
@@ -115,7 +117,7 @@ class KvpactStorage(HiCacheStorage):
     ) -> list[bool]:
         slots = pool.slots(host_indices, self.mem_pool_host.page_size)
         write = partial(self._pages.write, slots=slots, attempt=_attempt(extra_info))
-        return self._run(keys, extra_info, [False] * len(keys), write)
+        return self._run(keys, extra_info, [False] * len(keys), write, BACKUP_SWITCH_S)
 
     def exists(self, key: str) -> bool:
         return self.batch_exists([key]) == 1
@@ -145,10 +147,12 @@ class KvpactStorage(HiCacheStorage):
         extra_info: ExtraInfo,
         negative: Answer,
         call: Callable[[Stretch], Answer],
+        switch_s: float = ANSWER_S,
     ) -> Answer:
         """The call's answer counts only if the weights were the same before and after it."""
         version = self._weights.current
-        if keys and version and not config.is_decode_server() and self._switch_to(version):
+        usable = keys and not config.is_decode_server()
+        if usable and version and self._switch_to(version, switch_s):
             prefix = (extra_info and extra_info.prefix_keys) or ()
             # Another thread may switch meanwhile, and a client may give two requests one id.
             with contextlib.suppress(GenerationError, NameUsedError):
@@ -157,24 +161,27 @@ class KvpactStorage(HiCacheStorage):
                     return answer
         return negative
 
-    def _switch_to(self, version: Version) -> bool:
+    def _switch_to(self, version: Version, timeout_s: float) -> bool:
         """Follow the weights. This runs in a storage thread, so the scheduler never waits.
 
         A rank that made no call in some generation still passes through it, so that all ranks have
         returned to a name equally often, and give a match the same keys.
         """
-        with self._switching:
+        if not self._switching.acquire(timeout=timeout_s):
+            return False
+        try:
             while self._generation_number < version.number:
                 name = self._weights.generations[self._generation_number + 1]
-                try:
-                    # A key carries its weights' fingerprint, so under a name that was used before
-                    # it means the weights that it meant then.
-                    self.executor.switch_generation(name, SWITCH_TIMEOUT_S, same_weights=True)
-                except TimeoutError as cause:
-                    log.warning("kvpact will try again to switch generation: %s", cause)
-                    return False
+                # A key carries its weights' fingerprint, so under a name that was used before
+                # it means the weights that it meant then.
+                self.executor.switch_generation(name, timeout_s, same_weights=True)
                 self._generation_number += 1
             return version.number == self._generation_number
+        except TimeoutError as cause:
+            log.warning("kvpact will try again to switch generation: %s", cause)
+            return False
+        finally:
+            self._switching.release()
 
 
 def _attempt(extra_info: ExtraInfo) -> str:

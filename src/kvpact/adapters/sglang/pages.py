@@ -41,11 +41,13 @@ class _Placement(NamedTuple):
 class StoredPages:
     """`count`, `read` and `write` are each called by one thread."""
 
-    def __init__(self, executor: Executor, deadlines: Deadlines, page_tokens: int) -> None:
+    def __init__(
+        self, executor: Executor, waits: Waits, deadlines: Deadlines, page_tokens: int
+    ) -> None:
         self._deadlines = deadlines
         self._page_tokens = page_tokens
         self._executor = executor
-        self._waits = Waits(executor)
+        self._waits = waits
         self._found: dict[tuple[Version, str], dict[str, bytes]] = {}  # by attempt, then by page
 
     def count(self, stretch: Stretch, attempt: str) -> int:

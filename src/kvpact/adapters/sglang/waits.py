@@ -10,7 +10,7 @@ from contextlib import suppress
 from kvpact import Completion, Executor, GenerationError, Submission
 from kvpact.adapters.deadlines import ANSWER_S
 
-FROZEN_S = 3.0  # past a deadline. A fault among the ranks delays a verdict by 2 s at most
+FAULT_S = 2.0  # a fault among the ranks delays a verdict by this much at most
 
 log = logging.getLogger(__name__)
 
@@ -20,7 +20,8 @@ def left_s(due_at: float | None) -> float | None:
 
 
 class Waits:
-    def __init__(self, executor: Executor) -> None:
+    def __init__(self, executor: Executor, peer_timeout_s: float) -> None:
+        self._frozen_s = peer_timeout_s + FAULT_S  # a yes waits for a late peer, past any deadline
         self._executor = executor
         self._lock = threading.Lock()
         self._given_up: list[Submission] = []
@@ -40,7 +41,7 @@ class Waits:
         """SGLang reuses the pages as soon as this returns, and a frozen executor would write to
         them when it thaws. So it is killed, and its keeper starts another, which ends the read."""
         try:
-            return read.result(max(due_at - time.monotonic(), 0) + FROZEN_S)
+            return read.result(max(due_at - time.monotonic(), 0) + self._frozen_s)
         except TimeoutError:
             log.warning("kvpact replaces its executor, which holds a read past its deadline")
         if pid := self._executor.stats().executor_pid:
