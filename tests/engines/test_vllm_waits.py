@@ -13,6 +13,7 @@ import zmq
 from cluster import eventually
 from engines.vllm_rig import BLOCK, SAMPLED, Engine
 from vllm.lora.request import LoRARequest
+from vllm.v1.core.sched.interface import PauseState
 
 from kvpact import Kind
 from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, MAX_RECOMPUTE_S
@@ -162,6 +163,35 @@ def test_a_tail_that_leaves_the_cache_is_dropped_and_counted(start, loss):
     engine.run()
     assert engine.counts == {"offloaded": 6, "dropped": 26}
     assert start().generate(PROMPT) == 6 * BLOCK
+
+
+def test_the_tails_that_wait_for_a_slow_store_are_bounded_by_vllms_cache(start):
+    engine = start(
+        cache={"windows": [3 * BLOCK, None]}, blocks=70, engine={"max_tokens": 33 * BLOCK}
+    )
+    first = engine.add(PROMPT)
+    engine.run(until=first.is_finished)
+    with mock.patch.object(engine.planner._operations, "free_slots", lambda _: range(0)):
+        waiting = []
+        for number in range(1, 25):
+            engine.run(until=engine.add([number, *PROMPT[1:]]).is_finished)
+            waiting.append(len(engine.planner._offloads._tails))
+        assert 0 < max(waiting[12:]) <= max(waiting[:12]) < 12
+    engine.run()
+
+
+def test_a_pause_does_not_wait_for_all_that_is_left_to_offload(start):
+    engine = start()
+    engine.generate([1, 2, 3])
+    with mock.patch.object(engine.planner._operations, "free_slots", lambda _: range(0)):
+        engine.run(until=engine.add(PROMPT).is_finished)
+        assert engine.planner.has_work()
+        engine.scheduler.set_pause_state(PauseState.PAUSED_NEW)
+        began = time.monotonic()
+        engine.run(until=lambda: not engine.planner.has_work() or time.monotonic() > began + 10)
+        assert not engine.planner.has_work()
+    engine.step()
+    assert (engine.counts + engine.planner.counts)["dropped"] == 32
 
 
 def test_a_deadline_follows_the_best_speed_that_the_engine_has_shown(monkeypatch):

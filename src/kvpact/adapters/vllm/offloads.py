@@ -28,7 +28,12 @@ class _Tail:
     blocks: Sequence[CachedBlock]
 
     def pages(self, start: int, stop: int) -> list[Page]:
-        """Those before the first that vLLM has evicted."""
+        """Those before the first that vLLM has evicted. Fillers are never evicted, so they go only
+        for the sake of a real block after them. That bounds the tails by vLLM's cache."""
+        rest = (self.blocks[at] for at in range(start - self.start, len(self.blocks)))
+        real = next((block for block in rest if block.page != DROPPED), None)
+        if real is None or not real.is_intact():
+            return []
         pages = []
         for block in self.blocks[start - self.start : stop - self.start]:
             if not block.is_intact():

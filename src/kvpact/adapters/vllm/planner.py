@@ -29,6 +29,8 @@ from kvpact.adapters.vllm.resting import Resting
 from kvpact.adapters.vllm.settings import Settings
 from kvpact.adapters.vllm.weights import Weights
 
+PAUSE_S = 2.0  # for this much of a pause, finished requests' blocks are still offloaded
+
 
 class Planner:
     def __init__(
@@ -57,6 +59,7 @@ class Planner:
         self._reloads = AwaitedReloads(
             layout, self._chains, self._operations, weights, self._waiting, self.counts
         )
+        self._paused_at = math.inf
         self._asked = False  # vLLM has tried to admit a request in this step, so it is not asleep
 
     def has_work(self) -> bool:
@@ -131,7 +134,9 @@ class Planner:
         self._reloads.plan(plan)
         if self._writes and not self._weights.mixed:
             self._plan_offloads(scheduled_tokens)
-        reads_free_blocks = self._offloads.plan_tails(usable=not self._weights.mixed)
+        reads_free_blocks = self._offloads.plan_tails(
+            usable=not (self._weights.mixed or self._pause_is_overdue())
+        )
         plan.await_copies = reads_free_blocks and not self._alone
         self._operations.end_step(plan)
         return plan
@@ -155,6 +160,12 @@ class Planner:
         self.inputs.forget(request_id)
         if (chain := self._chains.pop(request_id)) is not None:
             self._offloads.note_finished(chain)
+
+    def _pause_is_overdue(self) -> bool:
+        """A pause ends only once the connector has no work, and tails may be the whole cache."""
+        now = time.monotonic()
+        self._paused_at = min(self._paused_at, now) if self._waiting.are_paused() else math.inf
+        return now - self._paused_at > PAUSE_S
 
     def _is_worth_waiting(self, chain: Chain, tokens: int) -> bool:
         """Whether the request should sit out this step for its match. The step never waits."""
