@@ -4,6 +4,8 @@ Two live processes may claim one rank, as when it has been replaced, or another 
 list of ranks. The rank belongs to the one that answers at its address.
 """
 
+import errno
+import os
 from array import array
 from collections.abc import Sequence
 from functools import partial
@@ -24,6 +26,7 @@ from kvpact.wire.links import Attempt, Link, Network, ProtocolError, Refusal
 PURPOSE = "rank"
 MAX_MESSAGE_BYTES = 32 << 20
 MAX_CHECKED = 256
+NOBODY_LISTENS = os.strerror(errno.ECONNREFUSED).lower()
 MAX_TEXT_BYTES = 160  # of each address and field in a greeting, which must fit the handshake
 
 
@@ -98,7 +101,8 @@ class Peers:
         self._dials: dict[int, Attempt] = {}
         self._redial_s = [0.0] * own.rank
         self._found: dict[int, int] = {}  # the `scheduler` that last answered at a peer's address
-        self._checked: set[int] = set()  # incarnations that were looked for there
+        self._sought: dict[int, int] = {}  # the incarnation that a dial there is looking for
+        self._checked: set[int] = set()  # incarnations that were looked for, with a clear answer
         self._stuck_s = self.loop.now  # since when all are linked, and yet no epoch forms
         self._rng = network.rng
         network.accept(sock, PURPOSE, self._admit, self._called, [own.ranks[own.rank]])
@@ -160,6 +164,7 @@ class Peers:
     def _answered(self, peer: int, connection: Link, data: bytes) -> None:
         found = self._found[peer] = msgpack.decode(data, type=Greeting).scheduler
         self._dials.pop(peer).abandon()
+        self._end_search(peer, answered=True)
         link = self.links.get(peer)
         if link and link.scheduler != found:
             link.connection.close("replaced")
@@ -175,9 +180,17 @@ class Peers:
 
     def _failed(self, peer: int, refusal: Refusal) -> None:
         self._dials.pop(peer, None)
+        self._end_search(peer, answered=refusal.final or refusal.reason == NOBODY_LISTENS)
         if peer < self._own.rank:
             self.troubles[peer] = refusal
             self._redial_s[peer] = self.loop.now + self._rng.uniform(TICK_S, HEARTBEAT_S)
+
+    def _end_search(self, peer: int, answered: bool) -> None:
+        """Silence, or a name that has no address yet, says nothing of who listens there."""
+        if (incarnation := self._sought.pop(peer, None)) and answered:
+            if len(self._checked) > MAX_CHECKED:
+                self._checked.clear()
+            self._checked.add(incarnation)
 
     def _link(self, greeting: Greeting, connection: Link) -> None:
         if old := self.links.get(greeting.rank):
@@ -226,10 +239,9 @@ class Peers:
         there. Ranks may know each other by different names, so their lists of ranks may differ."""
         if self._found.get(other.rank) == other.scheduler:
             return None
-        checked = other.incarnation in self._checked and other.rank not in self._dials
-        if len(self._checked) > MAX_CHECKED:
-            self._checked.clear()
-        self._checked.add(other.incarnation)
+        checked = other.incarnation in self._checked
+        if other.rank not in self._dials:  # an earlier dial may have begun before the caller did
+            self._sought[other.rank] = other.incarnation
         self._dial(other.rank, b"")
         own = self._own
         expects = f"rank {own.rank} expects its rank {other.rank} at {own.ranks[other.rank]}"
