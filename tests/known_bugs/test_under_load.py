@@ -112,15 +112,3 @@ def test_reloads_end_within_20_ms_of_their_deadline(cluster):
         replica.run("reload", keys * 20, range(60), deadline_s=0.01)
         late_s.append(time.monotonic() - began_s - 0.01)
     assert max(late_s) < 0.02
-
-
-@known("K31")
-def test_a_submit_of_the_most_keys_takes_under_1_ms_of_cpu(cluster):
-    (rank,) = cluster.replica(ranks=1, slots=4096, slice_bytes=64).ranks
-    keys, took_s = [bytearray(b"%064d" % n) for n in range(4096)], []
-    for op_id in range(5):
-        began_s = time.thread_time()
-        submission = rank.offload(op_id, keys, range(4096))
-        took_s.append(time.thread_time() - began_s)
-        submission.result(20)
-    assert min(took_s) < 0.001

@@ -14,19 +14,27 @@
 #define MAX_KEY_BYTES 64
 #define KEYS_AHEAD 8
 
+/* What follows the mark in a placed key, as in chains.py. The hash comes last. */
+typedef struct {
+    char map[8], visit[4], generation[16], place[PLACE_BYTES];
+} Placing;
+#define DIFFER(one, other, part) memcmp((one)->part, (other)->part, sizeof (one)->part)
+
 /* One pass, since the keys are seldom in a cache. The GIL guards the buffers. */
 static PyObject *pack_keys(PyObject *module, PyObject *args) {
     static PyObject *items[MAX_KEYS + KEYS_AHEAD];
-    static char lengths[MAX_KEYS], joined[MAX_KEYS * MAX_KEY_BYTES];
+    static char lengths[MAX_KEYS], joined[MAX_KEYS * MAX_KEY_BYTES], maps[MAX_KEYS][8];
     static uint32_t runs[MAX_KEYS][2]; /* a place and a count */
     PyObject *keys;
     unsigned char longest;
-    const char *prefix;
-    Py_ssize_t prefix_bytes;
-    if (!PyArg_ParseTuple(args, "O!by#", &PyTuple_Type, &keys, &longest, &prefix, &prefix_bytes))
+    const char *mark;
+    Py_ssize_t mark_bytes;
+    if (!PyArg_ParseTuple(args, "O!by#", &PyTuple_Type, &keys, &longest, &mark, &mark_bytes))
         return NULL;
     Py_ssize_t count = PyTuple_Size(keys), total = 0, run_count = 0, run_start = 0;
-    Py_ssize_t header = prefix_bytes ? prefix_bytes + PLACE_BYTES : 0;
+    Py_ssize_t header = mark_bytes ? mark_bytes + sizeof(Placing) : 0;
+    const Placing *last = NULL, *oldest = NULL;
+    int one_map = 1, one_generation = 1;
     if (count > MAX_KEYS || longest > MAX_KEY_BYTES) Py_RETURN_NONE;
     for (Py_ssize_t i = 0; i < count; i++) items[i] = PyTuple_GetItem(keys, i);
     for (Py_ssize_t i = 0; i < count; i++) {
@@ -34,21 +42,67 @@ static PyObject *pack_keys(PyObject *module, PyObject *args) {
             __builtin_prefetch((const char *)items[i + KEYS_AHEAD] + line * CACHE_LINE_BYTES);
         const char *data = PyBytes_CheckExact(items[i]) ? PyBytes_AsString(items[i]) : NULL;
         Py_ssize_t size = data ? Py_SIZE(items[i]) - header : 0;
-        if (size < 1 || size > longest || (header && memcmp(data, prefix, prefix_bytes)))
+        if (size < 1 || size > longest || (header && memcmp(data, mark, mark_bytes)))
             Py_RETURN_NONE;
         /* An inlined copy of a length that is known to be short is slower than the library's. */
         volatile size_t bytes = size;
         memcpy(joined + total, data + header, bytes);
         total += lengths[i] = size;
         if (!header) continue;
-        if (!run_count || memcmp(runs[run_count - 1], data + prefix_bytes, PLACE_BYTES)) {
-            memcpy(runs[run_count++], data + prefix_bytes, PLACE_BYTES);
-            run_start = i;
+        const Placing *placing = (const Placing *)(data + mark_bytes);
+        if (!last || memcmp(placing, last, sizeof *last)) {
+            if (!last || DIFFER(placing, last, place) || DIFFER(placing, last, map)) {
+                memcpy(maps[run_count], placing->map, sizeof *maps);
+                memcpy(runs[run_count++], placing->place, PLACE_BYTES);
+                run_start = i;
+            }
+            if (last && DIFFER(placing, last, map)) one_map = 0;
+            if (last && DIFFER(placing, last, generation)) one_generation = 0;
+            if (!oldest || DIFFER(placing, oldest, visit) < 0) oldest = placing;
+            last = placing;
         }
         runs[run_count - 1][1] = htole32(i + 1 - run_start);
     }
+    if (!one_generation) run_count = 0;
+    Py_ssize_t origin_bytes = run_count ? sizeof last->visit + sizeof last->generation : 0;
+    Py_ssize_t map_count = one_map && run_count ? 1 : run_count;
     return Py_BuildValue(
-        "y#y#y#", lengths, count, joined, total, (char *)runs, run_count * (Py_ssize_t)sizeof *runs);
+        "y#y#y#y#y#", lengths, count, joined, total,
+        (char *)runs, run_count * (Py_ssize_t)sizeof *runs,
+        oldest ? oldest->visit : NULL, origin_bytes,
+        (char *)maps, map_count * (Py_ssize_t)sizeof *maps);
+}
+
+/* NULL, with no error set, for what is no key or is too long. */
+static PyObject *copy_key(PyObject *key, Py_ssize_t longest) {
+    PyObject *copy = NULL;
+    Py_buffer view;
+    int is_key = PyByteArray_CheckExact(key) || PyMemoryView_Check(key) || PyBytes_Check(key) ||
+                 PyByteArray_Check(key);
+    if (!is_key || PyObject_GetBuffer(key, &view, PyBUF_FULL_RO)) return NULL;
+    if (view.len <= longest)
+        copy = PyBuffer_IsContiguous(&view, 'C') ? PyBytes_FromStringAndSize(view.buf, view.len)
+                                                 : PyBytes_FromObject(key);
+    PyBuffer_Release(&view);
+    return copy;
+}
+
+static PyObject *as_bytes(PyObject *module, PyObject *args) {
+    PyObject *keys, *plain;
+    Py_ssize_t longest;
+    if (!PyArg_ParseTuple(args, "O!n", &PyTuple_Type, &keys, &longest)) return NULL;
+    Py_ssize_t count = PyTuple_Size(keys);
+    if (!(plain = PyTuple_New(count))) return NULL;
+    for (Py_ssize_t i = 0; i < count; i++) {
+        PyObject *copy = copy_key(PyTuple_GetItem(keys, i), longest);
+        if (!copy) {
+            Py_DECREF(plain);
+            if (PyErr_Occurred()) return NULL;
+            Py_RETURN_NONE;
+        }
+        PyTuple_SetItem(plain, i, copy);
+    }
+    return plain;
 }
 
 static PyObject *prefix_keys(PyObject *module, PyObject *args) {
@@ -134,7 +188,8 @@ static PyObject *first_in_use(PyObject *module, PyObject *args) {
 static PyMethodDef functions[] = {
     {"pack_keys", pack_keys, METH_VARARGS}, {"pack_slots", pack_slots, METH_VARARGS},
     {"prefix_keys", prefix_keys, METH_VARARGS}, {"count_users", count_users, METH_VARARGS},
-    {"first_in_use", first_in_use, METH_VARARGS}, {0}};
+    {"first_in_use", first_in_use, METH_VARARGS},
+    {"as_bytes", as_bytes, METH_VARARGS}, {0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvpact.client._pack", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__pack(void) { return PyModule_Create(&definition); }

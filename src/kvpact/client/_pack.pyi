@@ -1,11 +1,14 @@
 from array import array
 
 def pack_keys(
-    keys: tuple[object, ...], longest: int, prefix: bytes, /
-) -> tuple[bytes, bytes, bytes] | None:
-    """The keys' lengths, their bytes end to end, and their pieces. With a `prefix`, each key must
-    start with that and a place, which are left out of the first two. None unless every key is
-    `bytes` with 1 to `longest` bytes beyond those, and there are at most MAX_KEYS."""
+    keys: tuple[object, ...], longest: int, mark: bytes, /
+) -> tuple[bytes, bytes, bytes, bytes | None, bytes] | None:
+    """The fields of `arguments.Keys` that follow the keys. With a `mark`, each key must be a placed
+    one. None unless every key is `bytes` with 1 to `longest` bytes beyond its placing, and there
+    are at most MAX_KEYS."""
+
+def as_bytes(keys: tuple[object, ...], longest: int, /) -> tuple[bytes, ...] | None:
+    """None unless each is `bytes`, a `bytearray` or a `memoryview`, of at most `longest` bytes."""
 
 def prefix_keys(prefix: bytes, hashes: tuple[bytes, ...], /) -> tuple[bytes, ...]:
     """`prefix + hash` for each."""

@@ -6,8 +6,8 @@ from collections.abc import Iterable, Sequence
 from numbers import Real
 from typing import NamedTuple
 
-from kvpact.chains import MARK, NO_MAP, ORIGIN_BYTES, PIECE, VISIT_BYTES, Piece, hash_of, is_placed
-from kvpact.client._pack import pack_keys, pack_slots, prefix_keys
+from kvpact.chains import MARK, Piece, is_placed
+from kvpact.client._pack import as_bytes, pack_keys, pack_slots, prefix_keys
 from kvpact.identity import digest
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
@@ -17,7 +17,6 @@ PLACED_HASH = "a chain is block hashes, not the placed keys that a match gave"
 
 
 Label = bytes | str | int | None
-_ORIGIN_AT = len(MARK) + len(NO_MAP)
 
 
 class SlotRangeError(IndexError, ValueError):
@@ -31,7 +30,9 @@ class Keys(NamedTuple):
     lengths: bytes
     joined: bytes
     pieces: bytes
-    origin: bytes | None  # of placed keys; empty if their generations differ
+    # Of placed keys, and empty if their generations differ. Each replica counts its own visits, so
+    # keys that came from several are judged by the oldest.
+    origin: bytes | None
     map_ids: bytes = b""  # that placed keys name: one, or else one for each piece
 
 
@@ -41,20 +42,11 @@ def checked_keys(keys: Iterable[bytes]) -> Keys:
     keys = tuple(keys)
     if not 0 < len(keys) <= MAX_KEYS:
         raise ValueError(f"an operation has 1 to {MAX_KEYS} keys, not {len(keys)}")
-    if packed := _pack(keys):
+    if packed := _pack(keys) or _pack(as_bytes(keys, 2 * MAX_KEY_BYTES) or keys):
         return packed
-    keys = tuple(map(_checked_key, keys))
-    if packed := _pack(keys):
-        return packed
-    if not all(map(is_placed, keys)):
-        raise ValueError("an operation takes placed keys or plain ones, not both")
-    # Keys that came from different replicas may differ only in their visit, since each replica
-    # counts its own. The call is then judged by the oldest visit.
-    at, end = _ORIGIN_AT, _ORIGIN_AT + VISIT_BYTES
-    oldest = min(key[at:end] for key in keys)
-    if packed := _pack(tuple(key[:at] + oldest + key[end:] for key in keys)):
-        return packed._replace(keys=keys)
-    return checked_keys(map(hash_of, keys))._replace(keys=keys, origin=b"")
+    for key in keys:
+        _checked_key(key)
+    raise ValueError("an operation takes placed keys or plain ones, not both")
 
 
 def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
@@ -85,31 +77,10 @@ def placed_keys(
 
 def _pack(keys: tuple[bytes, ...]) -> Keys | None:
     first = keys[0]
-    prefix = (
-        first[: _ORIGIN_AT + ORIGIN_BYTES] if type(first) is bytes and is_placed(first) else b""
+    packed = pack_keys(
+        keys, MAX_KEY_BYTES, MARK if type(first) is bytes and is_placed(first) else b""
     )
-    if packed := pack_keys(keys, MAX_KEY_BYTES, prefix):
-        return Keys(keys, *packed, prefix[_ORIGIN_AT:] or None, prefix[len(MARK) : _ORIGIN_AT])
-    return _pack_halves(keys) if prefix and len(keys) > 1 else None
-
-
-def _pack_halves(keys: tuple[bytes, ...]) -> Keys | None:
-    """For placed keys of matches between which the store's map has changed."""
-    one = _pack(keys[: len(keys) // 2])
-    two = one and _pack(keys[len(keys) // 2 :])
-    if not (one and two and one.origin == two.origin):
-        return None
-    if one.map_ids == two.map_ids and len(one.map_ids) == len(NO_MAP):
-        map_ids = one.map_ids
-    else:
-        map_ids = _map_of_each_piece(one) + _map_of_each_piece(two)
-    packed = one.lengths + two.lengths, one.joined + two.joined, one.pieces + two.pieces
-    return Keys(keys, *packed, one.origin, map_ids)
-
-
-def _map_of_each_piece(keys: Keys) -> bytes:
-    pieces = len(keys.pieces) // PIECE.size
-    return keys.map_ids * pieces if len(keys.map_ids) == len(NO_MAP) else keys.map_ids
+    return Keys(keys, *packed) if packed else None
 
 
 def _checked_key(key: object) -> bytes:
@@ -133,13 +104,11 @@ def checked_slots(slots: Iterable[int], keys: int, limit: int) -> tuple[tuple[in
         raise ValueError(f"{keys} keys need {keys} slots, not {len(slots)}")
     if (packed := pack_slots(slots, limit)) is not None:
         return slots, packed
-    return checked_slots([_plain_slot(slot, limit) for slot in slots], keys, limit)
-
-
-def _plain_slot(slot: int, limit: int) -> int:
-    if not 0 <= (index := int(operator.index(slot))) < limit:
-        raise SlotRangeError(f"slot {index} is outside this pool of {limit}")
-    return index
+    slots = tuple(map(operator.index, slots))  # which gives `int` itself, for a subclass too
+    if (packed := pack_slots(slots, limit)) is not None:
+        return slots, packed
+    outside = next(slot for slot in slots if not 0 <= slot < limit)
+    raise SlotRangeError(f"slot {outside} is outside this pool of {limit}")
 
 
 def checked_label(label: Label) -> bytes:

@@ -1,0 +1,20 @@
+# K31: a submit can take over 1 ms
+
+**Found by** a review of the journal, and an independent test of the client: 4,096 `bytearray` keys took 2.8 ms of CPU.
+
+**Cause.** Only keys of type `bytes` with one prefix were packed in C. All others went through Python, one by one.
+
+**Fix.** C copies other buffers to `bytes`, and packs placed keys of any maps, visits and generations in its one pass.
+
+| 4,096 keys, least of five, us of CPU | Before | After |
+|---|---|---|
+| `bytearray`, `memoryview` | 2,423, 2,089 | 561, 581 |
+| Placed keys as `bytearray` | 3,515 | 858 |
+| Placed keys of two visits, of two generations | 6,059, 7,581 | 350, 119 |
+| Slots as a list of numpy integers | 1,122 | 635 |
+
+**Test.** `tests/client/test_submit_time.py`.
+
+**Cost.** None.
+
+**What is left cannot be fixed.** On a shared core the kernel may take the core away in the middle of any call.

@@ -1,0 +1,39 @@
+"""A submit of the most keys takes under 1 ms of CPU, in whatever form they are given."""
+
+import time
+
+import numpy as np
+import pytest
+
+COUNT = 4096
+HASHES = [b"%064d" % n for n in range(COUNT)]
+
+
+def alternating(cluster, replica, name):
+    """Placed keys of this replica, and of one that has switched."""
+    other = cluster.replica(1)
+    other.ranks[0].switch_generation(name, same_weights=True)
+    both = [each.run("match", HASHES).keys for each in (replica, other)]
+    return [both[n % 2][n] for n in range(COUNT)]
+
+
+FORMS = {
+    "bytearrays": lambda *_: (list(map(bytearray, HASHES)), range(COUNT)),
+    "memoryviews": lambda *_: (list(map(memoryview, HASHES)), range(COUNT)),
+    "numpy slots": lambda *_: (HASHES, list(np.arange(COUNT))),
+    "two visits": lambda *rig: (alternating(*rig, "g1"), range(COUNT)),
+    "two generations": lambda *rig: (alternating(*rig, "g2"), range(COUNT)),
+}
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_submit_of_the_most_keys_takes_under_1_ms_of_cpu(cluster, form):
+    replica = cluster.replica(ranks=1, slots=COUNT, slice_bytes=64)
+    keys, slots = FORMS[form](cluster, replica)
+    for op_id in range(200):  # a busy machine can slow any one of them
+        began_s = time.thread_time()
+        submission = replica.ranks[0].offload(op_id, keys, slots)
+        if (took_s := time.thread_time() - began_s) < 0.001:
+            break
+        submission.result(20)
+    assert took_s < 0.001
