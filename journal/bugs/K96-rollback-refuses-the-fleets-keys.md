@@ -11,4 +11,9 @@ matched it, and equally on all its ranks, so the walking rank would put a tag in
 one block differ, which the labelled calls' names, the fast path that packs keys, and callers that compare keys all
 rely on not being so. That was not built. It costs a refusal, and never a wrong answer.
 
+**Checked again.** Remembering which keys the replica has matched does not do either: `extend` and `grow` make keys in any
+process, with no executor. And a tag would make offloads less safe. A request may get the other replica's keys before this
+one's switch, and be computed in part under v2. That looks the same as one that got them after the return, and today both
+are refused. Only reads could soundly be let in.
+
 **Test.** `tests/client/test_limits.py`, expected to fail.

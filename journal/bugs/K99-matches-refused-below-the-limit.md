@@ -12,6 +12,10 @@ of `max_queued_blocks`, that no document gave.
 read them, and matches of under 16 blocks reach the limit on calls first. Room for both would take about 9 KB of
 shared memory for each block of the limit.
 
+Two cheaper ways were weighed, and not built. If results waited in the executor until the ring had room, its death would
+lose verdicts that the peers have reported. If a large ring gave its pages back, submits would meet page faults, and if it
+did not, a rank's memory would grow by some 40 MB under load. Each trades a refusal for promise 3 or 4.
+
 **Test.** `tests/client/test_limits.py`.
 
 **Cost.** At the default limit, about 6 MB more shared memory for each rank.
