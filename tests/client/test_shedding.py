@@ -19,10 +19,10 @@ def submit(executor, share, kind, *call, **options):
 
 
 @pytest.mark.parametrize("stride", [1, 1 << 16, 1 << 32])
-@pytest.mark.parametrize("kind", ["match", "offload"])
+@pytest.mark.parametrize("kind", ["match", "offload", "reload", "lookup"])
 def test_the_share_holds_whatever_the_gaps_between_ids(cluster, kind, stride):
     [executor] = cluster.replica(1).ranks
-    slots = [[0]] * (kind == "offload")
+    slots = [[0]] * (kind in ("offload", "reload"))
     made = [submit(executor, 0.25, kind, n * stride, [b"same"], *slots) for n in range(200)]
     assert 25 < sum(submission.pressure is Pressure.OVERLOADED for submission in made) < 75
 

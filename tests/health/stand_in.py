@@ -70,7 +70,7 @@ class Backend:
 
 
 class Client:
-    looking_up, answer_is_due, oldest_turn_s = False, False, inf
+    looking_up, answer_is_due, oldest_turn_s, busy_s = False, False, inf, -inf
 
     def __init__(self, node, backend, context):
         self._node, self._backend, self._model = node, backend, backend.models[node]

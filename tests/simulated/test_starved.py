@@ -2,7 +2,7 @@
 
 import pytest
 
-from kvpact import Kind
+from kvpact import Kind, Reason
 from simulation.clock import Clock
 from simulation.scenarios import simulate
 from simulation.starved import SHARES, starve, starved
@@ -13,6 +13,17 @@ from simulation.world import Setup, running
 def test_a_node_that_shares_too_few_cores_with_its_ranks_is_not_taken_for_sick(hasty):
     for seed in range(6):
         simulate(seed, scenario=starved, ranks=3, share=min(SHARES), hasty=hasty)
+
+
+def test_a_rank_that_is_too_starved_to_find_a_node_silent_does_not_blame_it():
+    with running(Clock(0), Setup(ranks=1)) as world:
+        world.wait_healthy()
+        [replica], [node] = world.replicas, world.nodes
+        replica.ranks[0].executor.starve(0.003, 1 / 40)
+        world.checks.throttled_until_s = 60
+        node.process.pause(2.5)  # as if it were waiting for the same cores
+        reload = world.finish(world.start(replica, Kind.RELOAD, [b"key"]))
+        assert reload.first.completion.reasons == (Reason.OVERLOADED,)
 
 
 @pytest.mark.parametrize("share", SHARES)

@@ -235,6 +235,10 @@ class NodeClient(Protocol):
         """When the oldest turn that is under way began, among those that the node meant to take a
         moment. One of a single slice may need longer. `inf` if there is none."""
 
+    @property
+    def busy_s(self) -> float:
+        """When the node last said that it is behind with its requests."""
+
     def probe(self) -> None:
         """Open the links that are lacking, and make a round trip. It may be called again while one
         is under way, which a client can take as a reason to try a second path."""

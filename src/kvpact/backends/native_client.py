@@ -40,6 +40,7 @@ from kvpact.wire.store_messages import (
     TICKETS,
     Answer,
     Ask,
+    Busy,
     Claim,
     Displaced,
     Drop,
@@ -78,7 +79,7 @@ MAX_IGNORED = 64  # they count towards the node's limit on open requests
 # A stretch of these is copied in one step, where a range would make an object for each number.
 _NUMBERS, _SHORT_NUMBERS = array("Q", range(MAX_KEYS)), array("H", range(MAX_KEYS))
 _encode = msgpack.Encoder().encode
-_decode = msgpack.Decoder(Answer | Grant | Echo | Shed | Reach | Working | Sightings).decode
+_decode = msgpack.Decoder(Answer | Grant | Echo | Shed | Reach | Working | Busy | Sightings).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
 
 
@@ -105,6 +106,7 @@ class NativeClient:
     ) -> None:
         """`introduction` is what it greets the node with."""
         self.node = node
+        self.busy_s = -inf
         self.used = False  # it has been given a batch
         self.greeting: NodeGreeting | None = None  # while it is open
         self.dialled_s = 0.0  # on the network's clock, which runs through pauses
@@ -121,7 +123,7 @@ class NativeClient:
         self._most_slices = max(1, fit)  # in a frame
         self._reports: list[tuple[str, bytes, float]] = []  # for `report_server`, until it is open
         self._received = self._progress = 0  # bytes, as `progress` last saw and gave them
-        self._echoed = False  # since then
+        self._unprompted = False  # an echo or a `Busy` has come since then
         self._open_reports = 0  # that it has been sent, and has yet to answer
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
@@ -171,9 +173,9 @@ class NativeClient:
     def progress(self, writes: bool) -> int:
         """Only the node's own word counts, since a paused node's kernel goes on taking bytes."""
         received = self._link.received if self._link else 0
-        # A node sends an echo of its own accord, so that does not show that it hears this rank.
-        self._progress += 0 if self._echoed else received - self._received
-        self._received, self._echoed = received, False
+        # What a node sends of its own accord does not show that it hears this rank.
+        self._progress += 0 if self._unprompted else received - self._received
+        self._received, self._unprompted = received, False
         return self._progress
 
     def probe(self) -> None:
@@ -377,9 +379,11 @@ class NativeClient:
             return self._on_answer(answer, sums, slice_bytes)
         if isinstance(answer, Echo):
             assert self._link
-            self._echoed = True
+            self._unprompted = True
             self._tell(answer)
             self._link.flush()
+        elif isinstance(answer, Busy):
+            self._unprompted, self.busy_s = True, self._network.loop.now
         elif isinstance(answer, Sightings):
             late_s = lateness_s(answer.link_age_s, self._network.clock() - self._opened_s)
             answer.servers = [(server, age_s + late_s) for server, age_s in answer.servers]

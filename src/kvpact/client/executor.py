@@ -411,7 +411,7 @@ class Executor:
                 if pressure is None:
                     pressure = self._objection(placed_under, computed_under)
                 # Under overload new requests are turned away, so that those begun are served whole.
-                if words[TURNED_AWAY] and kind in (MATCH, OFFLOAD) and placed_under is None:
+                if words[TURNED_AWAY] and placed_under is None:
                     block = self._conversations.identify(keys) if kind == MATCH else None
                     if lot(block or name or b"%d" % (op_id or 0)) < words[TURNED_AWAY]:
                         pressure = pressure or Pressure.OVERLOADED

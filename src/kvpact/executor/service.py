@@ -58,7 +58,6 @@ from kvpact.ipc.channel import (
     Channel,
 )
 from kvpact.ipc.records import (
-    MATCH,
     OFFLOAD,
     Cancel,
     Config,
@@ -329,7 +328,7 @@ class Service:
     def _on_request(self, handle: int, request: Request) -> None:
         match request:
             case Submit():
-                if request.kind in (MATCH, OFFLOAD) and not (request.pieces or request.after):
+                if not (request.pieces or request.after):
                     self.operations.welcome.offered()
                 if self.observer:
                     self.observer.taken(handle, request.kind)

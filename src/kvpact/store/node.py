@@ -22,7 +22,7 @@ from kvpact.store.sightings import SightingLog
 from kvpact.store.stalls import Stalls
 from kvpact.store.terms import NO_SALT, THROUGH_A_TUNNEL, Keeper, OwnSalt, Terms
 from kvpact.store.turns import Turns
-from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
+from kvpact.timing import HEARTBEAT_S, OVERDUE_S, SWEEP_S, TICK_S, VERDICT_S
 from kvpact.wire.address import is_loopback, split_address
 from kvpact.wire.links import Link, Network, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
@@ -32,6 +32,7 @@ from kvpact.wire.store_messages import (
     PURPOSE,
     STARTING,
     WHO_ANSWERS,
+    Busy,
     ExecutorGreeting,
     NodeGreeting,
     NodeStats,
@@ -53,6 +54,8 @@ WAITING_THREADS = 0.5  # on average, for a core; with more the node is short of 
 OFFLOAD_WIDENING, RELOAD_WIDENING = 3, 16
 # With so many cores busy the node mostly copies, and each thread needs a long turn of its own.
 COPYING_CORES, COPYING_WIDENING = 3, 8
+
+_BUSY = msgpack.encode(Busy())
 
 log = logging.getLogger(__name__)
 
@@ -122,6 +125,7 @@ class Node:
         self._inbound_busy_s = 0.0  # as last seen
         self._stop_by_s = self._tick_s = 0.0
         self._swept_s = self.loop.now
+        self._round_s = self._spoke_s = -1.0  # see `keep_talking`
         index.start(self.loop.now)
         self._started_s = clock()
         process = network.rng.randbytes(ID_BYTES)
@@ -179,6 +183,17 @@ class Node:
             return 0
         busy = self.waiters or self.receiving or self.inbound.jobs or self.outbound.jobs
         return min(sleep_s, TICK_S if busy else HEARTBEAT_S)
+
+    def keep_talking(self) -> None:
+        """Call it between requests. The loop reads all links before it answers on any, which takes
+        seconds if the node has far too much work or too little of a core."""
+        if self.loop.now != self._round_s:
+            self._round_s, self._spoke_s = self.loop.now, self.clock()
+        elif self.clock() - self._spoke_s > OVERDUE_S:
+            for session in [session for session in self.clients if session.use]:
+                session.link.send(_BUSY)
+                session.link.flush()
+            self._spoke_s = self.clock()
 
     def used_cores(self, running: float, waiting: float) -> None:
         """How many of its threads have lately had a core, and waited for one, on average."""
@@ -276,6 +291,7 @@ class Node:
                 session.waiting -= 1
             else:
                 self.waiters.append(waiter)
+            self.keep_talking()
 
     def _report_progress(self, now: float) -> None:
         for offloads, told_s in list(self.receiving.items()):

@@ -228,6 +228,7 @@ class Offloads:
         if arrival and arrival.held_back:
             return self._session.attempt(partial(self._judge_again, answer, arrival))
         self._session.answer(answer)
+        node.keep_talking()
         if crashpoints.armed:
             self._session.link.flush()
             crashpoints.reach("completed" if codes.STORED in answer.codes else "staged")

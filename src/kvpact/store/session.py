@@ -145,6 +145,7 @@ class Session:
                 index.drop(self.names([request.block], request.tenure)[0], request.stamp)
             case _:
                 self._about_the_node(request)
+        node.keep_talking()
         return None
 
     def on_close(self, cause: str) -> None:

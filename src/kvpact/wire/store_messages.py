@@ -295,6 +295,11 @@ class Working(Tagged, tag=14):
     received: int  # bytes, on this link
 
 
+class Busy(Tagged, tag=28):
+    """Sent unasked while requests wait for the node's own thread, so that it is not taken for
+    paused. It is no progress."""
+
+
 class Seen(Tagged, tag=15):
     """To a neighbour in a fixed list: `server` answered at `address`. It replies with `Sightings`,
     and sends them again with id 0 whenever another server appears there."""

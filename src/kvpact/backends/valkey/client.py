@@ -49,7 +49,7 @@ class Cluster(Protocol):
 
 class ValkeyClient:
     answer_is_due = False
-    oldest_turn_s = inf
+    oldest_turn_s, busy_s = inf, -inf
 
     def __init__(
         self, node: str, location: ValkeyLocation, context: Context, cluster: Cluster

@@ -53,10 +53,11 @@ class Holds:
             else:
                 task.held_s[node] = LOST
 
-    def withdraw_doubtful(self, task: Task) -> None:
+    def withdraw_doubtful(self, task: Task, is_busy: Callable[[str], bool]) -> None:
         """Before the vote: turn each yes that a node may no longer back into a no."""
         for node, held_s in task.held_s.items():
             if self._clock() - held_s > DOUBT_S:
+                code = codes.OVERLOADED if is_busy(node) else codes.NODE_UNHEALTHY
                 for position in task.nodes[node]:
                     if task.codes[position] <= codes.STORED:
-                        task.codes[position] = codes.NODE_UNHEALTHY
+                        task.codes[position] = code

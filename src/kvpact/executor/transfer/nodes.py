@@ -29,7 +29,9 @@ from kvpact.timing import (
     LONGEST_WAIT_S,
     NODE_SILENCE_S,
     OPENING_S,
+    OVERDUE_S,
     QUIET_S,
+    STILL_S,
     SWEEP_S,
     TICK_S,
 )
@@ -188,6 +190,12 @@ class Nodes:
             return False
         lines = (node.reloads, node.offloads)
         return batch.moved_s < lately_s and any(x.flying and x.moved_s > lately_s for x in lines)
+
+    def waits_for_cores(self, address: str) -> bool:
+        """Whether the node is behind with its requests, or this rank with listening to it."""
+        if (node := self.in_use.get(address)) is None:
+            return False
+        return self._loop.now - max(node.client.busy_s, node.unwatched_s) < STILL_S
 
     def settle(self, address: str, task: Task, verdict: bytes) -> None:
         """The verdict is sent again on each new link, until the node acknowledges it.
@@ -407,11 +415,13 @@ class Nodes:
                 if line.progress not in (None, progress):
                     node.heard_s = line.moved_s = now
                 line.progress = progress
-        quiet_s = now - max(node.heard_s, node.awaited_s)
+        quiet_s = now - max(node.heard_s, node.awaited_s, node.client.busy_s)
         # Each look counts for one tick, however late it comes. A rank that waits for a core is
         # slow to ask and to hear, and a node that shares its cores is slower by as much.
         earlier_s = node.silent_s if quiet_s >= now - node.looked_s else 0.0
         node.silent_s, node.looked_s = min(earlier_s + TICK_S, quiet_s), now
+        if quiet_s - node.silent_s > OVERDUE_S:
+            node.unwatched_s = now
         if node.silent_s > NODE_SILENCE_S:
             return self.failed(node.address, f"no answer for {NODE_SILENCE_S:g} s", final=False)
         if node.client.trickles():
@@ -430,7 +440,8 @@ class Nodes:
         and TCP retries it ever more slowly, or it is full of slices that nobody waits for."""
         if not self.backend.grants_turns:
             return any(x.flying and node.heard_s - x.moved_s > NODE_SILENCE_S for x in node.lines)
-        return node.linked and now - node.client.oldest_turn_s > LONGEST_WAIT_S
+        since_s = max(node.client.oldest_turn_s, node.client.busy_s)
+        return node.linked and now - since_s > LONGEST_WAIT_S
 
     def _dial_again(self, node: NodeState) -> None:
         """Replace its links without blaming it. Batches that are still wanted go again, once.

@@ -226,7 +226,8 @@ class Transfers:
 
     def why_still(self, task: Task | None) -> int:
         """The code for a task that gets no further, or with None for a walk."""
-        if any(map(self.nodes.is_crowded_out, task.batches if task else self._walks)):
+        nodes, batches = self.nodes, task.batches if task else self._walks
+        if any(nodes.is_crowded_out(b) or nodes.waits_for_cores(b.node) for b in batches):
             return codes.OVERLOADED
         return codes.NODE_UNHEALTHY
 
@@ -311,7 +312,7 @@ class Transfers:
         del task.batches[batch]
         if not task.batches:
             if task.held_s:
-                self._holds.withdraw_doubtful(task)
+                self._holds.withdraw_doubtful(task, self.nodes.waits_for_cores)
             self._on_done(task)
 
     # Routing.
