@@ -14,5 +14,7 @@ made them in one order, it is that order.
 
 **Cost.** None where ranks agree on the order.
 
-**Still open.** A call with an id keeps its place among the named ones. So the stall remains if ranks make an `if_absent`
-offload with an id and a labelled one of the same keys in opposite orders.
+**Calls with ids among them.** These kept their place among the named ones, so the stall remained if ranks made the two kinds in opposite
+orders. Each offer now says which id its rank had last used, and the named call goes after the highest. A rank that has yet to make that
+call waits for it, since it may share a key. Without that wait, 39 of 300 seeded orders still stalled; with it, none.
+The cost is a field in two messages of protocol 6. And if a rank skips an offload with an id, its next named one of plain keys starts up to 1 s late.

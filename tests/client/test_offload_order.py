@@ -9,7 +9,7 @@ from kvpact.executor.operations.offload_order import OffloadOrder
 
 
 def enter(order, handle, keys):
-    order.enter(handle, bytes(map(len, keys)), b"".join(keys))
+    order.enter(handle, bytes(map(len, keys)), b"".join(keys), op_id=handle)
 
 
 @pytest.mark.parametrize("seed", range(20))

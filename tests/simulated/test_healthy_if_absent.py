@@ -67,7 +67,6 @@ def test_a_long_line_of_healthy_writers_is_waited_for():
         assert all(world.finish(offload).ok for offload in offloads)
 
 
-@pytest.mark.xfail(strict=True, reason="a call with an id keeps its place among those with names")
 def test_ranks_may_make_an_offload_with_an_id_and_a_labelled_one_in_opposite_orders():
     with running(Clock(0), Setup(ranks=2)) as world:
         world.wait_healthy()
@@ -79,3 +78,23 @@ def test_ranks_may_make_an_offload_with_an_id_and_a_labelled_one_in_opposite_ord
                 rank.submit(offload)
         for offload in offloads:
             assert world.finish(offload).ok and offload.ended_s - offload.began_s < 0.3
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_ranks_may_mix_offloads_with_ids_and_labels_in_any_order(seed):
+    rng = Random(seed)
+    with running(Clock(seed), Setup(ranks=rng.choice((2, 4)), nodes=2)) as world:
+        world.wait_healthy()
+        [replica], shared = world.replicas, world.fresh_keys(4)
+        ids = [rng.choice((None, next(replica.ids))) for _ in range(6)]
+        chains = [rng.sample(shared, 2) + world.fresh_keys(1) for _ in ids]
+        calls = zip(ids, chains, strict=True)
+        offloads = [world.history.new(replica, Kind.OFFLOAD, *call, True) for call in calls]
+        for rank in replica.ranks:
+            rising = (offload for offload in offloads if offload.op_id)
+            at_s = world.clock.now
+            for offload in rng.sample(offloads, len(offloads)):
+                at_s += rng.choice((0, 0, 0.01))
+                rank.soon(at_s, rank.submit, next(rising) if offload.op_id else offload)
+        world.clock.run(world.clock.now + 0.3)
+        assert all(offload.first and offload.ok for offload in offloads)

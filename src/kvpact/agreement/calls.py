@@ -60,6 +60,9 @@ class Calls:
     def waiting(self) -> bool:
         return bool(self.opened_s or self.unreported or self.missed.due)
 
+    def last_id(self, kind: int) -> int:
+        return self._seen[kind]
+
     def oldest_age_s(self, now: float) -> float:
         return now - next(iter(self.opened_s.values()), now)
 
@@ -68,7 +71,7 @@ class Calls:
         self.opened_s[handle] = now
         if isinstance(call, Offer):
             self._unpaired[handle], self._names[handle] = False, call
-            self._offers.append(structs.replace(call, handle=handle))
+            self._offers.append(structs.replace(call, handle=handle, after=self._seen[call.kind]))
             self.urgent = True
         else:
             self._start(handle, call)
@@ -86,7 +89,7 @@ class Calls:
         elif pairing.operation:
             due = self._unpaired.pop(handle)
             del self._names[handle]
-            self._start(handle, pairing.operation)
+            self._start(handle, pairing.operation, pairing.after)
             if due:
                 self.hasten(handle)
         else:
@@ -207,7 +210,7 @@ class Calls:
         self._due_early.clear()
         self._withdrawn.clear()
 
-    def _start(self, handle: int, operation: Operation) -> None:
+    def _start(self, handle: int, operation: Operation, after: int = NO_ID) -> None:
         self.pass_over(operation)
         if operation in self._handles:
             return self._decide(Decided(handle, codes.whole(codes.PEER_MISMATCH)))
@@ -216,7 +219,7 @@ class Calls:
         self._handles[operation] = handle
         self._operations[handle] = operation
         self._unvoted[operation[0]][operation[1]] = None
-        self._events.append(Started(handle, operation))
+        self._events.append(Started(handle, operation, after))
         if operation in self._due_early:
             self._events.append(Due(handle))
 

@@ -165,6 +165,10 @@ class Member:
         if self.phase is RUNNING:
             self._calls.cancel(handle, code)
 
+    def last_id(self, kind: int) -> int:
+        """That this rank has taken or refused."""
+        return self._calls.last_id(kind)
+
     def delay(self, handle: int) -> None:
         """This rank's vote will be a while, so the leader must not wait for it to find out whether
         another has skipped the call or is late."""

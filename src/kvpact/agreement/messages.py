@@ -70,6 +70,7 @@ class Offer(Plain):
     kind: Annotated[int, Meta(ge=0, lt=KINDS)]
     name: bytes  # a digest of its keys and its label
     handle: int | None = None  # None if the rank refused the call
+    after: int = NO_ID  # the last id of its kind that the rank had used
 
 
 class Pairing(Plain):
@@ -78,6 +79,7 @@ class Pairing(Plain):
     operation: Operation | None  # the calls' id, or None if they have failed
     handles: list[int | None]
     code: int = 0  # why they failed
+    after: int = NO_ID  # the highest of any rank's, in these offers and all that were paired before
 
 
 class Tail(Plain):
@@ -199,6 +201,7 @@ class Started(Plain):
 
     handle: int
     operation: Operation
+    after: int = NO_ID  # as in `Pairing`
 
 
 class Due(Plain):

@@ -8,7 +8,7 @@ from collections import OrderedDict
 from dataclasses import dataclass, field
 
 from kvpact import codes
-from kvpact.agreement.messages import PAIRED_SERIES, Offer, Pairing
+from kvpact.agreement.messages import KINDS, NO_ID, PAIRED_SERIES, Offer, Pairing
 from kvpact.agreement.missed import MAX_MISSED
 
 MAX_FAILED = 2 * MAX_MISSED  # of this epoch, and of earlier ones
@@ -21,6 +21,7 @@ class _Attempt:
     first_s: float  # when the first rank made the call
     handles: dict[int, int | None] = field(default_factory=dict)  # by rank; None if it refused
     code: int = 0  # why it has failed
+    after: int = NO_ID
 
 
 class Pairer:
@@ -33,6 +34,7 @@ class Pairer:
         self._size = size
         self._peer_timeout_s = peer_timeout_s
         self._last_id = 0
+        self._after = [NO_ID] * KINDS
 
     def take(self, rank: int, offer: Offer, called_s: float, now: float) -> None:
         """The rank made the call between the two times."""
@@ -47,6 +49,7 @@ class Pairer:
                 self._fail(name, codes.PEER_LATE)
         attempt.handles[rank] = offer.handle
         attempt.first_s = min(attempt.first_s, called_s)
+        attempt.after = max(attempt.after, offer.after)
         if attempt.code:
             self._tell_failure({rank: offer.handle}, attempt.code)
             if len(attempt.handles) == self._size:
@@ -55,7 +58,8 @@ class Pairer:
             del self.waiting[name]
             self._last_id += 1
             operation = (PAIRED_SERIES + offer.kind, self._last_id)
-            self.pairings.append(Pairing(operation, self._by_rank(attempt.handles)))
+            after = self._after[offer.kind] = max(self._after[offer.kind], attempt.after)
+            self.pairings.append(Pairing(operation, self._by_rank(attempt.handles), after=after))
 
     def expire(self, now: float) -> None:
         for name in [name for name, each in self.waiting.items() if self._overdue(each, now)]:

@@ -147,8 +147,10 @@ class Operations:
         self.longest_bytes = max(self.longest_bytes, moved_bytes)
         self.welcome.arrived()
         if submit.kind == OFFLOAD and not submit.pieces:  # placed keys are written once
-            self._order.enter(handle, submit.lengths, submit.keys, submit.op_id is None)
+            self._order.enter(handle, submit.lengths, submit.keys, submit.op_id)
         if submit.op_id is not None:
+            if submit.kind == OFFLOAD:
+                self._order.passed(submit.op_id, self._loop.now)
             return self._member.open(handle, (submit.kind, submit.op_id), self._loop.now)
         self._member.open(handle, Offer(submit.kind, submit.name), self._loop.now)
         # A read harms nothing, so it need not wait for its id.
@@ -164,7 +166,8 @@ class Operations:
         crashpoints.reach("taken")
         if isinstance(call, Submit) and call.op_id is None:
             operation.moved_s = self._loop.now
-            self._order.paired(operation.handle)
+            until_s = self._loop.now + self._peer_timeout_s
+            self._order.paired(operation.handle, started.after, until_s)
             self._deliver(Named(operation.handle, (operation.epoch, *operation.id)))
         if operation.vote:
             self._cast(operation, operation.vote)
@@ -337,6 +340,7 @@ class Operations:
     def tick(self) -> None:
         now = self._loop.now
         self.repeats.tick(now)
+        self._order.passed(self._member.last_id(OFFLOAD), now)
         for walk in list(self._walks.values()):
             walk.tick(now)
         for handle, until_s in list(self._unacknowledged.items()):

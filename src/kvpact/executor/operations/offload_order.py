@@ -7,21 +7,27 @@ last rank's slice, so the earlier write is then complete first, or can never be 
 
 No rank waits here for another. But a claim waits at its node for an offload that needs all ranks,
 so ranks must not hold back different ones. Calls with names may come in any order, and therefore go
-in the order in which the leader pairs them. Where all ranks made them in one order, it is that one.
+in the order in which the leader pairs them, and after each call with an id that any rank made
+before. Where all ranks made their calls in one order, it is that one.
 """
 
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable
-from itertools import accumulate, pairwise, repeat
+from itertools import accumulate, count, pairwise, repeat
 from math import inf
+from operator import attrgetter
 
 from msgspec import Struct, field
+
+from kvpact.agreement.messages import NO_ID
 
 
 class _Offload(Struct, eq=False):
     handle: int
     keys: list[bytes]
-    named: bool
+    place: tuple[
+        int, float
+    ]  # its id and 0, or the id that it follows and a rising number
     earlier: int = 0  # offloads that share a key with it and are still here
     later: "list[_Offload]" = field(default_factory=list)  # those that count it in their `earlier`
     moved_s: float = -inf  # when one that it waits for last got further
@@ -34,26 +40,52 @@ class OffloadOrder:
         self._offloads: dict[int, _Offload] = {}  # by handle, the oldest first
         self._latest: dict[bytes, _Offload] = {}  # for each key
         self._unpaired: dict[int, None] = {}  # handles of those with names
+        self._last_id = self._after = NO_ID  # of the last to enter, and the last to be paired
+        self._pairings = count(1)
+        self._seen_id = NO_ID  # no call up to this one is still to come, whatever its keys
+        self._early: OrderedDict[int, tuple[int, float]] = OrderedDict()  # for which id, how long
 
-    def enter(self, handle: int, lengths: bytes, packed_keys: bytes, named: bool = False) -> None:
+    def enter(self, handle: int, lengths: bytes, packed_keys: bytes, op_id: int | None) -> None:
         ends = accumulate(lengths, initial=0)
         keys = [packed_keys[start:end] for start, end in pairwise(ends)]
-        if named:
+        if op_id is None:
             self._unpaired[handle] = None
-        self._append(_Offload(handle, keys, named))
+            return self._append(_Offload(handle, keys, (self._last_id, inf)))
+        self._last_id = op_id
+        self._append(_Offload(handle, keys, (op_id, 0)))
+        if op_id <= self._after:
+            self._sort()
 
-    def paired(self, handle: int) -> None:
-        """It passes those that are not paired yet. One with an id keeps its place among all."""
-        self._unpaired.pop(handle, None)
-        if not (self.holds_up(handle) and next(iter(self._unpaired), handle) < handle):
+    def paired(self, handle: int, after: int, until_s: float) -> None:
+        """It passes those that are not paired yet. `after` is the id that it follows. If this rank
+        has yet to make that call, it may share a key, and is waited for until that time."""
+        if (offload := self._offloads.get(handle)) is None:
             return
+        self._unpaired.pop(handle, None)
+        if after > self._seen_id:
+            self._early[handle] = after, until_s
+        moves = after != offload.place[0] or next(iter(self._unpaired), handle) < handle
+        self._after, offload.place = after, (after, next(self._pairings))
+        if moves and (offload.earlier or offload.later):
+            self._sort()
+
+    def passed(self, op_id: int, now: float) -> None:
+        """The rank has made, refused or skipped every offload up to this id."""
+        self._seen_id = max(self._seen_id, op_id)
+        while self._early:
+            handle, (after, until_s) = next(iter(self._early.items()))
+            if after > self._seen_id and now < until_s:
+                break
+            self._seen_id = max(self._seen_id, after)
+            del self._early[handle]
+            self.freed.append(handle)
+
+    def _sort(self) -> None:
+        for handle in self._unpaired:
+            offload = self._offloads[handle]
+            offload.place = max(offload.place, (self._after, inf))
         offloads = [offload for offload in self._offloads.values() if not offload.ended]
-        start = stop = offloads.index(self._offloads[handle]) + 1
-        while start and offloads[start - 1].named:
-            start -= 1
-        offloads[start:stop] = sorted(
-            offloads[start:stop], key=lambda o: o.handle in self._unpaired
-        )
+        offloads.sort(key=attrgetter("place"))
         self._offloads, self._latest = {}, {}
         for offload in offloads:
             waited, offload.earlier, offload.later = offload.earlier, 0, []
@@ -69,7 +101,8 @@ class OffloadOrder:
         self._latest.update(zip(keys, repeat(offload)))
 
     def holds_up(self, handle: int) -> bool:
-        return handle in self._offloads and self._offloads[handle].earlier > 0
+        offload = self._offloads.get(handle)
+        return offload is not None and (offload.earlier > 0 or handle in self._early)
 
     def moved_s(self, handle: int) -> float:
         return self._offloads[handle].moved_s if handle in self._offloads else -inf
@@ -88,6 +121,7 @@ class OffloadOrder:
         if (offload := self._offloads.get(handle)) is None:
             return
         self._unpaired.pop(handle, None)
+        self._early.pop(handle, None)
         offload.ended, offload.moved_s = True, max(offload.moved_s, moved_s)
         going = deque([] if offload.earlier else [offload])
         while going:
