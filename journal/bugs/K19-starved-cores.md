@@ -14,7 +14,9 @@
 
 - A node whose round has lasted 0.3 s sends `Busy` on its executors' links, with the answers that it has so far. That ends a silence, but is no progress.
 - Every call that does not follow a match is a new request, and may be turned away.
-- An operation that runs out of time at a busy node, or while its rank hardly runs, ends as `overloaded`.
+- An operation that runs out of time at a busy node ends as `overloaded`.
+- One on a starved rank gets as much more time as the count of its nodes' silence does. Ending it as `overloaded` was tried first, but that fails
+  its blocks on the healthy nodes too.
 
 Single runs of 30 s on a busy machine. The same rig stores about 3,200 blocks when it is offered a fortieth of the load.
 

@@ -8,6 +8,8 @@ from cluster import agreed, eventually
 from proxy import DOWN, UP, Proxy
 
 from kvpact import Reason
+from kvpact.chains import owner
+from kvpact.sizes import MAX_KEY_BYTES
 from kvpact.timing import RECOVERY_S, VERDICT_S
 
 HASHES = [b"%d" % n for n in range(64)]
@@ -25,7 +27,14 @@ def open_replica(cluster, proxies, slice_bytes):
     replica = cluster.replica(ranks=2, slots=128, slice_bytes=slice_bytes, store=store)
     for slot in SLOTS:
         replica.fill(slot, slot)
-    return replica, replica.run("match", HASHES).keys
+
+    def spread_keys():
+        """A match leaves out a node that answers a moment later than the others."""
+        keys = replica.run("match", HASHES).keys
+        places = (int.from_bytes(key[MAX_KEY_BYTES - 4 : MAX_KEY_BYTES], "little") for key in keys)
+        return len({owner(proxies, place) for place in places}) == len(proxies) and keys
+
+    return replica, eventually(spread_keys)
 
 
 def is_well(replica):

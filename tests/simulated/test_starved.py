@@ -15,7 +15,7 @@ def test_a_node_that_shares_too_few_cores_with_its_ranks_is_not_taken_for_sick(h
         simulate(seed, scenario=starved, ranks=3, share=min(SHARES), hasty=hasty)
 
 
-def test_a_rank_that_is_too_starved_to_find_a_node_silent_does_not_blame_it():
+def test_a_rank_that_is_too_starved_to_find_a_node_silent_waits_for_it():
     with running(Clock(0), Setup(ranks=1)) as world:
         world.wait_healthy()
         [replica], [node] = world.replicas, world.nodes
@@ -23,7 +23,18 @@ def test_a_rank_that_is_too_starved_to_find_a_node_silent_does_not_blame_it():
         world.checks.throttled_until_s = 60
         node.process.pause(2.5)  # as if it were waiting for the same cores
         reload = world.finish(world.start(replica, Kind.RELOAD, [b"key"]))
-        assert reload.first.completion.reasons == (Reason.OVERLOADED,)
+        assert reload.first.completion.reasons == (Reason.ABSENT,)
+
+
+def test_a_silent_node_costs_a_starved_rank_no_block_on_the_others():
+    with running(Clock(0), Setup(ranks=1, nodes=2, slots=64)) as world:
+        world.wait_healthy()
+        [replica], keys = world.replicas, world.fresh_keys(32)
+        replica.ranks[0].executor.starve(0.001, 1 / 40)
+        world.checks.throttled_until_s = 60
+        min(world.nodes, key=lambda node: node.address).process.pause(60)  # it is claimed first
+        offload = world.finish(world.start(replica, Kind.OFFLOAD, keys, if_absent=True))
+        assert set(offload.first.completion.reasons) == {None, Reason.NODE_UNHEALTHY}
 
 
 @pytest.mark.parametrize("share", SHARES)

@@ -93,6 +93,7 @@ class Task(Struct, eq=False, gc=False):
     tenures: dict[str, int] = field(default_factory=dict)  # of its nodes, when it was routed
     moved_s: float = 0.0  # when it, or a rival that it waits for, last got any further
     answered_s: float = 0.0  # when a node last answered, if only to say that it must wait
+    unwatched_s: float = 0.0  # the most that any of its nodes' silences has been prolonged by
     told_s: float = 0.0  # `moved_s`, as last passed on to those that wait for this task
     long_transfer_s: float = -inf  # when it, or a rival ahead of it, last had one under way
     troubled: bool = False  # it has lost blocks, or stood still for QUIET_S

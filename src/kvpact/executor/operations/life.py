@@ -61,7 +61,14 @@ from kvpact.ipc.records import (
     Result,
     Submit,
 )
-from kvpact.timing import BRIEF_WAIT_S, HEARTBEAT_S, LONGEST_WAIT_S, OVERDUE_S, STILL_S
+from kvpact.timing import (
+    BRIEF_WAIT_S,
+    HEARTBEAT_S,
+    LONGEST_WAIT_S,
+    NODE_SILENCE_S,
+    OVERDUE_S,
+    STILL_S,
+)
 from kvpact.wire.links import EventLoop
 
 _encode = msgpack.Encoder().encode
@@ -355,11 +362,13 @@ class Operations:
             moved_s = max(self._moved_s(operation.handle), self._order.moved_s(operation.handle))
             if operation.stage is WAITING or (operation.task and operation.task.claim):
                 self._announce_delay(operation)
-            if operation.handle not in self.open or now - moved_s <= STILL_S:
+            if operation.handle not in self.open or now - moved_s <= NODE_SILENCE_S:
                 continue
             if operation.stage is WORKING:
-                self._give_up(operation, self._transfers.why_still(operation.task))
-            elif now - moved_s > self._peer_timeout_s + OVERDUE_S:  # the leader tells of late ranks
+                if now - moved_s > self._transfers.longest_still_s(operation.task):
+                    self._give_up(operation, self._transfers.why_still(operation.task))
+            # The leader tells of late ranks.
+            elif now - moved_s > max(STILL_S, self._peer_timeout_s + OVERDUE_S):
                 held_up = self._order.holds_up(operation.handle)
                 self._give_up(operation, codes.RIVAL_WRITE if held_up else codes.PEER_LATE)
 

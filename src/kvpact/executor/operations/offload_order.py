@@ -25,9 +25,7 @@ from kvpact.agreement.messages import NO_ID
 class _Offload(Struct, eq=False):
     handle: int
     keys: list[bytes]
-    place: tuple[
-        int, float
-    ]  # its id and 0, or the id that it follows and a rising number
+    place: tuple[int, float]  # its id and 0, or the id that it follows and a rising number
     earlier: int = 0  # offloads that share a key with it and are still here
     later: "list[_Offload]" = field(default_factory=list)  # those that count it in their `earlier`
     moved_s: float = -inf  # when one that it waits for last got further

@@ -68,7 +68,7 @@ class NodeState:
     awaited_s: float = 0.0  # since when it has owed an answer
     silent_s: float = 0.0  # for how long this rank has listened to it in vain
     looked_s: float = -inf  # when that was last counted
-    unwatched_s: float = -inf  # when this rank last came far too seldom to count it
+    unwatched_s: float = 0.0  # the rest of that silence, which passed while the rank did not run
     pinged_s: float = -inf
     withdrawn_s: float = -inf  # the latest of its lines'
     withdrawn: int = 0  # batches since a probe was last answered; they may still fill its link

@@ -29,7 +29,6 @@ from kvpact.timing import (
     LONGEST_WAIT_S,
     NODE_SILENCE_S,
     OPENING_S,
-    OVERDUE_S,
     QUIET_S,
     STILL_S,
     SWEEP_S,
@@ -191,11 +190,15 @@ class Nodes:
         lines = (node.reloads, node.offloads)
         return batch.moved_s < lately_s and any(x.flying and x.moved_s > lately_s for x in lines)
 
-    def waits_for_cores(self, address: str) -> bool:
-        """Whether the node is behind with its requests, or this rank with listening to it."""
-        if (node := self.in_use.get(address)) is None:
-            return False
-        return self._loop.now - max(node.client.busy_s, node.unwatched_s) < STILL_S
+    def is_busy(self, address: str) -> bool:
+        """Whether the node has lately said that it is behind with its requests."""
+        node = self.in_use.get(address)
+        return node is not None and self._loop.now - node.client.busy_s < STILL_S
+
+    def unwatched_s(self, address: str) -> float:
+        """How much of the node's silence has not counted, since this rank was short of a core."""
+        node = self.in_use.get(address)
+        return node.unwatched_s if node and node.waiting else 0.0
 
     def settle(self, address: str, task: Task, verdict: bytes) -> None:
         """The verdict is sent again on each new link, until the node acknowledges it.
@@ -420,8 +423,7 @@ class Nodes:
         # slow to ask and to hear, and a node that shares its cores is slower by as much.
         earlier_s = node.silent_s if quiet_s >= now - node.looked_s else 0.0
         node.silent_s, node.looked_s = min(earlier_s + TICK_S, quiet_s), now
-        if quiet_s - node.silent_s > OVERDUE_S:
-            node.unwatched_s = now
+        node.unwatched_s = quiet_s - node.silent_s
         if node.silent_s > NODE_SILENCE_S:
             return self.failed(node.address, f"no answer for {NODE_SILENCE_S:g} s", final=False)
         if node.client.trickles():

@@ -40,7 +40,7 @@ from kvpact.identity import ID_BYTES
 from kvpact.ipc.table import Table
 from kvpact.sizes import MAX_KEYS
 from kvpact.store_option.opener import open_backend
-from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S, QUIET_S, SHORT_WAIT_S, TICK_S
+from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S, QUIET_S, SHORT_WAIT_S, STILL_S, TICK_S
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import (
     MAX_BATCH_BLOCKS,
@@ -224,10 +224,19 @@ class Transfers:
             task.long_transfer_s = task.moved_s
         return task.moved_s
 
+    def longest_still_s(self, task: Task | None) -> float:
+        """For a task, or with None for a walk. A starved rank is slow to find a node silent, and
+        must not give up first: it would blame the node, and never get to those that are well."""
+        batches = task.batches if task else self._walks
+        late_s = max([self.nodes.unwatched_s(batch.node) for batch in batches], default=0.0)
+        if task:
+            late_s = task.unwatched_s = max(task.unwatched_s, late_s)
+        return STILL_S + max(late_s - HEARTBEAT_S, 0.0)
+
     def why_still(self, task: Task | None) -> int:
         """The code for a task that gets no further, or with None for a walk."""
         nodes, batches = self.nodes, task.batches if task else self._walks
-        if any(nodes.is_crowded_out(b) or nodes.waits_for_cores(b.node) for b in batches):
+        if any(nodes.is_crowded_out(b) or nodes.is_busy(b.node) for b in batches):
             return codes.OVERLOADED
         return codes.NODE_UNHEALTHY
 
@@ -312,7 +321,7 @@ class Transfers:
         del task.batches[batch]
         if not task.batches:
             if task.held_s:
-                self._holds.withdraw_doubtful(task, self.nodes.waits_for_cores)
+                self._holds.withdraw_doubtful(task, self.nodes.is_busy)
             self._on_done(task)
 
     # Routing.
