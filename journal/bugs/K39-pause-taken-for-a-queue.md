@@ -13,8 +13,16 @@ needed a turn, which costs two more messages, just when the node had a backlog.
 
 **Cost.** None.
 
-**Still open.** With 24 replicas, the next two seeds peak at 1.18 and 1.13, against a limit of 1.1. Release 0.3 had 1.14 and 1.76.
+## Two more causes
 
-Since every rank sends the verdict (K10), a node gets eight where it got one. The simulated node's capacity, 1.3
-times its usual load, counts them. With the capacity that it had before, the peak is 1.66 times its share; that
-run stays as a test that is expected to fail.
+- One frame that took 31 ms, in the node's own backlog, was taken for a queue just the same. Now a short delay counts only if a later frame
+  meets one too. Seed 1 of 24 replicas fell from 1.66 to 1.20 by that.
+- Each rank's read that waited for a verdict had an echo sent to each of the writer's ranks: 64 for one reload. They now share 8.
+
+The tests are in `tests/store/test_turns.py` and `tests/simulated/test_verdict_delivery.py`.
+
+**Still open.** Seeds 0, 1 and 5 peak at 1.04, 1.19 and 1.14, against a limit of 1.1. No block is sent twice. The excess is holds and
+echoes, for the writes that wait in the node's backlog. Both keep promise 2, so neither was cut further.
+
+Since every rank sends the verdict (K10), a node gets eight where it got one. With the capacity that the simulated node had before, 1,980
+frames a second, it is offered 2,400 with no fault at all. That run peaks at 1.12 (1.18 before), and stays as a test that is expected to fail.

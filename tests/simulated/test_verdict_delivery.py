@@ -6,7 +6,7 @@ from itertools import count
 import pytest
 
 from kvpact import Kind, crashpoints
-from kvpact.wire.store_messages import PURPOSE
+from kvpact.wire.store_messages import PURPOSE, Echo
 from simulation import bugs
 from simulation.clock import Clock
 from simulation.deliveries import SETTLE_TAG
@@ -175,6 +175,22 @@ def test_a_match_waits_for_a_verdict_that_was_reported_before_its_node_had_it(bu
         at_first_verdict(world, lambda: cut_from_node(world, writer, 0.15))
         assert world.finish(world.start(writer, Kind.OFFLOAD, keys, deadline_s=0.02)).ok
         assert world.match(world.replicas[1], chain).ok == (bug is None)
+
+
+def test_the_ranks_of_a_reload_that_waits_for_a_verdict_share_one_echo_to_each_writer():
+    with key_stored(ranks=4) as (world, writer, _):
+        echoes = []
+
+        def count_echoes(link, frame):
+            if link.process is world.nodes[0].process and frame.tag == Echo.__struct_config__.tag:
+                echoes.append(frame)
+
+        offload = world.start(writer, Kind.OFFLOAD, KEYS)
+        until(world, lambda: world.history.deliveries.hosts_of(offload))
+        cut_from_node(world, writer, 0.5)
+        world.network.spy = count_echoes
+        served(world)
+        assert len(echoes) == len(writer.ranks)
 
 
 def test_ranks_that_share_a_shard_keep_no_verdicts_for_a_node_that_was_sent_nothing():

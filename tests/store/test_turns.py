@@ -367,3 +367,12 @@ def test_a_node_that_is_short_of_cores_moves_as_much_in_far_fewer_turns(times_fe
 
     (turns, took_s), (fewer, no_longer_s) = turns_and_time(1), turns_and_time(RELOAD_WIDENING)
     assert fewer < turns / times_fewer and no_longer_s < 1.05 * took_s
+
+
+def test_one_hiccup_makes_no_transfer_need_a_turn_but_a_queue_does():
+    turns = Turns(OFFLOAD_STRETCH)
+    for _ in range(3):  # frames that were all half-way in
+        turns.crowded(1, 1.03)
+    assert turns.unasked_bytes
+    turns.crowded(1.04, 1.07)
+    assert not turns.unasked_bytes

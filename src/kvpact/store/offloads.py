@@ -215,8 +215,8 @@ class Offloads:
         # The node's own pause is no queue, and turns would add to the work that it has left.
         paused = index.clock_s - node.loop.now > self._clock_lead_s + TICK_S
         if node.loop.now - self._arriving_s > LONGEST_QUEUE_S and not paused:
-            node.inbound.crowded(node.loop.now)
-            node.outbound.crowded(node.loop.now)
+            node.inbound.crowded(self._arriving_s, node.loop.now)
+            node.outbound.crowded(self._arriving_s, node.loop.now)
         if transfer := self._transfers.get(answer.id):
             node.inbound.ended(transfer.turns[0], node.loop.now)
             if transfer.job is None:

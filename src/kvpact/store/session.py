@@ -80,6 +80,9 @@ class Session:
         self.link = link
         self.waiting = 0  # its requests among the node's waiters
         self.asked_s: float | None = None  # when it last sent a request
+        self.echo_sent_s = (
+            self.echo_back_s
+        ) = -inf  # when the last to leave, and to return, left
         self.use: Use | None = None
         self.watched: set[str] = set()  # addresses whose new servers it wants to hear of
         self.offloads = Offloads(self)
@@ -138,7 +141,8 @@ class Session:
                 self.answer(Answer(request.id))
             case Echo():
                 if self._echoes:
-                    self._echoes.popleft()[1]()
+                    self.echo_back_s, came_back = self._echoes.popleft()
+                    came_back()
             case Withdraw():
                 self._withdraw(request.id)
             case Drop():
@@ -191,6 +195,7 @@ class Session:
             self.echo(lambda: turns.echoed(loop.now - sent_s, loop.now))
 
     def echo(self, came_back: Callable[[], None]) -> None:
+        self.echo_sent_s = self.node.loop.now
         self._echoes.append((self.node.loop.now, came_back))
         self.send(Echo())
         self.link.flush()  # or it would share a packet with slices, and wait for them

@@ -22,7 +22,14 @@ from operator import attrgetter
 
 from kvpact.store.gauges import LEAST_TURN_BYTES, Demand, Path
 from kvpact.store.replica_links import ReplicaLink, ReplicaLinks
-from kvpact.timing import LINK_MEMORY_S, LONGEST_QUEUE_S, LONGEST_WAIT_S, SHORT_WAIT_S, TICK_S
+from kvpact.timing import (
+    HEARTBEAT_S,
+    LINK_MEMORY_S,
+    LONGEST_QUEUE_S,
+    LONGEST_WAIT_S,
+    SHORT_WAIT_S,
+    TICK_S,
+)
 from kvpact.wire.store_messages import TICKETS, Job
 
 # A chat whose last request was shed has nothing to reload, so overload sheds conversations and not
@@ -115,6 +122,7 @@ class Turns:
         self._queue: list[_Job] = []  # those with a transfer that wants a turn, by `due_bytes`
         self._queued_bytes = self._granted_bytes = 0
         self._crowded_s: float | None = None  # when it last was, if lately
+        self._slow_s = -inf  # when a recent slow frame ended
         self._flying: OrderedDict[Turn, None] = OrderedDict()  # not lapsed; the oldest first
         self._flying_bytes = 0
         self._resize_s = -inf  # when the window is next worked out, if no turn ends before
@@ -137,10 +145,14 @@ class Turns:
         """How much one rank may have in flight without a turn, which saves it a round trip."""
         return 0 if self._queue or self._crowded_s is not None else self.path.turn_bytes
 
-    def crowded(self, now: float) -> None:
-        """Slices have met a queue. Those that need no turn may have made it, and nothing measures
-        them, so for a while all need one."""
-        if not self.path.short_of_cores:  # or else the queue is for those, and turns add to it
+    def crowded(self, since_s: float, now: float) -> None:
+        """A frame has been slow to arrive. Slices that need no turn may have made a queue, and
+        nothing measures them, so for a while all need one. But a queue lasts. One short hiccup may
+        be the node's own, and turns would add to its work just when it is behind."""
+        lasts = now - since_s > HEARTBEAT_S or 0 <= since_s - self._slow_s < LINK_MEMORY_S
+        if not 0 <= now - self._slow_s < LINK_MEMORY_S / 2:
+            self._slow_s = now
+        if lasts and not self.path.short_of_cores:  # or else the queue is for those
             self._crowded_s = now
 
     def give_way(self, now: float) -> None:

@@ -7,7 +7,6 @@ sent is here. A rank whose echo stays away for QUIET_S has a fault, and is not w
 """
 
 from collections.abc import Callable
-from functools import partial
 from typing import TYPE_CHECKING
 
 from kvpact.timing import HEARTBEAT_S, QUIET_S
@@ -29,15 +28,17 @@ class VerdictWait:
         """An `Attempt`, which goes on for longer than the node first allows it."""
         now = self._session.node.loop.now
         if not may_wait and self._unheard is None and now > self._began_s:  # it has waited
-            self._unheard = list(dict.fromkeys(filter(self._answers, self._writers())))
+            self._unheard = list(dict.fromkeys(filter(self._is_awaited, self._writers())))
             for writer in self._unheard:
-                writer.echo(partial(self._unheard.remove, writer))
+                if writer.echo_sent_s <= self._began_s:  # or else one serves several reads
+                    writer.echo(lambda: None)
         if self._unheard is not None:
-            may_wait = any(map(self._answers, self._unheard))
+            may_wait = any(map(self._is_awaited, self._unheard))
             if may_wait and now - self._told_s >= HEARTBEAT_S:  # or the node would seem silent
                 self._told_s = now
                 self._session.send(Working(self._session.link.received))
         return self._attempt(may_wait)
 
-    def _answers(self, writer: "Session") -> bool:
-        return not writer.link.closed and writer.unechoed_s < QUIET_S
+    def _is_awaited(self, writer: "Session") -> bool:
+        heard = writer.echo_back_s > self._began_s
+        return not (heard or writer.link.closed) and writer.unechoed_s < QUIET_S
