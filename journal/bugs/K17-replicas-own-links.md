@@ -36,9 +36,17 @@ of 5.5-5.7 s (3.1-5.1). At `--node-mbit 1200`, 100% stored, no violation, and a 
 **Cost.** One field in `Job`, in protocol 5. A replica that floods its own link should now wait, and be refused by its own queue,
 where nodes shed its work before. That case, and the added CPU for each turn, were not measured.
 
-**Left open.** A node that has served only one slow replica, with seconds of backlog, still takes its own link for slow. It sheds
-the others' jobs, which alone could show otherwise, until that backlog ends. The model shows this before and after, in a test that
-is expected to fail. It can also happen, in 1 of 20 modelled runs, after the node had seen the links uneven. With replicas' links of
-25 MB/s and offloads of 50 MB, a version just before the last stored only 90% in the model.
-
 [The figures of the final rule](../figures-0.4.md) were taken afterwards.
+
+## A node that has served only the slow replica
+
+It took its own link for slow, and shed the others' jobs, which alone could show otherwise. Now, if a queue of over 0.5 s is all one replica's,
+and that one's turns take twice as long as another's, the other's job is let in and goes first.
+
+| Of the model's five fast offloads | Seeds that store all |
+|---|---|
+| Let in, at its usual place | 0 of 8: it waited for a minute, and showed nothing |
+| First, while only one replica's turns have lately arrived | 11 of 16: the slow turns had yet to show that they were passed |
+| First, while the other's turns are slower (kept) | 39 of 40. Seed 27 sheds one offload |
+
+The test is in `tests/store/test_replica_links.py`. If the node's own link is the slow one, a new replica's first job now passes that queue.

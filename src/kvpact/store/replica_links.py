@@ -38,6 +38,10 @@ class ReplicaLink:
     def turn_bytes(self) -> int:
         return max(int(self._ceiling.size_bytes / 2), LEAST_TURN_BYTES)
 
+    def is_slower_than(self, other: "ReplicaLink") -> bool:
+        """One that has had no turn yet counts as fast."""
+        return self._turn_s > LAPSE * other._turn_s
+
     def full_for_s(self, now: float) -> float:
         """0 if it has room for a turn. Or else how long its oldest is still waited for, whose rank
         may have paused. The node's usual turn says nothing of that."""

@@ -309,6 +309,8 @@ class Turns:
         return max(flying_bytes + lead_bytes, least_turns * self.path.turn_bytes)
 
     def _due_bytes(self, asked: Job) -> float:
+        if self._may_be_faster(asked):
+            return -inf
         return self._granted_bytes + self._stretch * asked.size_bytes
 
     def _is_hopeless(self, asked: Job) -> bool:
@@ -318,6 +320,8 @@ class Turns:
             # New runs avoid a long queue, so a flood may be known only to the replicas.
             hurried = leads.overloaded or (asked.flooded and leads.wait_s > SHORT_WAIT_S)
         if not (rate or hurried):  # only a link that has been full has shown how fast it is
+            return False
+        if self._may_be_faster(asked):
             return False
         if asked.flooded and not leads and self.wait_s > 2 * SHORT_WAIT_S:
             self._demand.overloaded = True  # or its queue would stay long, and be thinned out late
@@ -333,6 +337,15 @@ class Turns:
         longest_s = _fair_wait_s(asked.ticket) if by_ticket else LONGEST_WAIT_S
         longest_s = longest_s if self._demand.is_proven else inf
         return bool(rate) and wait_s > min(longest_s, asked.patience_s)
+
+    def _may_be_faster(self, asked: Job) -> bool:
+        """A long queue that is all one replica's, and the rate, may be those of its own link. Only
+        another replica's turns can show that, so its job is let in, and goes first."""
+        if self.wait_s < SHORT_WAIT_S or not self.jobs:
+            return False
+        link = next(iter(self.jobs.values())).link
+        alone = all(job.link is link for job in self.jobs.values())
+        return alone and link.is_slower_than(self._replicas.of(asked.replica))
 
     def _thin_out(self) -> None:
         """A flood fills the queue before it is recognised. Judge those jobs again by their tickets,
