@@ -1,3 +1,4 @@
+import os
 import signal
 import subprocess
 from unittest.mock import patch
@@ -6,11 +7,13 @@ import pytest
 from cluster import Cluster
 
 from kvpact.client import process
+from kvpact.lifetime import STORE_OWNER
 
 
 def pytest_configure():
     # A shell's background job ignores Ctrl-C, and the commands that tests interrupt would too.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    os.environ[STORE_OWNER] = str(os.getpid())
 
 
 @pytest.fixture(autouse=True)

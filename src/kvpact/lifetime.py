@@ -8,6 +8,7 @@ import time
 # Polling is the one way that works everywhere. Old kernels and sandboxes refuse `pidfd_open`, and
 # PR_SET_PDEATHSIG fires when the thread that started us ends.
 PARENT_CHECK_S = 0.1
+STORE_OWNER = "KVPACT_STORE_OWNER"  # a variable with the id of a process that couriers end with
 
 
 def _has_adopted_us(parent: int) -> bool:

@@ -8,6 +8,7 @@ import pytest
 from cluster import NAMESPACE, agreed, eventually
 from proxy import DOWN, UP, Proxy
 
+from kvpact.lifetime import STORE_OWNER
 from kvpact.timing import VERDICT_S
 
 KEYS = [b"key"]
@@ -90,6 +91,19 @@ def test_close_returns_at_once_and_frees_the_address_and_the_verdict_follows(
     writer.wait_ready()
     assert reads_the_first_write(reader)
     assert couriers and [courier.wait(10) for courier in couriers] == [0] * len(couriers)
+
+
+def test_a_courier_ends_with_the_program_that_owns_the_store(
+    cluster, proxy, reader, couriers, monkeypatch
+):
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as owner:
+        monkeypatch.setenv(STORE_OWNER, str(owner.pid))
+        writer = cluster.replica(ranks=2, store=proxy.address)
+        writer.run("offload", [b"other"], [0])
+        agreed(complete_a_write(cluster, proxy, lambda: writer.submit("offload", KEYS, [0])))
+        writer.close()
+        assert couriers[0].poll() is None
+    assert couriers[0].wait(10) == 0
 
 
 def test_a_replica_whose_ranks_are_all_killed_hides_no_stored_write(cluster, proxy, reader):

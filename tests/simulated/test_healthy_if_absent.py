@@ -98,3 +98,19 @@ def test_ranks_may_mix_offloads_with_ids_and_labels_in_any_order(seed):
                 rank.soon(at_s, rank.submit, next(rising) if offload.op_id else offload)
         world.clock.run(world.clock.now + 0.3)
         assert all(offload.first and offload.ok for offload in offloads)
+
+
+def test_an_offload_that_a_plain_one_passes_waits_for_its_slow_verdict():
+    with running(Clock(0), Setup(ranks=3, replicas=2)) as world:
+        world.wait_healthy()
+        (plain, passed), keys = world.replicas, world.fresh_keys(1)
+        offload = world.history.new(passed, Kind.OFFLOAD, next(passed.ids), keys, True)
+        for rank in passed.ranks[:2]:
+            rank.submit(offload)
+        world.clock.run(world.clock.now + 0.05)
+        for rank in plain.ranks[1:]:
+            world.network.cut(plain.ranks[0].name, rank.name, 0.4)
+        rival = world.start(plain, Kind.OFFLOAD, keys)
+        world.clock.run(world.clock.now + 0.05)
+        passed.ranks[2].submit(offload)
+        assert world.finish(rival).ok and world.finish(offload).ok

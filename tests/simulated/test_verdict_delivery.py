@@ -193,6 +193,22 @@ def test_the_ranks_of_a_reload_that_waits_for_a_verdict_share_one_echo_to_each_w
         assert len(echoes) == len(writer.ranks)
 
 
+@pytest.mark.parametrize("twice", [False, True])
+def test_a_rewrite_that_all_ranks_report_undecided_leaves_the_stored_write(twice):
+    with key_stored(ranks=3) as (world, writer, first):
+        faults, offload = Faults(world), world.start(writer, Kind.OFFLOAD, KEYS)
+        until(world, lambda: world.history.deliveries.hosts_of(offload))
+        faults.crash_executor_now(writer.ranks[0], 0)
+        world.clock.run(world.clock.now + 0.01)
+        faults.crash_executor_now(writer.ranks[1], 0)
+        faults.crash_executor_now(writer.ranks[0], 0)
+        assert all(call.completion.undecided for call in world.finish(offload).calls.values())
+        if twice:
+            faults.crash_executor_now(writer.ranks[2], 0)
+        world.clock.run(world.clock.now + 2)
+        assert served(world) is first
+
+
 def test_ranks_that_share_a_shard_keep_no_verdicts_for_a_node_that_was_sent_nothing():
     with key_stored(ranks=3, ranks_a_shard=3, nodes=2) as (world, writer, _):
         node, clock = world.nodes[0], world.clock

@@ -15,6 +15,7 @@ from kvpact.executor.service import Service
 from kvpact.ipc.bells import EventBell
 from kvpact.ipc.channel import EXECUTOR_PID, WATCHING_NS, Channel
 from kvpact.ipc.records import Config
+from kvpact.lifetime import STORE_OWNER
 from kvpact.memory import Region
 from kvpact.timing import SUBMIT_S, TICK_S
 from kvpact.wire import cores
@@ -84,7 +85,9 @@ def serve_as_courier(channel_fd: int) -> None:
     config, loop = msgpack.decode(channel.config.get() or b"", type=Config), Loop()
     network = TcpNetwork(loop, Pump(loop, 1), config.secret)
     courier = Courier(network, channel, config, Region.create("kvpact-spare", mmap.PAGESIZE))
-    while (sleep_s := courier.turn()) is not None:
+    # A program that runs a store of its own names itself, since its nodes will never return.
+    owner = os.environ.get(STORE_OWNER, str(os.getpid()))
+    while (sleep_s := courier.turn()) is not None and os.path.exists(f"/proc/{owner}"):
         loop.run_once(sleep_s)
     os._exit(0)
 

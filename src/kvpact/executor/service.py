@@ -45,6 +45,7 @@ from kvpact.executor.replica.shortage import LoopUse
 from kvpact.executor.replica.welcome import LoadNews
 from kvpact.executor.scheduler import SchedulerLink
 from kvpact.executor.transfer.transfers import Transfers
+from kvpact.executor.transfer.undecided import Comparison, Undecided
 from kvpact.health.tracker import HealthMessage
 from kvpact.identity import digest
 from kvpact.ipc.channel import (
@@ -142,6 +143,7 @@ class Service:
         )
         self._nodes, self._verdicts = self._transfers.nodes, self._transfers.verdicts
         self._health: SharedHealth = SharedHealth(rank, size, self._peers, self._nodes)
+        self._undecided = Comparison(rank, size, self._verdicts, self._peers.send)
         self._roll_call = RollCall(rank, size, self._peers.send)
         self._announce(LoadNews())  # clear what a dead executor told the scheduler
         self._names = PrivateNames(
@@ -207,6 +209,7 @@ class Service:
         self._names.tell(greeting.rank)
         self.member.link_up(greeting.rank, greeting.incarnation, greeting.seat, self._loop.now)
         self._health.link_up(greeting.rank)
+        self._undecided.link_up(greeting.rank)
         if self.member.rank == LEADER:
             self._peers.send((greeting.rank,), self._load_news)
 
@@ -226,6 +229,8 @@ class Service:
             self._health.receive(peer, message)
         elif isinstance(message, Present):
             self._roll_call.receive(message)
+        elif isinstance(message, Undecided):
+            self._undecided.receive(peer, message)
         elif isinstance(message, LoadNews):
             self._announce(message)
         elif isinstance(message, Leaving):
@@ -242,6 +247,7 @@ class Service:
         member.starved = self.starved or self._load_news.short_of_cores
         member.tick(now)
         self._peers.tick()
+        self._undecided.tick(now)
         self._transfers.tick(verdicts_can_come=member.phase is RUNNING)
         self._health.tick()
         self._read_token()  # a full ring has no room for a `TokenChanged`

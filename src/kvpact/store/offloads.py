@@ -13,7 +13,7 @@ from kvpact.store.index import Arrival
 from kvpact.store.segment import NO_IDENTITY
 from kvpact.store.staging import NOT_SERVED, Staging
 from kvpact.store.turns import Rank, Transfer, Turn
-from kvpact.timing import HEARTBEAT_S, LONGEST_QUEUE_S, TICK_S
+from kvpact.timing import HEARTBEAT_S, LONGEST_QUEUE_S, QUIET_S, TICK_S
 from kvpact.wire.links import ProtocolError
 from kvpact.wire.store_messages import (
     MAX_OPEN_REQUESTS,
@@ -44,6 +44,7 @@ class Offloads:
         self._arriving_s = 0.0  # since when
         self._clock_lead_s = 0.0  # of the node's clock over its loop's, then
         self._reported_bytes = 0  # as received, in the last `Working`
+        self._working_s = 0.0  # when one was last sent for a put that waits
         self._pace = Pace()
 
     @property
@@ -226,17 +227,26 @@ class Offloads:
         index.stats.slices_in += len(sums)
         index.stats.bytes_in += len(sums) * slice_bytes
         if arrival and arrival.held_back:
-            return self._session.attempt(partial(self._judge_again, answer, arrival))
+            now, until_s = node.loop.now, arrival.staging.patient_until_s
+            if until_s == inf:  # it came with no claim
+                until_s = now + QUIET_S
+            return self._session.attempt(partial(self._judge_again, answer, arrival, now, until_s))
         self._session.answer(answer)
         node.keep_talking()
         if crashpoints.armed:
             self._session.link.flush()
             crashpoints.reach("completed" if codes.STORED in answer.codes else "staged")
 
-    def _judge_again(self, answer: Answer, arrival: Arrival, may_wait: bool) -> bool:
-        """For a put whose slices have all come, but whose claim was overtaken."""
+    def _judge_again(
+        self, answer: Answer, arrival: Arrival, since_s: float, until_s: float, may_wait: bool
+    ) -> bool:
+        """For a put whose slices have all come, but whose claim was overtaken. Unlike a claim it is
+        not asked again, so once it has a place among the waiters it keeps that for all its time."""
         now = self._node.loop.now
-        self._index.judge_again(arrival, now, may_wait and now < arrival.staging.patient_until_s)
+        self._index.judge_again(arrival, now, (may_wait or now > since_s) and now < until_s)
+        if arrival.held_back and now - max(since_s, self._working_s) >= HEARTBEAT_S:
+            self._working_s = now
+            self._session.send(Working(self._session.link.received))
         if not arrival.held_back:
             answer.codes = bytes(arrival.outcome)
             self._session.answer(answer)

@@ -80,9 +80,7 @@ class Session:
         self.link = link
         self.waiting = 0  # its requests among the node's waiters
         self.asked_s: float | None = None  # when it last sent a request
-        self.echo_sent_s = (
-            self.echo_back_s
-        ) = -inf  # when the last to leave, and to return, left
+        self.echo_sent_s = self.echo_back_s = -inf  # when the last to leave, and to return, left
         self.use: Use | None = None
         self.watched: set[str] = set()  # addresses whose new servers it wants to hear of
         self.offloads = Offloads(self)

@@ -66,12 +66,15 @@ class Verdicts:
         self._on_told = on_told
         # All of these are by tag.
         self._entries = {tag: _decode(value) for tag, value in table.entries.items()}
+        self.undecided: dict[bytes, float] = {}  # since when; see `undecided.py`
         self._debts: dict[bytes, _Debt] = {}  # the oldest first
         self._unsent: list[bytes] = []  # a predecessor's, until the store's nodes are known
         # The tags of a predecessor's offloads that have no verdict, by operation.
         self._inherited = {e.operation: t for t, e in self._entries.items() if not e.verdict[0]}
         for tag, entry in self._entries.items():
-            if entry.verdict[0]:
+            if entry.verdict[0] == codes.UNDECIDED:
+                self.undecided[tag] = loop.now
+            elif entry.verdict[0]:
                 self._owe_later(tag)
 
     @property
@@ -128,7 +131,7 @@ class Verdicts:
         if (entry := self._entries.get(tag := task.offload.tag)) is None:
             return
         if verdict[0] == codes.UNDECIDED:
-            return self._remove(tag)
+            return self._leave_undecided(tag)
         self._save(entry, verdict)
         nodes = list(entry.nodes)
         if task.sent_by_twin:
@@ -170,6 +173,15 @@ class Verdicts:
             else:
                 self._remove(tag)
 
+    def end_undecided(self, tag: bytes, verdict: bytes | None) -> None:
+        """With what its nodes are to be told, if anything."""
+        del self.undecided[tag]
+        if verdict is None:
+            return self._remove(tag)
+        self._entries[tag].handle = 0
+        self._save(self._entries[tag], verdict)
+        self._owe_later(tag)
+
     # A predecessor's offloads.
 
     def report_inherited(self, report: Callable[[int, bytes], None]) -> None:
@@ -183,7 +195,7 @@ class Verdicts:
         """The peers say how an operation ended. The scheduler is told separately."""
         if tag := self._inherited.pop(operation, None):
             if verdict[0] == codes.UNDECIDED:
-                return self._remove(tag)
+                return self._leave_undecided(tag)
             self._entries[tag].handle = 0
             self._save(self._entries[tag], verdict)
             self._owe_later(tag)
@@ -192,6 +204,11 @@ class Verdicts:
         """The verdict of all that `learn` has not been told of."""
         for operation in list(self._inherited):
             self.learn(operation, codes.whole(code))
+
+    def _leave_undecided(self, tag: bytes) -> None:
+        """The entry keeps its handle, so that no successor reports anything else."""
+        self._save(self._entries[tag], codes.whole(codes.UNDECIDED))
+        self.undecided[tag] = self._loop.now
 
     def _owe_later(self, tag: bytes) -> None:
         self._debts[tag] = _Debt(self._loop.now)
@@ -210,7 +227,7 @@ class Verdicts:
 
     def _note_reported(self, entry: _Entry) -> None:
         entry.handle = 0
-        if entry.offload.tag in self._debts:
+        if entry.offload.tag in self._debts or entry.offload.tag in self.undecided:
             self._save(entry, entry.verdict)
         else:
             self._remove(entry.offload.tag)

@@ -14,6 +14,7 @@ from typing import IO, Any
 import psutil
 
 from kvpact.harness.errors import HarnessError
+from kvpact.lifetime import STORE_OWNER
 
 START_TIMEOUT_S = 120.0
 LOG_TAIL_BYTES = 2000
@@ -67,6 +68,7 @@ class Process:
         self.name, self.command, self.context = name, command, context
         # numpy's thread pool is of no use here, and a scheduler's process should have none.
         self.env = os.environ | {"OPENBLAS_NUM_THREADS": "1"} | context.environment
+        self.env[STORE_OWNER] = str(os.getpid())
         self.cores: Sequence[int] = ()  # that it is confined to
         self.inside: Sequence[str] = ()  # a command that runs it in another network
         self.end_expected = False  # somebody is killing it, so its end is no crash
