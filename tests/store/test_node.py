@@ -109,7 +109,7 @@ def test_the_last_slice_of_an_overtaken_write_waits_for_its_rivals_verdict(
         rival = client.put(A, b"yy")
         then = Settle(rival, bytes([verdict])) if verdict else Ping(1)
         client.sock.sendall(encode_frame(last, [b"x"]) + encode_frame(then))
-        while client.receive(Answer).id != last.id:
+        while getattr(client.receive(Answer | Working), "id", None) != last.id:
             pass
         assert client.last.codes == bytes([answer])
 

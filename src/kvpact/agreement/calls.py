@@ -89,7 +89,7 @@ class Calls:
         elif pairing.operation:
             due = self._unpaired.pop(handle)
             del self._names[handle]
-            self._start(handle, pairing.operation, pairing.after)
+            self._start(handle, pairing.operation, pairing.after, pairing.left_s)
             if due:
                 self.hasten(handle)
         else:
@@ -210,7 +210,9 @@ class Calls:
         self._due_early.clear()
         self._withdrawn.clear()
 
-    def _start(self, handle: int, operation: Operation, after: int = NO_ID) -> None:
+    def _start(
+        self, handle: int, operation: Operation, after: int = NO_ID, left_s: float = 0.0
+    ) -> None:
         self.pass_over(operation)
         if operation in self._handles:
             return self._decide(Decided(handle, codes.whole(codes.PEER_MISMATCH)))
@@ -219,7 +221,7 @@ class Calls:
         self._handles[operation] = handle
         self._operations[handle] = operation
         self._unvoted[operation[0]][operation[1]] = None
-        self._events.append(Started(handle, operation, after))
+        self._events.append(Started(handle, operation, after, left_s))
         if operation in self._due_early:
             self._events.append(Due(handle))
 

@@ -80,6 +80,7 @@ class Pairing(Plain):
     handles: list[int | None]
     code: int = 0  # why they failed
     after: int = NO_ID  # the highest of any rank's, in these offers and all that were paired before
+    left_s: float = 0.0  # of the peer timeout, for a rank to get as far as that id
 
 
 class Tail(Plain):
@@ -202,6 +203,7 @@ class Started(Plain):
     handle: int
     operation: Operation
     after: int = NO_ID  # as in `Pairing`
+    left_s: float = 0.0  # likewise
 
 
 class Due(Plain):

@@ -59,7 +59,8 @@ class Pairer:
             self._last_id += 1
             operation = (PAIRED_SERIES + offer.kind, self._last_id)
             after = self._after[offer.kind] = max(self._after[offer.kind], attempt.after)
-            self.pairings.append(Pairing(operation, self._by_rank(attempt.handles), after=after))
+            left_s, handles = attempt.first_s + self._peer_timeout_s - now, attempt.handles
+            self.pairings.append(Pairing(operation, self._by_rank(handles), 0, after, left_s))
 
     def expire(self, now: float) -> None:
         for name in [name for name, each in self.waiting.items() if self._overdue(each, now)]:

@@ -6,6 +6,7 @@ from math import inf
 
 from kvpact.backends.base import GET, OFFER, PUT, Batch, NodeClient, Task
 from kvpact.health.contact import Contact
+from kvpact.timing import NODE_SILENCE_S, STILL_S
 
 
 @dataclass(slots=True, eq=False)
@@ -22,6 +23,11 @@ class Line:
     @property
     def waiting(self) -> list[Batch]:
         return [batch for batches in self.queued.values() for batch in batches]
+
+    @property
+    def patience_s(self) -> float:
+        """For which it may stand still. A second try has only what the first has left."""
+        return STILL_S - NODE_SILENCE_S if next(iter(self.flying)).repeated else NODE_SILENCE_S
 
     def take(self) -> Batch:
         """Reloads take turns, so that a short one does not wait for all of a long one."""

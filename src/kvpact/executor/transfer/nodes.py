@@ -441,7 +441,7 @@ class Nodes:
         """Whether a new link would serve better. Either one link stands still while another talks,
         and TCP retries it ever more slowly, or it is full of slices that nobody waits for."""
         if not self.backend.grants_turns:
-            return any(x.flying and node.heard_s - x.moved_s > NODE_SILENCE_S for x in node.lines)
+            return any(x.flying and node.heard_s - x.moved_s > x.patience_s for x in node.lines)
         since_s = max(node.client.oldest_turn_s, node.client.busy_s)
         return node.linked and now - since_s > LONGEST_WAIT_S
 
