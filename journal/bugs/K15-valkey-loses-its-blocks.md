@@ -23,7 +23,8 @@ hits on another server than took the write. `test_upkeep.py` has the orders that
 under 17 migrations and reshards had no wrong answer in 273,453 verdicts, and no loss at its end (*once*).
 
 **Cost.** An ACL user needs `cluster|getkeysinslot`. The first write in each slot after any `MIGRATE`, `DUMP`, reset
-or upgrade touches all of that slot's keys. Every step in a cluster works out its block's slot. Replicas of earlier
+or upgrade touches all of that slot's keys. A call does that for about 5,000, so offloads wait, and may fail as
+`rival_write`. Every step in a cluster works out its block's slot. Replicas of earlier
 releases cannot hand slots over.
 
 **What is left.**

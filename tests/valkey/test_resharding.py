@@ -237,6 +237,18 @@ def test_a_slot_with_very_many_keys_keeps_its_blocks(cluster, start):
     assert found(replica, "kept", keys=KEYS) == {"kept"}
 
 
+def test_an_offload_is_stored_though_its_slots_take_several_calls_to_relabel(cluster, start):
+    source, other = store = start(2)
+    replica = cluster.replica(ranks=1, store=store.url, slots=32)
+    write(replica, "before", KEYS)
+    for key in source.ask("KEYS", "*")[:4]:
+        source.ask("MSET", *[word for n in range(6000) for word in (b"%b-%d-" % (key, n), "")])
+    source.ask("MIGRATE", other.host, other.port, key + b"none", 0, 5000)  # it cannot tell which
+    source.ask("CONFIG", "SET", "slowlog-log-slower-than", 0, "slowlog-max-len", 100_000)
+    write(replica, "after", KEYS)
+    assert sum(b"put" in entry[3] for entry in source.ask("SLOWLOG", "GET", -1)) >= 4
+
+
 def test_a_placed_chain_follows_its_slot(cluster, start):
     store = start(2)
     replica = cluster.replica(store=store.url, slots=32)

@@ -5,8 +5,6 @@
 -- the slot, so of two that try at once, at most one succeeds. The last holder passes its label on,
 -- so the blocks that have moved go on counting. Executors carry the messages: see handover.py.
 
-local KEYS_A_CALL = 5000 -- to relabel, which takes about 20 ms
-
 local turns -- by slot, how often it has been yielded
 local yielded -- by slot, what went to which ticket, since any number of executors may ask
 local unconfirmed -- true by slot, if it is held only on the word of an earlier release's library
@@ -80,18 +78,18 @@ end
 -- The old label must end here, since a file of its last holder may have outdated keys that bear it.
 function requests.take(arguments)
   check_setup(true)
-  local lines, keys = 0, 0
+  local lines = 0
   for word, label, verdicts in string.gmatch(arguments[3], '(%d+) ?(%x*)([^\n]*)') do
+    if not has_time_to_relabel() then break end
     local slot = tonumber(word)
     if is_wanted(slot) and ticket_for(slot) == arguments[2] then
-      if not labels[slot] then keys = keys + relabel(slot, label ~= '' and label) end
+      if not labels[slot] then relabel(slot, label ~= '' and label) end
       unconfirmed[slot] = nil
       for step, block, stamp in string.gmatch(verdicts, '(%S+) (%S+) (%S+)') do
         defer(slot, step, block, stamp)
       end
     end
     lines = lines + 1
-    if keys > KEYS_A_CALL then break end
   end
   return lines
 end

@@ -6,6 +6,8 @@
 -- where. So it keeps one rule: no write becomes complete under a label that a copy may bear. Before
 -- such a write, the keys that are here get a new label. Every copy that counts is thus up to date.
 
+local KEYS_A_CALL = 5000 -- to relabel, which takes about 20 ms
+
 local labels -- by slot, for those that this server holds; see handover.lua
 local uncopied -- true by slot, if no key can have been copied since it got its label
 local label_count = 0
@@ -33,8 +35,14 @@ end
 
 local complete = bounded_table(16384) -- the keys of the latest writes that have been in doubt here
 
+local relabelled_keys, relabelling_call = 0, nil
+
+local function has_time_to_relabel()
+  if relabelling_call ~= calls then relabelled_keys, relabelling_call = 0, calls end
+  return relabelled_keys < KEYS_A_CALL
+end
+
 -- Gives the slot a label that no copy bears. The blocks that bear `old`, if any, go on counting.
--- Returns how many keys that took.
 local function relabel(slot, old)
   label_count = label_count + 1
   local new = sub(redis.sha1hex(era .. label_count), 1, STAMP)
@@ -49,10 +57,13 @@ local function relabel(slot, old)
     end
   end
   labels[slot], uncopied[slot] = new, true
-  return #keys
+  relabelled_keys = relabelled_keys + #keys
 end
 
+-- Makes sure that no copy bears the label of the block's slot. False if this call has no time left.
 local function disown_copies(block)
   local slot = slot_of(block)
-  if clustered and not uncopied[slot] then relabel(slot, labels[slot]) end
+  if not clustered or uncopied[slot] then return true end
+  if has_time_to_relabel() then relabel(slot, labels[slot]) end
+  return uncopied[slot]
 end
