@@ -29,6 +29,7 @@ def conclude(world, chains=()):
     _fail_a_rival(world)
     _check_at_rest(world)
     world.audit()
+    _check_nodes_at_rest(world)  # after the audit, since a verdict that never came fails both
     world.checks.check_waiting()
     history.counts[f"runs with {setup.ranks} ranks"] += 1
     return history
@@ -94,6 +95,10 @@ def _check_at_rest(world):
     closed_s, deliveries = clock.now, world.history.deliveries
     while clock.now < (rest_s := max(closed_s, deliveries.last_word_s) + EXPIRY_S + SWEEP_S):
         clock.run(rest_s)
+
+
+def _check_nodes_at_rest(world):
+    checks, deliveries = world.checks, world.history.deliveries
     for node in world.nodes:
         stats = node.stats()
         # No timer drops a complete write, so one stays if nobody is left who can tell its verdict.
