@@ -69,6 +69,36 @@ def test_a_busy_engine_with_unchanged_weights_keeps_sharing(start, sign):
     assert engine.reused[request.request_id] == PREFIX
 
 
+@pytest.mark.parametrize("overlap", [False, True])
+def test_calls_that_come_in_every_step_keep_no_request_out(start, overlap):
+    start().generate(PROMPT)
+    engine = start(overlap=overlap)
+    engine.generate([1, 2, 3])
+    request = engine.add(PROMPT)
+    for _ in range(30):
+        SIGNS["call of a worker extension"](engine)
+        engine.step()
+    assert request.is_finished() and engine.reused[request.request_id] == 0
+    engine.run()
+    engine.evict_local_blocks()
+    assert engine.generate(PROMPT) == PREFIX
+
+
+@pytest.mark.parametrize("changed_in", range(2, 8))
+def test_an_update_among_such_calls_spoils_no_stored_block(start, changed_in):
+    engine = start()
+    engine.generate(PROMPT)
+    engine.add([*PROMPT, *OTHER])
+    for step in range(12):
+        if step == changed_in:
+            engine.weights = "second"
+        SIGNS["call of a worker extension"](engine)
+        engine.step()
+    engine.run()
+    for weights in ("first", "second"):  # the model fails on a wrong block
+        start(weights=weights).generate([*PROMPT, *OTHER])
+
+
 def test_sleeping_weights_are_not_read_and_sharing_goes_on_after_waking(start):
     engine = start()
     engine.generate(PROMPT)

@@ -31,11 +31,13 @@ _WORKER_UPDATES = (
 )
 # Any other call on the workers may write weights: an extension's method, say, or a function.
 _READ_ONLY_CALLS = (
+    "check_health",
     "compute_weight_checksums",
     "flush_aux_output",
     "has_incomplete_weight_update",
     "init_weight_transfer_engine",
     "notify_kv_cache_ready",
+    "release_late_interaction_query_cache",
     "set_kv_cache_reclaimable",
     "synchronize_device",
 )

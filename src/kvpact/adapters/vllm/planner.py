@@ -60,6 +60,7 @@ class Planner:
             layout, self._chains, self._operations, weights, self._waiting, self.counts
         )
         self._paused_at = math.inf
+        self._held = False  # some request sits this step out for the weights' sake
         self._asked = False  # vLLM has tried to admit a request in this step, so it is not asleep
 
     def has_work(self) -> bool:
@@ -91,13 +92,15 @@ class Planner:
             tokens = self._stored_tokens(request, local_tokens)
         held = self._weights.holds_requests()  # a doubt may have come with the match
         self._waiting.held = request if held else None
+        self._held |= held
         return None if held else tokens
 
     def _stored_tokens(self, request: Request, local_tokens: int) -> int | None:
         if not self.inputs.is_cacheable(request):
             return 0
         chain, layout = self._chains.current(request), self._layout
-        if chain.admitted or self._weights.mixed or self._operations.stalled:
+        unsure = self._weights.mixed or self._weights.in_doubt
+        if chain.admitted or unsure or self._operations.stalled:
             return 0
         chain.local = layout.blocks_in(local_tokens)
         self._chains.start_matching(chain)
@@ -126,8 +129,9 @@ class Planner:
             self._operations.step,
             awake=self._asked or bool(scheduled_tokens),
             fills_cache=bool(scheduled_tokens or self._reloads),
+            held=self._held,
         )
-        self._asked = False
+        self._asked = self._held = False
         self._pace.note_plan(plan.step, sum(scheduled_tokens.values()))
         self._chains.send_matches()
         self._provenance.end_step(scheduled_tokens)
