@@ -5,15 +5,16 @@ import os
 import socket
 from array import array
 from collections.abc import Sequence
+from math import inf
 from select import EPOLLIN
 from typing import TYPE_CHECKING
 
 from msgspec import msgpack
 
 from kvpact.linux import descriptor_limit
-from kvpact.timing import SWEEP_S
+from kvpact.timing import OVERDUE_S, SWEEP_S
 from kvpact.wire import proofs
-from kvpact.wire.address import is_local, numeric_address, split_address
+from kvpact.wire.address import BACKLOG, is_local, numeric_address, split_address
 from kvpact.wire.connection import Connection
 from kvpact.wire.links import Admit, Opened, ProtocolError, Refusal
 from kvpact.wire.proofs import Challenge, Hello, Proof
@@ -25,6 +26,7 @@ if TYPE_CHECKING:
 MAX_UNPROVEN = 4096
 PROOF_TIMEOUT_S = 5.0
 ACCEPTS_A_TURN = 64
+SHORT_BACKLOG = 48  # a turn empties it
 COMPLAINT_GAP_S = 60.0
 
 log = logging.getLogger(__name__)
@@ -48,6 +50,8 @@ class Acceptor:
         self._addresses = frozenset(addresses)
         self._listener = listener
         self._resting = False  # no descriptor is free, so the listener is not watched
+        self._behind_s = inf  # since when the kernel's queue has not been empty
+        self._crowded_s: float | None = None  # when last, while that queue is short
         self._sweep_due = False
         self._max_unproven = min(MAX_UNPROVEN, descriptor_limit() // 4)
         self._complained_s: dict[str, float] = {}
@@ -76,10 +80,16 @@ class Acceptor:
 
     def _accept(self, _: int) -> None:
         self._sweep_soon()
-        for _ in range(ACCEPTS_A_TURN):
+        now = self.network.loop.now
+        if now - self._behind_s > OVERDUE_S:
+            self._shorten_queue(now)
+        for accepted in range(ACCEPTS_A_TURN):
             try:
                 sock, _ = self._listener.accept()
             except BlockingIOError:
+                self._behind_s = inf
+                if self._crowded_s is not None and accepted > SHORT_BACKLOG // 2:
+                    self._crowded_s = now
                 return
             except OSError as error:  # out of descriptors, most likely
                 if self.unproven:
@@ -95,7 +105,14 @@ class Acceptor:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
             if len(self.unproven) >= self._max_unproven:
                 self._drop_oldest()
-            self.unproven[_Caller(self, sock)] = self.network.loop.now
+            self.unproven[_Caller(self, sock)] = now
+        self._behind_s = min(self._behind_s, now)
+
+    def _shorten_queue(self, now: float) -> None:
+        """Callers that wait too long give up and call again, so a long queue would come to hold
+        only those that are about to. The kernel keeps the rest of a crowd out at no cost."""
+        self._listener.listen(SHORT_BACKLOG)
+        self._crowded_s = now
 
     def _sweep_soon(self) -> None:
         if not self._sweep_due:
@@ -109,7 +126,10 @@ class Acceptor:
         if self._resting:
             self._resting = False
             loop.modify(self._listener.fileno(), EPOLLIN)
-        if self.unproven:
+        if self._crowded_s is not None and loop.now - self._crowded_s > SWEEP_S:
+            self._listener.listen(BACKLOG)
+            self._crowded_s = None
+        if self.unproven or self._crowded_s is not None:
             self._sweep_soon()
 
     def _drop_oldest(self) -> None:
