@@ -182,6 +182,9 @@ class Endpoint:
     def clock(self):
         return self.network.clock.now + self.network.uptimes_s[self.loop.host]
 
+    def date(self):
+        return self.network.clock.now
+
     def dial(self, address, purpose, greeting, opened, failed):
         host = host_of(address)
         return _Dial(self, self.network.leads_to.get(host, host), purpose, greeting, opened, failed)

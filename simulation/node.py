@@ -2,7 +2,7 @@
 
 from kvpact.identity import ID_BYTES
 from kvpact.store.index import Index
-from kvpact.store.ledger import CELL_BYTES, Ledger
+from kvpact.store.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
 from kvpact.store.node import Node
 from simulation.network import Endpoint, Listener, address_of
 from simulation.process import Process, new_region
@@ -22,7 +22,8 @@ class NodeHost:
         self._server = self._disk = None
         if durable:
             self._server = network.clock.rng.randbytes(ID_BYTES)
-            self._disk = new_region(LEDGER_CELLS * (1 + CELL_BYTES)).view, new_region(16).view
+            sizes = LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
+            self._disk = [new_region(size).view for size in sizes]
         self.start()
 
     def start(self):

@@ -2,24 +2,41 @@
 
 import os
 
-from kvpact.store import witness
+from kvpact.identity import digest
+from kvpact.store import seats
 
 
 def witness_of(address):
     host, port = address.split(":")
-    return witness.FOLDER / f"kvpact-witness-{port}-{host}"
+    return seats.FOLDER / f"kvpact-witness-{port}-{host}"
 
 
 def retired_copy_of(address):
     host, port = address.split(":")
-    return witness.FOLDER / f"kvpact-retired-{port}-{host}"
+    return seats.FOLDER / f"kvpact-retired-{port}-{host}"
 
 
 def durable_node(cluster, data, capacity="1MiB", **options):
     node = cluster.node(capacity, "--data-dir", data, **options)
-    cluster.callback(witness_of(node.address).unlink, missing_ok=True)
-    cluster.callback(retired_copy_of(node.address).unlink, missing_ok=True)
+    cluster.callback(remove_files_of, node.address)
     return node
+
+
+def files_of(address):
+    """Those in /dev/shm, of all its seats."""
+    host, port = address.split(":")
+    endings = ("", "[+@]*")
+    return [p for end in endings for p in seats.FOLDER.glob(f"kvpact-*-{port}-{host}{end}")]
+
+
+def remove_files_of(address):
+    for path in files_of(address):
+        path.unlink(missing_ok=True)
+
+
+def unseal(witness, header):
+    """As release 0.2 left it."""
+    witness.write_bytes(digest(header) + witness.read_bytes()[16:32])
 
 
 def put_header(data, text):

@@ -5,7 +5,7 @@ from itertools import count
 
 from kvpact import codes
 from kvpact.store.index import Index
-from kvpact.store.ledger import CELL_BYTES, Ledger
+from kvpact.store.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
 from kvpact.store.segment import NO_IDENTITY
 from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, SUCCESSOR_BYTES, Offload
 
@@ -21,7 +21,7 @@ class Disk:
 
     def __init__(self, watch=lambda: None, cells=CELLS):
         self.memory = bytearray(cells * (1 + CELL_BYTES))
-        self.ledger_digest = memoryview(bytearray(16)).cast("Q")
+        self.ledger_digest = memoryview(bytearray(8 * LEDGER_WORDS)).cast("Q")
         self.retired = []
         self.watch = watch
 

@@ -19,6 +19,7 @@ class Proxy:
         self.bytes_per_s = math.inf  # of each connection, each way
         self.piece_bytes = 64 << 10  # that it passes on at a time
         self.slowed = None  # keys of `sent_up`, if those two are to hold for them alone
+        self.damaged = b""  # these bytes reach the caller as zeros
         self.sent_up = {}  # bytes, by connection
         self._stalled = set()
         self._listener = socket.create_server((host, 0))
@@ -87,6 +88,8 @@ class Proxy:
                     with self._changed:
                         self._changed.wait_for(lambda: source not in self._stalled)
                     self.sent_up[source] = self.sent_up.get(source, 0) + len(data)
+                elif self.damaged:
+                    data = data.replace(self.damaged, bytes(len(self.damaged)))
                 self._send(source, sink, data)
         self._pass(direction, 1)  # a close is held like any other packet
         with contextlib.suppress(OSError):

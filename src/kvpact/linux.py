@@ -1,12 +1,18 @@
 """Linux calls that `os` lacks where Python was built for an old C library, as conda-forge's is."""
 
 import ctypes
+import fcntl
 import os
 import resource
+import struct
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
 _MFD_CLOEXEC = 1
+_FS_IOC_GETFLAGS, _FS_IOC_SETFLAGS, _FS_NOCOW_FL = 0x80086601, 0x40086602, 0x800000
+_AT_FDCWD, _AT_SYMLINK_NOFOLLOW, _STATX_BTIME = -100, 0x100, 0x800
+_STATX = struct.Struct("=I76xqI164x")  # of a struct statx: what is filled in, and the birth time
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -14,6 +20,22 @@ _libc = ctypes.CDLL(None, use_errno=True)
 def memfd_create(name: str) -> int:
     """A new file that lives in memory. It is closed on exec."""
     return _checked(_libc.memfd_create(os.fsencode(name), _MFD_CLOEXEC))
+
+
+def write_in_place(fd: int) -> None:
+    """Asks a copy-on-write file system not to copy this file, which must still be empty."""
+    with suppress(OSError):  # others know no such flag
+        (flags,) = struct.unpack("i", fcntl.ioctl(fd, _FS_IOC_GETFLAGS, bytes(4)))
+        fcntl.ioctl(fd, _FS_IOC_SETFLAGS, struct.pack("i", flags | _FS_NOCOW_FL))
+
+
+def birth_time(path: Path) -> int:
+    """When the file was made, in nanoseconds. 0 where that is not recorded, or cannot be asked."""
+    status, statx = ctypes.create_string_buffer(_STATX.size), getattr(_libc, "statx", None)
+    if statx:
+        statx(_AT_FDCWD, os.fsencode(path), _AT_SYMLINK_NOFOLLOW, _STATX_BTIME, status)
+    filled, seconds, nanoseconds = _STATX.unpack(status.raw)
+    return int(seconds * 10**9 + nanoseconds) if filled & _STATX_BTIME else 0
 
 
 @cache

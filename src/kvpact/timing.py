@@ -60,8 +60,6 @@ RAMP_S: Final = 3.0
 """A node that is back gets its whole share again over this time."""
 IDLE_LINK_S: Final = 120.0
 """An unused link in a large store is then closed. At the peak a rank uses each within 20 s."""
-FRESH_GREETING_S: Final = 0.05
-"""No node restarts this fast, so a greeting that took less is from the server that is there."""
 TERM_S: Final = 6.5
 """Behind a name or a proxy, a node serves plain keys for this long after it last checked it. It is
 as long as promise 6 allows, since another node must wait it out."""

@@ -11,15 +11,14 @@ from pathlib import Path
 
 import pytest
 from cluster import Cluster, eventually
-from durable import durable_node, put_header, restart, retired_copy_of, witness_of
+from durable import durable_node, put_header, remove_files_of, restart, unseal, witness_of
 from proxy import Proxy
 from raw import RawClient, block_id
 
 from kvpact import Reason, codes
-from kvpact.identity import digest
 from kvpact.linux import own_network
 from kvpact.store import directory
-from kvpact.store.witness import TOKEN_BYTES, witness_path
+from kvpact.store.witness import witness_path
 from kvpact.timing import SUSPECT_S, TERM_S
 from kvpact.wire.store_messages import PLACED_IN_LIST, ExecutorGreeting, Lookup, Serial
 
@@ -146,8 +145,7 @@ def test_a_pause_of_five_seconds_behind_a_proxy_loses_no_plain_key(cluster):
 def test_plain_keys_from_before_terms_are_kept_only_on_the_operators_word(cluster, tmp_path, moved):
     """With --fixed-address a node names its plain keys as release 0.2 did."""
     node = cluster.node("1MiB", "--data-dir", tmp_path, "--fixed-address")
-    for path in (witness_of(node.address), retired_copy_of(node.address)):
-        cluster.callback(path.unlink, missing_ok=True)
+    cluster.callback(remove_files_of, node.address)
     proxy = cluster.enter_context(Proxy(node.address))
     assert visit(cluster, proxy.address, "old") == "old"
     node.kill()
@@ -155,7 +153,7 @@ def test_plain_keys_from_before_terms_are_kept_only_on_the_operators_word(cluste
     del header["first_stamps"], header["fixed_address"]
     put_header(tmp_path, text := json.dumps(header).encode())
     witness = witness_of(node.address)
-    witness.write_bytes(digest(text) + witness.read_bytes()[TOKEN_BYTES:])
+    unseal(witness, text)
     if moved:
         node.command.remove("--fixed-address")
         move(proxy, cluster.node())
@@ -175,7 +173,7 @@ def test_an_address_that_came_after_a_directory_of_0_2_was_made_counts_as_moved(
         header = json.loads((tmp_path / "kvpact.json").read_text()) | {"kvpact_data_version": 2}
         put_header(tmp_path, text := json.dumps(header).encode())
         witness = witness_path(listener)
-        witness.write_bytes(digest(text) + witness.read_bytes()[TOKEN_BYTES:])
+        unseal(witness, text)
         with directory.DataDirectory(tmp_path, 4096, listener) as opened:
             witness.unlink()
             assert opened.resumed and opened.first_stamps == [now - 500]
@@ -259,8 +257,7 @@ def float_an_ip(folder):
     address = f"192.0.2.1:{port}"
     with Cluster() as cluster:
         node = cluster.add_node("64MiB", "--data-dir", folder, address=f"0.0.0.0:{port}")
-        for path in (witness_of(node.address), retired_copy_of(node.address)):
-            cluster.callback(path.unlink, missing_ok=True)
+        cluster.callback(remove_files_of, node.address)
         node.start()
         for leave, come_back in ((node.pause, node.resume), (node.kill, node.start)):
             for moved, found in ((False, "old"), (True, None)):

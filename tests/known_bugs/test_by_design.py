@@ -1,11 +1,9 @@
 """Open bugs that need no load: a default, a limit or a simulated run. The README describes each."""
 
 import os
-import random
 import signal
 import subprocess
 import sys
-from array import array
 from collections import Counter
 from contextlib import suppress
 from types import SimpleNamespace
@@ -13,12 +11,9 @@ from types import SimpleNamespace
 import psutil
 import pytest
 from cluster import eventually
-from indexes import Disk, held
 from raw import RawClient, block_id
 
-from kvpact.store.ledger import CELL_BYTES, ledger_bytes
 from kvpact.timing import TERM_S
-from kvpact.wire.store_messages import Offload
 from simulation.checks import Violation
 from simulation.clock import Clock
 from simulation.membership import addresses
@@ -75,19 +70,6 @@ def test_a_rewrite_whose_whole_replica_died_leaves_the_stored_write_readable(clu
         writer.put(block, b"new")
     with RawClient(address) as reader:
         eventually(lambda: reader.get(block, 3), timeout_s=12)
-
-
-@pytest.mark.xfail(reason="K54", strict=True, raises=AssertionError)
-def test_the_smallest_blocks_of_many_ranks_stay_for_a_tenth_of_the_capacity():
-    rng, capacity_bytes = random.Random(0), 256 << 20
-    index = Disk(cells=ledger_bytes(capacity_bytes) // (1 + CELL_BYTES)).open(capacity_bytes)
-    blocks = [rng.randbytes(16) for _ in range(capacity_bytes // 10 // 512 - 1)]
-    for block in blocks:
-        staging = index.begin(Offload(block, b"g" * 16, 1, 16, 512), 0)
-        for rank in range(16):
-            outcome = index.staged(index.stage(staging, [0], [block], rank, 0), array("Q", [0]))
-        index.settle(block, outcome)
-    assert all(held(index, blocks))
 
 
 @pytest.mark.xfail(reason="K99", strict=True, raises=AssertionError)

@@ -25,7 +25,8 @@ from xxhash import xxh3_64_intdigest
 
 from kvpact import Reason, codes
 from kvpact.identity import digest
-from kvpact.store import directory, witness
+from kvpact.linux import birth_time
+from kvpact.store import directory, seats, witness
 from kvpact.store.directory import DataDirectory
 from kvpact.wire.store_messages import Offload, Retire, Settle, first_stamp
 
@@ -296,8 +297,8 @@ def test_a_refusal_at_start_loses_nothing(node, data):
     node.kill()
     assert "TiB of space" in refusal("--data-dir", data, "--capacity", "4000TiB")
     header = (data / "kvpact.json").read_bytes()
-    edit_header(data, kvpact_data_version=5)
-    assert "format version 5" in refusal("--data-dir", data)
+    edit_header(data, kvpact_data_version=6)
+    assert "format version 6" in refusal("--data-dir", data)
     (data / "kvpact.json").write_bytes(header)
     node.start()
     with RawClient(node.address) as client:
@@ -312,10 +313,10 @@ def test_too_little_memory_is_an_error_at_start():
 def listener(monkeypatch):
     """For opening directories in this process, with a folder of their own for witnesses."""
     with (
-        tempfile.TemporaryDirectory(dir=witness.FOLDER) as folder,
+        tempfile.TemporaryDirectory(dir=seats.FOLDER) as folder,
         socket.create_server(("127.0.0.1", 0)) as listener,
     ):
-        monkeypatch.setattr(witness, "FOLDER", Path(folder))
+        monkeypatch.setattr(seats, "FOLDER", Path(folder))
         yield listener
 
 
@@ -352,9 +353,9 @@ def test_a_wildcard_and_a_single_address_revoke_each_other(listener):
     port = listener.getsockname()[1]
     names = [f"{port}-0.0.0.0", f"{port}-::", f"{port}-127.0.0.2", f"{port}-x", "1-127.0.0.1"]
     for name in names:
-        (witness.FOLDER / f"kvpact-witness-{name}").touch()
+        (seats.FOLDER / f"kvpact-witness-{name}").touch()
     witness.revoke_witnesses(listener)
-    left = {path.name.removeprefix("kvpact-witness-") for path in witness.FOLDER.iterdir()}
+    left = {path.name.removeprefix("kvpact-witness-") for path in seats.FOLDER.iterdir()}
     assert left == set(names[2:])
 
 
@@ -372,7 +373,7 @@ def ledger_of(mark, record):
     return bytes([mark]).ljust(cells, b"\0") + (b"\xff" * 4 + record).ljust(128 * cells, b"\0")
 
 
-def test_format_version_4(data, listener):
+def test_format_version_5(data, listener):
     """Written from the two modules' descriptions. If it fails, the format needs a new version."""
     with DataDirectory(data, 4096, listener) as opened:
         publish(opened.index, A)
@@ -386,13 +387,14 @@ def test_format_version_4(data, listener):
     inodes = [p.stat().st_ino for p in (data, data / "kvpact.blocks", data / "kvpact.ledger")]
     assert len(bytes.fromhex(header.pop("nonce"))) == 16
     assert header == {
-        "kvpact_data_version": 4,
+        "kvpact_data_version": 5,
         "capacity_bytes": 4096,
         "address": f"127.0.0.1:{listener.getsockname()[1]}",
         "boot_id": Path("/proc/sys/kernel/random/boot_id").read_text().strip(),
         "inodes": [data.stat().st_dev, *inodes],
         "first_stamps": [],
         "fixed_address": False,
+        "seat": 0,
     }
     assert (data / "kvpact.blocks").stat().st_size == 4096
     assert (data / "kvpact.retired").read_bytes() == OLD.ljust(1 << 20, b"\0")
@@ -400,14 +402,17 @@ def test_format_version_4(data, listener):
     body += struct.pack("<QQQQ", 0, first_stamp(b"t" * 16) + 1, 0xA0, 0xA1)
     body += b"t" * 16 + struct.pack("<Q", 1 * 65_536 + 3)
     record = (b"\1" + b"\1\0\1\0" + body).ljust(248, b"\0")  # it was in doubt in its first state
-    body, cells = record[5:], (1 << 14) + 1
+    body, cells = record[5:], (1 << 14) + 5
     marks, rest = bytes([3]).ljust(cells, b"\0"), bytes(128 * (cells - 2))
     two_cells = struct.pack("<I", 1) + record[:124] + b"\xff" * 4 + record[124:]
     assert (data / "kvpact.ledger").read_bytes() == marks + two_cells + rest
     ledger_digest = xxh3_64_intdigest(b"\1\0", xxh3_64_intdigest(body, 1)) ^ xxh3_64_intdigest(OLD)
     path, digests = witness.witness_path(listener), struct.pack("<QQ", ledger_digest, ledger_digest)
-    token = digest(digest(text), path.stat().st_ino, path.stat().st_ctime_ns)
-    assert path.read_bytes() == token + digests
+    tally = path.with_name(path.name.replace("witness", "tally") + "@2")
+    files = [number for each in (path, tally) for number in (each.stat().st_ino, birth_time(each))]
+    assert path.read_bytes()[:-8] == digest(digest(text), *files) + digests + struct.pack(
+        "<QQ", 0, 2
+    )
     header = json.loads(text) | {"kvpact_data_version": 2}  # the rest is as release 0.2 wrote it
     del header["first_stamps"], header["fixed_address"]
     put_header(data, text := json.dumps(header).encode())
@@ -439,6 +444,7 @@ def test_a_directory_of_format_version_1_opens_whole_and_stays_correct(node, dat
     }.items():
         with open(path, "r+b") as file:
             file.write(written)
+    os.truncate(witness_of(node.address), 32)
     os.truncate(data / "kvpact.ledger", len(ledger_of(1, record)))
     for _ in range(2):
         restart(node)
@@ -448,12 +454,23 @@ def test_a_directory_of_format_version_1_opens_whole_and_stays_correct(node, dat
             assert client.get(A, 600) == content
             client.put(C, b"retired", generation=OLD)
             assert client.last.codes == bytes([codes.RETIRED])
-    assert json.loads((data / "kvpact.json").read_text())["kvpact_data_version"] == 4
+    assert json.loads((data / "kvpact.json").read_text())["kvpact_data_version"] == 5
     with RawClient(node.address) as client:
         client.put(A, b"complete, with no verdict")
     restart(node)
     with RawClient(node.address) as client:
         assert (client.get(A, 3), client.get(B, 2000)) == (None, bytes(2000))
+
+
+def test_the_mapped_files_are_marked_to_be_written_in_place_while_still_empty(
+    data, listener, monkeypatch
+):
+    """btrfs ignores the mark later, and would need new space for each write."""
+    marked = []
+    monkeypatch.setattr(directory, "write_in_place", lambda fd: marked.append(os.fstat(fd)))
+    reopen(data, listener)
+    inodes = [(data / name).stat().st_ino for name in (directory.BLOCKS, directory.LEDGER)]
+    assert [(status.st_ino, status.st_size) for status in marked] == [(n, 0) for n in inodes]
 
 
 def test_resuming_allocates_only_what_is_missing(data, listener, monkeypatch):

@@ -47,4 +47,4 @@ def test_it_opens_whole_and_then_keeps_writes_in_doubt(cluster, tmp_path, versio
         client.settle(stored)
         client.settle(failed, codes.CANCELLED)
         assert [client.get(block, SIZE) for block in BLOCKS] == [bytes(SIZE), None, contents[2]]
-    assert json.loads((data / "kvpact.json").read_text())["kvpact_data_version"] == 4
+    assert json.loads((data / "kvpact.json").read_text())["kvpact_data_version"] == 5

@@ -41,9 +41,10 @@ def test_blocks_written_before_another_server_answered_are_dropped_and_later_one
     index = disk.open(1 << 20)
     index.clock_s = 1
     tag, verdict = complete(index, BLOCKS[3:4])
-    index.drop_written_before(1.5)
+    index.displace(1.5)
     index.settle(tag, verdict)
-    for seen in (index, disk.open(1 << 20)):
+    for seen in (disk.copy().open(1 << 20), index):
+        seen.drop_displaced(BLOCKS[:4])
         assert held(seen, BLOCKS[:4]) == [False, False, True, False]
 
 
@@ -53,7 +54,7 @@ def test_long_offloads_and_their_fork_points_come_back_after_a_restart():
     store(index, chain)
     for length in (5, 5, 128, 128, 200, 200):
         walk(index, chain[:length] + run_of(rng, 1))
-    index.drop(chain[250], served(index, chain[250:251])[chain[250]][0])
+    index.published.drop(chain[250:251])
     again = disk.open(1 << 20)
     assert served(again, chain) == served(index, chain) and len(served(again, chain)) == 299
     reach = walk(again, chain[:257])

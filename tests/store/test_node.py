@@ -9,8 +9,10 @@ from raw import GENERATION, RawClient, block_id, encode_frame
 from kvpact import codes
 from kvpact.timing import NODE_SILENCE_S
 from kvpact.wire.store_messages import (
+    PLACED_IN_LIST,
     Answer,
     AskIdentities,
+    AskState,
     Displaced,
     Echo,
     Identify,
@@ -45,37 +47,46 @@ def test_a_node_lists_the_identities_that_it_holds_and_those_in_use(cluster):
         assert client.receive(Identities).identities == [unused]
 
 
+def clock_of(client):
+    return client.ask(AskState(1, time.time())).state.clock_s
+
+
 def test_a_neighbour_tells_all_who_asked_when_another_server_appears(cluster):
     node = cluster.node("1MiB")
     with RawClient(node.address) as early, RawClient(node.address) as late:
+        now = clock_of(early)
         for client, server, age_s, expected in [
             (early, A, 50, [A]),
             (late, C, 100, [A, C]),
             (late, A, 50, [A, C]),
         ]:
-            client.send(Seen(1, "x:1", server, age_s))
+            client.send(Seen(1, "x:1", server, now - age_s))
             assert [server for server, _ in client.receive(Sightings).servers] == expected
-        late.send(Seen(1, "x:1", B))
+        late.send(Seen(1, "x:1", B, now))
         told = early.receive(Sightings)
         assert (told.id, [server for server, _ in told.servers]) == (0, [B, A])
 
 
-def test_a_displaced_node_drops_only_what_it_had_before(cluster):
+def test_a_displaced_node_drops_only_the_plain_keys_that_it_had_before(cluster):
     with RawClient(cluster.node("1MiB").address) as client:
+        long_ago = clock_of(client) - 1000
         client.store(A, b"old")
-        client.ask(Displaced(1, 1000))
+        client.store(C, b"placed")
+        client.ask(Displaced(1, long_ago))
         assert client.get(A, 3) == b"old"
-        client.ask(Displaced(1, 0))
+        client.ask(Displaced(1, clock_of(client)))
         client.store(B, b"new")
-        client.ask(Displaced(1, 1000))
+        client.ask(Displaced(1, long_ago))
         assert (client.get(A, 3), client.get(B, 3)) == (None, b"new")
+        assert client.ask(Lookup(1, PLACED_IN_LIST, C, False)).codes == bytes([codes.HIT])
 
 
 def test_news_of_another_server_that_was_held_up_costs_no_newer_block(cluster):
     with RawClient(cluster.node("1MiB").address) as client:
+        news = Displaced(1, clock_of(client))
         time.sleep(0.3)
         client.store(A, b"new")
-        client.ask(Displaced(1, age_s=0, link_age_s=0))  # as it was sent when the link opened
+        client.ask(news)
         assert client.get(A, 3) == b"new"
 
 

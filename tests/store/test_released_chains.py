@@ -2,6 +2,7 @@
 
 import fcntl
 import itertools
+import json
 import os
 import tarfile
 import tempfile
@@ -9,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from cluster import StoreNode
-from durable import retired_copy_of, witness_of
+from durable import put_header, remove_files_of, witness_of
 from released_chains import (
     ARCHIVE,
     CAPACITY,
@@ -36,13 +37,14 @@ def upgraded(cluster, tmp_path):
         files = {member.name: archive.extractfile(member).read() for member in archive}
     for address in NODES:
         data = tmp_path / address
-        for path in (witness_of(address), retired_copy_of(address)):
-            cluster.callback(path.unlink, missing_ok=True)
+        cluster.callback(remove_files_of, address)
         cluster.callback((node := StoreNode(address, CAPACITY, "--data-dir", data)).kill)
         node.kill()
         for name in ("kvpact.blocks", "kvpact.ledger"):
             (data / name).write_bytes(files[f"{address}/{name}"])
-        token = digest((data / "kvpact.json").read_bytes())
+        header = json.loads((data / "kvpact.json").read_text()) | {"kvpact_data_version": 4}
+        put_header(data, text := json.dumps(header).encode())
+        token = digest(text)
         witness_of(address).write_bytes(token + files[f"{address}/witness"][TOKEN_BYTES:])
         node.start()
 

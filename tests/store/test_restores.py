@@ -6,10 +6,8 @@ import sys
 import time
 
 import pytest
-from durable import durable_node, put_header, witness_of
+from durable import durable_node, put_header, unseal, witness_of
 from raw import RawClient, block_id
-
-from kvpact.identity import digest
 
 A = block_id("a")
 
@@ -29,8 +27,7 @@ def served(node):
 def as_left_by_release_0_2(node, data):
     header = json.loads((data / "kvpact.json").read_text()) | {"kvpact_data_version": 2}
     put_header(data, text := json.dumps(header).encode())
-    with open(witness_of(node.address), "r+b") as witness:
-        witness.write(digest(text))
+    unseal(witness_of(node.address), text)
 
 
 @pytest.mark.parametrize("tidied", [False, True])
@@ -67,6 +64,17 @@ def test_a_start_that_a_limit_of_the_process_ends_loses_no_block(cluster, tmp_pa
     assert failed.returncode == 2
     assert served(node) == b"old"
     assert f"ulimit {limit.split()[0]}" in failed.stderr
+
+
+def test_a_start_with_no_room_for_a_thread_loses_no_block(cluster, tmp_path):
+    node = durable_node(cluster, tmp_path)
+    store(node, b"old")
+    flags = ["--listen", node.address, "--data-dir", tmp_path, "--capacity", "2MiB", "--metrics=0"]
+    limits = 'ulimit -v 4000000 && ulimit -s 4000000 && exec "$@"'
+    command = ["sh", "-c", limits, "sh", sys.executable, "-m", "kvpact", "store", *flags]
+    failed = subprocess.run(command, capture_output=True, text=True, timeout=30)
+    assert served(node) == b"old"
+    assert failed.returncode == 2 and "ulimit -v" in failed.stderr
 
 
 def test_a_start_with_no_room_for_a_witness_loses_no_block(cluster, tmp_path, own_network):

@@ -16,7 +16,6 @@ from raw import RawClient, block_id
 from kvpact.store import published
 from kvpact.store.arena import GRAIN_BYTES
 from kvpact.store.index import Index
-from kvpact.store.ledger import Unproven
 from kvpact.store.node import Node
 from kvpact.store.published import TURN_WORK
 from kvpact.wire.store_messages import Ask, Grant, Job, Part, Retire
@@ -83,12 +82,10 @@ def test_a_restart_does_not_bring_back_blocks_that_another_server_may_have_repla
     disk = Disk(cells=4 * MANY)
     index = disk.open(4 << 20)
     blocks = fill(index)
-    index.drop_written_before(index.clock_s - 9)
-    assert not any(held(index, blocks[:-10:7]))
-    with pytest.raises(Unproven, match="stale"):
-        disk.copy().open(4 << 20)
-    finish_tidying(index)
-    assert list(served(disk.open(4 << 20), blocks)) == blocks[-10:]
+    index.displace(index.clock_s - 9)
+    for seen in (disk.copy().open(4 << 20), index):
+        seen.drop_displaced(blocks)
+        assert list(served(seen, blocks)) == blocks[-10:]
 
 
 def test_a_resumed_node_serves_and_stores_before_it_has_read_its_records():
@@ -120,6 +117,7 @@ def test_unfinished_jobs_never_change_an_answer(seed, monkeypatch):
     for step in range(700):
         index.clock_s, choice = step, rng.random()
         blocks = rng.choice(chains)[rng.randrange(8) :][: rng.randint(1, 8)]
+        index.drop_displaced(blocks)
         if choice < 0.5:
             store(index, blocks, rng.choice([1, 1500]), generation=generation)
             written = served(index, blocks)
@@ -133,13 +131,9 @@ def test_unfinished_jobs_never_change_an_answer(seed, monkeypatch):
             index.retire(generation)
             model, generation = {}, rng.randbytes(16)
         elif choice < 0.96:
-            index.drop_written_before(before := step - rng.randrange(100))
+            index.displace(before := step - rng.randrange(100))
             model = {block: write for block, write in model.items() if write[2] >= before}
         else:
-            try:
-                index = disk.copy().open(capacity_bytes)
-            except Unproven:
-                finish_tidying(index)
             index = disk.open(capacity_bytes)
     index.retire(generation)
     finish_tidying(index)

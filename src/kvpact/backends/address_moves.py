@@ -6,10 +6,10 @@ when both machines have the IP address. Then the executors that met B are the on
 
 Each notes whom it met, in memory that outlives its process, and tells the next two nodes of the
 list. Before it uses a new link it consults its notes and those two nodes. If another server has
-answered at the address, it says how long ago, and the node drops what it got before then. A restart
-loses nothing this way: the earlier server last answered before the later one began. For that, an
-answer is dated by when its request was sent, since a paused executor may read it long after its
-server has gone.
+answered at the address, it says when, and the node drops the plain keys that it got before then. A
+restart loses nothing this way: the earlier server last answered before the later one began. For
+that, an answer is dated by when its request was sent, since a paused executor may read it long
+after its server has gone. And news is dated by its receiver's clock (see `node_states`).
 """
 
 import struct
@@ -18,11 +18,12 @@ from functools import partial
 
 from kvpact.backends.base import Context
 from kvpact.backends.native_client import NativeClient
+from kvpact.backends.node_states import NodeStates, Reading
 from kvpact.backends.placement import FixedList
 from kvpact.linux import own_network
-from kvpact.timing import FRESH_GREETING_S, NODE_SILENCE_S, OVERDUE_S
+from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
 from kvpact.wire.links import Refusal
-from kvpact.wire.store_messages import ExecutorGreeting, Sightings
+from kvpact.wire.store_messages import Displaced, ExecutorGreeting, Sightings
 
 NEIGHBOURS = 2
 
@@ -62,6 +63,7 @@ class AddressMoves:
         self._context = context
         self._network = context.network
         self._notes = Notes(nodes, context.notes)
+        self._states = NodeStates(context.network)
         self._clients: dict[str, NativeClient] = {}  # that the executor has
         self._has_work = False
         self._reached: set[str] = set()  # the nodes that it has ever had a link to
@@ -90,27 +92,28 @@ class AddressMoves:
         return node in self._asking
 
     def opened(self, client: NativeClient, server: bytes) -> None:
-        if client in self._visits:
-            return
-        self._reached.add(client.node)
-        now_s = self._network.clock()
-        look = partial(self._look_for_moves, client, server, now_s)
-        if now_s - client.dialled_s < FRESH_GREETING_S:
-            return look()
-        # The greeting may have waited in a buffer, and its server may be gone by now.
-        client.confirm(look)
+        self._states.opened(client)
+        if client not in self._visits:
+            self._reached.add(client.node)
+            self._states.read(client, partial(self._look_for_moves, client, server))
 
     def served(self, node: str, server: bytes, asked_s: float) -> None:
         self._notes.met(node, server, asked_s)
 
     def sighted(self, client: NativeClient, sightings: Sightings) -> None:
-        node, servers = sightings.address, sightings.servers
+        node, servers, reading = (
+            sightings.address,
+            sightings.servers,
+            self._states.readings.get(client),
+        )
         if client in self._visits:
             client.close()
         if (own := self._clients.get(node)) and own.greeting and servers:
-            if ages_s := [age_s for server, age_s in servers if server != own.greeting.server]:
-                own.displace(min(ages_s))
-            if servers[0][0] != own.greeting.server:
+            others_s = [seen_s for server, seen_s in servers if server != own.greeting.server]
+            # Clocks drift, so only a reply is dated. It follows a fresh reading of both.
+            if others_s and sightings.id and reading and own in self._states.readings:
+                self._displace(own, reading.from_node(max(others_s)))
+            if servers[0][0] != own.greeting.server and own in self._states.readings:
                 cause = "another server now answers at this address"
                 return self._context.listener.failed(node, cause, final=False)
         if sightings.id and node in self._asking:
@@ -129,17 +132,30 @@ class AddressMoves:
 
     def closed(self, client: NativeClient) -> None:
         self._has_work |= client.used
+        self._states.closed(client)
         if self._visits.pop(client, None) is None:
             del self._clients[client.node]
             self._asking.pop(client.node, None)
 
-    def _look_for_moves(self, own: NativeClient, server: bytes, met_s: float) -> None:
-        node, now_s = own.node, self._network.clock()
+    def _displace(self, own: NativeClient, other_s: float) -> None:
+        """The node acts on this before any later request of the link."""
+        clock_s = self._states.readings[own].for_node(other_s)
+        own.ask(lambda request_id: Displaced(request_id, clock_s), lambda _: None)
+
+    def _report(
+        self, neighbour: NativeClient, node: str, server: bytes, met_s: float, reading: Reading
+    ) -> None:
+        neighbour.report_server(node, server, reading.for_node(met_s))
+        if asking := self._asking.get(node):  # it lives, so its reply is worth the wait
+            self._asking[node] = (self._network.loop.now + OVERDUE_S, asking[1])
+
+    def _look_for_moves(self, own: NativeClient, server: bytes, reading: Reading) -> None:
+        node, met_s = own.node, reading.asked_s
         if (other_s := self._notes.met(node, server, met_s)) is not None:
-            own.displace(max(0.0, now_s - other_s))
+            self._displace(own, other_s)
         asked = [self._reach(neighbour) for neighbour in self._notes.neighbours(node)]
         for client in asked:
-            client.report_server(node, server, met_s)
+            self._states.read(client, partial(self._report, client, node, server, met_s))
             if client not in self._visits:
                 self._context.listener.written_to(client.node)
         if asked:

@@ -42,7 +42,6 @@ from kvpact.wire.store_messages import (
     Ask,
     Busy,
     Claim,
-    Displaced,
     Drop,
     Echo,
     Get,
@@ -65,7 +64,6 @@ from kvpact.wire.store_messages import (
     Withdraw,
     Working,
     first_stamp,
-    lateness_s,
 )
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload
 
@@ -109,8 +107,6 @@ class NativeClient:
         self.busy_s = -inf
         self.used = False  # it has been given a batch
         self.greeting: NodeGreeting | None = None  # while it is open
-        self.dialled_s = 0.0  # on the network's clock, which runs through pauses
-        self._opened_s = 0.0  # likewise
         self._network = context.network
         self._listener = context.listener
         self._introduction = introduction
@@ -121,7 +117,6 @@ class NativeClient:
         frame_bytes = COPIED_FRAME_BYTES if size < ZERO_COPY_BYTES else FRAME_BYTES
         fit = min(frame_bytes // size, MAX_FRAME_EXTENTS // len(self._pool.spans), MAX_BATCH_BLOCKS)
         self._most_slices = max(1, fit)  # in a frame
-        self._reports: list[tuple[str, bytes, float]] = []  # for `report_server`, until it is open
         self._received = self._progress = 0  # bytes, as `progress` last saw and gave them
         self._unprompted = False  # an echo or a `Busy` has come since then
         self._open_reports = 0  # that it has been sent, and has yet to answer
@@ -181,9 +176,8 @@ class NativeClient:
     def probe(self) -> None:
         attempts, network, self._probing = self._attempts, self._network, True
         if self._link:
-            self._tell(Ping(PING_ID))
+            self.tell(Ping(PING_ID))
         elif not attempts or (len(attempts) == 1 and self._seems_lost(attempts[0])):
-            self.dialled_s = self.dialled_s if attempts else network.clock()
             opened = partial(self._opened, len(attempts))
             attempts.append(
                 network.dial(self.node, PURPOSE, self._introduction, opened, self._failed)
@@ -219,7 +213,7 @@ class NativeClient:
         self.used = True
         if task.identity is not self._identity and task.identity:
             self._identity = task.identity
-            self._tell(task.identity)
+            self.tell(task.identity)
         if step is PUT or step is OFFER:
             return self._send_slices(request_id, batch)
         blocks, tenure = task.ids_at(positions), self._tenure(task)
@@ -227,15 +221,15 @@ class NativeClient:
             awaited_bytes = self._get_slices * self._pool.slice_bytes
             self._get_slices += len(positions)
             what = self._job(batch), task.part, blocks, self._most_slices
-            self._tell(Get(request_id, tenure, *what, task.patient, task.counts, awaited_bytes))
+            self.tell(Get(request_id, tenure, *what, task.patient, task.counts, awaited_bytes))
         elif step is WALK:
-            self._tell(Walk(request_id, tenure, blocks, task.successors))
+            self.tell(Walk(request_id, tenure, blocks, task.successors))
         elif task.offload is None:
-            self._tell(Lookup(request_id, tenure, blocks, task.patient))
+            self.tell(Lookup(request_id, tenure, blocks, task.patient))
         else:
             patience_s = max(task.patient_until_s + OVERDUE_S - self._network.loop.now, 0.0)
             where = task.offload, _packed(positions), blocks
-            self._tell(Claim(request_id, tenure, *where, patience_s, _ticket(batch)))
+            self.tell(Claim(request_id, tenure, *where, patience_s, _ticket(batch)))
 
     def abandon(self, batch: Batch) -> bool:
         """The kernel may still read slices that it was lent. That is harmless: this rank will not
@@ -248,7 +242,7 @@ class NativeClient:
         if batch.step is GET and few and unanswered and len(self._ignored) < MAX_IGNORED:
             self._ignored.add(request_id)
         elif batch.step is GET or request_id in self._sent_slices:
-            self._tell(Withdraw(request_id))
+            self.tell(Withdraw(request_id))
         if batch is self._receiving:
             self._link.discard_slices()
         self._forget(batch, on_link=True)
@@ -266,8 +260,8 @@ class NativeClient:
         if verdict[0] == codes.WITHDRAWN:
             first = first_stamp(task.offload.tag)
             for position in task.nodes[self.node]:
-                self._tell(Drop(task.blocks[position], first + position, self._tenure(task)))
-        self._tell(Settle(task.offload.tag, verdict, self._expect(acknowledged)))
+                self.tell(Drop(task.blocks[position], first + position, self._tenure(task)))
+        self.tell(Settle(task.offload.tag, verdict, self._expect(acknowledged)))
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         tags, held = [task.offload.tag for task in tasks if task.offload], list[bool]()
@@ -285,33 +279,23 @@ class NativeClient:
         for start in range(0, len(tags), MAX_HOLD_TAGS):
             some = slice(start, start + MAX_HOLD_TAGS)
             request_id = self._expect(partial(answered, len(tags[some])))
-            self._tell(Hold(request_id, tags[some], still_s[some], long_s[some]))
+            self.tell(Hold(request_id, tags[some], still_s[some], long_s[some]))
 
-    def confirm(self, done: Callable[[], None]) -> None:
-        self._tell(Ping(self._expect(lambda _: done())))
+    def ask(self, request: Callable[[int], Request], done: Callable[[Answer], None]) -> None:
+        """`request` makes one with that id."""
+        self.tell(request(self._expect(done)))
 
-    def report_server(self, address: str, server: bytes, met_s: float) -> None:
+    def report_server(self, address: str, server: bytes, clock_s: float) -> None:
         """Tell this node who answered at its neighbour's address."""
-        if self._link:
-            self._open_reports += 1
-            self._tell(Seen(SEEN_ID, address, server, self._network.clock() - met_s, self._age_s))
-        else:
-            self._reports.append((address, server, met_s))
-
-    def displace(self, age_s: float) -> None:
-        """The node acts on this before any later request of this link."""
-        self._tell(Displaced(self._expect(lambda _: None), age_s, self._age_s))
-
-    @property
-    def _age_s(self) -> float:
-        return self._network.clock() - self.dialled_s
+        self._open_reports += 1
+        self.tell(Seen(SEEN_ID, address, server, clock_s))
 
     def _expect(self, callback: Callable[[Answer], None]) -> int:
         request_id = next(self._ids)
         self._callbacks[request_id] = callback
         return request_id
 
-    def _tell(self, request: Request) -> None:
+    def tell(self, request: Request) -> None:
         assert self._link
         self._link.send(_encode(request))
 
@@ -333,7 +317,7 @@ class NativeClient:
         if unasked:
             return self._put(request_id, batch, 0, slices)
         self._sent_slices[request_id] = 0
-        self._tell(Ask(request_id, self._job(batch), batch.task.part, slices, self._most_slices))
+        self.tell(Ask(request_id, self._job(batch), batch.task.part, slices, self._most_slices))
 
     def _put(self, request_id: int, batch: Batch, start: int, slices: int) -> None:
         task, positions = batch.task, batch.positions[start : start + slices]
@@ -380,13 +364,11 @@ class NativeClient:
         if isinstance(answer, Echo):
             assert self._link
             self._unprompted = True
-            self._tell(answer)
+            self.tell(answer)
             self._link.flush()
         elif isinstance(answer, Busy):
             self._unprompted, self.busy_s = True, self._network.loop.now
         elif isinstance(answer, Sightings):
-            late_s = lateness_s(answer.link_age_s, self._network.clock() - self._opened_s)
-            answer.servers = [(server, age_s + late_s) for server, age_s in answer.servers]
             if self._guard:
                 self._guard.sighted(self, answer)
             if answer.id and self._link:
@@ -422,9 +404,6 @@ class NativeClient:
         for attempt in self._attempts:
             attempt.abandon()
         self._attempts, self._link = [winner], link
-        self._opened_s = self._network.clock()
-        while self._reports:
-            self.report_server(*self._reports.pop(0))
         if self._guard:
             self._guard.opened(self, self.greeting.server)
         else:
@@ -481,7 +460,7 @@ class NativeClient:
     def _release(self, answer: Answer) -> None:
         self._frames_s.pop(None, None)
         if answer.receipt:
-            self._tell(Release(answer.receipt))
+            self.tell(Release(answer.receipt))
 
     # The slices of a reload.
 
@@ -523,7 +502,8 @@ class NativeClient:
             for n, index in enumerate(hits):
                 if sums[n] != expected[n]:
                     marked[index] = codes.CHECKSUM
-                    self._tell(Drop(task.blocks[positions[n]], stamps[n], self._tenure(task)))
+                    write = task.blocks[positions[n]], stamps[n], self._tenure(task)
+                    self.tell(Drop(*write, task.part, expected[n]))
             answer.codes = bytes(marked)
         self._finish(batch, answer)
 

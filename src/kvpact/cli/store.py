@@ -4,7 +4,10 @@ import argparse
 import os
 import resource
 import signal
+import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -38,8 +41,8 @@ def add_parser(subparsers: Any) -> None:
     parser.add_argument(
         "--advertise", metavar="HOST:PORT", help="what executors dial, if not --listen"
     )
-    # It keeps plain keys behind a name or proxy through a pause or restart of over 3 s, and saves
-    # the 4 s wait for a first term. It is off because an address that then goes to another node
+    # It keeps plain keys behind a name or proxy through a pause or restart of over 6 s, and saves
+    # the 8 s wait for a first term. It is off because an address that then goes to another node
     # and back would serve replaced writes. Turn it on only where that cannot happen.
     # See journal/address-moves.md.
     parser.add_argument(
@@ -55,6 +58,24 @@ def add_parser(subparsers: Any) -> None:
     parser.set_defaults(run=run)
 
 
+@contextmanager
+def _room_for_threads(count: int) -> Iterator[None]:
+    """Holds what so many threads need, for those that the start has yet to make."""
+    released, threads = threading.Event(), []
+    try:
+        for _ in range(count):
+            try:
+                (thread := threading.Thread(target=released.wait, daemon=True)).start()
+            except RuntimeError:
+                raise ValueError("cannot start a thread; raise `ulimit -v` or `-u`") from None
+            threads.append(thread)
+        yield
+    finally:
+        released.set()
+        for thread in threads:
+            thread.join()
+
+
 def run(arguments: argparse.Namespace) -> None:
     from kvpact import crashpoints
     from kvpact.identity import ID_BYTES
@@ -67,6 +88,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.store.node import Node
     from kvpact.store.own_addresses import OwnAddresses, first_stamps
     from kvpact.store.retired import RetiredCopy
+    from kvpact.store.seats import Seat
     from kvpact.store.terms import NO_SALT
     from kvpact.store.witness import revoke_witnesses
     from kvpact.timing import TICK_S
@@ -102,25 +124,31 @@ def run(arguments: argparse.Namespace) -> None:
         from kvpact.membership.agent import Agent
 
         agent = Agent(location, listener, arguments.advertise or name, capacity_bytes, data_dir)
+    # Whatever may fail comes before the directory, which a start with other flags empties.
+    if scrapes:
+        from kvpact.metrics.node import NodeMetrics
+        from kvpact.metrics.server import serve_scrapes
+    loop = Loop()
+    network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
     directory, server, resumed = None, None, False
     if data_dir:
-        directory = DataDirectory(
-            data_dir, capacity_bytes, listener, arguments.fixed_address, bool(agent)
-        )
+        with _room_for_threads(bool(scrapes) + 2 * bool(agent)):
+            directory = DataDirectory(
+                data_dir, capacity_bytes, listener, arguments.fixed_address, bool(agent)
+            )
         region, index = directory.region, directory.index
         server, resumed, stamps = directory.server, directory.resumed, directory.first_stamps
     else:
         region, index = Region.create("the store's arena", capacity_bytes), Index(capacity_bytes)
         stamps = first_stamps(listener)
-        revoke_witnesses(listener)
+        seat = Seat(listener)
+        revoke_witnesses(listener, seat)
     if (spare_bytes := available_bytes()) < WORKING_BYTES:
         raise ValueError(
             f"only {format_size(spare_bytes)} of memory are left beside the blocks, and the "
             f"node needs {format_size(WORKING_BYTES)} more; lower --capacity"
         )
     index.published.limit_memory(spare_bytes // 2)
-    loop = Loop()
-    network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
     addresses = [arguments.advertise] if arguments.advertise else []
     # --fixed-address spares plain keys behind a name or a proxy a wait at each start, and their
     # loss after a pause. It is off because only the operator can know that the address never
@@ -131,15 +159,12 @@ def run(arguments: argparse.Namespace) -> None:
     if agent:
         agent.start(node, network, server or os.urandom(ID_BYTES), resumed)
     elif not directory:
-        retired = RetiredCopy(listener)
+        retired = RetiredCopy(listener, seat=seat.number)
         for generation in retired.generations:
             index.retire(generation)
         node.note_retired = lambda generation: retired.add([generation])
     print(f"listening on {name}", flush=True)
     if scrapes:
-        from kvpact.metrics.node import NodeMetrics
-        from kvpact.metrics.server import serve_scrapes
-
         serve_scrapes(scrapes[0], NodeMetrics(node))
         print(f"metrics on http://{scrapes[1]}/metrics", flush=True)
     cores.watch(loop, cores.process_use, lambda use: node.used_cores(use.ran, use.waited))

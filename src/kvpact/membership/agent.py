@@ -39,7 +39,7 @@ from kvpact.membership.timing import (
 )
 from kvpact.store.node import Node
 from kvpact.store.retired import RetiredCopy
-from kvpact.store.witness import FOLDER as WITNESSES
+from kvpact.store.seats import FOLDER as WITNESSES
 from kvpact.wire.address import join_address, split_address
 from kvpact.wire.proofs import PROTOCOL_VERSION
 from kvpact.wire.tcp import TcpNetwork

@@ -124,8 +124,9 @@ class MapFence:
         self.lease, self.permit, self._retired, self.store_id = lease, permit, retired, store_id
 
     def retire(self, generations: Iterable[bytes]) -> None:
+        """etcd keeps them, so they count even if an earlier store has filled the node's list."""
         for generation in generations:
-            self._index.retire(generation)
+            self._index.retire(generation, most=inf)
 
     def forget_retired(self) -> None:
         """For a node that finds itself in another store. Blocks that it has yet to drop have names

@@ -12,10 +12,12 @@ are the last that served this address, unchanged since.
                       the ledger digest
     kvpact.terms      JSON, then spaces: a `SavedTerm` by address
 
-The witness, /dev/shm/kvpact-witness-PORT-IP, is a 16-byte token and then the ledger digest twice,
-as u64. The two differ only during a change. The token is a digest of the header's file, digested
-again with the witness's inode number and change time. /dev/shm/kvpact-retired-PORT-IP repeats the
-retired ids. All files have mode 0600.
+The witness, /dev/shm/kvpact-witness-SEAT, is a 16-byte token and then, as u64: the ledger digest
+twice, the time of displacement, a count of writes, and its network's number. The two digests differ
+only during a change. The token is a digest of the header's file, digested again with the inode
+number and birth time of the witness and of the tally, /dev/shm/kvpact-tally-SEAT@COUNT.
+/dev/shm/kvpact-retired-SEAT repeats the retired ids. SEAT is PORT-IP, or as seats.py describes. All
+files have mode 0600.
 """
 
 import errno
@@ -34,10 +36,19 @@ import msgspec
 import psutil
 
 from kvpact.identity import ID_BYTES, digest
+from kvpact.linux import write_in_place
 from kvpact.memory import HUGE_PAGE_BYTES, Region, available_bytes
 from kvpact.sizes import format_size
 from kvpact.store.index import MAX_RETIRED, Index
-from kvpact.store.ledger import Ledger, Unproven, digest_retired, ledger_bytes
+from kvpact.store.ledger import (
+    CELL_BYTES,
+    Backing,
+    Ledger,
+    Unproven,
+    digest_retired,
+    first_cells,
+    ledger_bytes,
+)
 from kvpact.store.own_addresses import first_stamps, stamped_before
 from kvpact.store.retired import (
     CHECK_BYTES,
@@ -48,23 +59,23 @@ from kvpact.store.retired import (
     parse_retired,
     undamaged,
 )
+from kvpact.store.seats import Seat
 from kvpact.store.segment import Saved
 from kvpact.store.terms import SavedTerm
 from kvpact.store.witness import (
     TOKEN_BYTES,
+    Witness,
     check_witness_room,
-    create_witness,
-    open_witness,
-    replace_token,
     revoke_witnesses,
     upgrade_mark,
 )
 from kvpact.wire.address import join_address
 
-# Version 3 has no records in doubt, and a smaller ledger, which a directory keeps. Version 2 also
-# lacks the header's last two fields, and its readers would serve plain keys under names that have
-# ended. Version 1 also has other records, which the ledger still reads.
-FORMAT_VERSION = 4
+# Version 4 has no seat, another witness, and a smaller ledger, which a directory keeps. Version 3
+# also has no records in doubt. Version 2 also lacks two more fields of the header, and its
+# readers would serve plain keys under names that have ended. Version 1 also has other records,
+# which the ledger still reads.
+FORMAT_VERSION = 5
 HEADER, BLOCKS, LEDGER, RETIRED = FILES = (
     "kvpact.json",
     "kvpact.blocks",
@@ -94,6 +105,7 @@ class Header(_Versioned):
     nonce: str  # 16 random bytes, in hex
     first_stamps: list[int] = []  # see own_addresses.py
     fixed_address: bool = False  # the flag, which changes the names of plain keys
+    seat: int = 0  # see seats.py
 
 
 class DataDirectory(ExitStack):
@@ -126,15 +138,16 @@ class DataDirectory(ExitStack):
         self.terms: dict[str, SavedTerm] = {}
         self._sizes = {BLOCKS: capacity_bytes, LEDGER: ledger_bytes(capacity_bytes)}
         self._fd = _lock(path)
-        with ExitStack() as lock:
-            lock.callback(os.close, self._fd)
+        self.callback(os.close, self._fd)
+        with ExitStack() as on_failure:
+            on_failure.callback(self.close)
             try:
                 self._load()
             except OSError as error:
                 if error.filename:  # relative to the directory, so it says little alone
                     error.filename = str(path / error.filename)
                 raise
-            self.enter_context(lock.pop_all())
+            on_failure.pop_all()
 
     def save_terms(self, terms: dict[str, SavedTerm]) -> None:
         """Needs no new space, since the file is made with the others. A failure only lets the saved
@@ -145,7 +158,10 @@ class DataDirectory(ExitStack):
     def _load(self) -> None:
         self._check_names()
         self._retired = parse_retired(self._read(RETIRED, RETIRED_BYTES))
-        self._retired_copy = RetiredCopy(self._listener)
+        self._seat = Seat(self._listener, self._last_seat())
+        self.callback(self._seat.close)
+        self._witness = Witness(self._listener, self._seat)
+        self._retired_copy = RetiredCopy(self._listener, seat=self._seat.number)
         try:
             ledger, saved = self._resume()
             self.resumed = True
@@ -164,6 +180,12 @@ class DataDirectory(ExitStack):
         self.index = Index(self._capacity_bytes, ledger)
         self.index.restore(saved._replace(retired=[]) if self._in_etcd else saved)
 
+    def _last_seat(self) -> int:
+        with suppress(Unproven):
+            header = self._parse_header(self._read(HEADER, MAX_HEADER_BYTES))
+            return header.seat if header.address == self._address() else 0
+        return 0
+
     def _resume(self) -> tuple[Ledger, Saved]:
         text = self._read(HEADER, MAX_HEADER_BYTES)
         header = self._parse_header(text)
@@ -179,9 +201,9 @@ class DataDirectory(ExitStack):
             header.fixed_address = self._fixed_address
         if header.fixed_address != self._fixed_address:
             raise Unproven("--fixed-address was added or taken away")
-        earlier_bytes = ledger_bytes(self._capacity_bytes, before_version_4=True)
-        if (status := self._status(LEDGER)) and status.st_size == earlier_bytes:
-            self._sizes[LEDGER] = earlier_bytes
+        earlier_bytes = [ledger_bytes(self._capacity_bytes, version) for version in (3, 4)]
+        if (status := self._status(LEDGER)) and status.st_size in earlier_bytes:
+            self._sizes[LEDGER] = status.st_size
         for name, size in (self._sizes | {RETIRED: RETIRED_BYTES}).items():
             status = self._status(name)
             if status is None or status.st_size != size:
@@ -190,20 +212,26 @@ class DataDirectory(ExitStack):
             raise Unproven("the directory or one of its files is a copy")
         token = digest(text, size=TOKEN_BYTES)
         upgraded = upgrade_mark(digest(header.nonce))
-        may_be_unsealed = self._header_is_untouched() and not upgraded.exists()
-        ledger_digest = open_witness(self._listener, token, may_be_unsealed)
+        if is_earlier := header.kvpact_data_version < FORMAT_VERSION:
+            may_be_unsealed = self._header_is_untouched() and not upgraded.exists()
+            words = self._witness.read_earlier_format(token, may_be_unsealed)
+        else:
+            self._witness.open(token)
+            words = self._witness.ledger_words
         self._allocate()  # a tool may have punched holes since
-        ledger = self._map_ledger(ledger_digest)
+        ledger = self._map_ledger(words)
         saved = ledger.load(self._retired)
-        revoke_witnesses(self._listener, keep_own=True)
+        revoke_witnesses(self._listener, self._seat, resumes=True)
         self.server, self.first_stamps = bytes.fromhex(header.nonce), header.first_stamps
         with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             saved_terms = self._read(TERMS, TERMS_BYTES)
             self.terms = msgspec.json.decode(saved_terms, type=dict[str, SavedTerm])
-        if header.kvpact_data_version < FORMAT_VERSION:
+        if is_earlier:
+            check_witness_room(self._seat)
             upgraded.touch(0o600)
             header.kvpact_data_version = FORMAT_VERSION
-            replace_token(self._listener, self._write_header(header))
+            self._witness.create(self._write_header(header), words[0])
+            ledger.keep_in(self._witness.ledger_words)
         return ledger, saved
 
     def _header_is_untouched(self) -> bool:
@@ -232,7 +260,7 @@ class DataDirectory(ExitStack):
     def _start_afresh(self) -> Ledger:
         self._sizes[LEDGER] = ledger_bytes(self._capacity_bytes)
         self._check_room()
-        revoke_witnesses(self._listener)
+        revoke_witnesses(self._listener, self._seat)
         if self._is_new():  # it begins another store, which owes nothing to the last one here
             self._retired_copy.clear()
         if len(checks := self._read(CHECKS, CHECKS_BYTES)) == CHECKS_BYTES:
@@ -242,6 +270,9 @@ class DataDirectory(ExitStack):
         try:
             self._remove_data()  # new files, since a hard-linked copy may share the old ones
             self._replace(RETIRED, b"".join(self._retired).ljust(RETIRED_BYTES, b"\0"))
+            for name in self._sizes:  # or a full disk would kill the node at its next write
+                with open(self._open(name, os.O_CREAT), "r+b") as file:
+                    write_in_place(file.fileno())
             self.use_huge_pages()
             self._allocate()
             boot_id, self.server = BOOT_ID.read_text().strip(), os.urandom(ID_BYTES)
@@ -254,14 +285,15 @@ class DataDirectory(ExitStack):
                 self.server.hex(),
                 self.first_stamps,
                 self._fixed_address,
+                self._seat.number,
             )
             token = self._write_header(header)
         except OSError as error:
             self._remove_data()
             message = f"cannot make the files in {self._path}: {error.strerror}"
             raise OSError(error.errno, message) from None
-        ledger_digest = create_witness(self._listener, token, digest_retired(self._retired))
-        return self._map_ledger(ledger_digest)
+        self._witness.create(token, digest_retired(self._retired))
+        return self._map_ledger(self._witness.ledger_words)
 
     def _write_header(self, header: Header) -> bytes:
         """Returns the token by which the witness names it."""
@@ -273,7 +305,7 @@ class DataDirectory(ExitStack):
         """Before anything is removed, so that a mistyped capacity loses nothing."""
         statuses = [self._status(name) for name in self._sizes]
         held = sum(status.st_blocks * 512 for status in statuses if status)
-        needed = sum(self._sizes.values()) + RETIRED_BYTES + CHECKS_BYTES
+        needed = sum(self._first_sizes().values()) + RETIRED_BYTES + CHECKS_BYTES
         needed += TERMS_BYTES + MAX_HEADER_BYTES
         disk = os.fstatvfs(self._fd)
         free = disk.f_bavail * disk.f_frsize + held
@@ -283,7 +315,7 @@ class DataDirectory(ExitStack):
                 f"{self._path} needs {format_size(needed)} of space, and its file system has "
                 f"{format_size(free)} free; lower --capacity or make room",
             )
-        check_witness_room(self._listener)
+        check_witness_room(self._seat)
         needed += WORKING_BYTES
         if needed > (available := available_bytes() + held):
             raise OSError(
@@ -293,6 +325,7 @@ class DataDirectory(ExitStack):
             )
         largest = max(self._sizes.values())
         address_space = psutil.Process().memory_info().vms + needed
+        address_space += self._sizes[LEDGER] - self._first_sizes()[LEDGER]
         for limit, flag, size in [(RLIMIT_AS, "v", address_space), (RLIMIT_FSIZE, "f", largest)]:
             if 0 <= getrlimit(limit)[0] < size:
                 raise OSError(
@@ -337,11 +370,26 @@ class DataDirectory(ExitStack):
         files = [os.lstat(name, dir_fd=self._fd).st_ino for name in self._sizes]
         return [folder.st_dev, folder.st_ino, *files]
 
-    def _map_ledger(self, ledger_digest: memoryview) -> Ledger:
+    def _map_ledger(self, words: memoryview) -> Ledger:
         region = Region(self._open(LEDGER))
-        ledger = Ledger(region.view, ledger_digest, None if self._in_etcd else self._append_retired)
+        append_retired = None if self._in_etcd else self._append_retired
+        backing = Backing(first_cells(self._capacity_bytes), self._grow_ledger)
+        ledger = Ledger(region.view, words, append_retired, self._witness.count_write, backing)
         region.close()
         return ledger
+
+    def _grow_ledger(self, end_bytes: int, more_bytes: int) -> bool:
+        with suppress(OSError), open(self._open(LEDGER), "r+b") as file:
+            if available_bytes() > more_bytes + WORKING_BYTES:
+                os.posix_fallocate(file.fileno(), end_bytes - more_bytes, more_bytes)
+                return True
+        return False
+
+    def _first_sizes(self) -> dict[str, int]:
+        """How much of each file has memory from the start."""
+        cells = self._sizes[LEDGER] // (1 + CELL_BYTES)
+        first_bytes = cells + min(cells, first_cells(self._capacity_bytes)) * CELL_BYTES
+        return self._sizes | {LEDGER: first_bytes}
 
     def _status(self, name: str) -> os.stat_result | None:
         with suppress(FileNotFoundError):
@@ -357,12 +405,14 @@ class DataDirectory(ExitStack):
         return b""
 
     def _allocate(self) -> None:
-        for name, size in self._sizes.items():
+        for name, size in self._first_sizes().items():
             with open(self._open(name, os.O_CREAT), "r+b") as file:
                 # Allocating visits every page, even of a file that lacks none: 1 s for 24 GiB.
                 status = os.fstat(file.fileno())
                 if min(status.st_size, status.st_blocks * 512) < size:
                     os.posix_fallocate(file.fileno(), 0, size)
+                if status.st_size < self._sizes[name]:
+                    file.truncate(self._sizes[name])
 
     def use_huge_pages(self) -> None:
         """For new blocks on a tmpfs. With small pages, a node takes 0.1 s a GiB just to exit."""

@@ -90,6 +90,7 @@ class Index:
         )
         self._tombstones: OrderedDict[bytes, int] = OrderedDict()  # with why each offload failed
         self._oldest_s = inf  # nothing that it holds or stages was written before this
+        self._displaced_s = -inf
 
     @property
     def awaits_verdicts(self) -> bool:
@@ -108,6 +109,7 @@ class Index:
             self._count_in(staging, writes := staging.restore(segment, order))
             self.published.policy.taken_bytes += len(writes.ids) * footprint(origin.size)
             self._begin_doubt(staging, writes)
+        self._displaced_s = saved.displaced_s
         self.published.restore(saved)
         self._abandon_where(lambda origin: origin.generation in self.published.retired)
 
@@ -430,16 +432,17 @@ class Index:
 
     # Dropping
 
-    def drop(self, block: bytes, stamp: int) -> None:
-        for _, segment, start, _ in self.published.stretches([block]):
-            if segment.stamps[start] == stamp:
-                self.published.drop([block])
+    def withdraw(self, blocks: list[bytes]) -> None:
+        """Unlike an eviction, this must not be undone by a backup."""
+        self.published.drop(blocks)
+        if self._persistence:
+            self._persistence.count_write()
 
-    def retire(self, generation: bytes) -> bool:
+    def retire(self, generation: bytes, most: float = MAX_RETIRED) -> bool:
         """False if the node can remember no more retired generations."""
         if generation in self.published.retired:
             return True
-        if len(self.published.retired) >= MAX_RETIRED or not any(generation):
+        if len(self.published.retired) >= most or not any(generation):
             return False
         if self._persistence:
             self._persistence.retire(generation)
@@ -447,11 +450,20 @@ class Index:
         self.published.retire(generation)
         return True
 
-    def drop_written_before(self, clock_s: float) -> None:
-        if clock_s > self._oldest_s:
-            self._abandon_where(lambda origin: origin.written_s < clock_s)
-            self.published.drop_written_before(clock_s)
-            self._oldest_s = clock_s
+    def displace(self, clock_s: float) -> bool:
+        """Another server answered at the node's address then, so plain keys that were written
+        earlier may have been replaced. False if that concerns no block."""
+        if clock_s <= max(self._oldest_s, self._displaced_s):
+            return False
+        self._displaced_s = clock_s
+        if self._persistence:
+            self._persistence.displace(clock_s)
+        return True
+
+    def drop_displaced(self, blocks: list[bytes]) -> None:
+        """Call before each use of plain keys. Only a request says which keys are plain."""
+        if self._displaced_s > self._oldest_s:
+            self.published.drop_written_before(self._displaced_s, blocks)
 
     def _abandon_where(self, condition: Callable[[Origin], bool]) -> None:
         for staging in [s for s in self._by_tag.values() if condition(s.origin)]:

@@ -17,10 +17,11 @@ new value are kept while a mark changes, and only the new one afterwards. So a l
 damaged, or behind by even one change, does not match it.
 
 The format. Numbers are little-endian. The ledger is N marks and then N cells of 128 bytes, where N
-is the capacity / 4,096, plus 16,384. In a directory that began before version 4, N is the larger of
-those two. A cell is the next cell's number (u32, all ones at the end) and 124 bytes of a record,
-which is padded with zeros. The mark of a record's first cell is 2 if its first state counts, 3 if
-its second does, 4 or 5 for the same in doubt, 6 for a draft, and otherwise 0.
+is 5 * (capacity / 4,096) + 16,384. In a directory that began in version 4 the factor is 1, and
+before that N is the larger of the two terms. A cell is the next cell's number (u32, all ones at the
+end) and 124 bytes of a record, which is padded with zeros. The mark of a record's first cell is 2
+if its first state counts, 3 if its second does, 4 or 5 for the same in doubt, 6 for a draft, and
+otherwise 0.
 
     blocks                  u8
     two states              each a bitmap of the shown blocks and one of the fork points
@@ -40,11 +41,11 @@ Mark 1 is a record of version 1, which is still read. It has one block: id and g
 each); stamp, block bytes and order (u64); position, blocks in its offload and ranks (u16); extents
 (u32); a checksum a rank (u64); and each extent's offset and length (u64).
 
-The ledger digest is the XOR of an XXH3-64 for each retired id and for each record that counts. A
-record's is that of its state, seeded with that of its body, which is seeded with
-`first cell * 256 + blocks`. In doubt, the lowest bit of the body's digest is inverted. In version 1
-it is that of the whole record, seeded with `first cell * 256 + 1`. native/ledger.c checks it at a
-start.
+The ledger digest is the XOR of an XXH3-64 for each retired id, for the time of the node's
+displacement unless that is 0 (u64, in milliseconds), and for each record that counts. A record's is
+that of its state, seeded with that of its body, which is seeded with `first cell * 256 + blocks`.
+In doubt, the lowest bit of the body's digest is inverted. In version 1 it is that of the whole
+record, seeded with `first cell * 256 + 1`. native/ledger.c checks it at a start.
 """
 
 import struct
@@ -52,7 +53,9 @@ from array import array
 from collections.abc import Callable, Iterable, Iterator
 from itertools import count as counter
 from itertools import groupby
+from math import ceil
 from mmap import mmap
+from typing import NamedTuple
 
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
@@ -71,9 +74,14 @@ from kvpact.store.arena import Arena, Numbers
 from kvpact.store.forks import Branches
 from kvpact.store.segment import NO_IDENTITY, Doubt, Origin, Saved, Segment
 
+LEDGER_WORDS = 3  # that are kept apart: the ledger digest twice, and the time of displacement
 CELL_BYTES = 128
 EXTRA_CELLS = 1 << 14
 CAPACITY_BYTES_A_CELL = 4096
+# A tenth of the capacity, in the smallest blocks of the most ranks, needs so many times more cells.
+# They take memory only from when they are needed.
+MOST_GROWTH = 5
+GROWTH_CELLS = 1 << 14  # at a time
 RECORD_BLOCKS = 128  # so that both copies of the state lie in the first cell
 
 SPARE_SHARE, MOST_SPARE_CELLS = 1 / 32, 512  # of the cells stay free, for drafts
@@ -86,11 +94,17 @@ _BODY = struct.Struct("<16s16sQHdI")  # an Origin, and the number of scattered e
 _DOUBT = struct.Struct("<16sQ")
 _SCATTERED_BYTES = 24  # a block's start, and one of its extents
 _VERSION_1_HEAD = struct.Struct("<16s16sQQQHHHI")
-_STALE_DIGEST = xxh3_64_intdigest(b"stale")  # of no record, so that none can match it
 
 
 class Unproven(Exception):
     """Why the data cannot be shown to be current."""
+
+
+class Backing(NamedTuple):
+    """For a ledger of which only the first `cells` have memory behind them so far."""
+
+    cells: int
+    add: Callable[[int, int], bool]  # up to where, and how many bytes; False if there is no room
 
 
 class _Record(Struct, gc=False):
@@ -125,9 +139,19 @@ class _Record(Struct, gc=False):
         return xxh3_64_intdigest(self.state(), self.body_digest ^ self.in_doubt)
 
 
-def ledger_bytes(capacity_bytes: int, before_version_4: bool = False) -> int:
-    parts = capacity_bytes // CAPACITY_BYTES_A_CELL, EXTRA_CELLS
-    return min(max(parts) if before_version_4 else sum(parts), _LAST) * (1 + CELL_BYTES)
+def ledger_cells(capacity_bytes: int, version: int) -> int:
+    """Of a directory that began in that format."""
+    cells = capacity_bytes // CAPACITY_BYTES_A_CELL * (MOST_GROWTH if version >= 5 else 1)
+    return min(cells + EXTRA_CELLS if version >= 4 else max(cells, EXTRA_CELLS), _LAST)
+
+
+def ledger_bytes(capacity_bytes: int, version: int = 5) -> int:
+    return ledger_cells(capacity_bytes, version) * (1 + CELL_BYTES)
+
+
+def first_cells(capacity_bytes: int) -> int:
+    """Those that have memory from the start."""
+    return ledger_cells(capacity_bytes, version=4)
 
 
 def digest_retired(generations: Iterable[bytes]) -> int:
@@ -138,31 +162,51 @@ def digest_retired(generations: Iterable[bytes]) -> int:
 
 
 class Ledger:
-    """The `Persistence` of a node. `memory` is one mark a cell and then the cells; `ledger_digest`
-    is two 64-bit words; `append_retired` adds a generation to the list that `load` is given."""
+    """The `Persistence` of a node. `memory` is one mark a cell and then the cells; `words` are
+    LEDGER_WORDS of 64 bits; `append_retired` adds a generation to the list that `load` is given.
+    `count_write` is called after each change whose undoing could make an answer wrong."""
 
     def __init__(
         self,
         memory: memoryview,
-        ledger_digest: memoryview,
+        words: memoryview,
         append_retired: Callable[[bytes], None] | None,
+        count_write: Callable[[], None] = lambda: None,
+        backing: Backing | None = None,
     ) -> None:
         self._count = len(memory) // (1 + CELL_BYTES)
         self._marks, self._cells = memory[: self._count], memory[self._count :]
-        self._ledger_digest = ledger_digest
-        self._append_retired = append_retired
+        self._append_retired, self._count_write = append_retired, count_write
+        self.keep_in(words)
         self._memory = memory
         self._records: IdTable[_Record] = IdTable()  # by the key of their number
         self._numbers = counter()
         self._sparse: set[int] = set()  # the numbers of those that are worth rewriting
         self._free_cells = Space(self._count, 1)
         self._cells_in_doubt = 0
-        self._spare_cells = min(int(self._count * SPARE_SHARE), MOST_SPARE_CELLS)
-        self._stale = False
+        self._backing = backing
+        self._usable = min(backing.cells, self._count) if backing else self._count
+        self._spare_cells = min(int(self._usable * SPARE_SHARE), MOST_SPARE_CELLS)
 
     @property
     def is_mostly_in_doubt(self) -> bool:
-        return 2 * self._cells_in_doubt > self._count
+        return 2 * self._cells_in_doubt > self._usable
+
+    @property
+    def _cells_left(self) -> int:
+        """The lowest free cells are taken first, so none beyond the usable ones ever is."""
+        return self._free_cells.free_bytes - (self._count - self._usable)
+
+    def grow(self) -> bool:
+        cells = min(GROWTH_CELLS, self._count - self._usable)
+        end_bytes = self._count + (self._usable + cells) * CELL_BYTES
+        if not (cells and self._backing and self._backing.add(end_bytes, cells * CELL_BYTES)):
+            return False
+        self._usable += cells
+        return True
+
+    def keep_in(self, words: memoryview) -> None:
+        self._ledger_digest, self._displaced_ms = words[:2], words[2:]
 
     def load(self, retired: list[bytes]) -> Saved:
         """Raises Unproven unless the records and `retired` are what the ledger digest says."""
@@ -172,17 +216,16 @@ class Ledger:
         except ValueError:
             raise Unproven("the directory was damaged") from None
         digest, records, blocks, oldest_s, doubts, drafts = found
-        digest ^= digest_retired(retired)
+        digest ^= digest_retired(retired) ^ _digest_displaced(self._displaced_ms[0])
         if drafts:
             for draft in drafts:
                 self._marks[draft] = _UNMARKED if digest in self._ledger_digest else _FIRST_COPY
             return self.load(retired)
-        if digest ^ _STALE_DIGEST in self._ledger_digest:
-            raise Unproven("the node was stopped while it dropped blocks that may be stale")
         if digest not in self._ledger_digest:
             raise Unproven("the directory was damaged, or restored from an earlier copy")
         self._ledger_digest[0] = self._ledger_digest[1] = digest
-        return Saved(array("I", records), blocks, oldest_s, retired, doubts)
+        displaced_s = self._displaced_ms[0] / 1000
+        return Saved(array("I", records), blocks, oldest_s, retired, doubts, displaced_s)
 
     def list_blocks(self, saved: Saved, hints: mmap, arena: Arena) -> None:
         list_records(self._memory, saved.records, hints, arena.space)
@@ -206,7 +249,7 @@ class Ledger:
             for start in range(0, total, RECORD_BLOCKS)
         ]
         wanted_cells = sum(map(len, encoded)) // _PIECE_BYTES + self._spare_cells
-        while self._free_cells.free_bytes < wanted_cells:
+        while self._cells_left < wanted_cells:
             if not self._sparse:
                 return None
             self._shorten(self._records[_key(self._sparse.pop())], arena)
@@ -215,6 +258,7 @@ class Ledger:
             record = self._write(next(self._numbers), data)
             self._change(record, (1 << record.blocks) - 1, 0, in_doubt=True)
             entries += _entries(record)
+        self._count_write()
         return entries
 
     def publish(self, entries: Numbers) -> None:
@@ -241,12 +285,17 @@ class Ledger:
             self.begin_change(digest_retired([generation]))
             self._append_retired(generation)
             self.end_change()
+            self._count_write()
 
-    def set_stale(self, stale: bool) -> None:
-        if stale != self._stale:
-            self._stale = stale
-            self.begin_change(_STALE_DIGEST)
-            self.end_change()
+    def displace(self, clock_s: float) -> None:
+        old_ms, new_ms = self._displaced_ms[0], ceil(clock_s * 1000)
+        self.begin_change(_digest_displaced(old_ms) ^ _digest_displaced(new_ms))
+        self._displaced_ms[0] = new_ms
+        self.end_change()
+        self._count_write()
+
+    def count_write(self) -> None:
+        self._count_write()
 
     def begin_change(self, digest: int) -> None:
         """The ledger digest is about to change by this digest."""
@@ -294,7 +343,7 @@ class Ledger:
         for other in others:
             kept.extend(other)
         data = _encode(kept, 0, kept.count, arena)
-        if len(data) // _PIECE_BYTES > min(len(old.cells) - 1, self._free_cells.free_bytes):
+        if len(data) // _PIECE_BYTES > min(len(old.cells) - 1, self._cells_left):
             return
         places = [at for at in range(old.blocks) if old.shown >> at & 1]
         new = self._write(old.number, data)
@@ -344,6 +393,10 @@ class Ledger:
         state = record.state()
         at = record.cells[0] * CELL_BYTES + 4 + _STATES_AT + copy * len(state)
         self._cells[at : at + len(state)] = state
+
+
+def _digest_displaced(milliseconds: int) -> int:
+    return milliseconds and xxh3_64_intdigest(milliseconds.to_bytes(8, "little"))
 
 
 def _key(number: int) -> bytes:

@@ -5,6 +5,7 @@ It takes its links, time and randomness from what it is given, so the simulation
 
 import logging
 from collections.abc import Callable, Sequence
+from itertools import islice
 from typing import Protocol
 
 from msgspec import DecodeError, msgpack
@@ -14,6 +15,7 @@ from kvpact.linux import own_network
 from kvpact.memory import Region
 from kvpact.store.clients import Clients
 from kvpact.store.followers import Followers, Source
+from kvpact.store.freezes import Freezes
 from kvpact.store.identities import Uses
 from kvpact.store.index import Index
 from kvpact.store.offloads import Offloads
@@ -30,14 +32,17 @@ from kvpact.wire.store_messages import (
     MAX_MESSAGE_BYTES,
     OF_ANOTHER_STORE,
     PURPOSE,
+    RETIRED_A_PAGE,
     STARTING,
     WHO_ANSWERS,
+    AskState,
     Busy,
     ExecutorGreeting,
     NodeGreeting,
     NodeStats,
     Seen,
     Sightings,
+    State,
     Tenure,
 )
 
@@ -128,6 +133,7 @@ class Node:
         self._round_s = self._spoke_s = -1.0  # see `keep_talking`
         index.start(self.loop.now)
         self._started_s = clock()
+        self._date, self._freezes = network.date, Freezes(network.date(), clock())
         process = network.rng.randbytes(ID_BYTES)
         self._greeting = msgpack.encode(NodeGreeting(server or process, process))
         self.terms = Terms(network, self._greeting, own_salt, keeper)
@@ -173,6 +179,7 @@ class Node:
         if tick:
             self._tick_s = now + TICK_S
             self._report_progress(now)
+            self._hear_date(self._date())
             self.terms.tick()
             if now - self._swept_s >= SWEEP_S:
                 self._sweep(now)
@@ -219,24 +226,40 @@ class Node:
 
     def seen(self, request: Seen) -> Sightings:
         """Note a neighbour's server. If it is a new one, tell all who have asked about it."""
-        address, clock_s = request.address, self.index.clock_s
-        changed = self._sightings.note(address, request.server, clock_s - request.age_s)
-        servers = self._sightings.ages(address, clock_s)
+        address = request.address
+        changed = self._sightings.note(address, request.server, request.clock_s)
+        servers = self._sightings.servers(address)
         if changed:
             for session in [session for session in self.clients if address in session.watched]:
-                session.send_sightings(Sightings(0, address, servers))
+                session.send(Sightings(0, address, servers))
         return Sightings(request.id, address, servers)
 
-    def displaced(self, age_s: float) -> None:
-        """Another server answered at this address, and may have replaced any older block."""
-        before = self.index.published.blocks
-        self.index.drop_written_before(self.index.clock_s - age_s)
-        if dropped := before - self.index.published.blocks:
+    def displaced(self, clock_s: float) -> None:
+        now = self.index.clock_s
+        if self.index.displace(clock_s := min(clock_s, now)):
+            self.index.displace(self._freezes.at_the_latest(clock_s))
             log.warning(
-                "dropped %d blocks: another server answered at this address %.0f s ago",
-                dropped,
-                age_s,
+                "forgetting the plain keys from before another server answered at this address, "
+                "%.0f s ago",
+                now - clock_s,
             )
+
+    def state(self, request: AskState) -> State:
+        self._hear_date(request.unix_s)
+        published, page = self.index.published, b""
+        if (retired_sum := published.retired_sum.to_bytes(ID_BYTES)) != request.retired_sum:
+            page = b"".join(islice(published.retired, request.skip, request.skip + RETIRED_A_PAGE))
+        return State(self.clock(), retired_sum, page)
+
+    def retire(self, generation: bytes) -> bool:
+        """False if it cannot."""
+        if retired := self.index.retire(generation):
+            self.note_retired(generation)
+        return retired
+
+    def _hear_date(self, unix_s: float) -> None:
+        if lost_s := self._freezes.note(unix_s, self.clock()):
+            self.terms.stood_still(lost_s)
 
     def _why_closed(self) -> str:
         return "" if self.fence and self.fence.has_tenure else self._obstacle()

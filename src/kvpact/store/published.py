@@ -1,9 +1,9 @@
 """The blocks that a node holds, by id and by run. Pure: no I/O and no clock.
 
 Two jobs are too long for one turn of a node, and `tidy` does them a little at a time: making
-segments of the saved records after a restart, and removing *stale* segments, which a retirement or
-another server has made unfit to serve. No reader can tell, since all go through `stretches`, which
-does either job first for the blocks that it is asked about.
+segments of the saved records after a restart, and removing *stale* segments, which a retirement has
+made unfit to serve. No reader can tell, since all go through `stretches`, which does either job
+first for the blocks that it is asked about.
 """
 
 from array import array
@@ -11,7 +11,6 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import compress
-from math import inf
 
 from kvpact.identity import ID_BYTES
 from kvpact.store._native import IdTable, locate, untrack
@@ -79,6 +78,7 @@ class Published:
         capacity_bytes = arena.capacity_bytes
         self.segments: IdTable[Segment] = IdTable()  # by the id of each of their blocks
         self.retired: set[bytes] = set()
+        self.retired_sum = 0  # their XOR
         self.work = 0  # so far
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
@@ -90,7 +90,6 @@ class Published:
         self._runs: IdTable[list[Segment]] = IdTable()  # by place; each follows those it extends
         self._unread: Unread | None = None
         self._unread_bytes = self._unread_blocks = 0
-        self._stale_before_s = -inf
         self._sweep_cursor: int | None = None  # among the runs, while some segments may be stale
         self._stale: list[Segment] = []  # that the sweep has found
         self._walks = Walks()
@@ -112,7 +111,8 @@ class Published:
         assert self._persistence
         free_bytes = self._arena.free_bytes
         self._unread = Unread(saved, self._persistence, self._arena)
-        self.retired.update(saved.retired)
+        for generation in saved.retired:
+            self._note_retired(generation)
         self._unread_blocks = saved.blocks
         self._unread_bytes = free_bytes - self._arena.free_bytes
         self.policy.resume(self._unread_bytes)
@@ -217,16 +217,15 @@ class Published:
             self._remove(segment, remember=False)
 
     def retire(self, generation: bytes) -> None:
-        self.retired.add(generation)
+        self._note_retired(generation)
         if any(key[0] == generation for key in self.holdings):
             self._sweep_cursor = 0
             self._tidy_for(TURN_WORK)
 
-    def drop_written_before(self, clock_s: float) -> None:
-        self._stale_before_s, self._sweep_cursor = max(self._stale_before_s, clock_s), 0
-        # Persistence does not know the time, so a restart would bring back those that are left.
-        if self._tidy_for(TURN_WORK) and self._persistence:
-            self._persistence.set_stale(True)
+    def drop_written_before(self, clock_s: float, blocks: list[bytes]) -> None:
+        for _, segment, start, stop in self.stretches(blocks):
+            if segment.origin.written_s < clock_s:
+                self._remove(self._narrow(segment, start, stop), remember=False)
 
     def evict(self, incoming_bytes: int, clock_s: float) -> bool:
         """One step towards room for so many bytes. False if nothing may go."""
@@ -302,8 +301,12 @@ class Published:
         share, saved = limit_bytes / max(self._arena.capacity_bytes, 1), bool(self._persistence)
         self.policy.is_costly = partial(_is_costly, listing_share=share, saved=saved)
 
+    def _note_retired(self, generation: bytes) -> None:
+        self.retired.add(generation)
+        self.retired_sum ^= int.from_bytes(generation)
+
     def _is_stale(self, origin: Origin) -> bool:
-        return origin.generation in self.retired or origin.written_s < self._stale_before_s
+        return origin.generation in self.retired
 
     def _tidy_for(self, work: int) -> bool:
         enough = self.work + work
@@ -335,9 +338,7 @@ class Published:
             self._stale = [segment for segment in segments if self._is_stale(segment.origin)]
             self.work += len(segments) // BLOCKS_A_WORK
             if not runs:
-                self._sweep_cursor, self._stale_before_s = None, -inf
-                if self._persistence:
-                    self._persistence.set_stale(False)
+                self._sweep_cursor = None
         else:
             return False
         return True

@@ -21,6 +21,7 @@ from kvpact.wire.store_messages import (
     PENDING,
     SUCCESSOR_BYTES,
     Answer,
+    Drop,
     Get,
     Lookup,
     Part,
@@ -95,6 +96,21 @@ class Reloads:
         order = self._index.order
         if not self._begin(get, order, get.patient):
             self._await_verdicts(get, order, partial(self._begin, get, order))
+
+    def drop(self, drop: Drop) -> None:
+        names = self._names(drop.block, drop.tenure)
+        for stretch in self._index.published.stretches(names):
+            _, segment, start, _ = stretch
+            if segment.stamps[start] == drop.stamp and not self._is_sound(drop, stretch):
+                self._index.withdraw(names)
+
+    def _is_sound(self, drop: Drop, stretch: Stretch) -> bool:
+        """The damage may have happened on the way, or in the reader's own memory."""
+        if drop.part is None:
+            return False
+        if own := self._slices(drop.part, [stretch]):
+            own.mix_checksums()
+        return own is None or own.sums[0] == drop.salt
 
     def release(self, receipt: int) -> None:
         if (unreleased := self._unreleased.pop(receipt, None)) is None:
@@ -207,6 +223,9 @@ class Reloads:
             now = self._node.loop.now
             self._unreleased[answer.receipt] = _Unreleased(get, turn, loan, cost_bytes, now)
             self.cost_bytes += cost_bytes
+        if payload:
+            index.stats.slices_out += len(payload.sums)
+            index.stats.bytes_out += len(payload.sums) * payload.slice_bytes
         if get.counts:
             hits = outcome.count(codes.HIT)
             index.stats.hits += hits
@@ -226,6 +245,4 @@ class Reloads:
                 return None
             starts += segment.starts[start:stop]
             sums += segment.sums[start * ranks + rank : stop * ranks : ranks]
-        index.stats.slices_out += len(starts)
-        index.stats.bytes_out += len(starts) * size
         return Payload(self._node.region, slice_extents(index.arena, starts, part), size, sums)

@@ -15,8 +15,8 @@ from io import FileIO
 from pathlib import Path
 
 from kvpact.identity import ID_BYTES, split_ids
+from kvpact.store import seats
 from kvpact.store.index import MAX_RETIRED
-from kvpact.store.witness import witness_path
 
 RETIRED_BYTES = MAX_RETIRED * ID_BYTES
 CHECK_BYTES = 4
@@ -41,15 +41,15 @@ def undamaged(generations: list[bytes], checks: bytes) -> list[bytes]:
     return [name for name in generations if checks_of([name]) in sound]
 
 
-def retired_copy_path(listener: socket.socket, store: str = "") -> Path:
-    witness, kind = witness_path(listener), f"retired-{store}" if store else "retired"
-    return witness.with_name(witness.name.replace("witness", kind))
+def retired_copy_path(seat_name: str, store: str = "") -> Path:
+    kind = f"retired-{store}" if store else "retired"
+    return seats.FOLDER / f"kvpact-{kind}-{seat_name}"
 
 
 class RetiredCopy:
-    def __init__(self, listener: socket.socket, store: str = "") -> None:
-        """`store` names one in etcd."""
-        self._path = retired_copy_path(listener, store)
+    def __init__(self, listener: socket.socket, store: str = "", seat: int = 0) -> None:
+        """`store` names one in etcd, whose nodes may all share a list."""
+        self._path = retired_copy_path(seats.seat_name(listener, seat), store)
         self.generations: dict[bytes, None] = {}  # in the order of the file
         with suppress(OSError), self._open(os.O_RDONLY) as file:
             self.generations = dict.fromkeys(parse_retired(file.read(RETIRED_BYTES)))

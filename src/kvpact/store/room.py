@@ -72,6 +72,8 @@ class Room:
         while (entries := persistence.add(segment, doubt, self._arena)) is None:
             if self._evict_old_orphan(0) or self._published.evict_costly(clock_s):
                 continue
+            if persistence.grow():
+                continue
             # The ledger holds under a tenth of the capacity. To wait for that would be for ever.
             if orphan := self._orphans.oldest:
                 self._abandon(orphan)

@@ -159,6 +159,9 @@ class Persistence(Protocol):
     def add(self, segment: Segment, doubt: Doubt, arena: Arena) -> "Numbers | None":
         """An entry for each block, all of them in doubt. None if there is no room."""
 
+    def grow(self) -> bool:
+        """Make more room, at a cost in memory. False if it cannot."""
+
     def publish(self, entries: Numbers) -> None:
         """The writes that were added with these, and were not `stored`, must have been removed."""
 
@@ -169,8 +172,10 @@ class Persistence(Protocol):
 
     def retire(self, generation: bytes) -> None: ...
 
-    def set_stale(self, stale: bool) -> None:
-        """While it is stale, a restart gives back nothing at all."""
+    def count_write(self) -> None:
+        """No earlier backup may pass for current. `add`, `retire` and `displace` imply this."""
+
+    def displace(self, clock_s: float) -> None: ...
 
 
 class Saved(NamedTuple):
@@ -181,6 +186,7 @@ class Saved(NamedTuple):
     oldest_s: float  # when the first of them was written
     retired: list[bytes]
     doubts: Sequence[int] = ()  # the records of writes that had no verdict
+    displaced_s: float = 0.0  # as in `Index.displace`
 
 
 def common_length(one: Sequence[object], other: Sequence[object]) -> int:

@@ -10,6 +10,7 @@ from msgspec import Struct, msgpack
 
 from kvpact import crashpoints
 from kvpact.store.arena import Numbers
+from kvpact.store.batches import unpack_ids
 from kvpact.store.identities import Use
 from kvpact.store.offloads import Offloads
 from kvpact.store.reloads import Reloads
@@ -24,6 +25,7 @@ from kvpact.wire.store_messages import (
     Ask,
     AskIdentities,
     AskMap,
+    AskState,
     AskStats,
     Claim,
     Displaced,
@@ -33,20 +35,20 @@ from kvpact.wire.store_messages import (
     Hold,
     Identify,
     Job,
+    ListRequest,
     Lookup,
     Ping,
     Put,
     Release,
     Request,
     Retire,
+    Retired,
     Seen,
     Settle,
     Shed,
-    Sightings,
     Tenure,
     Walk,
     Withdraw,
-    lateness_s,
 )
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload
 
@@ -144,7 +146,9 @@ class Session:
             case Withdraw():
                 self._withdraw(request.id)
             case Drop():
-                index.drop(self.names([request.block], request.tenure)[0], request.stamp)
+                self.reloads.drop(request)
+            case AskState() | Retired() | Seen() | Displaced():
+                self._about_the_list(request)
             case _:
                 self._about_the_node(request)
         node.keep_talking()
@@ -163,9 +167,12 @@ class Session:
         """What the index calls each block, or NOT_SERVED."""
         if self.node.fence:
             return self.node.fence.names(blocks, tenure)
-        if self._address and tenure == FIXED_LIST:
+        if tenure != FIXED_LIST:
+            return blocks
+        if self._address:
             self._uses_plain_keys = True
-            return self.node.terms.names(self._address, blocks)
+            blocks = self.node.terms.names(self._address, blocks)
+        self._index.drop_displaced(blocks)
         return blocks
 
     def attempt(self, attempt: Attempt) -> None:
@@ -220,10 +227,6 @@ class Session:
 
     # For the node.
 
-    def send_sightings(self, sightings: Sightings) -> None:
-        sightings.link_age_s = self.node.clock() - self._opened_s
-        self.send(sightings)
-
     def backlog_bytes(self) -> int:
         """About how much memory its unfinished requests hold, apart from the arena."""
         return self.link.queued_bytes + self.reloads.cost_bytes
@@ -259,31 +262,35 @@ class Session:
         if self.use:
             self.use.used_s = self._index.clock_s
 
-    def _about_the_node(
-        self, request: Identify | Seen | Displaced | Retire | AskStats | AskIdentities
-    ) -> None:
+    def _about_the_list(self, request: ListRequest) -> None:
+        if (node := self.node).fence:
+            raise ProtocolError("one side uses a map in etcd, and the other a fixed list")
+        match request:
+            case AskState():
+                self.answer(Answer(request.id, state=node.state(request)))
+            case Retired():
+                for generation in unpack_ids(request.generations):
+                    node.retire(generation)
+            case Seen():
+                if len(self.watched) < MAX_WATCHED_ADDRESSES:
+                    self.watched.add(request.address)
+                request.clock_s = min(request.clock_s, self._index.clock_s)
+                self.send(node.seen(request))
+            case Displaced():
+                node.displaced(request.clock_s)
+                self.answer(Answer(request.id))
+
+    def _about_the_node(self, request: Identify | Retire | AskStats | AskIdentities) -> None:
         node, index = self.node, self._index
         match request:
             case Identify():
                 self.use = node.uses.named(request)
-            case Seen():
-                if len(self.watched) < MAX_WATCHED_ADDRESSES:
-                    self.watched.add(request.address)
-                request.age_s = self._age_on_arrival(request)
-                self.send_sightings(node.seen(request))
-            case Displaced():
-                node.displaced(self._age_on_arrival(request))
-                self.answer(Answer(request.id))
             case Retire():
-                if not index.retire(request.generation):
+                if not node.retire(request.generation):
                     raise ProtocolError("a generation that cannot be retired")
-                node.note_retired(request.generation)
                 self.answer(Answer(request.id))
             case AskStats():
                 self.send(node.stats())
             case AskIdentities():
                 uses = [session.use for session in node.clients if session.use]
                 self.send(node.uses.report(request, index.published.holdings, uses, index.clock_s))
-
-    def _age_on_arrival(self, request: Seen | Displaced) -> float:
-        return request.age_s + lateness_s(request.link_age_s, self._index.clock_s - self._opened_s)

@@ -26,6 +26,5 @@ class SightingLog:
             self._seen_s.popitem(last=False)
         return next(iter(seen)) != latest
 
-    def ages(self, address: str, clock_s: float) -> list[tuple[bytes, float]]:
-        seen = self._seen_s.get(address, {})
-        return [(server, max(clock_s - seen_s, 0.0)) for server, seen_s in seen.items()]
+    def servers(self, address: str) -> list[tuple[bytes, float]]:
+        return list(self._seen_s.get(address, {}).items())

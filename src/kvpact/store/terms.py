@@ -122,6 +122,11 @@ class Term:
         self._itself = _Streak()
         self.elsewhere_s = min(self.elsewhere_s, now)
 
+    def stood_still(self, lost_s: float) -> None:
+        """As a pause of that length, just now."""
+        self._until_s, self._kept_s = self._until_s - lost_s, self._kept_s - lost_s
+        self._itself, self._nobody = _Streak(), _Streak()
+
     def _is_in_time(self, streak: _Streak) -> bool:
         """Whether it began before another node's term could."""
         return streak.first_s < max(self._until_s, self._kept_s)
@@ -234,6 +239,12 @@ class Terms:
             address.dial()
         if self._keeper:
             self._keeper.save_terms({name: at.term.saved for name, at in self._addresses.items()})
+
+    def stood_still(self, lost_s: float) -> None:
+        """The node's clock has lost so much time."""
+        for address in self._addresses.values():
+            address.term.stood_still(lost_s)
+        self._due_s = -inf
 
     def elsewhere_s(self, address: str) -> float:
         """Since when the address has led to another node, or else `inf`."""

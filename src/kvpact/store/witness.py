@@ -1,13 +1,17 @@
-"""A small file outside the data directory that says who last served an address, and with what.
+"""Small files outside the data directory that say who last served an address, and with what.
 
 A directory cannot vouch for itself: restoring it restores any proof that it holds. The witness
 lives in /dev/shm, so it ends with the page cache that the data relies on, and every node removes
 its address's witness before it serves, whether or not it has a directory of its own.
 
-The witness could be restored too. But that moves its change time, which no tool can set back,
-while the node's own writes go through a mapping and leave it alone. So its token is sealed with
-that time. Releases up to 0.2 left it unsealed, and such a witness counts only if the times of the
-files show that no tool has written them since, and the directory has not been upgraded before.
+The witness could be restored too, so it counts the node's writes, and an empty file, the *tally*,
+has that count in its name. A restore that leaves the tally alone puts the witness behind it. One
+that removes it must make another file, and the witness is sealed with the identities of both files.
+Nothing rests on times that `chmod` or the kernel's write-back would move.
+
+Formats 3 and 4 sealed the witness with its change time. Earlier ones left it unsealed, and such a
+witness counts only if the times of the files show that no tool has written them since, and the
+directory has not been upgraded before.
 """
 
 import errno
@@ -15,99 +19,187 @@ import ipaddress
 import mmap
 import os
 import socket
+import struct
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from kvpact.identity import digest
-from kvpact.store.ledger import Unproven
+from kvpact.linux import birth_time, own_network
+from kvpact.store import seats
+from kvpact.store.ledger import LEDGER_WORDS, Unproven
+from kvpact.store.seats import Seat
 
-FOLDER = Path("/dev/shm")
 TOKEN_BYTES = 16
-_BYTES = TOKEN_BYTES + 16
+_COUNT, _NETWORK = LEDGER_WORDS, LEDGER_WORDS + 1  # among the words that follow the token
+_BYTES, _BYTES_BEFORE_VERSION_5 = TOKEN_BYTES + 8 * (_NETWORK + 1), TOKEN_BYTES + 16
+_PREFIX = "kvpact-witness-"
+_SO_NETNS_COOKIE = 71
 
 
 def witness_path(listener: socket.socket) -> Path:
-    host, port = listener.getsockname()[:2]
-    return FOLDER / f"kvpact-witness-{port}-{host}"
+    """At the address's first seat."""
+    return seats.FOLDER / f"{_PREFIX}{seats.seat_name(listener)}"
 
 
 def upgrade_mark(name: bytes) -> Path:
     """An empty file. No backup from before that directory's upgrade has it, so none removes it."""
-    return FOLDER / f"kvpact-upgraded-{name.hex()}"
+    return seats.FOLDER / f"kvpact-upgraded-{name.hex()}"
 
 
-def check_witness_room(listener: socket.socket) -> None:
-    memory = os.statvfs(FOLDER)
-    if memory.f_blocks and not memory.f_bavail and not witness_path(listener).exists():
-        raise OSError(errno.ENOSPC, f"too little shared memory: {FOLDER} is full")
+def check_witness_room(seat: Seat) -> None:
+    memory = os.statvfs(seats.FOLDER)
+    has_no_page = memory.f_blocks and not memory.f_bavail and not seat.path("witness").exists()
+    if has_no_page or (memory.f_files and memory.f_favail < 2 and not _tallies(seat.name)):
+        raise _full(errno.ENOSPC)
 
 
-def revoke_witnesses(listener: socket.socket, keep_own: bool = False) -> None:
-    """Take away the proof of every earlier node that clients could mistake for this one."""
+def revoke_witnesses(
+    listener: socket.socket, seat: Seat | None = None, resumes: bool = False
+) -> None:
+    """Take away the proof of every earlier node that clients could mistake for this one.
+
+    A node in another network may have been in a container that this one's has replaced. That is
+    not so if it still runs. Nor if this one `resumes`, since then both have run at the same time.
+    """
     host, port = listener.getsockname()[:2]
-    prefix = f"kvpact-witness-{port}-"
-    for path in FOLDER.glob(f"{prefix}*"):
-        other = path.name.removeprefix(prefix)
-        if not keep_own if other == host else _overlaps(host, other):
-            try:
-                path.unlink(missing_ok=True)
-            except PermissionError:
-                raise ValueError(
-                    f"another user's node keeps blocks for port {port}, and they would go stale; "
-                    f"choose another port, or have that user remove {path}"
-                ) from None
-
-
-def create_witness(listener: socket.socket, token: bytes, ledger_digest: int) -> memoryview:
-    """The ledger digest of a new witness."""
-    fd = os.open(witness_path(listener), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
-    with open(fd, "r+b", buffering=0) as file:
+    for path in seats.FOLDER.glob(f"{_PREFIX}{port}-*"):
+        name = path.name.removeprefix(_PREFIX)
+        other = name.partition("-")[2].partition("+")[0]
+        if seat and name == seat.name:
+            mistakable = not resumes
+        else:
+            is_apart = _is_elsewhere(path, listener) and (resumes or seats.is_held(name))
+            mistakable = (other == host or _overlaps(host, other)) and not is_apart
         try:
-            file.write(bytes(TOKEN_BYTES) + ledger_digest.to_bytes(8, "little") * 2)
+            for each in [path, *_tallies(name).values()] if mistakable else ():
+                each.unlink(missing_ok=True)
+        except PermissionError:
+            raise ValueError(
+                f"another user's node keeps blocks for port {port}, and they would go stale; "
+                f"choose another port, or have that user remove {path}"
+            ) from None
+
+
+class Witness:
+    """`token` is a digest of the directory's header."""
+
+    def __init__(self, listener: socket.socket, seat: Seat) -> None:
+        self._listener, self._seat, self._path = listener, seat, seat.path("witness")
+        self._tally = str(seat.path("tally"))
+        self._words = memoryview(b"")
+
+    @property
+    def ledger_words(self) -> memoryview:
+        return self._words[:LEDGER_WORDS]
+
+    def create(self, token: bytes, ledger_digest: int) -> None:
+        for path in (self._path, *_tallies(self._seat.name).values()):
+            path.unlink(missing_ok=True)
+        tally = Path(f"{self._tally}@0")
+        try:
+            tally.touch(0o600, exist_ok=False)
+            fd = os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+            with open(fd, "r+b", buffering=0) as file:
+                words = struct.pack("<QQ", ledger_digest, ledger_digest)
+                file.write((self._sealed(token, tally) + words).ljust(_BYTES, b"\0"))
+                self._map(fd)
         except OSError as error:
-            witness_path(listener).unlink()
-            raise OSError(error.errno, f"too little shared memory: {FOLDER} is full") from None
-        return _map_and_seal(fd, token)
+            for path in (self._path, tally):
+                path.unlink(missing_ok=True)
+            raise _full(error.errno) from None
+
+    def open(self, token: bytes) -> None:
+        """Raises Unproven unless `token` was the last to serve here."""
+        tallies = _tallies(self._seat.name)
+        with self._opened(_BYTES) as (fd, _):
+            if not tallies:
+                raise Unproven(f"{self._tally}@* is lost")
+            count, data = max(tallies), os.pread(fd, _BYTES, 0)
+            ahead = memoryview(data[TOKEN_BYTES:]).cast("Q")[_COUNT] - count
+            if data[:TOKEN_BYTES] != self._sealed(token, tallies[count]) or ahead not in (0, 1):
+                raise self._outdated()
+            self._map(fd)
+        self._words[_COUNT] = count
+
+    def read_earlier_format(self, token: bytes, may_be_unsealed: bool) -> memoryview:
+        """As `open`, but it only returns a copy of the ledger's words."""
+        with self._opened(_BYTES_BEFORE_VERSION_5) as (fd, status):
+            tokens = [digest(token, status.st_ino, status.st_ctime_ns, size=TOKEN_BYTES)]
+            if may_be_unsealed and status.st_mtime_ns == status.st_ctime_ns:  # nobody set it back
+                tokens.append(token)
+            data = os.pread(fd, status.st_size, 0)
+        if data[:TOKEN_BYTES] not in tokens:
+            raise self._outdated()
+        return memoryview(bytearray(data[TOKEN_BYTES:].ljust(8 * LEDGER_WORDS, b"\0"))).cast("Q")
+
+    def count_write(self) -> None:
+        """Call after a change that no backup may undo, and before anybody hears of it."""
+        count = self._words[_COUNT] = self._words[_COUNT] + 1
+        try:
+            os.rename(f"{self._tally}@{count - 1}", f"{self._tally}@{count}")
+        except OSError:  # a backup would now pass for current, unless the witness is another file
+            with suppress(OSError):
+                self._path.unlink()
+
+    @contextmanager
+    def _opened(self, size_bytes: int) -> Iterator[tuple[int, os.stat_result]]:
+        try:
+            fd = os.open(self._path, os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK)
+        except OSError:
+            why = f"another node has served this address since, or {self._path} is lost"
+            raise Unproven(why) from None
+        try:
+            if (status := os.fstat(fd)).st_uid != os.geteuid():
+                raise Unproven(f"{self._path} is not this node's")
+            if status.st_size != size_bytes:
+                raise self._outdated()
+            yield fd, status
+        finally:
+            os.close(fd)
+
+    def _outdated(self) -> Unproven:
+        return Unproven(
+            "another node has served this address since, "
+            f"or the directory or {self._path} is an earlier copy"
+        )
+
+    def _map(self, fd: int) -> None:
+        self._words = memoryview(mmap.mmap(fd, _BYTES))[TOKEN_BYTES:].cast("Q")
+        self._words[_NETWORK] = _network_of(self._listener)
+
+    def _sealed(self, token: bytes, tally: Path) -> bytes:
+        """A file system on a disk gives the number of a removed file to the next."""
+        files = [(path.lstat().st_ino, birth_time(path)) for path in (self._path, tally)]
+        return digest(token, *files[0], *files[1], size=TOKEN_BYTES)
 
 
-def open_witness(listener: socket.socket, token: bytes, may_be_unsealed: bool) -> memoryview:
-    """The ledger digest, if `token` was the last to serve here. Raises Unproven."""
-    path = witness_path(listener)
-    try:
-        fd = os.open(path, os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK)
-    except OSError:
-        raise Unproven(f"another node has served this address since, or {path} is lost") from None
-    try:
-        status = os.fstat(fd)
-        if (status.st_uid, status.st_size) != (os.geteuid(), _BYTES):
-            raise Unproven(f"{path} is not this node's")
-        tokens = [_sealed(token, status)]
-        if may_be_unsealed and status.st_mtime_ns == status.st_ctime_ns:  # nobody set it back
-            tokens.append(token)
-        if os.pread(fd, TOKEN_BYTES, 0) not in tokens:
-            raise Unproven(
-                "another node has served this address since, "
-                f"or the directory or {path} is an earlier copy"
-            )
-        return _map_and_seal(fd, token)
-    finally:
-        os.close(fd)
+def _full(code: int | None) -> OSError:
+    return OSError(code, f"too little shared memory: {seats.FOLDER} is full")
 
 
-def replace_token(listener: socket.socket, token: bytes) -> None:
-    with open(witness_path(listener), "r+b", buffering=0) as file:
-        _map_and_seal(file.fileno(), token)
+def _tallies(seat_name: str) -> dict[int, Path]:
+    """By their count. Only a restore makes more than one."""
+    paths = seats.FOLDER.glob(f"kvpact-tally-{seat_name}@*")
+    counts = {path.name.partition("@")[2]: path for path in paths}
+    return {int(count): path for count, path in counts.items() if count.isdecimal()}
 
 
-def _map_and_seal(fd: int, token: bytes) -> memoryview:
-    """Returns the ledger digest."""
-    view = memoryview(mmap.mmap(fd, _BYTES))
-    view[0] = view[0]  # the first write through a mapping may still move the change time
-    view[:TOKEN_BYTES] = _sealed(token, os.fstat(fd))
-    return view[TOKEN_BYTES:].cast("Q")
+def _network_of(listener: socket.socket) -> int:
+    """The kernel reuses the numbers of network namespaces, but from 5.14 has cookies too."""
+    with suppress(OSError):
+        return int.from_bytes(listener.getsockopt(socket.SOL_SOCKET, _SO_NETNS_COOKIE, 8), "little")
+    return int.from_bytes(digest(own_network(), size=8))
 
 
-def _sealed(token: bytes, status: os.stat_result) -> bytes:
-    return digest(token, status.st_ino, status.st_ctime_ns, size=TOKEN_BYTES)
+def _is_elsewhere(witness: Path, listener: socket.socket) -> bool:
+    """Whether its node is known to have run in another network."""
+    with suppress(OSError):
+        fd = os.open(witness, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+        with open(fd, "rb", buffering=0) as file:
+            network = os.pread(file.fileno(), 8, TOKEN_BYTES + 8 * _NETWORK)
+        return int.from_bytes(network, "little") not in (0, _network_of(listener))
+    return False
 
 
 def _overlaps(host: str, other: str) -> bool:

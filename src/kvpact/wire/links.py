@@ -117,6 +117,9 @@ class Network(Protocol):
     def clock(self) -> float:
         """Seconds on a clock that runs through pauses, and that all of a machine shares."""
 
+    def date(self) -> float:
+        """Unix time. Machines may disagree on it."""
+
     def dial(
         self,
         address: str,

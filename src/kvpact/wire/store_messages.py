@@ -20,6 +20,7 @@ MAX_OPEN_REQUESTS = 1024  # on a link: those that wait, and answers that are not
 SUCCESSOR_BYTES = 4
 TICKETS = 1 << 12
 CLOCK_TOLERANCE = 1.05  # for the rates of two machines' clocks
+RETIRED_A_PAGE = 4096
 MAX_HOLD_TAGS = 1024
 MAX_DESCRIPTION_CHARACTERS = 1024
 MAX_LISTED_IDENTITIES = 1024  # in one answer; each answer costs the node a pass over them all
@@ -38,6 +39,8 @@ FIXED_LIST, NEEDS_LEASE, PLACED_IN_LIST = 0, -1, -2  # the first two are for pla
 Ticket = Annotated[int, Meta(ge=1, le=TICKETS)]
 Address = Annotated[str, Meta(max_length=300)]
 Age = Annotated[float, Meta(ge=0, le=1e12)]  # seconds; no two machines' clocks are compared
+Time = Annotated[float, Meta(ge=-1e12, le=1e12)]  # seconds
+RetiredPage = Annotated[bytes, Meta(max_length=RETIRED_A_PAGE * ID_BYTES)]
 
 
 class Plain(Struct, array_like=True, gc=False):
@@ -224,11 +227,14 @@ class Release(Tagged, tag=4):
 
 
 class Drop(Tagged, tag=5):
-    """This write failed its checksum."""
+    """This write must not be served. With a `part`, that slice has failed its checksum, and the
+    write goes only if the node's own copy does too."""
 
     block: Id
     stamp: int
-    tenure: Tenure = FIXED_LIST
+    tenure: Tenure
+    part: Part | None = None
+    salt: int = 0  # what the slice's sum should be, with its checksum mixed into it again
 
 
 class Ping(Tagged, tag=6):
@@ -300,6 +306,27 @@ class Busy(Tagged, tag=28):
     paused. It is no progress."""
 
 
+class AskState(Tagged, tag=30):
+    """From an executor with a fixed list. The answer has a `State`."""
+
+    id: int
+    unix_s: Time  # the executor's date
+    retired_sum: Id = bytes(ID_BYTES)  # as in `State`, of the generations that it knows
+    skip: Annotated[int, Meta(ge=0, le=1 << 32)] = 0
+
+
+class State(Plain):
+    clock_s: Time
+    retired_sum: Id  # the XOR of the ids of all retired generations
+    retired: RetiredPage  # those after `skip`, unless the sums are equal
+
+
+class Retired(Tagged, tag=31):
+    """Other nodes of the fixed list have retired these generations. Not answered."""
+
+    generations: RetiredPage
+
+
 class Seen(Tagged, tag=15):
     """To a neighbour in a fixed list: `server` answered at `address`. It replies with `Sightings`,
     and sends them again with id 0 whenever another server appears there."""
@@ -307,31 +334,22 @@ class Seen(Tagged, tag=15):
     id: int
     address: Address
     server: Id
-    age_s: Age = 0.0
-    link_age_s: Age = 1e12  # as in `Displaced`
+    clock_s: Time  # the neighbour's, at that time
 
 
 class Sightings(Tagged, tag=16):
-    """The last two servers that answered at an address, the latest first."""
+    """The last two servers that answered at an address, and when; the latest first."""
 
     id: int
     address: Address
-    servers: Annotated[list[tuple[Id, Age]], Meta(max_length=2)]
-    link_age_s: Age = 1e12  # as in `Displaced`
+    servers: Annotated[list[tuple[Id, Time]], Meta(max_length=2)]
 
 
 class Displaced(Tagged, tag=17):
-    """Another server answered at this node's address, so its older blocks may be stale."""
+    """Another server answered at this node's address, so its older plain keys may be stale."""
 
     id: int
-    age_s: Age
-    link_age_s: Age = 1e12  # of this link as the sender has it; see `lateness_s`
-
-
-def lateness_s(sent_link_age_s: float, own_link_age_s: float) -> float:
-    """For at least how long a message was held up. Its news is that much older than it says, and
-    taken at its word would cost newer blocks. The sender counts from no later than the receiver."""
-    return max(own_link_age_s - sent_link_age_s * CLOCK_TOLERANCE, 0.0)
+    clock_s: Time  # the node's, at that time
 
 
 class Identify(Tagged, tag=18):
@@ -393,6 +411,7 @@ class Answer(Tagged, tag=10):
     final: bool = False  # of a claim: asking again would not change a RIVAL_WRITE
     rival_still_s: float = 1e12  # of a claim: since a rival that it waits for got any further
     rival_long_s: float | None = None  # likewise, since one had a long transfer under way
+    state: State | None = None
 
 
 class NodeStats(Struct, tag=11, array_like=True):
@@ -446,5 +465,6 @@ HIT_RATIOS = {
 
 
 BlockRequest = Put | Ask | Claim | Get | Lookup | Walk | Settle | Hold | Release | Withdraw | Drop
-NodeRequest = Ping | Echo | Identify | Seen | Displaced | Retire | AskStats | AskIdentities | AskMap
-Request = BlockRequest | NodeRequest
+ListRequest = AskState | Retired | Seen | Displaced
+NodeRequest = Ping | Echo | Identify | Retire | AskStats | AskIdentities | AskMap
+Request = BlockRequest | ListRequest | NodeRequest

@@ -25,6 +25,7 @@ class TcpNetwork:
         self.names = Names(loop)
         self.rng = Random()
         self.clock = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
+        self.date = time.time
 
     def dial(
         self,

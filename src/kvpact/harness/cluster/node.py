@@ -3,7 +3,7 @@
 import sys
 
 from kvpact.harness.cluster.process import Context, Process
-from kvpact.store.witness import FOLDER
+from kvpact.store.seats import FOLDER
 from kvpact.wire.address import split_address
 from kvpact.wire.query import node_stats
 from kvpact.wire.store_messages import NodeStats

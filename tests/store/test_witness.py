@@ -1,0 +1,124 @@
+"""The files in /dev/shm prove a directory current through all that changes none of their bytes, and
+never after a restore."""
+
+import json
+import mmap
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from durable import durable_node, files_of, put_header, restart, witness_of
+from raw import RawClient, block_id
+
+from kvpact.identity import digest
+
+A, OLD = block_id("a"), b"o" * 16
+
+
+@pytest.fixture
+def node(cluster, tmp_path):
+    node = durable_node(cluster, tmp_path / "data")
+    store(node, b"old")
+    return node
+
+
+def store(node, content):
+    with RawClient(node.address) as client:
+        client.store(A, content)
+
+
+def served(node):
+    with RawClient(node.address) as client:
+        return client.get(A, 3)
+
+
+@pytest.mark.parametrize("command", [["chmod", "600"], ["touch"], ["chown", str(os.geteuid())]])
+def test_a_change_of_times_or_modes_loses_no_block(node, tmp_path, command):
+    """On a disk, the kernel's write-back moves the times too."""
+    time.sleep(0.05)  # file times are coarse
+    subprocess.run([*command, *files_of(node.address), *(tmp_path / "data").iterdir()], check=True)
+    restart(node)
+    assert served(node) == b"old"
+
+
+@pytest.mark.parametrize("removes_others", [False, True])
+@pytest.mark.parametrize("since", ["a write", "a stand-in"])
+def test_a_backup_of_all_files_of_a_running_node_does_not_pass_for_current(
+    cluster, node, tmp_path, since, removes_others
+):
+    paths = [*files_of(node.address), *(tmp_path / "data").iterdir()]
+    saved = {path: path.read_bytes() for path in paths}
+    if since == "a write":
+        store(node, b"new")
+    node.kill()
+    if since == "a stand-in":
+        stand_in = cluster.add_node("1MiB", address=node.address)
+        stand_in.start()
+        stand_in.kill()
+    for path in set(files_of(node.address)) - saved.keys() if removes_others else ():
+        path.unlink()
+    for path, content in saved.items():
+        path.write_bytes(content)
+    node.start()
+    assert served(node) is None
+
+
+def test_a_directory_of_format_4_opens_whole(node, tmp_path):
+    node.kill()
+    data, witness = tmp_path / "data", witness_of(node.address)
+    header = json.loads((data / "kvpact.json").read_text()) | {"kvpact_data_version": 4}
+    del header["seat"]
+    put_header(data, text := json.dumps(header).encode())
+    os.truncate(witness, 32)
+    with open(witness, "r+b") as file, mmap.mmap(file.fileno(), 32) as mapped:
+        mapped[0] = mapped[0]
+        mapped[:16] = digest(digest(text), witness.stat().st_ino, witness.stat().st_ctime_ns)
+    for content in (b"old", b"new"):
+        restart(node)
+        assert served(node) == content
+        store(node, b"new")
+
+
+def in_a_container(cluster, address, *flags):
+    other = cluster.add_node("1MiB", *flags, address=address)
+    other.command[:0] = ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    other.start()
+    return other
+
+
+def run_beside(node, script):
+    """In its network, with `client` linked to it."""
+    opening = f"from raw import *; from kvpact.wire.store_messages import *; A = {A!r}\n"
+    opening += f"client = RawClient({node.address!r})\n"
+    command = ["nsenter", "-n", "-t", str(node.process.pid), sys.executable, "-c", opening + script]
+    subprocess.run(command, check=True, cwd=Path(__file__).parents[1])
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it enters another network")
+@pytest.mark.parametrize("durable", [False, True])
+def test_containers_with_one_inner_address_keep_their_own_blocks_and_retirements(
+    cluster, node, tmp_path, durable, own_network
+):
+    other = in_a_container(cluster, node.address, *["--data-dir", tmp_path / "other"] * durable)
+    run_beside(other, f"client.store(A, b'own'); client.ask(Retire(1, {OLD!r}))")
+    if durable:  # so it starts first
+        other.kill()
+        node.kill()
+        other.start()
+        run_beside(other, "assert client.get(A, 3) == b'own'")
+    restart(node)
+    assert served(node) == b"old"
+    with RawClient(node.address) as client:
+        client.store(A, b"new", generation=OLD)
+
+
+def test_a_stand_in_in_another_container_ends_the_proof(cluster, node, own_network):
+    node.kill()
+    other = cluster.add_node("1MiB", address=node.address)
+    other.command[:0] = ["unshare", "-rn", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    other.start()
+    node.start()
+    assert served(node) is None
