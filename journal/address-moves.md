@@ -33,6 +33,9 @@ The term was first 2 s. It is now 3.5 s, the least that outlasts a pause of 3 s 
 takes plain writes after 3.9 s, and `wait_ready`, which must cover that, waits 6 s for starting nodes in place of 5. A data
 directory keeps each term's end, so a restart within it loses nothing. The file needs no sync: an old copy has run out.
 
+It has since become 6.5 s, and single dials no longer count: see [K13](bugs/K13-pause-behind-a-name.md) and
+[K2](bugs/K2-address-returns-for-a-moment.md).
+
 A directory of release 0.2 has plain keys under their bare ids. The first term after the upgrade takes those over, unless
 a dial has found another node by then. They are as safe as that release left them.
 
@@ -83,4 +86,5 @@ Sightings travel as ages, since clocks are not compared. In 1 of 100,000 seeds o
 3 s, seemed that much newer, and made a restarted node drop good blocks. Each such message now also gives
 the age of its link. The receiver's own figure for that age, less the sender's, is a lower bound on the
 delay, and is added. A bound in the other direction would keep stale blocks, so the sender's figure is
-stretched by 5% for clock rates; on an old link that leaves little of the correction.
+stretched by 5% for clock rates; on an old link that leaves little of the correction. So news is now dated by
+its receiver's clock ([K11](bugs/K11-late-news.md)), and drops only plain keys ([K14](bugs/K14-spoiled-witness.md)).

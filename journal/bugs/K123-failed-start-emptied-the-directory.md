@@ -20,3 +20,6 @@ so ends in its set-up there; its first half passes.
 **An independent test of the fix** found one more late failure, a full `/dev/shm`, which the check now covers.
 Left as a lead: with `ulimit -v` a few MiB above what the check asks for, a thread once failed to start after
 the directory was emptied.
+
+That lead was real: with `--metrics` and a large `ulimit -s` it showed every time. The node now loads its modules first,
+and holds as many threads as its start needs while it opens the directory.

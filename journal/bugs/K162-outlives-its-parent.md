@@ -14,3 +14,7 @@ its own, has been adopted, and ends. This serves the harness's other processes t
 
 **Cost.** Two cases are left, in which the kernel keeps no trace of the first parent: a node that was started in a
 session of its own, and one that is adopted from within its session, as by a container's first process.
+
+**Looked at again.** A node that `setsid` started, and whose parent has gone, has the same parent, session, environment
+and descriptors as one that a service manager started in a session of its own. The first must end and the second must
+not. Only a parent that names itself could tell them apart, and that would be a new flag.

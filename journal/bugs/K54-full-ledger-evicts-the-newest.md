@@ -17,3 +17,8 @@ records were not used: they would come back from a restart as small segments, an
 **Cost.** Up to 512 cells stay free for rewriting. One case is left. If the ledger cannot hold a tenth of the
 capacity (blocks of 512 bytes from several ranks, one a call, or up to 2 KiB from 64 ranks), the longest unused go
 early, since the node would otherwise refuse every write for ever.
+
+**That case** is now fixed too. The ledger's file is five times as long, and the rest takes memory only when the node would
+otherwise evict a new block (`tests/store/test_growing_ledger.py`). That costs every directory 0.1% of its capacity for
+the marks, which a start reads, and 12.6% in address space. A directory that began before format 5 keeps its smaller
+ledger, and so does a node that has no memory to spare.

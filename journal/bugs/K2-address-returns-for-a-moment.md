@@ -1,0 +1,25 @@
+# K2: two nodes served one listed address
+
+**Found by.** A review of this journal, and an independent test of the checkers.
+
+**How it showed.** In 8 of 3,000 simulated runs the address returned to A for a moment, between two of B's dials.
+Both then served it.
+
+**Cause.** One dial renewed a term. So did a dial that found nobody, for 10 s, even if a firewall turned away only
+the node's own.
+
+**Fix.** Dials count only once they have found the same for over 0.8 s, which is the longest gap that a newcomer
+overlooks. A return that is long enough to renew A's term is thus long enough to begin B's wait again. Dials that
+find nobody no longer let a node serve: they only let it go on with its old keys if it finds itself within 10.8 s.
+
+**Test.** `tests/membership/test_simulated_moves.py`, with a new fault that aims such a return at the end of a cut.
+Before, 37 of 100 seeds had two owners; now 0 of 1,500 have. The rule that a silent dial counts only if later ones
+connect has gone, with its planted bug: a streak of 0.8 s implies it.
+
+**Cost.** A node that never runs for 0.8 s on end loses its term after 6.5 s.
+
+**What is left.** An address that leads different callers to different places. Let it lead A and one replica to A, and
+B and another replica to B, with no other node in reach. Each pair sees exactly a healthy store of one node, in which
+it must hit. No message passes between the pairs, so no rule can make one of them miss. That holds for a node's own IP
+address too. Where a neighbour of the list is in reach of both, it tells them ([address-moves.md](../address-moves.md)).
+A firewall that turns away only A's dials, while B takes over and leaves again within 10.8 s, is a case of this.
