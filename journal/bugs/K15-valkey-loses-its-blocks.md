@@ -14,7 +14,7 @@ the next holder. As in 0.2, a slot's keys get a new label before a write if any 
 counts is taken for a copy. Unlike 0.2, no clocks are compared and nobody vouches for the past.
 
 A verdict that comes while its slot is leaving waits in the library, and goes along with the label. One that comes
-after the handover is forwarded by the executor.
+after the handover is forwarded by the executor. A write's withdrawal goes the same ways, and outdates copies as a write does.
 
 Counting only the orders that succeed was not needed, and would not have covered the epoch.
 

@@ -426,6 +426,29 @@ def test_a_slot_that_its_holder_yields_waits_for_no_third_server(rig):
     assert rig.read(b, key)
 
 
+def test_a_copy_does_not_bring_a_withdrawn_write_back(rig):
+    a, b, _ = rig.servers
+    (key,) = rig.blocks(a)
+    assert rig.write(a, key)
+    rig.leave_copies(a, b, [key], "COPY")
+    rig.call(a, "drop", key, f"{rig.stamp:016x}")
+    rig.send_back(b, a, key)
+    assert not rig.settled_read(a, key)
+
+
+@pytest.mark.parametrize("steps", [("publish", "drop"), ("drop", "publish")])
+def test_a_write_that_is_withdrawn_while_its_slot_moves_is_never_served(rig, steps):
+    a, b, _ = rig.servers
+    (key,), stamp = rig.blocks(a), f"{1:016x}"
+    a.ask("HSET", write_key(key, 1), "slice", 1)
+    assert rig.call(a, "put", key, stamp, 1, "g")[0] == codes.STORED
+    rig.move(a, b, key, meanwhile=lambda: [rig.call(a, step, key, stamp) for step in steps])
+    rig.latest[key] = 1
+    assert not rig.settled_read(b, key)
+    rig.call(b, "publish", key, stamp)  # from a rank that is late
+    assert not rig.read(b, key)
+
+
 def test_a_reset_that_other_calls_hide_hides_no_migration(rig):
     a, b, _ = rig.servers
     (key,) = rig.blocks(a)

@@ -24,8 +24,8 @@ local function check_once()
   check_setup()
   checked = true
   for slot, verdicts in pairs(deferred) do
-    for write, verdict in pairs(owned[slot] and verdicts or {}) do
-      if pcall(steps[verdict[1]], verdict[2], verdict[3]) then verdicts[write] = nil end
+    for name, verdict in pairs(owned[slot] and verdicts or {}) do
+      if pcall(steps[verdict[1]], verdict[2], verdict[3]) then verdicts[name] = nil end
     end
     if not next(verdicts) then deferred[slot] = nil end
   end
@@ -181,10 +181,14 @@ function steps.hold(block, stamp)
   if claimed + keep(block .. stamp) == 0 then return ABSENT end
 end
 
--- The write failed its checksum.
+-- The write was stored, and has failed its checksum or been withdrawn.
 function steps.drop(block, stamp)
+  steps.publish(block, stamp) -- that verdict may be on its way, and must then change nothing
   local published, in_doubt = read_state(block)
-  if published == stamp then save(block, NO_STAMP, in_doubt) end
+  if published == stamp then
+    disown_copies(block, true)
+    save(block, NO_STAMP, in_doubt)
+  end
 end
 
 -- After a `pcall` on the block's keys has failed, for which only a move is an excuse.
@@ -198,7 +202,7 @@ end
 -- is turned away if there is one already. Most aborts are of writes that were turned away too.
 local function turn_away(block, stamp, arguments)
   local step, slot = arguments[1], slot_of(block)
-  if step ~= 'publish' and step ~= 'abort' then return MOVED end
+  if step ~= 'publish' and step ~= 'abort' and step ~= 'drop' then return MOVED end
   if step == 'abort' and arguments[4] ~= 'forwarded' and not complete.get(block .. stamp) then
     return STAGED
   end

@@ -8,7 +8,7 @@
 local turns -- by slot, how often it has been yielded
 local yielded -- by slot, what went to which ticket, since any number of executors may ask
 local unconfirmed -- true by slot, if it is held only on the word of an earlier release's library
-local deferred -- by slot and by write, the verdicts that came while the slot was on its way out
+local deferred -- by slot, the set of verdicts that came while the slot was on its way out
 
 function forget_slots()
   labels, uncopied, turns, yielded, unconfirmed, deferred = {}, {}, {}, {}, {}, {}
@@ -40,7 +40,9 @@ end
 -- A label, and after it the step, block and stamp of each verdict that has yet to be applied.
 local function legacy_of(slot)
   local words = {labels[slot]}
-  for _, verdict in pairs(deferred[slot] or {}) do words[#words + 1] = table.concat(verdict, ' ') end
+  for _, verdict in pairs(deferred[slot] or {}) do
+    words[#words + 1] = table.concat(verdict, ' ')
+  end
   return table.concat(words, ' ')
 end
 
@@ -69,7 +71,7 @@ end
 
 local function defer(slot, step, block, stamp)
   deferred[slot] = deferred[slot] or {}
-  deferred[slot][block .. stamp] = {step, block, stamp}
+  deferred[slot][step .. block .. stamp] = {step, block, stamp}
 end
 
 -- The arguments are a ticket, and a line for each slot that all have yielded to it: the slot, and

@@ -3,8 +3,8 @@
 --
 -- A migration that is abandoned leaves copies of keys on another server, and a later one can bring
 -- them into service. The library runs only when called, and cannot tell afterwards which keys went
--- where. So it keeps one rule: no write becomes complete under a label that a copy may bear. Before
--- such a write, the keys that are here get a new label. Every copy that counts is thus up to date.
+-- where. So it keeps one rule: no write is completed or dropped under a label that a copy may bear.
+-- Before that, the keys that are here get a new label. Every copy that counts is thus up to date.
 
 local KEYS_A_CALL = 5000 -- to relabel, which takes about 20 ms
 
@@ -61,9 +61,9 @@ local function relabel(slot, old)
 end
 
 -- Makes sure that no copy bears the label of the block's slot. False if this call has no time left.
-local function disown_copies(block)
+local function disown_copies(block, cannot_wait)
   local slot = slot_of(block)
   if not clustered or uncopied[slot] then return true end
-  if has_time_to_relabel() then relabel(slot, labels[slot]) end
+  if cannot_wait or has_time_to_relabel() then relabel(slot, labels[slot]) end
   return uncopied[slot]
 end
