@@ -19,3 +19,7 @@ tried in two forms, and both gave late completions ([deadline](../deadline.md)).
 for the others. That changes the agreement, and has not been tried.
 
 **Test.** `tests/simulated/test_healthy_if_absent.py`, expected to fail.
+
+**Weighed since, on paper.** An offload that would wait for a rival which itself waits could claim nothing meanwhile. Nobody would then wait for it, and
+this line would be two deep. But a line of ever longer prefixes of one chain would then send its slices one after another, and fail sooner than today,
+unless the longest went first.

@@ -70,6 +70,7 @@ class Backend:
 
 
 class Client:
+    has_unsent = False
     looking_up, answer_is_due, oldest_turn_s, busy_s = False, False, inf, -inf
 
     def __init__(self, node, backend, context):

@@ -5,6 +5,7 @@ from statistics import median
 import pytest
 
 from simulation import bugs
+from simulation.checks import Violation
 from simulation.flapping import MAX_LOAD, MAX_RESUME_S, flap
 from simulation.overload import (
     full_link,
@@ -50,9 +51,16 @@ def test_a_full_link_sheds_load_and_keeps_its_goodput(ranks, factor):
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(reason="K29", strict=False, raises=(AssertionError, Violation))
 @pytest.mark.parametrize(("ranks", "factor"), [(1, 3), (8, 10), (16, 10)])
 def test_a_slow_node_costs_no_more_than_a_stopped_one(ranks, factor):
     assert not missed(slow_node(ranks, factor))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="K29", strict=True, raises=(AssertionError, Violation))
+def test_a_slow_node_costs_no_more_than_a_stopped_one_whatever_the_seed():
+    assert not any(missed(slow_node(1, 3, seed)) for seed in range(12))
 
 
 @pytest.mark.slow

@@ -6,7 +6,9 @@ import pytest
 from planted import assert_caught
 
 from kvpact import Kind
+from kvpact.wire.store_messages import Release
 from simulation import bugs
+from simulation.clock import Clock
 from simulation.ending import conclude
 from simulation.faults import Faults
 from simulation.scenarios import simulate
@@ -39,3 +41,23 @@ def test_late_slices_hide_no_newer_write(seed):
 
 def test_they_do_if_a_node_obeys_old_links():
     assert_caught(bugs.old_links_are_obeyed, "saved means readable", partial(run, ranks=1), 5)
+
+
+def test_a_link_that_was_cut_as_a_reload_ended_works_once_it_has_healed():
+    """Nothing answers a reload's receipt, and TCP would next repeat it 12.6 s after the cut."""
+    setup = Setup(ranks=1, slice_sizes=(256 << 10,), backs_off=True)
+    with running(Clock(0), setup) as world:
+        world.wait_healthy()
+        [replica], [node], keys = world.replicas, world.nodes, world.fresh_keys(1)
+        world.store_plain(replica, keys)
+
+        def cut_at_receipt(link, frame):
+            if frame.tag == Release.__struct_config__.tag:
+                world.network.spy = None
+                world.network.cut(replica.ranks[0].name, node.name, 6.5)
+
+        world.network.spy = cut_at_receipt
+        assert world.finish(world.start(replica, Kind.RELOAD, keys)).ok
+        assert world.network.spy is None
+        world.clock.run(world.clock.now + 9.5)
+        assert world.finish(world.start(replica, Kind.RELOAD, keys)).ok

@@ -240,6 +240,10 @@ class NodeClient(Protocol):
     def busy_s(self) -> float:
         """When the node last said that it is behind with its requests."""
 
+    @property
+    def has_unsent(self) -> bool:
+        """Whether the node's machine lacks some message that gets no answer."""
+
     def probe(self) -> None:
         """Open the links that are lacking, and make a round trip. It may be called again while one
         is under way, which a client can take as a reason to try a second path."""

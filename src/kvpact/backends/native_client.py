@@ -161,6 +161,11 @@ class NativeClient:
     def oldest_turn_s(self) -> float:
         return next(iter(self._frames_s.values()), inf)
 
+    @property
+    def has_unsent(self) -> bool:
+        link = self._link
+        return link is not None and link.progress() - link.received < link.written
+
     def trickles(self) -> bool:
         link, now = self._link, self._network.loop.now
         return bool(link and self._receiving and self._pace.trickles(link.received, now))

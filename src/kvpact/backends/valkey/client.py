@@ -48,7 +48,7 @@ class Cluster(Protocol):
 
 
 class ValkeyClient:
-    answer_is_due = False
+    answer_is_due = has_unsent = False
     oldest_turn_s, busy_s = inf, -inf
 
     def __init__(

@@ -29,6 +29,7 @@ from kvpact.timing import (
     LONGEST_WAIT_S,
     NODE_SILENCE_S,
     OPENING_S,
+    OVERDUE_S,
     QUIET_S,
     STILL_S,
     SWEEP_S,
@@ -245,6 +246,10 @@ class Nodes:
                 self._check(node, now)
             elif node.contact.due(now, alone and bool(node.owed)):
                 self._probe(node)
+            elif node.linked and node.client.has_unsent:
+                # If it went into a cut, TCP retries it ever more slowly, and all later work waits.
+                if now - node.heard_s > OVERDUE_S:
+                    self._probe(node)
             elif node.address not in self.shares:
                 del self._watched[node.address]
         if now >= self._sweep_s and len(self.members) > SMALL_STORE_NODES:

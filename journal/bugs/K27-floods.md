@@ -1,0 +1,14 @@
+# K27: In simulated floods goodput falls under 90%
+
+**Open.** No fix has been tried.
+
+**Found by** the simulation: `python -m simulation --scenario flooded --seed 2`, and seed 5.
+
+**How it shows.** Seed 2 stores 79% of the nodes' capacity at three times the load. Release 0.4 stores 78%.
+
+**Cause, as far as it is known.** Little is wasted: the nodes' links carry 60-90%, and 82% on average. This seed also caps the replicas' links, at the same
+total as the nodes'. So 90% needs nearly every link on both sides full at once, and each node hands out turns without knowing of the others'.
+
+**Late seeds.** Seeds 300,000 to 300,599 pass, with a longest wait of 1.65 s. That is too few to show a rate of a few in 100,000.
+
+**Test.** `tests/known_bugs/test_by_design.py`, expected to fail.

@@ -1,0 +1,15 @@
+# K29: Completions take over 2 s behind a node's queue
+
+**Open.**
+
+**Found by** the runs at fleet scale, and by a test that passed or failed with the simulation's random draws.
+
+**How it shows.** In `slow_node(1, 3)` one node's link drops to 16 blocks a second. Of seeds 0 to 11, seven have a call that waits for over 2 s, three
+have a reload p99 of 0.6-1.2 s, and two pass. Seed 0, which the test used, is one of those. Release 0.4 is the same on the four seeds that were compared.
+
+**Cause.** A node admits a wait of up to 4 s, since chance makes queues of seconds on a link that is 90% used, and promise 7 lets none of that be shed.
+It cannot tell that from a link that a fault has slowed. And one reload of that test takes 0.5 s on the slow link, against a target of 50 ms more than a miss.
+So a seed can pass only if next to no reload hits on that node.
+
+**Test.** `tests/simulated/test_load.py`, over twelve seeds, is expected to fail. The test beside it, which lets that node's own transfers take 4.5 s,
+passes on seed 0. Two of its seeds 0 to 7 take 4.53 s and 4.99 s.
