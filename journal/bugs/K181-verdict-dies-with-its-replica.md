@@ -38,3 +38,10 @@ This holds for any protocol. Designs that were weighed against it:
 - Leaving the verdict with other nodes or etcd. The same cut can hide those too.
 
 A node that is away for over 10 minutes after its writer has ended is left in the same doubt.
+
+## Two more ways to lose a verdict
+
+An independent test of the core suspected both, and the simulation showed them. Their tests are in `tests/simulated/test_verdict_delivery.py`.
+
+- A `close()` in a signal handler stopped the executor without waiting for open offloads. It now ends as it does when its rank has died.
+- A successor sent its inherited verdicts only once some node was linked. If the only node was sick and its prober dead, none ever was. It now probes for itself.

@@ -209,6 +209,34 @@ def test_a_rewrite_that_all_ranks_report_undecided_leaves_the_stored_write(twice
         assert served(world) is first
 
 
+def test_a_successor_that_outlives_the_prober_tells_the_only_node():
+    with key_stored(ranks=3) as (world, writer, _):
+        at_first_verdict(world, lambda: cut_from_node(world, writer, 8))
+        offload = world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
+        world.clock.run(world.clock.now + 4)
+        [standing] = writer.ranks[0].executor._service._nodes._view.nodes.values()
+        heir = writer.ranks[2 if standing.prober == 1 else 1]
+        Faults(world).crash_executor_now(heir, 0)
+        world.clock.run(world.clock.now + 1.5)
+        for rank in writer.ranks:
+            if rank is not heir:
+                rank.crash(60)
+        world.clock.run(world.clock.now + 5)
+        assert offload.ok and served(world) is offload
+
+
+def test_ranks_that_all_close_in_a_signal_handler_leave_no_write_in_doubt():
+    with key_stored(ranks=3) as (world, writer, _):
+        world.network.slow(writer.ranks[0].name, 1, 0.02)
+        offload = world.start(writer, Kind.OFFLOAD, KEYS)
+        until(world, lambda: world.history.deliveries.hosts_of(offload))
+        world.clock.run(world.clock.now + 0.025)
+        for rank in writer.ranks:
+            rank._block(lambda _, api: api._calls.halt())
+        world.clock.run(world.clock.now + 2)
+        assert world.nodes[0].stats().staged_writes == 0
+
+
 def test_ranks_that_share_a_shard_keep_no_verdicts_for_a_node_that_was_sent_nothing():
     with key_stored(ranks=3, ranks_a_shard=3, nodes=2) as (world, writer, _):
         node, clock = world.nodes[0], world.clock

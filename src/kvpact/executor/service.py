@@ -109,7 +109,7 @@ class Service:
         self._readiness_stale = True
         self._tick_s = self._frozen_s = 0.0
         self._stop_by_s: float | None = None
-        self._abandoned_s: float | None = None  # when the rank ended without closing
+        self._abandoned = False  # the rank has ended without closing
 
         rank, size = config.rank, len(config.ranks)
         roster = msgpack.decode(channel.roster.get() or _encode(()), type=Roster)
@@ -177,7 +177,7 @@ class Service:
         the executor has ended."""
         now, operations = self._loop.now, self.operations
         self._turns += 1
-        if self._abandoned_s is None:
+        if not self._abandoned:
             for handle, request in self.scheduler.requests():
                 self._on_request(handle, request)
         if now >= self._tick_s:
@@ -188,20 +188,18 @@ class Service:
             operations.work()
         self._advance()
         self._note_debts()
-        if self._abandoned_s is not None:
+        if self._stop_by_s is not None:
+            # If all ranks end together, nobody else would decide the offloads that are open.
             in_doubt = any(operation.call.kind == OFFLOAD for operation in operations.open.values())
-            return TICK_S if in_doubt and now < self._abandoned_s + GOSSIP_S else None
-        # The store must have this rank's verdicts before the links go.
-        if self._stop_by_s is not None and (now >= self._stop_by_s or not self._nodes.owes):
-            return None
+            if now >= self._stop_by_s or not (in_doubt or self._nodes.owes):
+                return None
         ticks = not self._spares_cores and (operations.open or not self._idle())
         return min(self._tick_s if ticks else self.member.heartbeat_s, operations.due_s) - now
 
     def rank_ended(self) -> None:
-        """If all ranks have, nobody else would decide the offloads whose writes are complete. So
-        the executor ends only once it has their verdicts, which then go to the courier."""
-        if self._abandoned_s is None:
-            self._abandoned_s = self._loop.now
+        """The executor then ends as it does at a close."""
+        if not self._abandoned:
+            self._abandoned, self._stop_by_s = True, self._loop.now + GOSSIP_S
             self._on_request(0, Cancel(None))
 
     def link_up(self, greeting: Greeting) -> None:

@@ -237,14 +237,15 @@ class Nodes:
                     batches = [b for line in node.lines for b in (*line.waiting, *line.flying)]
                     self._lose([batch for batch in batches if self.withdraw(batch, TICK_S)])
 
-    def tick(self, alone: bool) -> None:
-        """While the rank is `alone`, it may never hear from its peers that a node has healed."""
+    def tick(self, alone: bool, owes_unsent: bool) -> None:
+        """While the rank is `alone`, it may never hear from its peers that a node has healed. So it
+        probes where it owes a verdict, and everywhere if it has yet to work out where that is."""
         now = self._loop.now
         self.backend.tick()
         for node in list(self._watched.values()):
             if node.waiting:
                 self._check(node, now)
-            elif node.contact.due(now, alone and bool(node.owed)):
+            elif node.contact.due(now, alone and (owes_unsent or bool(node.owed))):
                 self._probe(node)
             elif node.linked and node.client.has_unsent:
                 # If it went into a cut, TCP retries it ever more slowly, and all later work waits.

@@ -99,7 +99,7 @@ class Transfers:
     def tick(self, verdicts_can_come: bool) -> None:
         """A replica that cannot reach verdicts holds no writes, so that others may write them."""
         self.verdicts.tick()
-        self.nodes.tick(alone=not verdicts_can_come)
+        self.nodes.tick(alone=not verdicts_can_come, owes_unsent=not self.verdicts.idle)
         waiting, self._awaiting_map = self._awaiting_map, []
         for unrouted in waiting:
             if unrouted in unrouted.task.batches:
