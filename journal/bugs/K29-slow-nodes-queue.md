@@ -13,3 +13,4 @@ So a seed can pass only if next to no reload hits on that node.
 
 **Test.** `tests/simulated/test_load.py`, over twelve seeds, is expected to fail. The test beside it, which lets that node's own transfers take 4.5 s,
 passes on seed 0. Two of its seeds 0 to 7 take 4.53 s and 4.99 s.
+On real processes, one run of `tests/known_bugs/test_under_load.py` had 8 late completions among 1,534.
