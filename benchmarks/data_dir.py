@@ -49,6 +49,7 @@ def session_of(index):
     network = SimpleNamespace(
         loop=SimpleNamespace(now=0.0),
         rng=random.Random(),
+        date=time.time,
         accept=lambda listener, purpose, admit, opened, addresses: opened_by.append(opened),
     )
     opened_by = []
