@@ -1,0 +1,12 @@
+# K25: an executor once grew from 381 to 754 MB
+
+**Not shown again.** Found in a bench of the chat trace. K69 or K70 may have been the cause, but nothing proves that.
+
+| Run, on three cores | Result |
+|---|---|
+| `kvpact bench --trace CHAT --split 10 --speed 40 --ranks 1 --slice-bytes 4KiB`, to its end: 36,000 operations | The rule `growth` holds |
+| The same with 2 ranks for 60 s, with one node paused for 20 s and the other for 3 s | It holds |
+| 2 ranks that each make 1.5 million matches, offloads and lookups in 90 s, as fast as they can, with a node paused from 40 to 65 s | Private memory of the larger executor: 14 MB at first, 38 MB at 40 s, and 52 MB from 50 s to the end |
+| `--rate 200000 --plain-keys --request-blocks 2` | No evidence: the load generator fell behind, and made almost no calls |
+
+**Test.** `tests/known_bugs/test_under_load.py` has the case, which passes.
