@@ -27,6 +27,7 @@ Single runs of 30 s on a busy machine. The same rig stores about 3,200 blocks wh
 | And at most two requests of a kind in flight to a busy node | 396-444 | 0-24 | 0 |
 | And reloads turned away too | 3,504 | 0 | 0 |
 | That, without the limit of two (kept) | 4,188 | 0 | 0 |
+| As it ships, in two runs while the machine was less busy | 14,688-15,108 | 0 | 0 |
 
 **Test.** `tests/faults/test_busy_node.py`, `tests/client/test_shedding.py` and `tests/simulated/test_starved.py`. A simulated round takes
 no time, so only the first shows `Busy`.

@@ -9,6 +9,6 @@
 **Cause, as far as it is known.** Little is wasted: the nodes' links carry 60-90%, and 82% on average. This seed also caps the replicas' links, at the same
 total as the nodes'. So 90% needs nearly every link on both sides full at once, and each node hands out turns without knowing of the others'.
 
-**Late seeds.** Seeds 300,000 to 300,599 pass, with a longest wait of 1.65 s. That is too few to show a rate of a few in 100,000.
+**Late seeds.** None of 1,100 seeds completed late, and the longest wait was 1.81 s. That is too few to show a rate of a few in 100,000.
 
 **Test.** `tests/known_bugs/test_by_design.py`, expected to fail.
