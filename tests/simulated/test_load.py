@@ -1,6 +1,6 @@
 """A store that flaps, or that has more work than it can take. All times are simulated."""
 
-from statistics import median
+from statistics import mean, median
 
 import pytest
 
@@ -72,7 +72,8 @@ def test_a_slow_node_costs_other_work_no_more_than_a_stopped_one(ranks, factor):
 def test_reloads_get_most_of_a_link_that_offloads_would_fill():
     assert reloads_behind_offloads() > 1.2
     with bugs.reloads_have_no_priority():
-        assert reloads_behind_offloads() < 1.02  # equal shares, give or take one reload
+        # Equal shares. A single run is off by up to a fifth, either way.
+        assert mean(map(reloads_behind_offloads, range(8))) < 1
 
 
 def test_a_reload_beside_a_queue_of_offloads_has_the_whole_of_its_own_direction():
