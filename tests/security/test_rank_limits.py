@@ -86,10 +86,11 @@ def next_status(link, phase):
 def form_epoch(link, fake, real):
     """Play the other rank of two until an epoch runs, and return its roster."""
     ticket, seen = (fake.incarnation, 0), (fake.incarnation + real.incarnation) % 2**63
-    theirs = next_status(link, Phase.SETTLED).ticket
+    # A new process speaks first. Until it has, its peer does not know that the last one is gone.
+    link.send(Status(Phase.SETTLED, (), ticket, seen, NO_BALLOT))
     if fake.rank:
-        link.send(Status(Phase.SETTLED, (), ticket, seen, NO_BALLOT))
         return next_status(link, Phase.RUNNING).roster
+    theirs = next_status(link, Phase.SETTLED).ticket
     link.send(Status(Phase.RUNNING, (ticket, theirs), ticket, seen, NO_BALLOT))
     return (ticket, theirs)
 
@@ -100,6 +101,7 @@ def form_epoch(link, fake, real):
 def test_a_peer_that_talks_nonsense_never_stops_an_executor(cluster, victim, rounds=40):
     replica, rng = cluster.replica(2), random.Random(victim)
     executor, real = replica.ranks[victim], own_greeting(replica, victim)
+    gone = own_greeting(replica, 1 - victim)  # the fakes pass for its successors
     replica.ranks[1 - victim].close()
     roster, op_id = (), 0
     messages = Nonsense(
@@ -119,7 +121,7 @@ def test_a_peer_that_talks_nonsense_never_stops_an_executor(cluster, victim, rou
     with socket.create_server(split_address(replica.addresses[1 - victim])) as listener:
         listener.settimeout(20)
         for _ in range(rounds):
-            fake = structs.replace(real, rank=1 - victim, incarnation=rng.getrandbits(60) + 1)
+            fake = structs.replace(gone, incarnation=rng.getrandbits(60) + 1)
             if victim:
                 link = answer_call(listener, msgpack.encode(fake))
             else:
@@ -137,5 +139,6 @@ def test_a_peer_that_talks_nonsense_never_stops_an_executor(cluster, victim, rou
                 link.send_last(b"".join(map(encode_frame, [*batch, mangle(rng, batch[0])])))
             assert all(len(done.verdicts) == len(done.keys) for done in executor.poll())
             assert executor.stats().executor_restarts == 0
+    assert op_id > rounds // 2, "too few rounds got as far as the nonsense"
     replica.ranks[1 - victim] = replica.open_rank(1 - victim)
     assert still_works(replica)
