@@ -22,12 +22,16 @@ was wrong: it need refuse only until the caller says which run it is.
 - `switch_generation(None, same_weights=True)` is the caller's word that all ranks hold the same weights. It is not
   counted, makes the rank level, and ends its being astray. So does a given name.
 
+An independent test then showed that a restarted rank was still not compared after its peers had given that word. A name
+for which a rank has vouched now counts as used at the next update.
+
 **Test.** `tests/client/test_private_switches.py`, with the case that undid the first attempt.
 `tests/simulated/test_private_updates.py` has ranks take updates at any pace: 23 of its 24 seeds mixed weights before.
 
 **Cost.** A caller that repeats a switch, or lets updates overlap while it makes calls, has no cache until it gives its
 word. The old rule got over that at a later update. Of 400 simulated runs with a private replica, whose updates can be
-milliseconds apart, 32 needed it. The tokens between ranks have more fields.
+milliseconds apart, 32 needed it. So has one whose replica makes no call under one name, and then makes one in the middle of the
+next update: that looks just like a repeated switch, and the old rule stored a mixed block there. The tokens between ranks have more fields.
 
 **What is left.** Two things that only the caller knows.
 

@@ -106,3 +106,16 @@ def test_a_restarted_rank_is_waited_for_at_the_next_update(cluster):
     all_say(replica, "switch_generation(None) on rank 0")
     switch(replica, 0)  # to new weights, which rank 1 has yet to load
     assert not stores(replica)
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_a_restarted_rank_that_was_vouched_for_is_waited_for_at_the_next_update(cluster, first):
+    replica = cluster.replica(2, generation=None)
+    assert stores(replica)
+    replica.ranks[1].close()
+    replica.ranks[1] = replica.open_rank(1)
+    switch(replica, 0, same_weights=True)
+    switch(replica.wait_ready(), first)
+    assert not stores(replica)
+    switch(replica, 1 - first)
+    assert stores(replica)

@@ -132,6 +132,10 @@ class Generations:
         self._channel.words[GENERATION_RETIRED] = 0
         own = b"" if name else self._random_bytes(ID_BYTES)
         token = structs.replace(self._token, own=own, visit=visit)
+        token.vouched = same_weights and not name
+        # The caller's word shows that the ranks were level, as a call under their name would.
+        if not token.vouched and (private := self._read_private()).vouched:
+            token.spent, token.level = private.tokens, private.level
         switches = token.count.switches + 1
         if name:
             token.count = Count(token.count.opening, switches, generation_id(name), switches)

@@ -147,6 +147,7 @@ class Token(Struct, array_like=True):
     count: Count = Count()
     level: Level = ()  # when a private name was last used
     astray: bool = False  # its count no longer says which weights it has
+    vouched: bool = False  # its last switch said that all ranks hold the same weights
 
 
 class PrivateName(Struct, array_like=True):
@@ -158,6 +159,7 @@ class PrivateName(Struct, array_like=True):
     awaited: tuple[int, ...] = ()  # or else the ranks that have yet to switch
     visits: dict[bytes, int] = {}  # by `Token.visited`, the highest of any peer, unless that is 0
     level: Level = ()  # if `tokens` make a name
+    vouched: bool = False  # for that name, by some rank
     caught_up: Count | None = None  # if this rank is behind, the count that would make it level
     uneven: bool = False  # every rank has switched, but not equally often
     astray: tuple[int, ...] = ()  # those of `awaited` for which a plain switch will not do

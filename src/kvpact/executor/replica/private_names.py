@@ -121,5 +121,5 @@ class PrivateNames:
             awaited = awaited or set(caught_up)
         name.awaited = tuple(sorted(awaited.union(name.astray)))
         if not name.awaited:
-            name.tokens = tokens
+            name.tokens, name.vouched = tokens, any(token.vouched for token in ranks)
             name.level = tuple((token.count.opening, token.count.switches) for token in ranks)
