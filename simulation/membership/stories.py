@@ -209,8 +209,11 @@ def succession(world):
     world.join()
     clock.run(clock.now + LOST_S + 8)
     world.restore(backup, 6)
+    # They may reach etcd before the newcomer, whose first call goes to a silent member.
+    late_s = world.rng.choice([1.5, 0, -1])
+    world.nodes[-1].cut(6 + world.rng.choice([0, CALL_TIMEOUT_S]))
     for node in founders:
-        clock.after(6 + 1.5, world.start, node, True)
+        clock.after(6 + late_s, world.start, node, True)
     clock.run(STORM_S + CALM_S)
     _require_service(world, "the store did not come back after a restore")
 

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 from kvpact.identity import generation_id
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.lease import Applicant
-from kvpact.membership.registry import DRAIN, NODES, Change, retire
+from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, Change, retire
 from kvpact.membership.timing import LEASE_OVER_S
 from kvpact.wire.store_messages import NEEDS_LEASE, dated
 from simulation.checks import Violation
@@ -110,7 +110,10 @@ class World:
         self.operator.commit(Change(put={DRAIN + node.address: b""}))
 
     def retire(self):
-        self.operator.commit(retire(self.snapshot(), generation_id(str(self.generation)), b""))
+        change = retire(self.snapshot(), generation_id(str(self.generation)), b"")
+        if self.generation % 2:  # as releases up to 0.3 do, so that nodes read the whole list
+            change = Change(put={**change.put, LAST_RETIRED: b""})
+        self.operator.commit(change)
         self.retired_s[self.generation] = self.clock.now + LEASE_OVER_S
         self.generation += 1
 

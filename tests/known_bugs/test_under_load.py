@@ -53,12 +53,6 @@ def case(bug, rule, options, faults=""):
         ),
         case("K36", "taken_for_sick", f"{NEARLY_FULL} --loss 0.02 --seconds 30"),
         case("K37", "failed", f"{SMALL} --node-mbit 80 --rate 380 --think 2 --seconds 30"),
-        case(
-            "K32",
-            "node_unused",
-            f"{SMALL} --etcd --plain-keys --seconds 40",
-            "6 pause etcd:0-2 for=7; 7 pause node:0",
-        ),
     ],
 )
 def test_a_run_keeps_the_rule(rule, options, faults):

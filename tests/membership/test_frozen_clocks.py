@@ -12,8 +12,9 @@ from proxy import UP, Proxy
 
 from kvpact.membership.rank_clocks import RankClocks
 from kvpact.membership.timing import LEASE_S
-from simulation.membership import simulate
-from simulation.membership.stories import freezes
+from simulation.checks import Violation
+from simulation.membership import World, simulate
+from simulation.membership.stories import FORMED_S, freezes
 
 
 @pytest.mark.parametrize(
@@ -73,3 +74,20 @@ def test_a_rank_with_an_old_map_reads_no_replaced_write_from_a_thawed_node(
     until_s = time.monotonic() + LEASE_S
     while time.monotonic() < until_s:
         assert hits(stale, "new") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="it is the block's only holder")
+def test_a_machine_that_is_put_back_from_a_snapshot_at_once_serves_no_replaced_write():
+    world = World(0)
+    try:
+        world.clock.run(FORMED_S)
+        world.everywhere(world.write)
+        node, blocks = world.nodes[0], dict(world.nodes[0].directory.blocks)
+        world.clock.run(FORMED_S + 1)
+        world.everywhere(world.write)
+        node.directory.blocks = blocks
+        world.clock.run(FORMED_S + 2)
+        world.everywhere(world.read, 0)  # which checks each hit
+    finally:
+        for node in world.nodes:
+            node.end()

@@ -16,6 +16,7 @@ from simulation.membership import World, simulate
 from simulation.membership.stories import (
     FAILOVER_S,
     FORMED_S,
+    RECOVERY_S,
     restore,
     stand_ins,
     succession,
@@ -115,6 +116,13 @@ def test_a_process_of_etcd_that_was_seen_before_a_restore_proves_nothing(world, 
                 world.read(node, block, world.clock.now, 0)
 
 
+def test_a_pause_just_after_etcds_answer_is_not_taken_for_an_outage(world):
+    node, now = world.nodes[0], world.nodes[0].now()
+    snapshot = world.snapshot()
+    node.keeper.observe(snapshot, now, now + 9, ())
+    assert not node.keeper._answer("", snapshot).saw_outage
+
+
 def test_a_joint_restart_waits_for_a_node_that_is_still_loading(world):
     slow, *others = world.living()
     for node in world.living():
@@ -139,7 +147,7 @@ def test_nodes_keep_their_plain_keys_whoever_is_missing_if_etcd_never_stopped(se
 
 
 @pytest.mark.xfail(
-    strict=True, reason="the others cannot tell it from their eviction and a restore of etcd"
+    strict=True, raises=AssertionError, reason="it equals their eviction and a restore of etcd"
 )
 def test_a_node_that_dies_during_a_restart_of_all_of_etcd_costs_only_its_own_plain_keys(world):
     before, dead = world.snapshot().map, world.nodes[0]
@@ -177,7 +185,7 @@ def test_a_store_keeps_older_releases_out_once_all_its_nodes_are_upgraded():
             node.end()
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="no node is up that knows of the restore")
+@pytest.mark.xfail(strict=True, raises=Violation, reason="no node or rank knows of the restore")
 def test_a_backups_nodes_serve_no_replaced_write_while_their_successor_is_down(world):
     founders, backup = world.living(), world.etcd.backup()
     for node in founders:
@@ -213,3 +221,30 @@ def test_a_node_serves_no_placed_key_that_a_stand_in_wrote_again_while_etcd_was_
 )
 def test_containers_that_take_turns_at_a_socket_serve_no_replaced_write(seeds):
     assert all(simulate(seed, story=stand_ins)["placed hit"] for seed in seeds)
+
+
+@pytest.mark.parametrize(
+    "restarts",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="the silent node may be behind a short break",
+            ),
+        ),
+    ],
+    ids=["paused", "all restarted"],
+)
+def test_plain_keys_return_in_time_if_a_node_falls_silent_while_etcd_is_away(world, restarts):
+    silent, *others = world.living()
+    world.etcd.down_until_s = healed_s = world.clock.now + 7
+    if restarts:
+        world.restore(world.etcd.backup(), 7)
+        for node in others:
+            world.restart(node, 2, with_blocks=True)
+    world.clock.after(1, silent.lose_power)
+    world.clock.run(healed_s + RECOVERY_S)
+    assert all(node.fence.leased for node in world.living())

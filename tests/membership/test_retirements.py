@@ -137,3 +137,12 @@ def test_a_generation_that_the_first_release_retired_is_known():
     link = SimpleNamespace(call=lambda path, request, _: server.call(path, request))
     Etcd(link, "s", time.monotonic).commit(Change(put={RETIRED + FIRST.hex(): b"name"}))
     assert Etcd(link, "s", time.monotonic).snapshot().retired == {FIRST}
+
+
+@pytest.mark.parametrize("is_right", [True, False])
+def test_a_restart_reads_them_all_again_only_if_its_memory_does_not_fit(busy_etcd, is_right):
+    busy_etcd.open().commit(registry.retire(busy_etcd.open().snapshot(), FIRST, b"name"))
+    node, busy_etcd.sent = busy_etcd.open(), 0
+    node.start_from(frozenset(busy_etcd.retired | (set() if is_right else {digest("lost")})))
+    assert node.snapshot().retired == busy_etcd.retired | {FIRST}
+    assert (busy_etcd.sent < 10) == is_right

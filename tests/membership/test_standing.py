@@ -6,7 +6,7 @@ import time
 
 import pytest
 from cluster import eventually
-from membership.blocks import KEYS, settled_hits, store_all
+from membership.blocks import KEYS, hits, settled_hits, store_all
 from membership.conftest import answers
 from membership.test_history import back_up
 
@@ -96,7 +96,9 @@ def test_a_store_that_was_founded_anew_is_not_undone_by_a_backup_of_the_old_one(
     store.admin.wait_even(2, 30)
     store_all(replica, "new", 40)
     restore()
-    time.sleep(LEASE_OVER_S)
+    until_s = time.monotonic() + LEASE_OVER_S
+    while time.monotonic() < until_s:
+        hits(replica, "new")  # which checks each
     assert settled_hits(store.replica(), "new", 30) == 0
 
 

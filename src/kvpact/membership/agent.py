@@ -127,6 +127,7 @@ class Agent:
         node.fence_with(self._fence, self._obstacle)
         node.note_retired = self._note_retired
         if (last := self._keeper.remembered) and last.map:
+            etcd.start_from(last.retired)
             self._follow_retirements(last)
             held = self._keeper.permit, last.retired, last.map.store_id(self._location.name)
             self._keeper.resumes_s = lease_clock() + ROUND_S
@@ -233,7 +234,7 @@ class Agent:
         memory = structs.replace(
             memory, host_name=self._host_name, leased_until_s=self._leased_until_s
         )
-        if last := memory.last:
+        if (last := memory.last) and not self._confirmed <= last.retired:
             last = structs.replace(last, retired=last.retired | self._confirmed)
             memory = structs.replace(memory, last=last)
         self._file.save(memory)

@@ -54,6 +54,10 @@ class Etcd:
         self._last: tuple[ReplyHeader, str | None, Snapshot] | None = None
         self._bulk: Entries = {}  # the map, which is large
 
+    def start_from(self, retired: frozenset[bytes]) -> None:
+        """Or a node that restarts could be evicted before it had read them all again."""
+        self._retired = RetiredReader(retired)
+
     def snapshot(self, node: str | None = None) -> Snapshot:
         """The keys as they were at some moment of this call: all of them, or what `node` needs
         for its own lease. Large values are sent only when they have changed."""

@@ -37,7 +37,7 @@ from kvpact.membership.registry import (
 )
 from kvpact.membership.silences import Silences
 from kvpact.membership.storemap import MAX_ERAS, StoreMap
-from kvpact.membership.timing import LEASE_OVER_S, RESTART_S, ROLL_CALL_S
+from kvpact.membership.timing import LEASE_OVER_S, OBJECTION_S, RESTART_S, ROLL_CALL_S
 from kvpact.membership.trail import Trail
 
 MAX_OTHER_STORES = 8
@@ -165,6 +165,11 @@ def close_roll_call(
     remembered = any(answer.remembers for answer in answers.values())
     vouched = (unbroken and remembered) or any(answer.within_lease for answer in answers.values())
     if (snapshot.restored or (absent and not vouched)) and waited_s <= patience_s:
+        return None
+    # A node that joined after a backup is no member, but may know better. Behind a proxy that hides
+    # etcd's processes, nodes that were serving do not wait for it, or every short break would.
+    may_be_new = snapshot.processes or not any(answer.interrupted for answer in answers.values())
+    if current and current.era and may_be_new and not vouched and waited_s <= OBJECTION_S:
         return None
     all_vouch = vouched or (not absent and all(answers[node].remembers for node in members))
     proof_may_come = remembered and snapshot.processes and waited_s <= LEASE_OVER_S

@@ -156,9 +156,11 @@ class LeaseKeeper:
             or gone_back
         ):
             self._incarnation, self.lease = "", Lease()
-        # Only if etcd itself stands still does a node's key outlast a lease.
-        longest_break_s = LEASE_S if address in snapshot.alive else RECOVERY_S + ALIVE_TTL_S
-        self._saw_outage |= self._has_served and now - self._asked_s > longest_break_s
+        # Only if etcd itself stands still does a node's key outlast a lease. That counts up to the
+        # question, since the node may have been paused after the answer.
+        outlasted = address in snapshot.alive and asked_s - self._asked_s > LEASE_S
+        was_long = now - self._asked_s > RECOVERY_S + ALIVE_TTL_S
+        self._saw_outage |= self._has_served and (outlasted or was_long)
         self._asked_s, self._restored_revision = asked_s, restored_revision
         self._slow_snapshots = self._slow_snapshots + 1 if now - asked_s > SLOW_S else 0
         self._is_slow |= self._slow_snapshots > 1

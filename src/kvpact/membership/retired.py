@@ -23,10 +23,11 @@ ReadPage = Callable[[str, int], Page]
 
 
 class RetiredReader:
-    def __init__(self) -> None:
+    def __init__(self, remembered: frozenset[bytes] = frozenset()) -> None:
+        """What an earlier process `remembered` is used only where that saves calls."""
         # For which `_known` is right. An absent marker says nothing: release 0.1 wrote none.
         self._marker = UNKNOWN
-        self._known: frozenset[bytes] = frozenset()
+        self._known = remembered if len(remembered) > PAGE_KEYS else frozenset()
         # A reading of all of them goes on where it failed, so that it ends even on a busy etcd.
         self._paged: set[bytes] = set()
         self._next_name = ""

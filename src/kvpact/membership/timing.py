@@ -31,6 +31,8 @@ SLOW_S: Final = ALIVE_TTL_S / 5
 ROLL_CALL_S: Final = 2 * RECOVERY_S
 """A roll call waits no longer for a node that keeps turning up and never answers. Two short breaks
 in a row fit in it."""
+OBJECTION_S: Final = 2 * CALL_TIMEOUT_S + ROUND_S
+"""A node that is up has reached an etcd that is back by then, past two silent members."""
 
 assert LONGEST_ROUND_S < CALL_TIMEOUT_S, "every node has read a new map within a call's time"
 assert CALL_TIMEOUT_S < ALIVE_TTL_S - LONGEST_ROUND_S, "a call lost as a break ends evicts no node"
