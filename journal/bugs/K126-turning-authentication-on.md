@@ -24,6 +24,9 @@ emptied the plain keys, and evicted the rest.
 so, and then for 60 s. The plain keys are kept by the fix of [K12](K12-death-during-an-outage.md). A login that was
 turned down is not tried again for 2.5 s.
 
+Probes first began after 3 s of silence. A node that had just got its lease then evicted one that was restarted in
+those 3 s, in 6 of 60 seeds. They now begin at once, unless over 64 nodes are silent.
+
 **Test.** `tests/membership/test_logins.py`, with a real etcd and the story `new_login`.
 
 **Cost.** The plain keys of a node that is locked out fail until it is restarted or drained. If it dies, its share

@@ -8,7 +8,7 @@ waited only 5 s for the last ones, and plain keys started empty.
 **Cause.** A key that outlasts a lease shows that etcd stood still. One node was paused just after etcd had answered,
 so that old answer seemed to show this.
 
-**Fix.** The time counts up to the question.
+**Fix.** The time counts up to the question, and the key must be the same one.
 
 **Test.** `tests/membership/test_restores.py`.
 

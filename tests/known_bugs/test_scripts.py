@@ -12,7 +12,7 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 SCRIPTS = sorted(Path(__file__).with_name("scripts").glob("k*.py"))
-RACES = {"K11", "K14", "K19", "K24"}  # timing decides these
+RACES = {"K24"}  # timing decides these
 ENGINES = {"vllm": ".venv-vllm-0.31.0", "sglang": ".venv-sglang"}
 # Nodes keep files in /dev/shm by their address, so each script has its own, and its own network.
 PRIVATE = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 2; exec "$@"'

@@ -98,6 +98,7 @@ class LeaseKeeper:
         self._is_slow = False  # at some time since it last served
         self._asked_s = -inf
         self._restored_revision = 0
+        self._key = 0  # the revision of its key under ALIVE, as last seen
         self._salted: tuple[object, ...] = ()  # what the salts below were made from
         self._salts = self.lease.salts
         self._alert_until_s = -inf  # after a map another is likely, so it reads etcd more often
@@ -156,9 +157,10 @@ class LeaseKeeper:
             or gone_back
         ):
             self._incarnation, self.lease = "", Lease()
-        # Only if etcd itself stands still does a node's key outlast a lease. That counts up to the
-        # question, since the node may have been paused after the answer.
-        outlasted = address in snapshot.alive and asked_s - self._asked_s > LEASE_S
+        # Only if etcd itself stands still does a node's key outlast a lease. The node itself may
+        # have been paused after an answer, and have made a new key since.
+        key, self._key = self._key, snapshot.revisions.get(ALIVE + address, 0)
+        outlasted = 0 < key == self._key and asked_s - self._asked_s > LEASE_S
         was_long = now - self._asked_s > RECOVERY_S + ALIVE_TTL_S
         self._saw_outage |= self._has_served and (outlasted or was_long)
         self._asked_s, self._restored_revision = asked_s, restored_revision

@@ -21,6 +21,8 @@ from kvpact.membership.registry import ALIVE, NODES, Snapshot
 from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, LEASE_OVER_S, LEASE_S, RESTART_S
 from kvpact.timing import RECOVERY_S
 
+MAX_EARLY_PROBES = 64
+
 
 class Silences:
     def __init__(self) -> None:
@@ -75,8 +77,10 @@ class Silences:
 
     def suspects(self) -> list[str]:
         """The nodes for which a probe could change the wait."""
-        early_s = LEASE_S - 2 * CALL_TIMEOUT_S  # so that a slow name look-up delays no eviction
         silent_s = self._silent_s().items()
+        # Soon enough that a slow name look-up delays no eviction. If they are few, at once, so that
+        # one which is locked out is heard before it is restarted.
+        early_s = LEASE_S - 2 * CALL_TIMEOUT_S if len(silent_s) > MAX_EARLY_PROBES else -inf
         return [n for n, s in silent_s if early_s < s <= RECOVERY_S or n in self._locked_out_s]
 
     def _silent_s(self) -> dict[str, float]:

@@ -10,6 +10,7 @@ from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from kvpact.harness.cluster.node import Node
 from kvpact.harness.cluster.process import START_TIMEOUT_S, Context, Process, reserve_port
 from kvpact.harness.cluster.relay import Relay
 from kvpact.harness.errors import HarnessError
@@ -65,15 +66,18 @@ class LocalEtcd:
 
         return Admin(parse_location(self.url))
 
-    def wait_formed(self, nodes: int, among: Collection[str] = ()) -> None:
+    def wait_formed(self, nodes: int, among: Collection[Node] = ()) -> None:
         """Waits until this many nodes serve equal shares, less those `among` them that stay out
-        because they were drained."""
+        because they were drained. The rest are asked too, since an etcd that has just started
+        still has the keys of their last processes."""
         deadline_s = time.monotonic() + START_TIMEOUT_S
         while time.monotonic() < deadline_s and all(m.alive for m in self.members.values()):
             with contextlib.suppress(TimeoutError, ConnectionError):
                 admin = self.admin()
-                drained = admin.snapshot().unwanted.intersection(among)
-                return admin.wait_even(nodes - len(drained), timeout_s=0)
+                unwanted = admin.snapshot().unwanted
+                wanted = [node for node in among if node.address not in unwanted]
+                if not any(node.stats().obstacle for node in wanted):
+                    return admin.wait_even(nodes - len(among) + len(wanted), timeout_s=0)
             time.sleep(POLL_GAP_S)
         raise HarnessError(f"the store did not form in etcd:\n{self._context.log_tail()}")
 

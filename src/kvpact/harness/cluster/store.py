@@ -69,7 +69,7 @@ class LocalStore(contextlib.ExitStack):
         """Returns when every node serves its share."""
         start_all(self.processes)
         if self.etcd:
-            self.etcd.wait_formed(len(self.nodes), [node.address for node in self.nodes])
+            self.etcd.wait_formed(len(self.nodes), self.nodes)
 
 
 @contextlib.contextmanager
