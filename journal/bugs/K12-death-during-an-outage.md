@@ -12,7 +12,11 @@ each member's `/metrics` names it and its start time. Nodes that hold a lease li
 the roll finds a listed process still running, with a leader, etcd cannot have been restored, and no member's word
 is needed. That covers a pause, a partition and a lost quorum.
 
-**Cost.** Three nodes each read one member's metrics every 5 s, about 150 kB. One more key. If there is no proof and
+An independent test of the fix wrote a dump of old keys into a running etcd, and got replaced writes. So the list
+names the revision of a key that is written only once. Behind a balancer, five looks could also miss the
+surviving member, so the caller now goes on looking.
+
+**Cost.** Three nodes each read one member's metrics every 5 s, about 150 kB. Two more keys. If there is no proof and
 a member is back empty, plain keys return 5 s later than they did.
 
 **What is left.** Every member of etcd restarts. Take nodes A, B and C, and two runs:

@@ -31,3 +31,9 @@ those 3 s, in 6 of 60 seeds. They now begin at once, unless over 64 nodes are si
 
 **Cost.** The plain keys of a node that is locked out fail until it is restarted or drained. If it dies, its share
 waits 60 s.
+
+**An independent test of the fix** found that a locked-out node was awaited even if it served nothing, and that it
+stalled a drain. Now only one that serves placed keys is awaited, and a drain passes it over.
+
+**What is left.** A node that is locked out cannot announce its restart. If it is down for over 5 s while the first
+node with the login starts, that one evicts it, as after a crash.

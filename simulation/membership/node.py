@@ -23,7 +23,7 @@ class DataDirectory:
         self.blocks, self.retired, self.memory = {}, set(), Memory()
         self.arena_id, self.clock_rate = arena_id, 0  # a machine's processes share a clock
 
-    def retire(self, generation):
+    def retire(self, generation, most):
         self.retired.add(generation)
 
 

@@ -7,7 +7,7 @@ import time
 
 import pytest
 from cluster import eventually
-from membership.blocks import KEYS, settled_hits, store_all
+from membership.blocks import KEYS, hits, store_all
 from membership.test_standing import real, stop
 
 from kvpact.membership import client
@@ -19,7 +19,7 @@ from kvpact.wire.address import resolve_secret
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.tcp import TcpNetwork
-from simulation.membership import simulate
+from simulation.membership import World, simulate
 from simulation.membership.stories import SILENT_FAILOVER_S, new_login
 
 WRITE = {"success": [{"request_delete_range": {"key": b"nothing"}}]}
@@ -182,7 +182,7 @@ def test_a_login_that_changes_before_the_nodes_have_it_costs_no_block(
         stop(node)
         node.env |= {"KVPACT_ETCD_USER": "root", "KVPACT_ETCD_PASSWORD": password}
         node.start()
-    assert settled_hits(replica, "a", 30) == len(KEYS)
+    eventually(lambda: hits(replica, "a") == len(KEYS), 30)
 
 
 @real
@@ -203,3 +203,21 @@ def test_ranks_that_start_together_on_one_machine_share_one_login(store_alone, u
 
     eventually(all_have_the_map, 30)
     assert len(logins) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it could not announce its restart")
+def test_locked_out_nodes_that_are_restarted_together_wait_for_the_slower():
+    world = World(0)
+    try:
+        world.clock.run(3)
+        before, (slow, *others) = world.snapshot().map, world.living()
+        for node in world.living():
+            node.locked_out = True
+        world.clock.run(20)
+        for node in slow, *others:
+            world.restart(node, 20 if node is slow else 1, with_blocks=True)
+        world.clock.run(60)
+        assert world.snapshot().map == before
+    finally:
+        for node in world.nodes:
+            node.end()

@@ -123,6 +123,21 @@ def test_a_pause_just_after_etcds_answer_is_not_taken_for_an_outage(world):
     assert not node.keeper._answer("", snapshot).saw_outage
 
 
+def test_old_keys_that_are_written_into_a_running_etcd_bring_back_no_replaced_write(world):
+    (*sleepers, knower), keys = world.living(), world.etcd.backup()._keys
+    for node in sleepers:
+        node.pause(2 * FAILOVER_S)
+    world.clock.run(world.clock.now + 2 * FAILOVER_S - 1)
+    assert world.everywhere(world.write)
+    knower.alive = False
+    steps = [{"request_delete_range": {"key": key}} for key in world.etcd._keys]
+    for key, (pair, lease) in keys.items():
+        steps += [{"request_put": {"key": key, "value": pair.value}}] * (not lease)
+    world.etcd.call("kv/txn", {"success": steps})
+    world.clock.run(world.clock.now + 2 * FAILOVER_S)
+    assert not any(world.read(n, b, world.clock.now, 0) for n in sleepers for b in world.blocks)
+
+
 def test_a_joint_restart_waits_for_a_node_that_is_still_loading(world):
     slow, *others = world.living()
     for node in world.living():

@@ -110,19 +110,23 @@ def test_a_drain_does_not_wait_for_a_node_whose_probation_never_ends():
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_a_drain_does_not_wait_for_a_node_that_is_restarting(seed):
+@pytest.mark.parametrize("locked_out", [False, True])
+def test_a_drain_does_not_wait_for_a_node_that_is_restarting(seed, locked_out):
     world = World(seed)
     try:
         world.join()
         world.clock.run(3)
         resting, leaver = world.rng.sample(world.living(), 2)
         share = world.snapshot().map.shares()[resting.address]
-        resting.stop_for_restart()
+        resting.locked_out = locked_out
+        if not locked_out:
+            resting.stop_for_restart()
+        world.clock.run(6)
         world.drain(leaver)
         world.clock.run(3 + RECOVERY_S)
         shares = world.snapshot().map.shares()
         assert leaver.address not in shares and shares[resting.address] == share
-        world.start(resting, with_blocks=True)
+        world.restart(resting, 0, with_blocks=True)
         world.clock.run(3 + 2 * RECOVERY_S)
         snapshot = world.snapshot()
         assert storemap.is_even(snapshot.map, snapshot.capacities(sorted(shares)))

@@ -2,14 +2,16 @@
 
 A restore takes a new process. So nodes that hold a lease list, in etcd, the processes that they
 find running. A restored etcd lists only processes that have ended, or that have lost their peers.
+Old keys can also be written into a running etcd. That gives each a new revision, so the list
+names the revision of a key that is never written again.
 Pure: no I/O and no clock.
 """
 
 from collections.abc import Callable
 from math import inf
 
-from kvpact.membership.registry import MAP, PROCESSES, Change, Snapshot
-from kvpact.membership.timing import LEASE_S
+from kvpact.membership.registry import ANCHOR, MAP, PROCESSES, Change, Snapshot
+from kvpact.membership.timing import HURRIED_ROUND_S, LEASE_S
 
 MAX_LISTED = 16
 FIRST_LOOKS = 5  # in quick succession, one for each member that an etcd is likely to have
@@ -25,7 +27,7 @@ class Continuity:
         self._looks, self._looked_s, self._under_way = 0, -inf, False
 
     def hurry(self) -> None:
-        """After a break, which may have been a restart of etcd."""
+        """After a break, in which etcd may have restarted, and while proof is wanted."""
         self._looks = 0
 
     def look(self, look: Look, clock: Callable[[], float]) -> None:
@@ -37,21 +39,29 @@ class Continuity:
                 self._running = dict([*others, (process, (began_s, clock()))][-MAX_LISTED:])
             self._under_way = False
 
-        is_due = self._looks < FIRST_LOOKS or began_s > self._looked_s + LEASE_S
-        if is_due and not self._under_way:
+        gap_s = HURRIED_ROUND_S if self._looks < FIRST_LOOKS else LEASE_S
+        if began_s > self._looked_s + gap_s and not self._under_way:
             self._looks, self._looked_s, self._under_way = self._looks + 1, began_s, True
             look(found)
 
     def is_proved(self, snapshot: Snapshot, registered_s: float) -> bool:
         """Only a look since the node registered is sure to be about the etcd of this snapshot."""
-        running = self._running
+        running = self._running if snapshot.listed_at == _anchor_revision(snapshot) else {}
         return any(running[name][0] >= registered_s for name in running.keys() & snapshot.processes)
 
     def listing(self, snapshot: Snapshot, asked_s: float) -> Change | None:
         """For a node that holds a lease by this whole snapshot. A process that it saw only after
         asking for that may be a restored etcd's."""
         seen = [name for name, (_, at_s) in self._running.items() if 0 < asked_s - at_s < LEASE_S]
-        if snapshot.is_full or not (new := [p for p in seen if p not in snapshot.processes]):
+        new = [name for name in seen if name not in snapshot.processes]
+        is_outdated = snapshot.processes and snapshot.listed_at != _anchor_revision(snapshot)
+        if snapshot.is_full or not (new or is_outdated):
             return None
-        listed = " ".join([*snapshot.processes, *new][-MAX_LISTED:])
-        return Change(snapshot.unchanged(MAP, PROCESSES), {PROCESSES: listed.encode()})
+        if ANCHOR not in snapshot.revisions:
+            return Change(snapshot.unchanged(ANCHOR), {ANCHOR: b""})
+        listed = " ".join([_anchor_revision(snapshot), *[*snapshot.processes, *new][-MAX_LISTED:]])
+        return Change(snapshot.unchanged(MAP, ANCHOR, PROCESSES), {PROCESSES: listed.encode()})
+
+
+def _anchor_revision(snapshot: Snapshot) -> str:
+    return str(snapshot.revisions.get(ANCHOR, 0))

@@ -55,8 +55,8 @@ class MapEditor:
         # which needs takers for all its ranges and cannot wait for a probation that may never end.
         draining = not wanted.keys() >= set(current.nodes)
         expected = [] if draining else on_probation
-        # Nor does a drain wait for a node that is restarting, which can take its part later.
-        resting = _restarting_owners(snapshot, current) if draining else []
+        # Nor does a drain wait for a node that is restarting or locked out.
+        resting = self._resting_owners(snapshot, current) if draining else []
         takers = [node for node in wanted if node not in resting] or list(wanted)
         state = (current.version, current.stamps[-1:], wanted, takers, silent, expected)
         self.busy = state != self._at_rest or bool(on_probation)
@@ -67,6 +67,11 @@ class MapEditor:
             return _publish(snapshot, new, _purpose(current, new, wanted))
         self._at_rest = state
         return None
+
+    def _resting_owners(self, snapshot: Snapshot, current: StoreMap) -> list[str]:
+        restarting = [node for node, record in snapshot.records.items() if record.away_s]
+        shares = current.shares()
+        return [node for node in (*restarting, *self._silences.locked_out()) if shares.get(node)]
 
     def _create(self, snapshot: Snapshot) -> Change | None:
         """Nodes that start together share the first map, with no ramp."""
@@ -126,11 +131,6 @@ class MapEditor:
 def _on_probation(snapshot: Snapshot, current: StoreMap) -> list[str]:
     outside = snapshot.alive.difference(current.nodes, snapshot.unwanted)
     return [n for n, record in snapshot.records.items() if record.on_probation and n in outside]
-
-
-def _restarting_owners(snapshot: Snapshot, current: StoreMap) -> list[str]:
-    shares = current.shares()
-    return [n for n, record in snapshot.records.items() if record.away_s and shares.get(n)]
 
 
 def _wanted(snapshot: Snapshot, current: StoreMap, on_probation: list[str]) -> list[str]:

@@ -316,6 +316,8 @@ class LeaseKeeper:
             key = WAITING + address
             return Change(snapshot.unchanged(key, NODES + address), {key: json.encode(answer)})
         if calls:
+            if snapshot.processes:  # a balancer may lead to the same member many times in a row
+                self.continuity.hurry()
             unbroken = self.continuity.is_proved(snapshot, now - self._silences.alive_s(address))
             return close_roll_call(snapshot, address, self._silences, self.rng, unbroken)
         return None

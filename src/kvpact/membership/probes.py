@@ -65,10 +65,9 @@ def connect_over(network: TcpNetwork, address: str, done: Callable[[Finding], No
     """A `Connect`. A reset is no refusal: a proxy gives one for a broken link too."""
 
     def answered(answer: NodeStats | Refusal) -> None:
-        cause = answer.reason if isinstance(answer, Refusal) else answer.obstacle
-        if answer == REFUSED:
-            done(Finding.REFUSED)
+        if isinstance(answer, Refusal):  # so it serves nothing, whatever the cause
+            done(Finding.REFUSED if answer == REFUSED else Finding.NOTHING)
         else:
-            done(Finding.LOCKED_OUT if LOCKED_OUT in cause else Finding.NOTHING)
+            done(Finding.LOCKED_OUT if LOCKED_OUT in answer.obstacle else Finding.NOTHING)
 
     ask_peer(network, address, b"", AskStats(0), NodeStats, answered)

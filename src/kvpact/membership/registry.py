@@ -13,6 +13,7 @@ MAP = "map"
 OPENED = "opened"  # the last handover whose givers have all let go, and then perhaps NEEDS
 RESTORED = "restored"  # a node has seen etcd go back in time; nobody serves until a new era
 PROCESSES = "processes"  # of etcd itself: see `continuity`
+ANCHOR = "anchor"  # written once, so a new revision shows that the keys were put back by hand
 NODES = "nodes/"  # a node's record, rewritten whenever its key under ALIVE is made
 ALIVE = "alive/"  # vanishes with an etcd lease, about two seconds after its node falls silent
 WAITING = "waiting/"  # the node is alive, but nobody has vouched for this etcd to it yet
@@ -72,6 +73,7 @@ class Snapshot:
     unheard: frozenset[str]  # those of them that may still serve placed keys
     last_retired: bytes
     processes: tuple[str, ...] = ()  # if it is whole
+    listed_at: str = ""  # the revision of ANCHOR for which they were listed
     retired: frozenset[bytes] = frozenset()
     is_full: bool = False  # etcd answers, but lets no node register
 
@@ -139,7 +141,7 @@ def small_keys(node: str | None) -> list[tuple[str, int]]:
     prefix (0 for all). ALIVE comes first, since its count is wanted."""
     shared = OPENED, RESTORED, LAST_RETIRED
     if node is None:
-        return [(key, 0) for key in (ALIVE, WAITING, NODES, DRAIN, PROCESSES, *shared)]
+        return [(key, 0) for key in (ALIVE, WAITING, NODES, DRAIN, PROCESSES, ANCHOR, *shared)]
     own = [prefix + node for prefix in (ALIVE, WAITING, NODES, DRAIN)]
     return [(ALIVE, EDITORS), (WAITING, MAX_VOUCHED), *((k, 0) for k in (*own, *shared))]
 
@@ -153,6 +155,7 @@ def read_snapshot(entries: Entries, whole: bool, alive_count: int) -> Snapshot:
             under.setdefault(prefix + slash, {})[name] = value
     opened, _, protocol = entries.get(OPENED, (b"0", 0))[0].partition(NEEDS)
     try:
+        listed_at, *processes = entries.get(PROCESSES, (b"", 0))[0].decode().split(" ")
         return Snapshot(
             whole,
             {key: revision for key, (_, revision) in entries.items()},
@@ -167,7 +170,8 @@ def read_snapshot(entries: Entries, whole: bool, alive_count: int) -> Snapshot:
             frozenset(under[DRAIN]),
             frozenset(node for node, value in under[DRAIN].items() if value == UNHEARD),
             entries.get(LAST_RETIRED, (b"", 0))[0],
-            tuple(entries.get(PROCESSES, (b"", 0))[0].decode().split()),
+            tuple(processes),
+            listed_at,
         )
     except (DecodeError, ValueError) as error:
         raise ValueError(f"its keys in etcd are not a kvpact store's: {error}") from None

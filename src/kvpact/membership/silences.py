@@ -14,7 +14,7 @@ A node that etcd has locked out is waiting for a restart with a new login. So it
 long as it says so, and then for as long as a restart may take.
 """
 
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Container, Iterable
 from math import inf
 
 from kvpact.membership.registry import ALIVE, NODES, Snapshot
@@ -74,6 +74,9 @@ class Silences:
         silent_s = self._silent_s()
         broken = {n for n in silent_s if silent_s[n] <= RECOVERY_S and n not in self._refusing}
         return broken | (silent_s.keys() & self._locked_out_s)
+
+    def locked_out(self) -> Collection[str]:
+        return self._locked_out_s.keys()
 
     def suspects(self) -> list[str]:
         """The nodes for which a probe could change the wait."""
