@@ -306,8 +306,11 @@ def test_losing_all_of_etcd_for_a_minute_loses_no_block(store_on_three, fault, h
 
 def test_a_node_restarted_without_its_store_serves_none_of_it(store, cluster, capsys):
     (node,) = store.nodes(1)
-    replica, listed = store.replica(), cluster.replica(ranks=1, store=node.address)
-    assert not any(listed.run("offload", KEYS[:1], [0]).ok)
+    replica, listed = store.replica(), cluster.replica(ranks=1, store=node.address, ready=False)
+    with pytest.raises(TimeoutError, match=node.address):
+        listed.ranks[0].wait_ready(3)
+    assert not any(listed.submit("offload", KEYS[:1], [0])[0].result(10).ok)
+    assert node.stats().slices_in == 0
 
     assert main(["drain", node.address, "--store", store.url]) == 2
     assert "no other node" in capsys.readouterr().err
