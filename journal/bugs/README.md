@@ -2,22 +2,51 @@
 
 One file for each bug that has been worked on: who found it, how it showed, its cause, its fix, its test and what
 the fix cost. *Open* means that some or all of it is among the [known issues](../../README.md#known-issues).
-[Not yet attempted](unattempted.md) has the others.
+[Another page](unattempted.md) has the others.
 
 | Id | State | Bug |
 |---|---|---|
 | [K1](K1-reused-name.md) | Open | A label or id that is used again stores slices of two attempts |
+| [K2](K2-address-returns-for-a-moment.md) | Open | Two nodes served one listed address |
+| [K3](K3-valkey-serves-a-replaced-write.md) | Open | Valkey serves a replaced write, in seven ways |
 | [K4](K4-restore-unnoticed.md) | Open | A restored etcd went unnoticed, and replaced writes were served |
+| [K5](K5-frozen-clock-with-etcd.md) | Open | A machine that was frozen with its clock served replaced writes |
+| [K5](K5-frozen-listed-node.md) | Open | A node that was frozen with its clock served replaced writes |
+| [K6](K6-listed-node-without-its-files.md) | Open | A node that had lost its files took a retired generation again |
 | [K6](K6-retirements-missed-or-forgotten.md) | Open | A retirement missed a node, or a listed node forgot it |
+| [K6](K6-valkey-forgets-retirements.md) | Open | Retirements on Valkey were forgotten, slow, or refused |
 | [K7](K7-stored-twice.md) | Open | Two `if_absent` offloads of one key are both `stored` |
 | [K8](K8-private-switch-put-off.md) | Open | Ranks with different weights share a private name |
 | [K9](K9-killed-node-loses-stored-writes.md) | Fixed | A killed node lost writes that were reported stored |
 | [K10](K10-read-after-stored.md) | Fixed | A reload right after `stored` misses |
+| [K11](K11-late-news.md) | Fixed | Late news of an address made a restarted node drop good blocks |
 | [K12](K12-death-during-an-outage.md) | Open | A node that dies while etcd is away costs all nodes their plain keys |
+| [K13](K13-pause-behind-a-name.md) | Open | A node behind a name or a proxy forgot its plain keys after 3 s away |
+| [K14](K14-spoiled-witness.md) | Fixed | A node restarted empty though nothing had happened to its blocks |
+| [K15](K15-valkey-loses-its-blocks.md) | Open | Valkey loses its blocks at a reshard, a reset, or an order that moves nothing |
 | [K16](K16-lost-fork-point.md) | Open | A match stops short after a node has lost a fork point |
 | [K17](K17-replicas-own-links.md) | Open | Offloads were shed where the replicas' own links were the limit |
+| [K18](K18-crowd-of-callers.md) | Open | A node that a thousand ranks dialled at once was silent for up to 34 s |
+| [K19](K19-starved-cores.md) | Fixed | On starved cores, blocks fail as `node_unhealthy`, and far less is stored |
 | [K20](K20-slow-seal.md) | Fixed | On slow links, ranks kept each other from sealing an epoch |
+| [K21](K21-trickling-links.md) | Fixed | A link that trickles holds operations, and their rivals, without bound |
+| [K22](K22-no-majority.md) | Open | Without a majority, a rank waits without bound or ends `undecided` |
+| [K23](K149-valkey-jobs-keep-their-slots.md) | Fixed | Ended work on Valkey kept its slots, and a failed migration its hash slots |
+| [K24](K24-directory-on-a-disk.md) | Open | A directory on a disk could kill its node, and makes it slow to exit |
+| [K25](K25-executor-grew.md) | Open | An executor once grew from 381 to 754 MB |
+| [K26](K26-other-users.md) | Open | With no secret, any local user could read and replace blocks |
+| [K27](K27-floods.md) | Open | In simulated floods goodput falls under 90% |
+| [K28](K28-cut-link-found-dead-late.md) | Fixed | A cut link is found dead seconds after it has healed |
+| [K29](K29-slow-nodes-queue.md) | Open | Completions take over 2 s behind a node's queue |
+| [K30](K35-flood-outlasts-its-load.md) | Open | Floods that linger, late deadlines, and lossy links |
+| [K31](K31-slow-submits.md) | Open | A submit can take over 1 ms |
+| [K32](K32-slow-recovery-with-etcd.md) | Open | Recovery took over 10 s when etcd and a node failed together |
+| [K33](K33-heir-missed-the-last-map.md) | Fixed | Placed keys failed while etcd was away, if it went just after an eviction |
 | [K34](K34-long-line.md) | Open | Healthy `if_absent` offloads fail as `rival_write` after 1.6 s in line |
+| [K35](K35-flood-outlasts-its-load.md) | Open | Floods that linger, late deadlines, and lossy links |
+| [K36](K35-flood-outlasts-its-load.md) | Open | Floods that linger, late deadlines, and lossy links |
+| [K37](K37-failures-with-no-fault.md) | Open | Single operations have failed with no fault |
+| [K38](K38-burst-loses-its-tail.md) | Fixed | A burst of offloads that share plain keys loses its tail |
 | [K39](K39-pause-taken-for-a-queue.md) | Open | A recovering node gets more than its share |
 | [K40](K40-late-bytes-on-an-old-link.md) | Fixed | Late bytes on an old link brought a replaced write back |
 | [K41](K41-failed-switch-keeps-serving.md) | Fixed | A switch that failed left the old generation in use |
@@ -26,24 +55,25 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K44](K44-abandoned-reload-ran.md) | Fixed | A reload abandoned in the step that ordered it still ran |
 | [K45](K45-experts-on-disk.md) | Fixed | Experts on disk were not hashed |
 | [K46](K46-flush-missed-other-group.md) | Fixed | A flush missed a change in another attention group |
-| [K47](K47-stand-in-at-a-socket.md) | Open | A node served writes that a stand-in at its socket had replaced |
+| [K47](K47-stand-in-at-a-socket.md) | Fixed | A node served writes that a stand-in at its socket had replaced |
 | [K48](K48-restored-directory-vouches.md) | Fixed | A restored data directory vouched for a restored etcd |
 | [K49](K49-shard-numbers.md) | Fixed | Replicas with different `shard` numbers read each other's slices |
 | [K50](K50-cancel-dropped.md) | Fixed | `cancel()` was dropped while the request ring was full |
 | [K51](K51-completion-twice.md) | Fixed | A switch and a waiting thread both got one completion |
 | [K52](K52-second-close.md) | Fixed | A second `close()` returned while the executor still wrote to slots |
 | [K53](K53-clear-forgotten.md) | Fixed | A clear was forgotten |
-| [K54](K54-full-ledger-evicts-the-newest.md) | Open | A full ledger made a nearly empty node evict its newest blocks |
+| [K54](K54-full-ledger-evicts-the-newest.md) | Fixed | A full ledger made a nearly empty node evict its newest blocks |
 | [K55](K55-close-loses-stored.md) | Fixed | `close()` loses a block that was reported `stored` |
 | [K56](K56-lone-executor-killed.md) | Fixed | With one rank, a killed executor's `failed` offload destroys the stored write |
 | [K57](K57-pages-before-their-prefix.md) | Fixed | Pages stored before their prefix were never found |
 | [K58](K58-fillers.md) | Fixed | A filler took a block's key for good |
-| [K60](K60-one-empty-node-at-a-joint-restart.md) | Open | One empty node at a joint restart cost all nodes their plain keys |
+| [K59](K13-pause-behind-a-name.md) | Open | A node behind a name or a proxy forgot its plain keys after 3 s away |
+| [K60](K60-one-empty-node-at-a-joint-restart.md) | Fixed | One empty node at a joint restart cost all nodes their plain keys |
 | [K61](K61-frozen-member-with-login.md) | Fixed | One frozen member of etcd turned restarts into evictions |
 | [K62](K62-keys-of-two-maps.md) | Fixed | One placed key from before a join makes newer blocks of the same call miss |
 | [K63](K63-match-after-slow-node.md) | Fixed | `match(after=)` calls stored blocks `absent` if one node is slow |
 | [K64](K64-short-match.md) | Fixed | In the simulation, a match finds 20 blocks of a longer stored chain |
-| [K65](K65-checkers-excuse-lost-blocks.md) | Open | The checkers passed records with lost blocks |
+| [K65](K65-checkers-excuse-lost-blocks.md) | Fixed | The checkers passed records with lost blocks |
 | [K66](K66-labels-never-catch-up.md) | Fixed | With labels, a replica stored nothing for minutes after a short fault |
 | [K67](K67-paused-node-leaks-space.md) | Fixed | A node that was paused while it served reloads lost capacity for good |
 | [K68](K68-deadline-pileup.md) | Fixed | Reloads with `deadline_s` collapse on a full link |
@@ -62,6 +92,8 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K81](K81-dies-while-loading.md) | Fixed | A node that died at every start was never evicted |
 | [K82](K82-cut-off-member.md) | Fixed | A rank that picked a cut-off member of etcd never became ready |
 | [K83](K83-user-added-with-jwt.md) | Fixed | Adding a user to etcd 3.4.16 took every lease away |
+| [K84](K84-valkey-cluster-shrinks.md) | Open | A Valkey cluster that loses a server |
+| [K85](K6-valkey-forgets-retirements.md) | Fixed | Retirements on Valkey were forgotten, slow, or refused |
 | [K86](K86-waiting-reads-close-links.md) | Fixed | A node reset healthy links when 8,192 reads waited for a verdict |
 | [K87](K87-two-sigterms.md) | Fixed | Two SIGTERMs close together hung a node |
 | [K88](K88-cancelled-exit.md) | Fixed | A cancel during `__aexit__` left calls hanging |
@@ -71,7 +103,7 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K92](K92-keys-of-many-maps.md) | Fixed | A labelled call with keys of 28 maps raises `OverflowError` |
 | [K93](K93-metrics-port-with-dp.md) | Fixed | Data-parallel replicas asked for one metrics port |
 | [K94](K94-up-after-a-drain.md) | Fixed | `kvpact up` hung after a drain |
-| [K95](K95-if-absent-orders.md) | Open | Labelled `if_absent` offloads stall if ranks order them differently |
+| [K95](K95-if-absent-orders.md) | Fixed | Labelled `if_absent` offloads stall if ranks order them differently |
 | [K96](K96-rollback-refuses-the-fleets-keys.md) | Open | After a rollback, a replica refuses placed keys from the rest of the fleet |
 | [K97](K97-version-not-followed.md) | Fixed | A new weight version was not followed |
 | [K98](K98-deadlines-added-up.md) | Fixed | Reload deadlines added up |
@@ -100,6 +132,7 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K121](K121-one-lost-dns-query.md) | Fixed | One lost DNS query made a node forget its plain keys |
 | [K122](K122-full-disk-lost-terms.md) | Fixed | A full file system made a short restart lose the plain keys behind a name |
 | [K123](K123-failed-start-emptied-the-directory.md) | Fixed | A start that failed had already emptied the directory |
+| [K124](K124-containers-share-files.md) | Fixed | Containers that shared /dev/shm and an inner address emptied each other |
 | [K125](K125-return-from-another-etcd.md) | Fixed | A node that had served under another etcd emptied the whole store |
 | [K126](K126-turning-authentication-on.md) | Open | etcd's authentication could not be turned on without a loss |
 | [K127](K127-new-host-name.md) | Fixed | A new host name emptied a node that had resumed |
@@ -110,8 +143,9 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K132](K132-backlog-freed-after-a-backup.md) | Fixed | A Valkey server lost all its blocks an hour after a backup |
 | [K133](K133-harmless-replicaof.md) | Fixed | A backup had a Valkey server emptied and refused after a harmless `REPLICAOF NO ONE` |
 | [K134](K134-releases-destroy-each-others-blocks.md) | Fixed | After a restart, two releases destroyed each other's blocks on Valkey |
-| [K135](K135-login-storm.md) | Open | Ranks that started together kept etcd busy with logins for ever |
+| [K135](K135-login-storm.md) | Fixed | Ranks that started together kept etcd busy with logins for ever |
 | [K136](K136-retirements-move-with-a-node.md) | Fixed | A node took its retirements along to another store |
+| [K137](K21-trickling-links.md) | Fixed | A link that trickles holds operations, and their rivals, without bound |
 | [K138](K138-damaged-retired-list.md) | Fixed | A damaged list un-retired a generation, and made `retire` fail for good |
 | [K139](K139-evicted-while-making-files.md) | Fixed | A large node was evicted while it made its files |
 | [K140](K140-old-release-joins.md) | Fixed | A node of an old release joined an upgraded store |
@@ -123,9 +157,13 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K146](K146-role-switch.md) | Fixed | A role switch stored decode pages, and ended sharing |
 | [K147](K147-pause-waited-for-matches.md) | Fixed | A pause waited for a gap in the traffic |
 | [K148](K148-server-at-a-new-address.md) | Fixed | A Valkey server that restarted at a new address was never used again |
+| [K149](K149-valkey-jobs-keep-their-slots.md) | Fixed | Ended work on Valkey kept its slots, and a failed migration its hash slots |
 | [K150](K150-old-library-needs-dropped-rules.md) | Fixed | Dropping two ACL rules, as the changelog said, later put Valkey servers out of use |
+| [K151](K151-full-valkey-cannot-be-upgraded.md) | Open | A full Valkey server with `noeviction` cannot be upgraded |
+| [K152](K6-valkey-forgets-retirements.md) | Fixed | Retirements on Valkey were forgotten, slow, or refused |
 | [K153](K153-migration-log-read-at-each-call.md) | Fixed | A Valkey server stayed 30 times slower after many migrations |
 | [K154](K154-staged-keys-without-a-life.md) | Fixed | Killed replicas left keys on Valkey that nothing removed |
+| [K155](K84-valkey-cluster-shrinks.md) | Fixed | A Valkey cluster that loses a server |
 | [K156](K156-seed-seldom-asked.md) | Fixed | A Valkey cluster that was replaced behind its address was found only after a minute |
 | [K157](K157-ready-while-refusing.md) | Fixed | The metrics said ready while a rank refused all work |
 | [K158](K158-short-peer-timeout.md) | Fixed | With a short `peer_timeout_s`, calls made on time failed as `peer_late` |
@@ -134,6 +172,7 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K161](K161-drain-after-a-pause.md) | Fixed | `kvpact drain` failed with a false cause after etcd had paused |
 | [K162](K162-outlives-its-parent.md) | Open | A node outlived a parent that ended while it started |
 | [K163](K163-slow-scrapers.md) | Fixed | Four slow callers kept every scrape from a node |
+| [K164](K84-valkey-cluster-shrinks.md) | Open | A Valkey cluster that loses a server |
 | [K165](K165-stand-in-during-the-upgrade.md) | Fixed | A node that was away across the upgrade from 0.2 served replaced writes |
 | [K166](K166-memory-lost-on-a-full-disk.md) | Fixed | A moment of a full disk made a later joint restart lose all plain keys |
 | [K167](K167-dead-prober.md) | Fixed | A rank that dies during a node's pause makes the others withhold their verdicts |
@@ -142,8 +181,31 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K170](K170-derived-settings.md) | Fixed | Settings that SGLang derives split equal servers |
 | [K171](K171-tunnel-from-localhost.md) | Fixed | Behind a tunnel from localhost, an address that returned served replaced writes |
 | [K172](K172-retire-asks-a-blank-valkey.md) | Fixed | `retire` succeeded without retiring, if Valkey's first address had come back blank |
+| [K173](K15-valkey-loses-its-blocks.md) | Fixed | Valkey loses its blocks at a reshard, a reset, or an order that moves nothing |
+| [K174](K14-spoiled-witness.md) | Fixed | A node restarted empty though nothing had happened to its blocks |
 | [K175](K175-read-only-disk.md) | Fixed | A node whose disk had turned read-only died at the next map |
 | [K176](K176-own-address-twice.md) | Fixed | A node served replaced writes after its IP address had been on its machine twice |
 | [K177](K177-restart-while-etcd-is-full.md) | Fixed | Nodes that restarted while etcd was full were evicted once it had room |
 | [K178](K178-one-list-of-ranks.md) | Fixed | Two replicas with one `ranks` list stored slices of both as one block |
 | [K179](K179-other-engines-experts.md) | Fixed | An update of another engine's experts went unseen |
+| [K180](K180-swap-of-two-libraries.md) | Fixed | The swap of libraries asked only the latest old one |
+| [K181](K181-verdict-dies-with-its-replica.md) | Open | A verdict dies with its replica, or `close()` waits for it |
+| [K182](K181-verdict-dies-with-its-replica.md) | Fixed | A verdict dies with its replica, or `close()` waits for it |
+| [K183](K183-two-targets-of-the-turns.md) | Open | A node's turns miss two of their targets |
+| [K184](K184-step-waits-for-a-match.md) | Fixed | A step of vLLM waited for the store |
+| [K185](K185-retirements-of-0.1.md) | Fixed | Generations that release 0.1 had retired were not read |
+| [K186](K186-roll-call-and-a-long-load.md) | Fixed | A joint restart did not wait for a node that was still loading |
+| [K187](K187-ranges-move-empty.md) | Open | A planned join or drain loses the blocks of the ranges that move |
+| [K188](K188-dead-replicas-bytes.md) | Fixed | A killed replica's late bytes hid a write that was stored after its death |
+| [K189](K189-passed-offload-gives-up.md) | Fixed | An `if_absent` offload that a plain one passes fails after 0.25 s |
+| [K190](K190-undecided-hides-a-block.md) | Fixed | An `undecided` rewrite hides the stored write for good |
+| [K191](K191-plugin-code-not-counted.md) | Fixed | Two releases of a model plugin shared blocks |
+| [K192](K192-window-tails-pile-up.md) | Fixed | With sliding windows, finished requests piled up for a slow store |
+| [K193](K193-mistyped-store-name.md) | Fixed | One start with a mistyped name erased a node's memory of its store |
+| [K194](K194-unwritable-for-a-moment.md) | Fixed | A directory that could not be written for a moment started empty later |
+| [K195](K195-drain-during-a-restart.md) | Fixed | A drain stalled while another node was restarting |
+| [K196](K196-pause-waits-for-offloads.md) | Fixed | A pause of vLLM waited until its whole cache had been offloaded |
+| [K197](K197-healthy-executors-killed.md) | Fixed | SGLang killed healthy executors that waited for a late peer |
+| [K198](K198-switch-holds-queries.md) | Fixed | After a new weight version, a frozen executor held each of SGLang's queries for 2 s |
+| [K199](K199-restart-with-many-retirements.md) | Open | With very many retirements, nodes were evicted while they read the list |
+| [K200](K200-polled-calls-keep-requests-out.md) | Fixed | Calls on vLLM's workers that came faster than the weights were hashed kept every request out |

@@ -44,7 +44,6 @@ def case(bug, rule, options, faults=""):
     ("rule", "options", "faults"),
     [
         case("K25", "growth", "--ranks 1 --slice-bytes 4KiB --rate 200000 --seconds 30"),
-        case("K28", "failed", f"{SMALL} --seconds 35", "6 partition node:0 for=9 way=out"),
         case(
             "K29",
             "late",
