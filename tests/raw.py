@@ -14,7 +14,16 @@ from kvpact import codes
 from kvpact.identity import ID_BYTES, digest
 from kvpact.wire.address import numeric_address, split_address
 from kvpact.wire.links import Refusal
-from kvpact.wire.proofs import NONCE_BYTES, PROTOCOL_VERSION, Challenge, Hello, Proof, prove
+from kvpact.wire.proofs import (
+    FRAME_MAC_BYTES,
+    NONCE_BYTES,
+    PROTOCOL_VERSION,
+    Challenge,
+    Hello,
+    Proof,
+    frame_hashes,
+    prove,
+)
 from kvpact.wire.store_messages import (
     PURPOSE,
     Answer,
@@ -38,11 +47,18 @@ def block_id(name):
     return digest("test block", name)
 
 
-def encode_frame(message, slices=()):
+def next_mac(link_hash, head):
+    if link_hash is None:
+        return b""
+    link_hash.update(head)
+    return link_hash.digest()
+
+
+def encode_frame(message, slices=(), link_hash=None):
     data = message if isinstance(message, bytes) else msgpack.encode(message)
     sums = array("Q", range(len(slices))).tobytes()
     prefix = PREFIX.pack(len(data), len(slices), len(slices[0]) if slices else 0)
-    return b"".join([prefix, data, sums, *slices])
+    return b"".join([prefix, data, next_mac(link_hash, prefix + data), sums, *slices])
 
 
 def get_request(request_id, blocks, size):
@@ -52,6 +68,8 @@ def get_request(request_id, blocks, size):
 
 
 class RawLink:
+    sent_hash = received_hash = None
+
     def __init__(self, target):
         """`target` is an address to call, or an accepted socket."""
         called = isinstance(target, str)
@@ -66,7 +84,7 @@ class RawLink:
         self.sock.close()
 
     def send(self, message, slices=()):
-        self.sock.sendall(encode_frame(message, slices))
+        self.sock.sendall(encode_frame(message, slices, self.sent_hash))
 
     def read(self, count):
         data = bytearray()
@@ -77,8 +95,10 @@ class RawLink:
         return bytes(data)
 
     def receive(self, kind):
-        message_bytes, slices, slice_bytes = PREFIX.unpack(self.read(PREFIX.size))
+        message_bytes, slices, slice_bytes = PREFIX.unpack(prefix := self.read(PREFIX.size))
         message = self.read(message_bytes)
+        if self.received_hash:
+            assert self.read(FRAME_MAC_BYTES) == next_mac(self.received_hash, prefix + message)
         if (
             message == _ECHO and kind is not Echo
         ):  # a node times its link, and manages without the reply
@@ -96,7 +116,10 @@ class RawLink:
         if isinstance(challenge := self.receive(Challenge | Refusal), Refusal):
             return challenge
         self.send(prove([secret], "caller", hello, challenge, greeting))
-        return self.receive(Proof | Refusal)
+        answer = self.receive(Proof | Refusal)
+        if secret and isinstance(answer, Proof):
+            self.sent_hash, self.received_hash = frame_hashes(secret, hello, challenge)
+        return answer
 
     def send_last(self, data):
         """Send these bytes, and wait until the other side has dealt with them and closed."""

@@ -17,11 +17,21 @@ homes, as under systemd or in the containers of a pod, and it would make every l
 
 The pickles on vLLM's line went with [K75](K75-line-reset.md).
 
-**Still open.** After the handshake, frames have no MAC, so whoever is on a link's path can add requests to it.
-A MAC of the messages alone would not do, since the slices' checksum is not cryptographic. Not attempted.
+In a user namespace the kernel shows all users who have no id there as one, `nobody`. A process that is itself shown
+so took any stranger for its own user. It now links with no one, unless it has a secret.
 
-**Test.** `tests/security/test_other_users.py`; three of its cases fail without the fix. For the rest,
-`tests/known_bugs/test_security.py`.
+**Frames.** After the handshake, whoever was on a link's path could add requests to it. With a secret, each frame now
+has a MAC of its lengths and message: a keyed BLAKE2b that has been fed all earlier frames of that direction, so no
+counter is needed against repeats. The keys come from the secret and both nonces.
 
-**Cost.** 18 µs at each end of a new link, and nothing on the data path. Processes of different users, and those
-that meet through a NAT or on a kernel without `sock_diag`, need a secret.
+**Still open.** Slices have only their xxh3 checksums, so whoever is on the path can change a slice and mend its sum.
+That needs a cryptographic hash of every byte, at both ends. BLAKE2b took 6.2 µs for 4 kB here, or 0.64 GB/s on a
+loaded core, so the brief's 20 GB/s into a node would take about 30 cores, and a node could no longer lend its pages
+to the kernel unread. It was not built. An encrypted network, such as WireGuard's, closes the gap.
+
+**Test.** `tests/security/test_other_users.py` and `test_frame_macs.py`; seven cases of the latter fail when a wrong
+MAC is let through. For slices, `tests/known_bugs/test_security.py`.
+
+**Cost.** 18 µs at each end of a new link. Processes of different users, those that meet through a NAT, in an unmapped
+user namespace or on a kernel without `sock_diag`, need a secret. With a secret, a frame is 16 bytes longer and its MAC
+takes 0.6 µs at each end for a message of 100 bytes. The wire protocol became 7.

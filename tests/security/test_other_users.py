@@ -3,6 +3,8 @@
 import ctypes
 import os
 import socket
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -15,6 +17,8 @@ from kvpact.wire.links import Refusal
 from kvpact.wire.proofs import Challenge, Hello, Proof, prove
 from kvpact.wire.query import node_stats
 from kvpact.wire.same_user import refuse_other_users
+
+ASK_FOR_STATS = "import sys, kvpact.wire.query as q; q.node_stats(sys.argv[1], None, 10)"
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 
@@ -76,6 +80,25 @@ def test_a_caller_asks_nothing_of_another_users_listener():
 def test_users_who_share_a_secret_share_a_node(cluster):
     with strangers_link(cluster.node(env={"KVPACT_SECRET": "shared"}).address) as link:
         assert isinstance(link.shake_hands(secret=b"shared"), Proof)
+
+
+@needs_root
+def test_with_no_secret_nobody_links_where_all_users_look_alike():
+    """A user namespace with no map shows its own user and every other as `nobody`."""
+    command = ["unshare", "--user", sys.executable, "-c", ASK_FOR_STATS]
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        command.append(f"127.0.0.1:{listener.getsockname()[1]}")
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as caller:
+            with as_another_user():
+                sock = listener.accept()[0]
+            with RawLink(sock) as link:
+                hello = link.receive(Hello)
+                link.send(challenge := Challenge(bytes(16)))
+                link.receive(Proof)
+                link.send(prove([b""], "listener", hello, challenge, b""))
+                with pytest.raises(ConnectionError):
+                    link.read(1)
+            assert "cannot tell users apart" in caller.stderr.read()
 
 
 def test_the_users_own_proxy_needs_no_alias(cluster):

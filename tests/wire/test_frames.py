@@ -4,6 +4,7 @@ import socket
 import time
 from array import array
 from contextlib import ExitStack, suppress
+from hashlib import blake2b
 from itertools import pairwise
 from random import Random
 
@@ -16,6 +17,7 @@ from kvpact.wire._pump import gather, mix_checksums, scatter
 from kvpact.wire.address import tune
 from kvpact.wire.connection import Connection
 from kvpact.wire.loop import Loop
+from kvpact.wire.proofs import FRAME_MAC_BYTES
 from kvpact.wire.pump import Pump
 from kvpact.wire.transfer import DISCARD, Payload, pack_spans
 
@@ -45,12 +47,15 @@ class End:
         assert cause == "done"
 
 
-def carry(rng, sent, received):
+def carry(rng, sent, received, macs=False):
     """Sends a payload between two small frames, and passes the bytes on in random pieces."""
     with ExitStack() as stack:
         stack.callback((loop := Loop()).close)
         stack.callback((pump := Pump(loop, 2)).close)
         sender, receiver = End(stack, loop, pump), End(stack, loop, pump)
+        if macs:  # as on a link with a secret
+            sender.link.sent_hash = blake2b(key=b"key", digest_size=FRAME_MAC_BYTES)
+            receiver.link.received_hash = sender.link.sent_hash.copy()
         receiver.expected.append(received)
         for message, payload in ((b"before", None), (b"slices", sent), (b"after", None)):
             sender.link.send(message, payload)
@@ -82,8 +87,9 @@ def slice_in(region, spans, slot):
     return b"".join(region.view[at + slot * step :][:length] for at, length, step in spans)
 
 
+@pytest.mark.parametrize("macs", [False, True])
 @pytest.mark.parametrize("seed", range(30))
-def test_slices_and_sums_survive_the_way_to_a_node_and_back(seed):
+def test_slices_and_sums_survive_the_way_to_a_node_and_back(seed, macs):
     rng = Random(seed)
     size = [1, 239, 4096, 32767, 32768, 100_001, 300_000, 700_003][seed % 8]
     (writer, writer_spans), (reader, reader_spans) = (random_pool(rng, size) for _ in range(2))
@@ -96,7 +102,7 @@ def test_slices_and_sums_survive_the_way_to_a_node_and_back(seed):
 
     stored = Payload(arena, [(i * size, size) for i in range(count)], size, array("Q"))
     extents = (pack_spans(writer_spans), sources)
-    carry(rng, Payload(writer, extents, size, array("Q", salts), True), stored)
+    carry(rng, Payload(writer, extents, size, array("Q", salts), True), stored, macs)
     assert arena.view[: count * size] == b"".join(slices)
     assert list(stored.sums) == [
         s ^ xxh3_64_intdigest(x) for s, x in zip(salts, slices, strict=True)
@@ -105,7 +111,7 @@ def test_slices_and_sums_survive_the_way_to_a_node_and_back(seed):
     damaged = rng.randrange(count)
     arena.view[damaged * size + rng.randrange(size)] ^= 1
     reloaded = Payload(reader, (pack_spans(reader_spans), targets), size, array("Q"), True)
-    carry(rng, stored, reloaded)
+    carry(rng, stored, reloaded, macs)
     for i, slot in enumerate(targets):
         same = slice_in(reader, reader_spans, slot) == slices[i]
         assert same == (reloaded.sums[i] == salts[i]) == (i != damaged)

@@ -1,5 +1,6 @@
 from array import array
 from collections.abc import Callable, Sequence, Sized
+from hashlib import blake2b
 from typing import TypeAlias
 
 from kvpact.wire.links import Handler
@@ -83,6 +84,8 @@ class Framer:
     """The base of `connection.Connection`, which has the methods that are named here."""
 
     handler: Handler
+    sent_hash: blake2b  # once these are set, each frame has a MAC: see `proofs.frame_hashes`
+    received_hash: blake2b
     max_message: int
     closed: bool
     written: int  # bytes given to `send`

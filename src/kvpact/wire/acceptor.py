@@ -144,6 +144,7 @@ class _Caller:
         self._accepted_at = numeric_address(sock.getsockname())
         self._hello: Hello | None = None
         self._challenge = Challenge(os.urandom(proofs.NONCE_BYTES))
+        self._secret = b""  # the one that it has proved
         network = acceptor.network
         self.connection = Connection(
             network.loop, network.pump, sock, self, proofs.MAX_HANDSHAKE_BYTES
@@ -164,9 +165,16 @@ class _Caller:
             self.connection.flush()
             self.connection.close(reply.reason, reset=False)
         elif isinstance(step, Proof):
-            del self._acceptor.unproven[self]
-            self.connection.reached = self._hello.reached if self._hello else ""
-            self._acceptor.opened(self.connection, step.greeting)
+            self._open(self._hello, step.greeting)
+
+    def _open(self, hello: Hello, greeting: bytes) -> None:
+        connection = self.connection
+        del self._acceptor.unproven[self]
+        connection.reached = hello.reached
+        if self._secret:
+            hashes = proofs.frame_hashes(self._secret, hello, self._challenge)
+            connection.received_hash, connection.sent_hash = hashes
+        self._acceptor.opened(connection, greeting)
 
     def on_close(self, cause: str) -> None:
         self._acceptor.unproven.pop(self, None)
@@ -203,6 +211,7 @@ class _Caller:
         answer = acceptor.admit(proof.greeting)
         if isinstance(answer, Refusal):
             return answer
+        self._secret = secret
         return proofs.prove([secret], "listener", hello, challenge, answer)
 
     def _is_meant(self, hello: Hello) -> bool:

@@ -1,9 +1,10 @@
 """Frames on one non-blocking socket.
 
-A frame is three lengths, a message, one 8-byte sum for each slice, and the slices. Small slices
-are copied through a buffer with their neighbours; large ones go straight between the socket and
-shared memory, on a worker thread if there is enough to move. A sender that takes large slices'
-checksums does so as it sends them, so there the sums follow the slices, and a flag says so.
+A frame is three lengths, a message, their MAC if the link has a secret, one 8-byte sum for each
+slice, and the slices. Small slices are copied through a buffer with their neighbours; large ones go
+straight between the socket and shared memory, on a worker thread if there is enough to move. A
+sender that takes large slices' checksums does so as it sends them, so there the sums follow the
+slices, and a flag says so.
 
 `native/framer.c` writes and reads the frames' heads. This file moves the slices.
 """

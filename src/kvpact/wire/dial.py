@@ -149,6 +149,9 @@ class Dial:
         elif not secret and self._stranger:
             self._fail(self._stranger)
         else:
+            if secret:
+                hashes = proofs.frame_hashes(secret, hello, challenge)
+                connection.sent_hash, connection.received_hash = hashes
             self._opened(connection, step.greeting)
 
     def on_close(self, cause: str) -> None:

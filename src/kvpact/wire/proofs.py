@@ -9,19 +9,24 @@
 No secret is sent. The caller proves first, so a stranger who connects learns nothing to guess
 against. A proof covers both nonces, so it cannot be replayed, and the whole hello, so whoever was
 dialled cannot pass it on: another listener has another purpose or address. With no secret the key
-is empty, and `same_user.py` decides. The link is authenticated, not encrypted.
+is empty, and `same_user.py` decides.
+
+With a secret, each later frame has a MAC of its lengths and its message, so whoever is on the
+link's path cannot add, change or repeat one. Slices have only checksums. Nothing is encrypted.
 """
 
 import hmac
 from collections.abc import Sequence
+from hashlib import blake2b
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, msgpack
 
 from kvpact.wire.links import Refusal
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 NONCE_BYTES = 16
+FRAME_MAC_BYTES = 16
 MAX_HANDSHAKE_BYTES = 16 << 10
 MAX_SECRETS = 2
 
@@ -70,3 +75,13 @@ def proven_secret(
         if any(hmac.compare_digest(ours, theirs) for theirs in proof.macs):
             return secret
     return None
+
+
+def frame_hashes(secret: bytes, hello: Hello, challenge: Challenge) -> tuple[blake2b, blake2b]:
+    """For the MACs of the caller's frames, and of the listener's. No other link has these keys."""
+
+    def keyed(role: Role) -> blake2b:
+        key = hmac.digest(secret, msgpack.encode(("frames", role, hello, challenge)), "sha256")
+        return blake2b(key=key, digest_size=FRAME_MAC_BYTES)
+
+    return keyed("caller"), keyed("listener")

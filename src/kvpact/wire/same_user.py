@@ -7,6 +7,8 @@ secret makes a proxy need an alias. The question is that of `ss`: see sock_diag(
 import os
 import socket
 import struct
+from functools import cache
+from pathlib import Path
 
 from kvpact.wire.links import Refusal
 
@@ -15,6 +17,7 @@ _SOCK_DIAG_BY_FAMILY = 20
 _NLM_F_REQUEST = 1
 _ESTABLISHED = 1
 _ANY = 0xFFFFFFFF
+_ALL_USERS = 2**32 - 1
 
 _HEADER = struct.Struct("=IHH8x")  # nlmsghdr: length, type and flags
 _QUESTION = struct.Struct("=BB2xI2s2s16s16s4xII")  # inet_diag_req_v2
@@ -30,7 +33,20 @@ def refuse_other_users(sock: socket.socket) -> Refusal | None:
         return Refusal(f"cannot tell the other side's user ({error.strerror}): {_ADVICE}", False)
     if user is None:  # it may just have died, so another try can help
         return Refusal(f"the other side has gone, or is not on this machine: {_ADVICE}", False)
-    return None if user == os.geteuid() else Refusal(f"wrong user: {_ADVICE}")
+    if user != os.geteuid():
+        return Refusal(f"wrong user: {_ADVICE}")
+    if user == _stand_in_user():
+        return Refusal(f"cannot tell users apart in this user namespace: {_ADVICE}")
+    return None
+
+
+@cache
+def _stand_in_user() -> int | None:
+    """The id that the kernel gives for all users who have none in our user namespace."""
+    ranges = Path("/proc/self/uid_map")  # a kernel without user namespaces has none
+    if not ranges.exists() or sum(map(int, ranges.read_text().split()[2::3])) == _ALL_USERS:
+        return None
+    return int(Path("/proc/sys/kernel/overflowuid").read_text())
 
 
 def _user_at_far_end(sock: socket.socket) -> int | None:

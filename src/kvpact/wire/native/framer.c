@@ -14,6 +14,7 @@
 
 #define SUMS_FOLLOW (1u << 31) /* added to the number of slices */
 #define MAX_SLICES 1024
+#define MAC_BYTES 16
 #define FLUSH_BYTES (256 << 10)
 #define KEPT_BYTES 1024 /* a larger buffer is freed once it is empty; a node may have 65,536 links */
 /* After a large payload, so that the next is not read through the inbox. It holds any batch's head. */
@@ -26,6 +27,7 @@ typedef struct {
     PyObject *handler, *before_sleep, *inbox;
     PyObject *transfers; /* a deque of those that have not been seen to end; frames go behind them */
     PyObject *partial;   /* a bytearray with the start of a frame's head */
+    PyObject *sent_hash, *received_hash; /* keyed, and fed each frame; NULL while there are no MACs */
     int socket;
     char closed, takes_slices, flush_due;
     long long max_message, written, sent, received;
@@ -36,7 +38,20 @@ typedef struct {
 } Framer;
 
 static PyObject *on_frame_name, *flush_name, *receive_name, *send_slices_name, *flush_behind_name;
-static PyObject *array_type, *no_sums, *protocol_error;
+static PyObject *update_name, *digest_name, *array_type, *no_sums, *protocol_error;
+
+/* A frame's MAC covers the earlier frames too, so none can be repeated, dropped or moved. */
+static int next_mac(PyObject *hash, const char *head, Py_ssize_t size, char mac[MAC_BYTES]) {
+    PyObject *view = PyMemoryView_FromMemory((char *)head, size, PyBUF_READ);
+    int failed = !view || call_failed(PyObject_CallMethodObjArgs(hash, update_name, view, NULL));
+    Py_XDECREF(view);
+    PyObject *digest = failed ? NULL : PyObject_CallMethodObjArgs(hash, digest_name, NULL);
+    if (!digest) return -1;
+    if ((failed = PyBytes_Size(digest) != MAC_BYTES)) PyErr_SetString(PyExc_ValueError, "a MAC has 16 bytes");
+    else memcpy(mac, PyBytes_AsString(digest), MAC_BYTES);
+    Py_DECREF(digest);
+    return -failed;
+}
 
 /* Sending */
 
@@ -73,12 +88,13 @@ static int queue_head(Framer *framer, PyObject *message, uint32_t slices, uint32
     char *text, *to;
     Py_ssize_t size;
     if (PyBytes_AsStringAndSize(message, &text, &size)) return -1;
-    if (!(to = extend(framer, sizeof(Prefix) + size))) return -1;
+    Py_ssize_t head_bytes = sizeof(Prefix) + size, mac_bytes = framer->sent_hash ? MAC_BYTES : 0;
+    if (!(to = extend(framer, head_bytes + mac_bytes))) return -1;
     Prefix prefix = {htole32(size), htole32(slices), htole32(slice_bytes)};
     memcpy(to, &prefix, sizeof prefix);
     memcpy(to + sizeof prefix, text, size);
-    framer->written += sizeof prefix + size + (slices & ~SUMS_FOLLOW) * (8ll + slice_bytes);
-    return 0;
+    framer->written += head_bytes + mac_bytes + (slices & ~SUMS_FOLLOW) * (8ll + slice_bytes);
+    return mac_bytes ? next_mac(framer->sent_hash, to, head_bytes, to + head_bytes) : 0;
 }
 
 static PyObject *framer_send(Framer *framer, PyObject *const *args, Py_ssize_t count) {
@@ -143,13 +159,21 @@ static PyObject *new_sums(const char *data, uint32_t slices) {
     return packed ? PyObject_CallFunction(array_type, "CN", 'Q', packed) : NULL;
 }
 
-/* What the handler returns for a frame whose head is all at `head`. */
-static PyObject *hand_over(Framer *framer, const char *head, Prefix prefix, int sums_follow) {
-    const char *text = head + sizeof prefix;
+/* The MAC follows the `size` bytes at `head`. The time taken does not tell where it is wrong. */
+static int check_mac(Framer *framer, const char *head, Py_ssize_t size) {
+    char mac[MAC_BYTES];
+    if (next_mac(framer->received_hash, head, size, mac)) return -1;
+    volatile char difference = 0;
+    for (int i = 0; i < MAC_BYTES; i++) difference |= mac[i] ^ head[size + i];
+    return difference ? broken_protocol("wrong MAC: a frame was changed on its way") : 0;
+}
+
+/* What the handler returns for a frame. `packed_sums` is NULL if they follow the slices. */
+static PyObject *hand_over(Framer *framer, Prefix prefix, const char *text, const char *packed_sums) {
     if (!framer->handler) return PyErr_Format(PyExc_AttributeError, "the link has no handler");
     PyObject *handler = Py_NewRef(framer->handler), *payload = NULL;
     PyObject *message = PyBytes_FromStringAndSize(text, prefix.message_bytes);
-    PyObject *sums = message ? new_sums(sums_follow ? NULL : text + prefix.message_bytes, prefix.slices) : NULL;
+    PyObject *sums = message ? new_sums(packed_sums, prefix.slices) : NULL;
     PyObject *slice_bytes = sums ? PyLong_FromUnsignedLong(prefix.slice_bytes) : NULL;
     if (slice_bytes)
         payload = PyObject_CallMethodObjArgs(handler, on_frame_name, message, sums, slice_bytes, NULL);
@@ -180,15 +204,17 @@ static int parse(Framer *framer, PyObject *view, const char *data, int64_t end, 
                           le32toh(prefix.slice_bytes)};
         if (prefix.message_bytes > framer->max_message || prefix.slices > MAX_SLICES)
             return broken_protocol("oversized frame");
-        int64_t sums_at = start + sizeof prefix + prefix.message_bytes;
+        int64_t text_at = start + sizeof prefix, mac_at = text_at + prefix.message_bytes;
+        int64_t sums_at = framer->received_hash ? mac_at + MAC_BYTES : mac_at;
         int64_t slices_at = sums_follow ? sums_at : sums_at + 8 * prefix.slices;
         int64_t size = (int64_t)prefix.slices * prefix.slice_bytes;
         if (slices_at > end) {
             framer->wanted_bytes = slices_at - start;
             break;
         }
+        if (framer->received_hash && check_mac(framer, data + start, mac_at - start)) return -1;
         if (prefix.slices) framer->read_bytes = size < inbox_bytes ? inbox_bytes : HEAD_READ_BYTES;
-        PyObject *payload = hand_over(framer, data + start, prefix, sums_follow);
+        PyObject *payload = hand_over(framer, prefix, data + text_at, sums_follow ? NULL : data + sums_at);
         if (!payload) return -1;
         start = sums_at + 8 * prefix.slices + size;
         int failed = 0;
@@ -299,6 +325,8 @@ static void framer_free(Framer *framer) {
     Py_XDECREF(framer->inbox);
     Py_XDECREF(framer->transfers);
     Py_XDECREF(framer->partial);
+    Py_XDECREF(framer->sent_hash);
+    Py_XDECREF(framer->received_hash);
     free(framer->unsent);
     PyObject_GC_Del(framer);
     Py_DECREF(type);
@@ -317,6 +345,8 @@ int framer_prepare(PyObject *module) {
     int ready = protocol_error && (array_type = imported("array", "array"))
                 && (no_sums = PyObject_CallFunction(array_type, "C", 'Q'))
                 && (on_frame_name = PyUnicode_InternFromString("on_frame"))
+                && (update_name = PyUnicode_InternFromString("update"))
+                && (digest_name = PyUnicode_InternFromString("digest"))
                 && (flush_name = PyUnicode_InternFromString("flush"))
                 && (receive_name = PyUnicode_InternFromString("_receive"))
                 && (send_slices_name = PyUnicode_InternFromString("_send_slices"))
@@ -334,6 +364,8 @@ static PyMethodDef methods[] = {
     {0}};
 static PyMemberDef members[] = {
     {"handler", T_OBJECT_EX, offsetof(Framer, handler)},
+    {"sent_hash", T_OBJECT_EX, offsetof(Framer, sent_hash)},
+    {"received_hash", T_OBJECT_EX, offsetof(Framer, received_hash)},
     {"max_message", T_LONGLONG, offsetof(Framer, max_message)},
     {"closed", T_BOOL, offsetof(Framer, closed)},
     {"written", T_LONGLONG, offsetof(Framer, written)},
