@@ -199,11 +199,17 @@ print(digest_code(acme.model.Layer() if sys.argv[1] == "layer" else torch.nn.Ide
 
 @pytest.mark.parametrize("brings", ["layer", "plugin"])
 def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, brings):
-    def digest_with(folder, scale=1, kernels="1.0"):
+    def digest_with(folder, scale=1, kernels="1.0", undeclared="1.0", loose=1, unused=1):
         files = {
             "acme/__init__.py": "",
             "acme/model.py": "import torch\nclass Layer(torch.nn.Module): ...",
-            "acme/ops.py": f"SCALE = {scale}",
+            "acme/ops.py": f"SCALE = {scale}\ndef run(): import fast.rope, helper, absent",
+            "fast/__init__.py": "",
+            "fast-1.dist-info/METADATA": f"Name: fast\nVersion: {undeclared}",
+            "fast-1.dist-info/top_level.txt": "fast",
+            "helper.py": "import importlib\nimportlib.import_module('deeper')",
+            "deeper.py": f"SHIFT = {loose}",
+            "unused.py": f"SHIFT = {unused}",
             "acme-1.dist-info/METADATA": "Name: acme\nVersion: 1\nRequires-Dist: acme-kernels>0",
             "acme_kernels-1.dist-info/METADATA": f"Name: acme-kernels\nVersion: {kernels}",
         }
@@ -220,3 +226,6 @@ def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, bri
     assert digest_with("copy") == first
     assert digest_with("corrected", scale=8) != first
     assert digest_with("newer kernels", kernels="1.1") != first
+    assert digest_with("newer undeclared library", undeclared="1.1") != first
+    assert digest_with("edited module", loose=2) != first
+    assert digest_with("edited unused module", unused=2) == first

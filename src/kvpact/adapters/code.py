@@ -3,11 +3,15 @@
 An engine's version does not name it: it may come from a model's folder, a plugin or transformers.
 """
 
+import ast
 import functools
 import re
 import sys
+import warnings
+from collections.abc import Iterable
 from contextlib import suppress
 from importlib import metadata
+from importlib.util import find_spec
 from pathlib import Path
 
 import torch
@@ -27,7 +31,8 @@ _PLUGINS = (
 
 def digest_code(model: torch.nn.Module) -> bytes:
     """The source files of its layers' classes and hooks, and the releases that those are part of.
-    Any other package with a layer or a plugin counts whole, since a layer may call any of it.
+    Any other package with a layer or a plugin counts whole, since a layer may call any of it,
+    and so does what it or a model's own code imports.
 
     Call it as soon as the model is loaded. Each file is read once, since a later edit changes the
     file and not the running code.
@@ -45,7 +50,9 @@ def digest_code(model: torch.nn.Module) -> bytes:
     names.update(each.module for group in _PLUGINS for each in metadata.entry_points(group=group))
     packages = {name.partition(".")[0] for name in names if not name.startswith(_REMOTE)}
     others = (packages & sys.modules.keys()) - _LEFT_OUT - _RELEASED_WHOLE
-    return digest("code", *sorted(digests | {_digest_package(name) for name in others}))
+    digests.update(_digest_package(name) for name in others)
+    digests.update(_digest_own_imports(name) for name in names if name.startswith(_REMOTE))
+    return digest("code", *sorted(digests))
 
 
 @functools.cache
@@ -58,13 +65,68 @@ def _digest_module(name: str) -> bytes:
 
 @functools.cache
 def _digest_package(name: str) -> bytes:
-    folders = map(Path, getattr(sys.modules[name], "__path__", ()))
-    files = [file for each in folders for file in each.rglob("*") if file.suffix in (".py", ".so")]
-    contents = sorted(digest(file.name, file.read_bytes()) for file in files if file.is_file())
+    files = _files_of(name)
     releases: dict[str, str] = {}
-    for distribution in metadata.packages_distributions().get(name, [name]):
+    for distribution in _distributions().get(name, [name]):
         _note_releases(distribution, releases)
-    return digest(_digest_module(name), *contents, *sorted(releases.values()))
+    code = _digest_module(name), _digest_files(files), _digest_imports(files, {name})
+    return digest(*code, *sorted(releases.values()))
+
+
+@functools.cache
+def _digest_own_imports(name: str) -> bytes:
+    return _digest_imports(_files_of(name), {_REMOTE.rstrip(".")})
+
+
+def _digest_imports(files: list[Path], counted: set[str]) -> bytes:
+    """Of what these files import, whether or not their package declares it: a library's release,
+    or else its files. The text is read, since what is loaded by now differs between processes."""
+    unread, releases, contents = list(files), dict[str, str](), []
+    while unread:
+        for name in _imports_of(unread.pop()) - counted - _LEFT_OUT - _RELEASED_WHOLE:
+            counted.add(name)
+            for distribution in _distributions().get(name, ()):
+                _note_releases(distribution, releases)
+            if name not in _distributions() and (found := _files_of(name)):
+                contents.append(_digest_files(found))
+                unread += found
+    return digest("imports", *sorted(contents), *sorted(releases.values()))
+
+
+def _imports_of(file: Path) -> set[str]:
+    """Top-level names. One that is computed at run time is not seen."""
+    names: set[str] = set()
+    with suppress(SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
+        for node in ast.walk(ast.parse(file.read_bytes() if file.suffix == ".py" else "")):
+            match node:
+                case ast.Import():
+                    names.update(alias.name for alias in node.names)
+                case ast.ImportFrom(module=str(name), level=0):
+                    names.add(name)
+                case ast.Call(
+                    ast.Attribute(attr=function) | ast.Name(function), [ast.Constant(str(name)), *_]
+                ) if function in ("import_module", "__import__"):
+                    names.add(name)
+    return {name.partition(".")[0] for name in names} - {"", "__main__"}
+
+
+def _files_of(name: str) -> list[Path]:
+    """Of a package or a single module, which this does not import."""
+    if module := sys.modules.get(name):
+        file, folders = getattr(module, "__file__", None), getattr(module, "__path__", None)
+    elif spec := find_spec(name):
+        file, folders = spec.origin, spec.submodule_search_locations
+    else:
+        return []
+    paths = [path for each in folders or () for path in Path(each).rglob("*")] or [Path(file or "")]
+    return [path for path in paths if path.suffix in (".py", ".so") and path.is_file()]
+
+
+def _digest_files(files: Iterable[Path]) -> bytes:
+    return digest("files", *sorted(digest(file.name, file.read_bytes()) for file in files))
+
+
+_distributions = functools.cache(metadata.packages_distributions)
 
 
 def _note_releases(distribution: str, releases: dict[str, str]) -> None:
