@@ -1,29 +1,34 @@
-"""A directory whose ledger is as releases 0.2 and 0.3 wrote it. test_data_dir.py has version 1."""
+"""Directories as releases 0.2 and 0.3 wrote them. test_data_dir.py has version 1."""
 
 import json
 import os
 import struct
+import sys
+import time
 
 import pytest
-from durable import durable_node, restart, witness_of
+from durable import durable_node, put_header, remove_files_of, restart, witness_of
 from raw import GENERATION, RawClient, block_id
 from xxhash import xxh3_64_intdigest
 
 from kvpact import codes
+from kvpact.harness.errors import HarnessError
 from kvpact.identity import digest
+from kvpact.store.directory import RENAME_NS
+from kvpact.store.ledger import ledger_bytes
 
 CELLS, SIZE = 1 << 14, 512
 BLOCKS = [block_id(name) for name in "abc"]
 
 
-@pytest.mark.parametrize("version", [2, 3])
-def test_it_opens_whole_and_then_keeps_writes_in_doubt(cluster, tmp_path, version):
-    node = durable_node(cluster, data := tmp_path / "data")
+def as_left_by(version, node, data):
+    """Returns what each block should give."""
     node.kill()
     header = json.loads((data / "kvpact.json").read_text()) | {"kvpact_data_version": version}
     if version == 2:
         del header["first_stamps"], header["fixed_address"]
-    (data / "kvpact.json").write_bytes(text := json.dumps(header).encode())
+    time.sleep(2 * RENAME_NS / 1e9)  # a header that is written in place now passes for restored
+    put_header(data, text := json.dumps(header).encode())
     stamps = [(1 << 62) + at for at in range(3)]
     body = GENERATION + bytes(16) + struct.pack("<QHdI", SIZE, 1, 7.5, 0) + b"".join(BLOCKS)
     body = (body + struct.pack("<9Q", 0, SIZE, 2 * SIZE, *stamps, 0, 0, 0)).ljust(243, b"\0")
@@ -36,11 +41,18 @@ def test_it_opens_whole_and_then_keeps_writes_in_doubt(cluster, tmp_path, versio
     with open(data / "kvpact.blocks", "r+b") as file:
         file.write(b"".join(contents))
     ledger_digest = xxh3_64_intdigest(state, xxh3_64_intdigest(body, 3))
+    remove_files_of(node.address)
     witness_of(node.address).write_bytes(digest(text) + struct.pack("<Q", ledger_digest) * 2)
+    return [contents[0], None, contents[2]]
 
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_it_opens_whole_and_then_keeps_writes_in_doubt(cluster, tmp_path, version):
+    node = durable_node(cluster, data := tmp_path / "data")
+    contents = as_left_by(version, node, data)
     node.start()
     with RawClient(node.address) as client:
-        assert [client.get(block, SIZE) for block in BLOCKS] == [contents[0], None, contents[2]]
+        assert [client.get(block, SIZE) for block in BLOCKS] == contents
         stored, failed = (client.put(block, bytes(SIZE)) for block in BLOCKS[::2])
     restart(node)
     with RawClient(node.address) as client:
@@ -48,3 +60,42 @@ def test_it_opens_whole_and_then_keeps_writes_in_doubt(cluster, tmp_path, versio
         client.settle(failed, codes.CANCELLED)
         assert [client.get(block, SIZE) for block in BLOCKS] == [bytes(SIZE), None, contents[2]]
     assert json.loads((data / "kvpact.json").read_text())["kvpact_data_version"] == 5
+
+
+# Runs a node that dies before its Nth change of a file. Python tells audit hooks of each.
+DYING = """
+import os, runpy, sys
+left = [int(sys.argv.pop(1))]
+
+def hook(event, arguments):
+    opens = event == "open" and "kvpact" in os.path.basename(str(arguments[0]))
+    if opens or event in ("os.rename", "os.remove"):
+        left[0] -= 1
+        if left[0] < 0:
+            os._exit(9)
+
+import kvpact.store.directory
+sys.addaudithook(hook)
+runpy.run_module("kvpact", run_name="__main__")
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(300)
+def test_a_kill_at_any_step_of_the_upgrade_loses_no_block(cluster, tmp_path):
+    for steps in range(100):
+        node = durable_node(cluster, data := tmp_path / str(steps))
+        contents, command = as_left_by(3, node, data), node.command
+        node.command = [sys.executable, "-c", DYING, str(steps), *command[3:]]
+        try:
+            node.start()
+            break
+        except HarnessError:
+            node.kill()
+        node.command = command
+        node.start()
+        with RawClient(node.address) as client:
+            assert [client.get(block, SIZE) for block in BLOCKS] == contents, steps
+        assert (data / "kvpact.ledger").stat().st_size == ledger_bytes(1 << 20)
+        node.kill()
+    assert 10 < steps < 99

@@ -11,6 +11,7 @@ are the last that served this address, unchanged since.
     kvpact.checks     the CRC-32 of each of those, as u32, padded to 256 KiB; for a start without
                       the ledger digest
     kvpact.terms      JSON, then spaces: a `SavedTerm` by address
+    kvpact.moved      only while the ledger of an earlier format is enlarged: its new beginning
 
 The witness, /dev/shm/kvpact-witness-SEAT, is a 16-byte token and then, as u64: the ledger digest
 twice, the time of displacement, a count of writes, and its network's number. The two digests differ
@@ -27,10 +28,12 @@ import os
 import socket
 import stat
 from array import array
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from math import inf
 from pathlib import Path
 from resource import RLIMIT_AS, RLIMIT_FSIZE, getrlimit
+from typing import BinaryIO
 
 import msgspec
 import psutil
@@ -39,6 +42,7 @@ from kvpact.identity import ID_BYTES, digest
 from kvpact.linux import write_in_place
 from kvpact.memory import HUGE_PAGE_BYTES, Region, available_bytes
 from kvpact.sizes import format_size
+from kvpact.store import small_ledgers
 from kvpact.store.index import MAX_RETIRED, Index
 from kvpact.store.ledger import (
     CELL_BYTES,
@@ -71,10 +75,9 @@ from kvpact.store.witness import (
 )
 from kvpact.wire.address import join_address
 
-# Version 4 has no seat, another witness, and a smaller ledger, which a directory keeps. Version 3
-# also has no records in doubt. Version 2 also lacks two more fields of the header, and its
-# readers would serve plain keys under names that have ended. Version 1 also has other records,
-# which the ledger still reads.
+# Version 4 has no seat, another witness, and a smaller ledger. Version 3 also has no records in
+# doubt. Version 2 also lacks two more fields of the header, and its readers would serve plain keys
+# under names that have ended. Version 1 also has other records, which the ledger still reads.
 FORMAT_VERSION = 5
 HEADER, BLOCKS, LEDGER, RETIRED = FILES = (
     "kvpact.json",
@@ -84,6 +87,7 @@ HEADER, BLOCKS, LEDGER, RETIRED = FILES = (
 )
 TERMS = "kvpact.terms"  # directories of earlier releases may lack it
 CHECKS = "kvpact.checks"  # likewise
+MOVED = "kvpact.moved"
 MAX_HEADER_BYTES = 4096
 TERMS_BYTES = 8192
 RENAME_NS = 20_000_000  # between the times that one rename sets; two of the kernel's longest ticks
@@ -210,29 +214,49 @@ class DataDirectory(ExitStack):
                 raise Unproven(f"the directory was damaged: {name} is missing or resized")
         if header.inodes != self._inodes():
             raise Unproven("the directory or one of its files is a copy")
-        token = digest(text, size=TOKEN_BYTES)
-        upgraded = upgrade_mark(digest(header.nonce))
-        if is_earlier := header.kvpact_data_version < FORMAT_VERSION:
-            may_be_unsealed = self._header_is_untouched() and not upgraded.exists()
-            words = self._witness.read_earlier_format(token, may_be_unsealed)
-        else:
-            self._witness.open(token)
-            words = self._witness.ledger_words
+        if header.kvpact_data_version < FORMAT_VERSION:
+            text = self._upgrade(header, text)
+        self._witness.open(digest(text, size=TOKEN_BYTES))
+        self._enlarge_ledger()
         self._allocate()  # a tool may have punched holes since
-        ledger = self._map_ledger(words)
+        ledger = self._map_ledger()
         saved = ledger.load(self._retired)
         revoke_witnesses(self._listener, self._seat, resumes=True)
         self.server, self.first_stamps = bytes.fromhex(header.nonce), header.first_stamps
         with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             saved_terms = self._read(TERMS, TERMS_BYTES)
             self.terms = msgspec.json.decode(saved_terms, type=dict[str, SavedTerm])
-        if is_earlier:
-            check_witness_room(self._seat)
-            upgraded.touch(0o600)
-            header.kvpact_data_version = FORMAT_VERSION
-            self._witness.create(self._write_header(header), words[0])
-            ledger.keep_in(self._witness.ledger_words)
         return ledger, saved
+
+    def _upgrade(self, header: Header, text: bytes) -> bytes:
+        """Returns the header's new text. A kill at any step loses nothing."""
+        upgraded = upgrade_mark(digest(header.nonce))
+        may_be_unsealed = self._header_is_untouched() and not upgraded.exists()
+        words = self._witness.read_earlier_format(digest(text, size=TOKEN_BYTES), may_be_unsealed)
+        header.kvpact_data_version = FORMAT_VERSION
+        text = self._write_header(header, words)
+        upgraded.touch(0o600)
+        return text
+
+    def _enlarge_ledger(self) -> None:
+        """If there is no room for that, a later start tries again."""
+        small_bytes, full_bytes = self._sizes[LEDGER], ledger_bytes(self._capacity_bytes)
+        if small_bytes < full_bytes and not self._status(MOVED):
+            try:
+                with open(self._open(LEDGER), "rb") as small:
+                    self._sizes[LEDGER] = full_bytes
+                    self._check_room(more_bytes=small_ledgers.used_bytes(small))
+                    with self._replacing(MOVED) as moved:
+                        small_ledgers.lay_out(small, moved, full_bytes)
+            except OSError as error:
+                if not self._status(MOVED):
+                    self._sizes[LEDGER] = small_bytes
+                    return log.warning("keeping the smaller ledger of an earlier format: %s", error)
+        if self._status(MOVED):
+            self._sizes[LEDGER] = full_bytes
+            with open(self._open(MOVED), "rb") as moved, open(self._open(LEDGER), "r+b") as ledger:
+                small_ledgers.put_back(moved, ledger, full_bytes)
+            os.unlink(MOVED, dir_fd=self._fd)
 
     def _header_is_untouched(self) -> bool:
         """A node renames it into place, which changes the directory too. A restore writes it."""
@@ -269,7 +293,8 @@ class DataDirectory(ExitStack):
         self._retired = list(known)[:MAX_RETIRED]
         try:
             self._remove_data()  # new files, since a hard-linked copy may share the old ones
-            self._replace(RETIRED, b"".join(self._retired).ljust(RETIRED_BYTES, b"\0"))
+            with self._replacing(RETIRED) as retired:
+                retired.write(b"".join(self._retired).ljust(RETIRED_BYTES, b"\0"))
             for name in self._sizes:  # or a full disk would kill the node at its next write
                 with open(self._open(name, os.O_CREAT), "r+b") as file:
                     write_in_place(file.fileno())
@@ -287,26 +312,30 @@ class DataDirectory(ExitStack):
                 self._fixed_address,
                 self._seat.number,
             )
-            token = self._write_header(header)
+            text = self._write_header(
+                header, 2 * digest_retired(self._retired).to_bytes(8, "little")
+            )
         except OSError as error:
             self._remove_data()
             message = f"cannot make the files in {self._path}: {error.strerror}"
             raise OSError(error.errno, message) from None
-        self._witness.create(token, digest_retired(self._retired))
-        return self._map_ledger(self._witness.ledger_words)
+        self._witness.open(digest(text, size=TOKEN_BYTES))
+        return self._map_ledger()
 
-    def _write_header(self, header: Header) -> bytes:
-        """Returns the token by which the witness names it."""
+    def _write_header(self, header: Header, ledger_words: bytes) -> bytes:
+        """And prepares its witness. Returns its text."""
         text = msgspec.json.encode(header) + b"\n"
-        self._replace(HEADER, text)
-        return digest(text, size=TOKEN_BYTES)
+        self._witness.prepare(digest(text, size=TOKEN_BYTES), ledger_words)
+        with self._replacing(HEADER) as file:
+            file.write(text)
+        return text
 
-    def _check_room(self) -> None:
+    def _check_room(self, more_bytes: int = 0) -> None:
         """Before anything is removed, so that a mistyped capacity loses nothing."""
         statuses = [self._status(name) for name in self._sizes]
         held = sum(status.st_blocks * 512 for status in statuses if status)
         needed = sum(self._first_sizes().values()) + RETIRED_BYTES + CHECKS_BYTES
-        needed += TERMS_BYTES + MAX_HEADER_BYTES
+        needed += TERMS_BYTES + MAX_HEADER_BYTES + more_bytes
         disk = os.fstatvfs(self._fd)
         free = disk.f_bavail * disk.f_frsize + held
         if disk.f_blocks and needed > free:
@@ -354,7 +383,7 @@ class DataDirectory(ExitStack):
         return not any(map(self._status, FILES))
 
     def _check_names(self) -> None:
-        for name in (*FILES, TERMS, CHECKS):
+        for name in (*FILES, TERMS, CHECKS, MOVED):
             status = self._status(name)
             if status and not (stat.S_ISREG(status.st_mode) and status.st_uid == os.geteuid()):
                 raise ValueError(
@@ -370,8 +399,8 @@ class DataDirectory(ExitStack):
         files = [os.lstat(name, dir_fd=self._fd).st_ino for name in self._sizes]
         return [folder.st_dev, folder.st_ino, *files]
 
-    def _map_ledger(self, words: memoryview) -> Ledger:
-        region = Region(self._open(LEDGER))
+    def _map_ledger(self) -> Ledger:
+        region, words = Region(self._open(LEDGER)), self._witness.ledger_words
         append_retired = None if self._in_etcd else self._append_retired
         backing = Backing(first_cells(self._capacity_bytes), self._grow_ledger)
         ledger = Ledger(region.view, words, append_retired, self._witness.count_write, backing)
@@ -426,17 +455,24 @@ class DataDirectory(ExitStack):
         region.close()
 
     def _remove_data(self) -> None:
-        for name in (*self._sizes, TERMS, CHECKS, "kvpact.new"):
+        for name in (*self._sizes, TERMS, CHECKS, MOVED, "kvpact.new"):
             with suppress(FileNotFoundError):
                 os.unlink(name, dir_fd=self._fd)
 
-    def _replace(self, name: str, data: bytes) -> None:
+    @contextmanager
+    def _replacing(self, name: str) -> Iterator[BinaryIO]:
+        """Whole, or not at all."""
         with suppress(FileNotFoundError):
             os.unlink("kvpact.new", dir_fd=self._fd)
-        with open(self._open("kvpact.new", os.O_CREAT | os.O_EXCL), "wb") as file:
-            file.write(data)
-            file.flush()
-            os.fsync(file.fileno())
+        try:
+            with open(self._open("kvpact.new", os.O_CREAT | os.O_EXCL), "wb") as file:
+                yield file
+                file.flush()
+                os.fsync(file.fileno())
+        except OSError:
+            with suppress(OSError):
+                os.unlink("kvpact.new", dir_fd=self._fd)
+            raise
         os.rename("kvpact.new", name, src_dir_fd=self._fd, dst_dir_fd=self._fd)
         os.fsync(self._fd)
 

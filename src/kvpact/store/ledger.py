@@ -17,11 +17,11 @@ new value are kept while a mark changes, and only the new one afterwards. So a l
 damaged, or behind by even one change, does not match it.
 
 The format. Numbers are little-endian. The ledger is N marks and then N cells of 128 bytes, where N
-is 5 * (capacity / 4,096) + 16,384. In a directory that began in version 4 the factor is 1, and
-before that N is the larger of the two terms. A cell is the next cell's number (u32, all ones at the
-end) and 124 bytes of a record, which is padded with zeros. The mark of a record's first cell is 2
-if its first state counts, 3 if its second does, 4 or 5 for the same in doubt, 6 for a draft, and
-otherwise 0.
+is 5 * (capacity / 4,096) + 16,384. In version 4 the factor was 1, and before that N was the larger
+of the two terms; small_ledgers.py enlarges those. A cell is the next cell's number (u32, all ones
+at the end) and 124 bytes of a record, which is padded with zeros. The mark of a record's first cell
+is 2 if its first state counts, 3 if its second does, 4 or 5 for the same in doubt, 6 for a draft,
+and otherwise 0.
 
     blocks                  u8
     two states              each a bitmap of the shown blocks and one of the fork points
@@ -177,7 +177,7 @@ class Ledger:
         self._count = len(memory) // (1 + CELL_BYTES)
         self._marks, self._cells = memory[: self._count], memory[self._count :]
         self._append_retired, self._count_write = append_retired, count_write
-        self.keep_in(words)
+        self._ledger_digest, self._displaced_ms = words[:2], words[2:]
         self._memory = memory
         self._records: IdTable[_Record] = IdTable()  # by the key of their number
         self._numbers = counter()
@@ -204,9 +204,6 @@ class Ledger:
             return False
         self._usable += cells
         return True
-
-    def keep_in(self, words: memoryview) -> None:
-        self._ledger_digest, self._displaced_ms = words[:2], words[2:]
 
     def load(self, retired: list[bytes]) -> Saved:
         """Raises Unproven unless the records and `retired` are what the ledger digest says."""

@@ -19,7 +19,6 @@ import ipaddress
 import mmap
 import os
 import socket
-import struct
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -86,52 +85,59 @@ class Witness:
 
     def __init__(self, listener: socket.socket, seat: Seat) -> None:
         self._listener, self._seat, self._path = listener, seat, seat.path("witness")
-        self._tally = str(seat.path("tally"))
+        self._tally, self._draft = str(seat.path("tally")), seat.path("draft")
         self._words = memoryview(b"")
 
     @property
     def ledger_words(self) -> memoryview:
         return self._words[:LEDGER_WORDS]
 
-    def create(self, token: bytes, ledger_digest: int) -> None:
-        for path in (self._path, *_tallies(self._seat.name).values()):
+    def prepare(self, token: bytes, ledger_words: bytes) -> None:
+        """Makes a *draft*, which `open` puts in the place of the witness once the header is that of
+        `token`. So a kill during an upgrade leaves a proof for whichever header it leaves."""
+        for path in (self._draft, *_tallies(self._seat.name).values()):
             path.unlink(missing_ok=True)
         tally = Path(f"{self._tally}@0")
         try:
             tally.touch(0o600, exist_ok=False)
-            fd = os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+            fd = os.open(self._draft, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
             with open(fd, "r+b", buffering=0) as file:
-                words = struct.pack("<QQ", ledger_digest, ledger_digest)
-                file.write((self._sealed(token, tally) + words).ljust(_BYTES, b"\0"))
-                self._map(fd)
+                file.write((_sealed(token, self._draft, tally) + ledger_words).ljust(_BYTES, b"\0"))
         except OSError as error:
-            for path in (self._path, tally):
+            for path in (self._draft, tally):
                 path.unlink(missing_ok=True)
             raise _full(error.errno) from None
 
     def open(self, token: bytes) -> None:
         """Raises Unproven unless `token` was the last to serve here."""
         tallies = _tallies(self._seat.name)
-        with self._opened(_BYTES) as (fd, _):
+        count = max(tallies, default=0)
+        with suppress(OSError, Unproven), self._opened(self._draft, _BYTES) as (fd, _):
+            if os.pread(fd, TOKEN_BYTES, 0) == _sealed(
+                token, self._draft, Path(f"{self._tally}@0")
+            ):
+                self._draft.rename(self._path)
+        with self._opened(self._path, _BYTES) as (fd, _):
             if not tallies:
                 raise Unproven(f"{self._tally}@* is lost")
-            count, data = max(tallies), os.pread(fd, _BYTES, 0)
+            data = os.pread(fd, _BYTES, 0)
             ahead = memoryview(data[TOKEN_BYTES:]).cast("Q")[_COUNT] - count
-            if data[:TOKEN_BYTES] != self._sealed(token, tallies[count]) or ahead not in (0, 1):
+            is_sealed = data[:TOKEN_BYTES] == _sealed(token, self._path, tallies[count])
+            if not is_sealed or ahead not in (0, 1):
                 raise self._outdated()
-            self._map(fd)
-        self._words[_COUNT] = count
+            self._words = memoryview(mmap.mmap(fd, _BYTES))[TOKEN_BYTES:].cast("Q")
+        self._words[_COUNT], self._words[_NETWORK] = count, _network_of(self._listener)
 
-    def read_earlier_format(self, token: bytes, may_be_unsealed: bool) -> memoryview:
+    def read_earlier_format(self, token: bytes, may_be_unsealed: bool) -> bytes:
         """As `open`, but it only returns a copy of the ledger's words."""
-        with self._opened(_BYTES_BEFORE_VERSION_5) as (fd, status):
+        with self._opened(self._path, _BYTES_BEFORE_VERSION_5) as (fd, status):
             tokens = [digest(token, status.st_ino, status.st_ctime_ns, size=TOKEN_BYTES)]
             if may_be_unsealed and status.st_mtime_ns == status.st_ctime_ns:  # nobody set it back
                 tokens.append(token)
             data = os.pread(fd, status.st_size, 0)
         if data[:TOKEN_BYTES] not in tokens:
             raise self._outdated()
-        return memoryview(bytearray(data[TOKEN_BYTES:].ljust(8 * LEDGER_WORDS, b"\0"))).cast("Q")
+        return data[TOKEN_BYTES:]
 
     def count_write(self) -> None:
         """Call after a change that no backup may undo, and before anybody hears of it."""
@@ -143,15 +149,15 @@ class Witness:
                 self._path.unlink()
 
     @contextmanager
-    def _opened(self, size_bytes: int) -> Iterator[tuple[int, os.stat_result]]:
+    def _opened(self, path: Path, size_bytes: int) -> Iterator[tuple[int, os.stat_result]]:
         try:
-            fd = os.open(self._path, os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK)
+            fd = os.open(path, os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK)
         except OSError:
-            why = f"another node has served this address since, or {self._path} is lost"
+            why = f"another node has served this address since, or {path} is lost"
             raise Unproven(why) from None
         try:
             if (status := os.fstat(fd)).st_uid != os.geteuid():
-                raise Unproven(f"{self._path} is not this node's")
+                raise Unproven(f"{path} is not this node's")
             if status.st_size != size_bytes:
                 raise self._outdated()
             yield fd, status
@@ -164,14 +170,11 @@ class Witness:
             f"or the directory or {self._path} is an earlier copy"
         )
 
-    def _map(self, fd: int) -> None:
-        self._words = memoryview(mmap.mmap(fd, _BYTES))[TOKEN_BYTES:].cast("Q")
-        self._words[_NETWORK] = _network_of(self._listener)
 
-    def _sealed(self, token: bytes, tally: Path) -> bytes:
-        """A file system on a disk gives the number of a removed file to the next."""
-        files = [(path.lstat().st_ino, birth_time(path)) for path in (self._path, tally)]
-        return digest(token, *files[0], *files[1], size=TOKEN_BYTES)
+def _sealed(token: bytes, witness: Path, tally: Path) -> bytes:
+    """A file system on a disk gives the number of a removed file to the next."""
+    files = [(path.lstat().st_ino, birth_time(path)) for path in (witness, tally)]
+    return digest(token, *files[0], *files[1], size=TOKEN_BYTES)
 
 
 def _full(code: int | None) -> OSError:
