@@ -22,7 +22,6 @@ from kvpact.membership.history import Memory
 from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges, keep_while_loading
 from kvpact.membership.location import Location
 from kvpact.membership.memory_file import MemoryFile
-from kvpact.membership.notes import cache_path
 from kvpact.membership.peers import fetch_map_over
 from kvpact.membership.probes import connect_over
 from kvpact.membership.processes import look_with
@@ -37,6 +36,7 @@ from kvpact.membership.timing import (
     RESTART_S,
     ROUND_S,
 )
+from kvpact.notes import cache_path
 from kvpact.store.node import Node
 from kvpact.store.retired import RetiredCopy
 from kvpact.store.seats import FOLDER as WITNESSES

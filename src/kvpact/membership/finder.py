@@ -20,11 +20,11 @@ from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import Location, login
 from kvpact.membership.login_turns import LoginTurns
-from kvpact.membership.notes import cache_path, write_note
 from kvpact.membership.storemap import StoreMap, unpack_map
 from kvpact.membership.threads import start_beside
 from kvpact.membership.timing import LEASE_S, ROUND_S
 from kvpact.membership.trail import Trail
+from kvpact.notes import cache_path, write_note
 from kvpact.wire.address import parse_addresses
 from kvpact.wire.links import EventLoop
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from msgspec import DecodeError, json
 
 from kvpact.membership.history import MAX_OTHER_STORES, Memory
-from kvpact.membership.notes import write_note
+from kvpact.notes import write_note
 from kvpact.store.witness import revoke_witnesses, witness_path
 
 log = logging.getLogger(__name__)

@@ -1,4 +1,4 @@
-"""Small files that let a process start while etcd is away."""
+"""Small files in the cache folder, for what a process must know at its next start."""
 
 import os
 from pathlib import Path
