@@ -20,5 +20,9 @@ early, since the node would otherwise refuse every write for ever.
 
 **That case** is now fixed too. The ledger's file is five times as long, and the rest takes memory only when the node would
 otherwise evict a new block (`tests/store/test_growing_ledger.py`). That costs every directory 0.1% of its capacity for
-the marks, which a start reads, and 12.6% in address space. A directory that began before format 5 keeps its smaller
-ledger, and so does a node that has no memory to spare.
+the marks, which a start reads, and 12.6% in address space. A node that has no memory to spare keeps a smaller ledger.
+
+**Directories of earlier releases** kept their small ledger. A start now enlarges it in place, by way of a copy of the part
+that was ever written, so that a kill loses nothing (`tests/store/test_earlier_formats.py`). A whole new file would have
+needed 3% of the capacity twice over. The format is unchanged. That one start takes longer in proportion to the used part,
+and if there is no room for the copy, a later start tries again.
