@@ -1,6 +1,7 @@
 """A scheduler on each rank, which knows kvpact only through its public API."""
 
 from collections import defaultdict, deque
+from contextlib import suppress
 from itertools import count
 from resource import RUSAGE_THREAD, getrusage
 
@@ -116,6 +117,14 @@ class Rank:
                 self._script.appendleft((now, self._catch_up, ()))
                 self._clock.after(0, self._go_on)
         return call
+
+    def repeat(self, offload):
+        """Use its id or name again."""
+        self._clock.note(self.name, "repeats", offload)
+        slots = [0] * len(offload.keys)
+        with suppress(ValueError):
+            self.api.offload(offload.op_id, offload.keys, slots, label=offload.label)
+            self._checks.fail("one write", f"a repeat of {offload} did not raise")
 
     def cancel(self, call):
         for submission, open_call in self.calls.items():

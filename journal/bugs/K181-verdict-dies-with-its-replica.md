@@ -39,6 +39,13 @@ This holds for any protocol. Designs that were weighed against it:
 
 A node that is away for over 10 minutes after its writer has ended is left in the same doubt.
 
+## A successor that does not know the node
+
+A reading of the code found that a successor or a courier dropped its debt to any node outside its first view of the store. That view
+can be an older map, from a node that lags while etcd is away. On Valkey it lacks a server that has given its slots away. The debt now
+waits for the map that the predecessor had, and on Valkey it goes to the blocks' new owners. The test is `tests/client/test_inherited_verdicts.py`,
+on a stand-in for the nodes. Neither was shown on real processes.
+
 ## Two more ways to lose a verdict
 
 An independent test of the core suspected both, and the simulation showed them. Their tests are in `tests/simulated/test_verdict_delivery.py`.

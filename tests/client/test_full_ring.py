@@ -5,6 +5,7 @@ import signal
 from contextlib import contextmanager
 from unittest.mock import patch
 
+import pytest
 from cluster import agreed, eventually
 
 from kvpact.ipc.records import Cancel
@@ -40,3 +41,11 @@ def test_a_private_switch_gets_through(cluster):
     with full_ring(executor), patch.object(executor._calls, "send", lambda *_: False):
         executor.switch_generation(None)
     eventually(lambda: all(replica.run("offload", [b"key"], [0]).ok))
+
+
+def test_a_repeat_gets_through(cluster):
+    replica = cluster.replica(2)
+    assert all(agreed([executor.offload(7, [b"key"], [0]) for executor in replica.ranks]).ok)
+    with full_ring(replica.ranks[1]), pytest.raises(ValueError, match="does not rise"):
+        replica.ranks[1].offload(7, [b"key"], [0])
+    eventually(lambda: not cluster.nodes[0].stats().blocks)

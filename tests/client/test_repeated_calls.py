@@ -82,6 +82,16 @@ def test_the_withdrawal_outlasts_a_rank_that_closes_at_the_error_and_a_paused_no
     assert not any_hit(reader)
 
 
+@pytest.mark.parametrize("placed", [False, True])
+def test_a_successor_withdraws_what_its_predecessor_stored(cluster, placed):
+    replica = cluster.replica(2)
+    keys = replica.run("match", [b"key"]).keys if placed else [b"key"]
+    second_attempt = store_two_attempts(replica, 7, None, keys)
+    os.kill(replica.ranks[0].stats().executor_pid, signal.SIGKILL)
+    second_attempt()
+    eventually(lambda: not cluster.nodes[0].stats().blocks)
+
+
 def test_the_withdrawal_leaves_a_later_write_of_the_key(cluster):
     replica = cluster.replica(2)
     store_two_attempts(replica, None, "request")()

@@ -1,7 +1,11 @@
 """A block that may mix two attempts is taken back out of the node that the map gives it."""
 
+import time
+
 import pytest
 from cluster import agreed, eventually
+
+from kvpact.membership.timing import LEASE_S
 
 pytestmark = [pytest.mark.etcd, pytest.mark.slow]
 
@@ -16,3 +20,20 @@ def test_a_repeat_on_one_rank_withdraws_the_blocks(store, placed):
     with pytest.raises(ValueError, match="new label"):
         writer.ranks[0].offload(None, keys, range(8), label="a")
     eventually(lambda: not any(reader.run("reload", keys, range(8)).ok))
+
+
+def test_a_node_whose_lease_has_lapsed_withdraws_the_block_all_the_same(store_alone):
+    [node], [etcd] = store_alone.nodes(1), store_alone.members
+    writer, reader, keys = store_alone.replica(), store_alone.replica(), [b"key"]
+    assert all(reader.run("offload", [b"other"], [0]).ok)
+    assert all(agreed([e.offload(None, keys, [0], label="a") for e in writer.ranks]).ok)
+    etcd.pause()
+    try:
+        eventually(lambda: node.stats().obstacle, 3 * LEASE_S)
+        with pytest.raises(ValueError, match="new label"):
+            writer.ranks[0].offload(None, keys, [0], label="a")
+        time.sleep(2)
+    finally:
+        etcd.resume()
+    eventually(lambda: all(reader.run("reload", [b"other"], [0]).ok))
+    assert not any(reader.run("reload", keys, [0]).ok)

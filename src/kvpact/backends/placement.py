@@ -15,6 +15,10 @@ class Maps(Protocol):
     def since(self) -> Sequence[int]:
         """For each entry of `owners`, the version of the map that assigned it."""
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether an earlier executor has seen a later map than that."""
+
     def awaits(self, map_ids: bytes) -> bool:
         """Whether one of them is later than that, and may be learned in a moment."""
 

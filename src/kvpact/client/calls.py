@@ -29,6 +29,7 @@ from kvpact.ipc.channel import (
     GENERATION_RETIRED,
     HEARTBEAT_NS,
     LOAD,
+    MAX_RECORD_BYTES,
     OUTCOMES,
     OWES_VERDICTS,
     QUEUED,
@@ -47,6 +48,7 @@ from kvpact.ipc.records import (
     Named,
     Recovered,
     Refused,
+    Repeated,
     Request,
     Result,
     Stop,
@@ -116,13 +118,14 @@ class OpenCalls:
         """False if the ring is full. A record that is not `urgent` waits until the executor is next
         awake."""
         record = _encode(request)
-        if fits := self._fits(record):
+        if fits := self._fits(record, isinstance(request, Repeated)):
             self._write(record, urgent)
         return fits
 
-    def _fits(self, record: bytes) -> bool:
-        """Room is kept for a `Cancel` of each call and for a `Stop`, so those are never dropped."""
-        kept = (len(self.undecided) + 4) * CANCEL_BYTES
+    def _fits(self, record: bytes, is_repeat: bool = False) -> bool:
+        """Room is kept for a `Cancel` of each call and for a `Stop`, so those are never dropped.
+        And no other record takes the room that is kept for `Repeated`."""
+        kept = (len(self.undecided) + 4) * CANCEL_BYTES + (0 if is_repeat else MAX_RECORD_BYTES)
         unread = self._written - self.words[REQUESTS_READ]
         return unread + len(record) + 2 * HEADER_BYTES + kept <= self.channel.requests.size
 

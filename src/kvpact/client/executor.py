@@ -443,7 +443,7 @@ class Executor:
     ) -> None:
         """A peer that skipped it would pair its second attempt with that one."""
         op_id = None if op_id is None else operator.index(op_id)
-        if self._generations.in_use and abs(op_id or 0) <= MAX_ID:
+        if abs(op_id or 0) <= MAX_ID:
             self._calls.cancel_offload(op_id, name, keys.keys)
             call = (self._generations.id, keys.lengths, keys.joined, keys.pieces, b"", if_absent)
             self._calls.send(Repeated(Submit(OFFLOAD, op_id, name, *call, map_ids=keys.map_ids)))

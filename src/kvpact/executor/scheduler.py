@@ -1,9 +1,11 @@
 """The executor's end of the rings to its scheduler."""
 
+from collections.abc import Iterator
+
 from msgspec import msgpack
 
 from kvpact.ipc.channel import REQUESTS_READ, RESULTS_READ, STATE, Channel
-from kvpact.ipc.records import Named, Readiness, Recovered, Request, Result, Token
+from kvpact.ipc.records import Named, Readiness, Recovered, Repeated, Request, Result, Token
 
 MAX_REQUESTS_A_TURN = 256
 
@@ -27,16 +29,18 @@ class SchedulerLink:
     def has_requests(self) -> bool:
         return self._read_request(self._read) is not None
 
-    def requests(self) -> list[tuple[int, Request]]:
-        """Some of the records that wait, with their handles."""
-        requests: list[tuple[int, Request]] = []
-        while found := self._read_request(self._read):
-            if len(requests) == MAX_REQUESTS_A_TURN:
-                self._channel.request_bell.ring()
-                break
-            self._read = self._words[REQUESTS_READ] = found[1]
-            requests.append((self._read, _decode(found[0])))
-        return requests
+    def requests(self) -> Iterator[tuple[int, Request]]:
+        """Some of the records that wait, with their handles. A successor ends the calls that this
+        executor took, but knows nothing of a repeat. So that counts as read once it is acted on."""
+        for _ in range(MAX_REQUESTS_A_TURN):
+            if not (found := self._read_request(self._read)):
+                return
+            request, self._read = _decode(found[0]), found[1]
+            if not isinstance(request, Repeated):
+                self._words[REQUESTS_READ] = self._read
+            yield self._read, request
+            self._words[REQUESTS_READ] = self._read
+        self._channel.request_bell.ring()
 
     def token(self) -> Token | None:
         """None while the scheduler is writing it."""

@@ -71,6 +71,7 @@ from kvpact.ipc.records import (
     Submit,
 )
 from kvpact.ipc.table import Table
+from kvpact.ipc.writes import Writes
 from kvpact.memory import Region
 from kvpact.timing import GOSSIP_S, HEARTBEAT_S, NODE_SILENCE_S, SUSPECT_S, TICK_S
 from kvpact.wire.links import Network, ProtocolError
@@ -160,6 +161,7 @@ class Service:
             self._roll_call,
             self._loop,
             config,
+            Writes(channel.writes),
             slots,
             new_buffer,
             self._deliver,
@@ -177,8 +179,8 @@ class Service:
         the executor has ended."""
         now, operations = self._loop.now, self.operations
         self._turns += 1
-        if not self._abandoned:
-            for handle, request in self.scheduler.requests():
+        for handle, request in self.scheduler.requests():
+            if not self._abandoned or isinstance(request, Repeated):
                 self._on_request(handle, request)
         if now >= self._tick_s:
             self._tick_s = now + (HEARTBEAT_S / 2 if self._spares_cores else TICK_S)
@@ -351,6 +353,7 @@ class Service:
                     self.member.decline((kind, op_id))
             case Repeated():
                 self.operations.repeat(handle, request.call)
+                self._note_debts()
             case Cancel():
                 if request.handle is None:
                     self.operations.repeats.stop_asking(inf)

@@ -5,6 +5,7 @@ import mmap
 from kvpact.ipc.bells import Bell
 from kvpact.ipc.records import DOWN
 from kvpact.ipc.ring import Cell, Ring
+from kvpact.ipc.writes import WRITES_BYTES
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
 # Words of 8 bytes. The executor's side writes these:
@@ -31,7 +32,8 @@ _LARGE_CELL_BYTES = 512 << 10
 _NOTES_BYTES = 64 << 10
 OFFLOADS_BYTES = 32 << 20  # of which only the pages in use take memory
 _CELLS = (*[_SMALL_CELL_BYTES] * 3, *[_LARGE_CELL_BYTES] * 2)
-_PARTS = (_WORDS_BYTES, *_CELLS, _NOTES_BYTES, OFFLOADS_BYTES)
+_WRITES_BYTES = -(-WRITES_BYTES // mmap.PAGESIZE) * mmap.PAGESIZE  # likewise
+_PARTS = (_WORDS_BYTES, *_CELLS, _NOTES_BYTES, OFFLOADS_BYTES, _WRITES_BYTES)
 RINGS_AT = sum(_PARTS)
 _REQUEST_BYTES_A_BLOCK = 128
 _MATCH_REQUEST_BYTES = 1200  # for the sixteen hashes that matches have for a block of the limit
@@ -43,7 +45,7 @@ _MIN_RESULT_BYTES = 32 * MAX_KEYS
 
 def _request_bytes(queue_blocks: int) -> int:
     matches = min(queue_blocks, MAX_KEYS) * _MATCH_REQUEST_BYTES  # the largest burst, not all
-    return 2 * MAX_RECORD_BYTES + queue_blocks * _REQUEST_BYTES_A_BLOCK + matches
+    return 3 * MAX_RECORD_BYTES + queue_blocks * _REQUEST_BYTES_A_BLOCK + matches
 
 
 def channel_bytes(queue_blocks: int) -> int:
@@ -62,7 +64,8 @@ class Channel:
         for size in _PARTS:
             parts.append(memory[:size])
             memory = memory[size:]
-        words, roster, token, private_name, config, readiness, self.notes, offloads = parts
+        words, roster, token, private_name, config, readiness, self.notes, offloads, writes = parts
+        self.writes = writes  # the executor's `Writes`
         self.offloads = offloads  # the executor's `Table` of those whose nodes lack the verdict
         self.words = words.cast("Q")
         self.config = Cell(config)

@@ -43,6 +43,7 @@ class PlacedPermit(NamedTuple):
     salts: Sequence[bytes] = (CLOSED,)
     map_id: bytes = b""
     packed_map: bytes = b""  # for executors, which learn the map from the nodes
+    plain_salts: Sequence[bytes] = (CLOSED,)  # only to drop plain keys, which needs no lease
 
 
 def permit_of(snapshot: Snapshot, address: str, contents_id: str) -> PlacedPermit:
@@ -50,7 +51,11 @@ def permit_of(snapshot: Snapshot, address: str, contents_id: str) -> PlacedPermi
     if (current := snapshot.map) is None:
         return PlacedPermit()
     salts = _salts(current, current.placed_era, address, contents_id, inf)
-    return PlacedPermit(current.tenure_of.get(address, 0), salts, current.id, snapshot.packed_map)
+    tenure, plain_salts = (
+        current.tenure_of.get(address, 0),
+        salts_of(current, address, contents_id, True),
+    )
+    return PlacedPermit(tenure, salts, current.id, snapshot.packed_map, plain_salts)
 
 
 def salts_of(
@@ -108,7 +113,7 @@ class MapFence:
         return self.permit.map_id
 
     def news(self, known_map_id: bytes) -> MapNews:
-        _, _, map_id, packed_map = self.permit
+        map_id, packed_map = self.permit.map_id, self.permit.packed_map
         return MapNews(self.leased, map_id, b"" if map_id == known_map_id else packed_map)
 
     def hear(self, trail: bytes) -> None:
@@ -147,15 +152,23 @@ class MapFence:
             allowed, salts = tenure == self.permit.tenure, self.permit.salts
         else:
             allowed, salts = self._lasts(date_of(tenure)), self.lease.salts
-        if not allowed:
-            return [b""] * len(blocks)
-        ids, mask = b"".join(blocks), len(salts) - 1
-        chosen = [salts[place & mask] for place in struct.unpack("<" + "I12x" * len(blocks), ids)]
-        names = salted(ids, b"".join(chosen))
-        if CLOSED not in chosen:
-            return names
-        return [b"" if salt is CLOSED else name for name, salt in zip(names, chosen, strict=True)]
+        return _names(blocks, salts) if allowed else [b""] * len(blocks)
+
+    def held_names(self, blocks: Sequence[bytes], tenure: int) -> list[bytes] | None:
+        """The same, whether or not the node may serve them now. None while it has no map."""
+        permit = self.permit
+        salts = permit.salts if tenure > 0 else permit.plain_salts
+        return _names(blocks, salts) if permit.map_id else None
 
     def _lasts(self, unix_s: float) -> bool:
         now, until_s = self._clock(), self.lease.until_s
         return self._rank_clocks.lasts(until_s, unix_s, now) and now < until_s
+
+
+def _names(blocks: Sequence[bytes], salts: Sequence[bytes]) -> list[bytes]:
+    ids, mask = b"".join(blocks), len(salts) - 1
+    chosen = [salts[place & mask] for place in struct.unpack("<" + "I12x" * len(blocks), ids)]
+    names = salted(ids, b"".join(chosen))
+    if CLOSED not in chosen:
+        return names
+    return [b"" if salt is CLOSED else name for name, salt in zip(names, chosen, strict=True)]

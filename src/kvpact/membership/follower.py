@@ -57,6 +57,10 @@ class Follower:
         self._failures = self._unconfirmed = 0  # nodes in a row with no answer, and with no lease
         self._finder = Finder(location, network.loop, self._found, self._not_found)
 
+    @property
+    def is_behind(self) -> bool:
+        return self._trail is None
+
     def tenure(self, node: str) -> int:
         return self._tenures[node]
 

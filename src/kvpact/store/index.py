@@ -438,6 +438,13 @@ class Index:
         if self._persistence:
             self._persistence.count_write()
 
+    def withdraw_in_doubt(self, block: bytes, stamp: int) -> None:
+        """A withdrawal may overtake the write's verdict, which must then publish nothing."""
+        for writes in self._in_doubt.get(block, ()):
+            if first_stamp(writes.tag) + writes.positions[writes.ids.index(block)] == stamp:
+                self._abandon(self._by_tag[writes.tag])
+                return self.withdraw([])
+
     def retire(self, generation: bytes, most: float = MAX_RETIRED) -> bool:
         """False if the node can remember no more retired generations."""
         if generation in self.published.retired:

@@ -78,6 +78,9 @@ class Fence(Source, Protocol):
     def names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes]:
         """What the index calls each block, or NOT_SERVED."""
 
+    def held_names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes] | None:
+        """The same, whether or not the node may serve them now. None if it cannot tell."""
+
 
 def _from_executor(greeting: bytes) -> ExecutorGreeting | None:
     if not greeting.startswith(FROM_EXECUTOR):

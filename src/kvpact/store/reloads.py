@@ -98,7 +98,11 @@ class Reloads:
             self._await_verdicts(get, order, partial(self._begin, get, order))
 
     def drop(self, drop: Drop) -> None:
-        names = self._names(drop.block, drop.tenure)
+        if (names := self._session.held_names([drop.block], drop.tenure)) is None:
+            # Nothing more is acknowledged on it, so a withdrawal comes again.
+            return self._session.link.close("the node cannot drop a block without its map")
+        if drop.part is None:
+            self._index.withdraw_in_doubt(names[0], drop.stamp)
         for stretch in self._index.published.stretches(names):
             _, segment, start, _ = stretch
             if segment.stamps[start] == drop.stamp and not self._is_sound(drop, stretch):

@@ -175,6 +175,14 @@ class Session:
         self._index.drop_displaced(blocks)
         return blocks
 
+    def held_names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes] | None:
+        """The same, whether or not the node may serve them now. None if it cannot tell."""
+        if self.node.fence:
+            return self.node.fence.held_names(blocks, tenure)
+        if tenure == FIXED_LIST and self._address:
+            return self.node.terms.names(self._address, blocks, to_drop=True)
+        return blocks
+
     def attempt(self, attempt: Attempt) -> None:
         """Now, and if need be again after each verdict, for a short while. If too many wait
         already, it is answered as if that while were over: waiting is no fault of a client's."""

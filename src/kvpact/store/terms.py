@@ -250,12 +250,12 @@ class Terms:
         """Since when the address has led to another node, or else `inf`."""
         return self._addresses[address].term.elsewhere_s if address in self._addresses else inf
 
-    def names(self, address: str, blocks: list[bytes]) -> list[bytes]:
-        """What the index calls these plain keys, or NOT_SERVED."""
+    def names(self, address: str, blocks: list[bytes], to_drop: bool = False) -> list[bytes]:
+        """What the index calls these plain keys, or NOT_SERVED. To drop one needs no term."""
         # An address with a term may become the node's own for a while. If the names followed that,
         # they would come back afterwards, and their replaced writes with them.
         if watched := self._addresses.get(address):
-            salt = watched.term.salt(self._network.clock())
+            salt = watched.term.saved.salt if to_drop else watched.term.salt(self._network.clock())
         else:
             salt = self._own_salt(address)
         if salt is None:

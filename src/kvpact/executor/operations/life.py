@@ -46,7 +46,7 @@ from kvpact.executor.operations.copier import Copier, CopyStep
 from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.operations.offload_order import OffloadOrder
 from kvpact.executor.operations.tasks import Tasks, checksums
-from kvpact.executor.replica.repeats import Repeats, attempt_of
+from kvpact.executor.replica.repeats import Repeats
 from kvpact.executor.replica.roll_call import RollCall
 from kvpact.executor.replica.welcome import Welcome
 from kvpact.executor.transfer.transfers import Transfers
@@ -61,6 +61,7 @@ from kvpact.ipc.records import (
     Result,
     Submit,
 )
+from kvpact.ipc.writes import Write, Writes
 from kvpact.timing import (
     BRIEF_WAIT_S,
     HEARTBEAT_S,
@@ -113,6 +114,7 @@ class Operations:
         roll_call: RollCall,
         loop: EventLoop,
         config: Config,
+        writes: Writes,
         pool: Slots,
         new_buffer: Callable[[int], Slots],
         deliver: Callable[[Result], None],
@@ -121,7 +123,7 @@ class Operations:
         self.open: dict[int, _Operation] = {}  # by handle, the oldest first
         self.longest_bytes = 0  # that one call moves, since the caller last cleared this
         self.welcome = Welcome()
-        self.repeats = Repeats(member, self._withdraw, self._resume)
+        self.repeats = Repeats(member, writes, transfers.verdicts, self._resume)
         self._member = member
         self._transfers, self._verdicts = transfers, transfers.verdicts
         self._roll_call = roll_call
@@ -217,6 +219,9 @@ class Operations:
     def _prepare_offload(self, operation: _Operation) -> None:
         task, operation.step = self._build(operation, operation.id)
         task.operation, layout = (operation.epoch, *operation.id), self._tasks.layout
+        if isinstance(call := operation.call, Submit) and task.offload and self._member.size > 1:
+            write = Write(task.offload.tag, self._tasks.scope(call.generation))
+            self.repeats.begun(operation.handle, call, write)
         if layout.shared:
             # Plain keys keep to one sender, so that their offloads stay in order.
             draw = operation.digest[0] if task.placed else 0
@@ -260,13 +265,7 @@ class Operations:
     # An offload whose id or name is used again.
 
     def repeat(self, handle: int, submit: Submit) -> None:
-        digest, unended = _digest(submit), self.open.keys() - self._unacknowledged.keys()
-        alike = (self.open[each].call for each in unended if self.open[each].digest == digest)
-        is_open = any(call.op_id == submit.op_id for call in alike)
-        self.repeats.add(handle, submit, attempt_of(submit.op_id, digest), is_open, self._loop.now)
-
-    def _withdraw(self, submit: Submit, tag: bytes) -> None:
-        self._verdicts.withdraw(self._tasks.build(0, submit, b"")[0], tag, self._transfers.route)
+        self.repeats.add(handle, submit, self._loop.now)
 
     def _resume(self, handle: int) -> None:
         if (operation := self.open.get(handle)) and operation.stage is WAITING:
@@ -440,9 +439,7 @@ class Operations:
         else:
             self._report(operation, verdict, result.plan if result else None)
         self._order.leave(verdict.handle, -inf)
-        if call.kind == OFFLOAD and isinstance(call, Submit) and self._member.size > 1:
-            tag = task.offload.tag if task and task.offload else b""
-            self.repeats.ended(attempt_of(call.op_id, operation.digest), tag, verdict.codes)
+        self.repeats.ended(verdict.handle, verdict.codes)
         same_epoch = operation.epoch == self._member.epoch
         if isinstance(call, CopyStep):
             self._copier.ended(verdict.codes if same_epoch else codes.whole(codes.CANCELLED))

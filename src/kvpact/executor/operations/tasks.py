@@ -44,12 +44,12 @@ class Tasks:
             lengths = bytes(map(len, match.after.hashes)) + lengths
             keys = b"".join(match.after.hashes) + keys
         hashes = [keys[start:end] for start, end in pairwise(accumulate(lengths, initial=0))]
-        ids = block_ids(self._scope(match.generation), lengths, keys, PIECE.pack(0, len(lengths)))
+        ids = block_ids(self.scope(match.generation), lengths, keys, PIECE.pack(0, len(lengths)))
         return hashes, list(struct.unpack(_NAME_IN_ID * len(lengths), ids))
 
     def build(self, handle: int, call: Submit | CopyStep, name: bytes) -> tuple[Task, Step]:
         """`name` is the same on all ranks, and belongs to no other operation."""
-        layout, pool, scope = self.layout, None, self._scope(call.generation)
+        layout, pool, scope = self.layout, None, self.scope(call.generation)
         slots: Sequence[int]
         if isinstance(call, CopyStep):
             pieces = [(place, len(list(same))) for place, same in groupby(call.places)]
@@ -88,7 +88,7 @@ class Tasks:
         )
         return task, step
 
-    def _scope(self, generation: bytes) -> bytes:
+    def scope(self, generation: bytes) -> bytes:
         """A digest of the identity. The nodes and the log are told what a new one stands for."""
         key = (generation, self._transfers.backend.scope)
         if key not in self._scopes:

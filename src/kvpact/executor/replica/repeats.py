@@ -4,9 +4,10 @@ A rank that skipped the first attempt pairs its second with the first of its pee
 shows that until one of them repeats the call. Then the ranks are asked, in an operation of its own,
 whether all have repeated it. If so, none skipped it, and the blocks stay. Otherwise they may mix
 two attempts, and are withdrawn. Until that is settled this rank reloads none of them.
+
+The withdrawal is prepared before the ranks are asked, so it takes place if this executor dies.
 """
 
-from collections import OrderedDict
 from collections.abc import Callable
 from itertools import accumulate, pairwise
 
@@ -16,61 +17,64 @@ from xxhash import xxh3_128_digest
 from kvpact import codes
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Decided, Offer, Started, Vote
+from kvpact.backends._blocks import block_ids
+from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.records import LOOKUP, RELOAD, Submit
+from kvpact.ipc.writes import Write, Writes
 from kvpact.timing import PEER_TIMEOUT_S
 
-MAX_REMEMBERED = 16384  # stored offloads; a scheduler remembers as many names
 MAX_OPEN = 256  # beyond that, blocks are withdrawn without asking
 
 _encode = msgpack.Encoder().encode
 
 
 class _Repeat(Struct):
-    call: Submit
     attempt: bytes
     keys: set[bytes]
     asked_s: float
-    first_is_open: bool
+    number: int = -1  # of the first attempt's write, if it may have made one
+    tag: bytes = b""  # likewise
     by_all: bool | None = None  # None until the ranks have answered
-
-
-def attempt_of(op_id: int | None, digest: bytes) -> bytes:
-    """What two calls with one id or name, and the same keys and options, have in common."""
-    return xxh3_128_digest(_encode(("repeat", op_id, digest)))
 
 
 class Repeats:
     def __init__(
-        self,
-        member: Member,
-        withdraw: Callable[[Submit, bytes], None],
-        resume: Callable[[int], None],
+        self, member: Member, writes: Writes, verdicts: Verdicts, resume: Callable[[int], None]
     ) -> None:
-        """`withdraw` is given a call and the tag of its write, and `resume` a reload's handle."""
+        """`resume` is given a reload's handle."""
         self.open: dict[int, _Repeat] = {}  # by handle, the oldest first
         self._member = member
-        self._withdraw = withdraw
+        self._writes = writes
+        self._verdicts = verdicts
         self._resume = resume
-        self._tags: OrderedDict[bytes, bytes] = OrderedDict()  # of stored offloads, by attempt
+        self._unended: dict[int, int] = {}  # the numbers of open offloads' writes, by handle
         self._held: dict[int, None] = {}  # reloads
 
-    def add(self, handle: int, call: Submit, attempt: bytes, is_open: bool, now: float) -> None:
-        """`is_open` says that the first attempt has yet to be passed to `ended`."""
-        self.open[handle] = _Repeat(call, attempt, _keys(call), now, is_open)
-        self._member.open(handle, Offer(LOOKUP, attempt), now)
+    def begun(self, handle: int, offload: Submit, write: Write) -> None:
+        """Before this rank sends a slice of it, or votes."""
+        self._unended[handle] = self._writes.add(_attempt(offload), write)
+
+    def ended(self, handle: int, verdict: bytes) -> None:
+        """An operation has its verdict, and an offload's nodes have been given it."""
+        if (number := self._unended.pop(handle, None)) is None:
+            return
+        if failed := codes.STORED not in verdict and verdict[0] != codes.UNDECIDED:
+            self._writes.forget(number)
+        for repeat_handle, repeat in list(self.open.items()):
+            if repeat.number == number:
+                if failed:
+                    self._verdicts.spare(repeat.tag)
+                self._settle(repeat_handle)
+
+    def add(self, handle: int, call: Submit, now: float) -> None:
+        repeat = self.open[handle] = _Repeat(_attempt(call), _keys(call), now)
+        if first := self._writes.latest(repeat.attempt):
+            repeat.number, (repeat.tag, scope) = first
+            ids = block_ids(scope, call.lengths, call.keys, call.pieces)
+            self._verdicts.prepare_withdrawal(repeat.tag, ids, placed=bool(call.pieces))
+        self._member.open(handle, Offer(LOOKUP, repeat.attempt), now)
         if len(self.open) > MAX_OPEN:
             self._member.cancel(handle)
-
-    def ended(self, attempt: bytes, tag: bytes, verdict: bytes) -> None:
-        """An offload's nodes have been given its verdict."""
-        if codes.STORED in verdict:
-            self._tags[attempt] = tag
-            if len(self._tags) > MAX_REMEMBERED:
-                self._tags.popitem(last=False)
-        for handle, repeat in list(self.open.items()):
-            if repeat.attempt == attempt:
-                repeat.first_is_open = False
-                self._settle(handle)
 
     def holds_up(self, handle: int, read: Submit) -> bool:
         if self.open and read.kind == RELOAD and _keys(read) & self._doubtful_keys():
@@ -99,14 +103,24 @@ class Repeats:
 
     def _settle(self, handle: int) -> None:
         repeat = self.open.get(handle)
-        if repeat is None or repeat.first_is_open or repeat.by_all is None:
+        if repeat is None or repeat.by_all is None or repeat.number in self._unended.values():
             return
         del self.open[handle]
-        if not repeat.by_all and (tag := self._tags.pop(repeat.attempt, None)):
-            self._withdraw(repeat.call, tag)
+        if repeat.tag and not repeat.by_all:
+            self._verdicts.withdraw(repeat.tag)
+            self._writes.forget(repeat.number)
+        elif repeat.tag and all(other.tag != repeat.tag for other in self.open.values()):
+            self._verdicts.spare(repeat.tag)
         held, self._held = self._held, {}
         for reload in held:
             self._resume(reload)
+
+
+def _attempt(call: Submit) -> bytes:
+    """What two calls with one id or name, and the same keys and options, have in common. A switch
+    of generation may lie between them."""
+    keys = call.name or (call.lengths, call.keys, call.pieces, call.map_ids)
+    return xxh3_128_digest(_encode(("repeat", call.op_id, call.if_absent, keys)))
 
 
 def _keys(call: Submit) -> set[bytes]:

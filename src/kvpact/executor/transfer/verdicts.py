@@ -15,11 +15,15 @@ from msgspec import Struct, field, msgpack
 
 from kvpact import codes
 from kvpact.backends.base import Task
+from kvpact.chains import owner
 from kvpact.executor.transfer.nodes import Nodes
+from kvpact.identity import ID_BYTES
 from kvpact.ipc.table import Table
 from kvpact.timing import CLOSING_S
 from kvpact.wire.links import EventLoop
 from kvpact.wire.store_messages import NEEDS_LEASE, Offload, Part
+
+_SOME_NODE = ""  # stands for nodes that are yet to be worked out
 
 
 class _Entry(Struct, array_like=True, gc=False):
@@ -33,13 +37,12 @@ class _Entry(Struct, array_like=True, gc=False):
     ids: bytes  # of its blocks, if the backend's verdicts name them
     nodes: dict[str, bytes]  # with the packed positions on each, likewise
     verdict: bytes  # zeroes until it is known
-    tenures: dict[str, int] = {}  # of its nodes, for a withdrawal
 
     def task(self) -> Task:
         """Only what `NodeClient.settle` needs. A whole task would take far more memory."""
         none = array("Q")
         task = Task(0, self.part, self.ids, none, (), self.offload, bytearray(), none)
-        task.placed, task.tenures = self.placed, self.tenures
+        task.placed = self.placed
         task.nodes = {node: array("H", positions) for node, positions in self.nodes.items()}
         return task
 
@@ -68,7 +71,10 @@ class Verdicts:
         self._entries = {tag: _decode(value) for tag, value in table.entries.items()}
         self.undecided: dict[bytes, float] = {}  # since when; see `undecided.py`
         self._debts: dict[bytes, _Debt] = {}  # the oldest first
-        self._unsent: list[bytes] = []  # a predecessor's, until the store's nodes are known
+        self._prepared: set[bytes] = set()  # withdrawals that may yet be called off
+        self._unsent: list[bytes] = []  # that this executor did not route, until it knows the nodes
+        self._knows_nodes = False
+        self._provisional: list[bytes] = []  # sent by a map that is older than a predecessor's
         # The tags of a predecessor's offloads that have no verdict, by operation.
         self._inherited = {e.operation: t for t, e in self._entries.items() if not e.verdict[0]}
         for tag, entry in self._entries.items():
@@ -79,7 +85,7 @@ class Verdicts:
 
     @property
     def idle(self) -> bool:
-        return not self._unsent
+        return not (self._unsent or self._provisional)
 
     @property
     def owed(self) -> bool:
@@ -94,36 +100,30 @@ class Verdicts:
         return max(int(1000 * (latest.since_s + CLOSING_S - self._loop.now)), 1)
 
     def tick(self) -> None:
-        if self._unsent and any(node.linked for node in self._nodes.in_use.values()):
+        self._knows_nodes = self._knows_nodes or any(n.linked for n in self._nodes.in_use.values())
+        maps = self._nodes.backend.maps
+        is_behind = maps is not None and maps.is_behind
+        if self._provisional and not is_behind:
+            self._unsent, self._provisional = self._provisional + self._unsent, []
+        if self._unsent and self._knows_nodes:
             unsent, self._unsent = self._unsent, []
             for tag in unsent:
-                self._send(tag, list(self._entries[tag].nodes))
+                self._debts[tag].nodes = {_SOME_NODE} if is_behind else set()
+                self._provisional += [tag] * is_behind
+                self._send(tag, task := self._routed(self._entries[tag]), list(task.nodes))
 
     # This executor's offloads.
 
     def enter(self, task: Task) -> bool:
         """Once the task has its nodes. False if there is no room, and nothing may be sent."""
         assert task.offload
-        withdrawal, maps = task.codes[0] == codes.WITHDRAWN, self._nodes.backend.maps
-        by_id, tag = withdrawal or self._nodes.backend.settles_by_id, task.offload.tag
+        by_id = self._nodes.backend.settles_by_id
         nodes = {n: array("H", at).tobytes() if by_id else b"" for n, at in task.nodes.items()}
         what = task.part, task.placed, task.packed_ids if by_id else b"", nodes
         entry = _Entry(task.offload, task.operation, task.handle, *what, bytes(len(task.codes)))
-        if withdrawal and maps:
-            entry.tenures = {n: maps.tenure(n) if task.placed else NEEDS_LEASE for n in nodes}
-        value = _encode(entry)
-        if not self._table.has_room(value):
-            # A node that never returns must not stop all offloads. This process still owes them.
-            for old in self._debts:
-                if not self._entries[old].handle:
-                    self._table.remove(old)
-                    if self._table.has_room(value):
-                        break
-            else:
-                return False
-        self._entries[tag] = entry
-        self._table.put(tag, value)
-        return True
+        if has_room := self._put(entry):
+            self._entries[task.offload.tag] = entry
+        return has_room
 
     def give(self, task: Task, verdict: bytes) -> None:
         """Record the verdict and send it. `reported` must follow."""
@@ -138,18 +138,7 @@ class Verdicts:
             # The sender had the leader's view before the roll call ended, and left these out.
             nodes = [node for node in nodes if not self._nodes.is_sick(node, task.taken_s)]
         self._debts[tag] = _Debt(self._loop.now)
-        self._send(tag, nodes)
-
-    def withdraw(self, task: Task, tag: bytes, route: Callable[[Task], None]) -> None:
-        """Have the nodes drop the task's blocks, where they hold the write with that tag. This is
-        owed as a verdict is, and reaches each node after the write's own."""
-        assert task.offload
-        # It keeps the write's `first_stamp`, but not its tag, whose verdict may still be owed.
-        task.offload.tag = tag[:-1] + bytes([tag[-1] ^ 1])
-        task.fail(range(len(task.codes)), codes.WITHDRAWN)
-        route(task)
-        task.sent_by_twin = False  # so sick nodes are owed it too
-        self.give(task, bytes(task.codes))
+        self._send(tag, entry.task(), nodes)
 
     def awaits(self, task: Task) -> bool:
         """Whether a node that is up has yet to acknowledge the task's verdict."""
@@ -164,8 +153,10 @@ class Verdicts:
 
     def acknowledged(self, node: str, task: Task) -> None:
         assert task.offload
-        debt = self._debts[tag := task.offload.tag]
-        debt.nodes.discard(node)
+        debt = self._debts.get(tag := task.offload.tag)
+        if debt is None or node not in debt.nodes:  # it was sent twice
+            return
+        debt.nodes.remove(node)
         if not debt.nodes:
             del self._debts[tag]
             if (handle := self._entries[tag].handle) > 0:
@@ -181,6 +172,32 @@ class Verdicts:
         self._entries[tag].handle = 0
         self._save(self._entries[tag], verdict)
         self._owe_later(tag)
+
+    # Withdrawals. Each is named by the tag of the write that it drops, and is owed as a verdict is.
+
+    def prepare_withdrawal(self, write: bytes, ids: bytes, placed: bool) -> None:
+        """A successor or a courier carries it out, unless `spare` is called first."""
+        if (tag := _withdrawal_of(write)) in self._entries:
+            return
+        count = len(ids) // ID_BYTES
+        offload, verdict = Offload(tag, bytes(ID_BYTES), count, 1, 1), codes.whole(codes.WITHDRAWN)
+        nodes = {_SOME_NODE: array("H", range(count)).tobytes()}
+        entry = _Entry(offload, (0, 0, 0), 0, Part(0, 0, 1), placed, ids, nodes, verdict * count)
+        self._put(entry)
+        self._entries[tag], self._debts[tag] = entry, _Debt(self._loop.now)
+        self._prepared.add(tag)
+
+    def withdraw(self, write: bytes) -> None:
+        if (tag := _withdrawal_of(write)) in self._prepared:
+            self._prepared.remove(tag)
+            self._unsent.append(tag)
+            self.tick()
+
+    def spare(self, write: bytes) -> None:
+        if (tag := _withdrawal_of(write)) in self._prepared:
+            self._prepared.remove(tag)
+            del self._debts[tag]
+            self._remove(tag)
 
     # A predecessor's offloads.
 
@@ -214,10 +231,40 @@ class Verdicts:
         self._debts[tag] = _Debt(self._loop.now)
         self._unsent.append(tag)
 
-    def _send(self, tag: bytes, nodes: list[str]) -> None:
+    def _put(self, entry: _Entry) -> bool:
+        """False if the table has no room for a new entry."""
+        value = _encode(entry)
+        if not self._table.has_room(value):
+            # A node that never returns must not stop all offloads. This process still owes them.
+            for old in self._debts:
+                if not self._entries[old].handle:
+                    self._table.remove(old)
+                    if self._table.has_room(value):
+                        break
+            else:
+                return False
+        self._table.put(entry.offload.tag, value)
+        return True
+
+    def _routed(self, entry: _Entry) -> Task:
+        """Where it names its blocks, those of a node that is no member go to their owners."""
+        task, backend = entry.task(), self._nodes.backend
+        gone = [node for node in task.nodes if node not in self._nodes.members]
+        if entry.ids and gone and backend.owners:
+            task.hashes = array("Q", entry.ids)[::2]
+            places = array("I", entry.ids)[::4] if task.placed else backend.places(task)
+            homeless = [position for node in gone for position in task.nodes.pop(node)]
+            nodes = {node: list(positions) for node, positions in task.nodes.items()}
+            for position in homeless:
+                nodes.setdefault(owner(backend.owners, places[position]), []).append(position)
+            task.nodes = {node: sorted(positions) for node, positions in nodes.items()}
+            if maps := backend.maps:
+                task.tenures = {n: maps.tenure(n) if task.placed else NEEDS_LEASE for n in nodes}
+        return task
+
+    def _send(self, tag: bytes, task: Task, nodes: list[str]) -> None:
         entry, debt = self._entries[tag], self._debts[tag]
-        task = entry.task()
-        debt.nodes = {node for node in nodes if node in self._nodes.members}
+        debt.nodes.update(node for node in nodes if node in self._nodes.members)
         for node in nodes:
             self._nodes.settle(node, task, entry.verdict)
         if not debt.nodes:
@@ -240,3 +287,8 @@ class Verdicts:
     def _remove(self, tag: bytes) -> None:
         del self._entries[tag]
         self._table.remove(tag)
+
+
+def _withdrawal_of(write: bytes) -> bytes:
+    """It keeps the write's `first_stamp`, but not its tag, whose verdict may still be owed."""
+    return write[:-1] + bytes([write[-1] ^ 1])

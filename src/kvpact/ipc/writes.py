@@ -1,0 +1,52 @@
+"""Which write each of a rank's latest offloads made. It is in shared memory, and outlives any
+executor process. It has one user at a time."""
+
+from typing import NamedTuple
+
+from kvpact.identity import ID_BYTES
+
+MAX_WRITES = 1 << 15  # twice the names that a scheduler remembers
+_WORD_BYTES = 8
+_ATTEMPTS_BYTES = MAX_WRITES * ID_BYTES
+WRITES_BYTES = _WORD_BYTES + 3 * _ATTEMPTS_BYTES
+_NONE = bytes(ID_BYTES)
+
+
+class Write(NamedTuple):
+    tag: bytes
+    scope: bytes  # from which its blocks' ids are derived
+
+
+class Writes:
+    def __init__(self, memory: memoryview) -> None:
+        """`memory` is all zeroes, or as an earlier user left it."""
+        self._count = memory[:_WORD_BYTES].cast("Q")
+        self._attempts = memory[_WORD_BYTES:][:_ATTEMPTS_BYTES]
+        self._writes = memory[_WORD_BYTES + _ATTEMPTS_BYTES :]
+
+    def add(self, attempt: bytes, write: Write) -> int:
+        """In place of the oldest. Returns a number for `forget`."""
+        number = self._count[0]
+        at = number % MAX_WRITES * ID_BYTES
+        self._attempts[at : at + ID_BYTES] = attempt
+        self._writes[2 * at : 2 * (at + ID_BYTES)] = write.tag + write.scope
+        self._count[0] = number + 1
+        return number
+
+    def forget(self, number: int) -> None:
+        if self._count[0] - number <= MAX_WRITES:
+            at = number % MAX_WRITES * ID_BYTES
+            self._attempts[at : at + ID_BYTES] = _NONE
+
+    def latest(self, attempt: bytes) -> tuple[int, Write] | None:
+        """With its number."""
+        count = self._count[0]
+        attempts = self._attempts[: count * ID_BYTES].tobytes()
+        oldest_at = count % MAX_WRITES * ID_BYTES
+        if (at := attempts.rfind(attempt, 0, oldest_at)) < 0 and (
+            at := attempts.rfind(attempt, oldest_at)
+        ) < 0:
+            return None
+        write = self._writes[2 * at : 2 * (at + ID_BYTES)].tobytes()
+        age = (count - 1 - at // ID_BYTES) % MAX_WRITES
+        return count - 1 - age, Write(write[:ID_BYTES], write[ID_BYTES:])

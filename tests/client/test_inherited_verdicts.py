@@ -1,0 +1,58 @@
+"""A successor's first view of the store may lack a node that its predecessor owed a verdict."""
+
+from array import array
+from types import SimpleNamespace
+
+from kvpact import codes
+from kvpact.backends.base import Task
+from kvpact.executor.transfer.verdicts import Verdicts
+from kvpact.ipc.table import Table
+from kvpact.wire.store_messages import Offload, Part
+
+STORED = codes.whole(codes.STORED) * 2
+
+
+class Nodes:
+    def __init__(self, members, by_id):
+        self.members, self.told = members, []
+        self.in_use = {node: SimpleNamespace(linked=True) for node in members}
+        self.backend = SimpleNamespace(settles_by_id=by_id, owners=members, places=lambda _: [0, 1])
+        self.backend.maps = None if by_id else SimpleNamespace(is_behind=True)
+
+    def settle(self, node, task, verdict):
+        if node in self.members:
+            assert verdict == STORED
+            self.told.append((node, task))
+
+
+def successor(by_id):
+    """Its predecessor wrote to `kept` and `lacking`, and it knows only the first."""
+    memory, loop = memoryview(bytearray(1 << 16)), SimpleNamespace(now=0.0)
+    first = Verdicts(Table(memory), Nodes(["kept", "lacking"], by_id), loop, print)
+    offload, none = Offload(b"t" * 16, bytes(16), 2, 1, 1), array("Q")
+    task = Task(0, Part(0, 0, 1), bytes(32), none, (), offload, bytearray(2), none)
+    task.nodes = {"kept": [0], "lacking": [1]}
+    assert first.enter(task)
+    first.give(task, STORED)
+    verdicts = Verdicts(Table(memory), nodes := Nodes(["kept"], by_id), loop, print)
+    verdicts.tick()
+    return verdicts, nodes
+
+
+def test_a_verdict_waits_for_the_map_that_the_predecessor_had():
+    verdicts, nodes = successor(by_id=False)
+    verdicts.acknowledged(*nodes.told.pop())
+    assert verdicts.owed
+    nodes.members.append("lacking")
+    nodes.backend.maps.is_behind = False
+    verdicts.tick()
+    assert "lacking" in dict(nodes.told)
+    for node, task in nodes.told:
+        verdicts.acknowledged(node, task)
+    assert verdicts.idle and not verdicts.owed
+
+
+def test_a_verdict_that_names_its_blocks_follows_them_to_their_new_server():
+    _, nodes = successor(by_id=True)
+    [(node, task)] = nodes.told
+    assert list(task.nodes[node]) == [0, 1]

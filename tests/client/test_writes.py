@@ -1,0 +1,22 @@
+"""The record of a rank's latest writes."""
+
+from random import Random
+
+from kvpact.ipc.writes import MAX_WRITES, WRITES_BYTES, Write, Writes
+
+
+def test_it_finds_the_latest_write_of_an_attempt_until_that_is_forgotten_or_too_old():
+    rng, memory = Random(0), memoryview(bytearray(WRITES_BYTES))
+    attempts = [rng.randbytes(16) for _ in range(MAX_WRITES)]
+    writes, added = Writes(memory), []
+    assert writes.latest(attempts[0]) is None
+    for number in range(5 * MAX_WRITES // 2):
+        attempt, write = rng.choice(attempts), Write(rng.randbytes(16), rng.randbytes(16))
+        assert writes.add(attempt, write) == number
+        added.append((attempt, (number, write)))
+    forgotten = {rng.randrange(len(added)) for _ in range(MAX_WRITES // 2)}
+    for number in forgotten:
+        writes.forget(number)
+    latest = {attempt: found for attempt, found in added[-MAX_WRITES:] if found[0] not in forgotten}
+    for attempt in attempts[:300]:
+        assert Writes(memory).latest(attempt) == latest.get(attempt)

@@ -1,0 +1,56 @@
+"""The blocks of an offload that one rank repeats are withdrawn, whatever else happens."""
+
+from contextlib import contextmanager
+
+import pytest
+
+from kvpact import Kind
+from simulation.clock import Clock
+from simulation.faults import Faults
+from simulation.repeats import repeats
+from simulation.scenarios import simulate
+from simulation.world import Setup, running
+
+KEYS = (b"key",)
+
+
+@contextmanager
+def withdrawn_in_the_end(ranks=2):
+    """Yields the world, and a replica's offload that is under way."""
+    with running(Clock(0, given={"seal_ambushes": 0}), Setup(ranks, replicas=2)) as world:
+        world.wait_healthy()
+        yield world, (offload := world.start(world.replicas[0], Kind.OFFLOAD, KEYS))
+        world.clock.run(world.clock.now + 5)
+        assert offload.ok
+        assert not world.finish(world.start(world.replicas[1], Kind.RELOAD, KEYS)).ok
+
+
+@pytest.mark.parametrize("first", range(0, 120, 30))
+def test_the_blocks_are_withdrawn_under_faults(first):
+    runs = [simulate(seed, scenario=repeats) for seed in range(first, first + 30)]
+    assert sum(run.counts["repeats of stored offloads"] for run in runs) > len(runs) / 2
+
+
+def test_an_executor_that_is_killed_at_any_step_of_a_repeat_leaves_it_to_its_successor():
+    for step in [*range(1, 60, 2), *range(60, 2000, 97)]:
+        with withdrawn_in_the_end() as (world, offload):
+            rank, faults = world.finish(offload).replica.ranks[1], Faults(world)
+            executor = rank.executor
+            executor.doom = step, lambda f=faults, r=rank: f.crash_executor_now(r, 0)
+            rank.repeat(offload)
+        assert not executor.alive
+
+
+def test_a_switch_between_the_two_attempts_does_not_hide_the_repeat():
+    with withdrawn_in_the_end() as (world, offload):
+        rank = world.finish(offload).replica.ranks[0]
+        rank.switch(1)
+        world.clock.run(world.clock.now + 1)
+        rank.repeat(offload)
+
+
+def test_a_rank_that_dies_at_the_error_leaves_the_repeat_to_its_executor():
+    with withdrawn_in_the_end() as (world, offload):
+        rank = world.finish(offload).replica.ranks[0]
+        rank.repeat(offload)
+        rank.executor._service.rank_ended()
