@@ -13,8 +13,10 @@ that, and closes the link. The rest follows as for any broken link: the blocks f
 rivals, and a second failure makes the node sick. A frame that stands still is left to the rules for silence, since its sender may
 only be paused. Valkey's client judges both directions itself.
 
+That first rule judged each connection by itself, which was wrong: [K207](K207-shared-links-pass-for-trickles.md) has the present one.
+
 **Test.** `tests/faults/test_trickling_links.py` and `tests/valkey/test_trickles.py`. The two scripts now end after 1.4 s and 1.5 s.
 
-**Cost.** A connection that gets under 100 kB/s for large slices moves nothing any more.
+**Cost.** A link under 100 kB/s moves no large slices any more.
 
 **What stays.** A transfer above that speed is waited for, by its rivals too, as promise 3 says.

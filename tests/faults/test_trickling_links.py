@@ -1,13 +1,18 @@
 """A link that passes a few bytes does no more harm than one that passes none."""
 
+import io
+import itertools
+import os
 import time
 
 import pytest
 from cluster import agreed
 from proxy import Proxy
+from raw import GENERATION, RawClient, block_id, encode_frame
 
-from kvpact import Reason
+from kvpact import Reason, codes
 from kvpact.timing import RECOVERY_S, VERDICT_S
+from kvpact.wire.store_messages import Claim, Offload, Part, Put
 
 KEYS, SLOTS, SLICE_BYTES = [b"%d" % n for n in range(8)], range(8), 1 << 20
 
@@ -41,3 +46,36 @@ def test_a_replica_whose_link_trickles_keeps_no_other_from_storing_its_blocks(cl
     slow.submit("offload", keys, SLOTS)
     time.sleep(0.2)
     assert all(agreed(healthy.submit("offload", keys, SLOTS), RECOVERY_S).ok)
+
+
+@pytest.mark.parametrize("kind", ["offload", "reload"])
+@pytest.mark.parametrize(("ranks", "nodes"), [(6, 1), (1, 6)])
+def test_slow_connections_that_share_a_faster_link_are_waited_for(cluster, ranks, nodes, kind):
+    addresses = [cluster.node("64MiB", "--fixed-address").address for _ in range(nodes)]
+    proxies = [cluster.enter_context(Proxy(address)) for address in addresses]
+    store = ",".join(proxy.address for proxy in proxies)
+    replica = cluster.replica(ranks, slots=64, slice_bytes=200_000, store=store)
+    keys = {}  # one on each node
+    for key in (b"%d" % n for n in itertools.count()):
+        before = [sum(proxy.sent_up.values()) for proxy in proxies]
+        assert replica.run("offload", [key], [0]).ok[0]
+        keys[max(range(nodes), key=lambda n: sum(proxies[n].sent_up.values()) - before[n])] = key
+        if len(keys) == nodes:
+            break
+    for proxy in proxies:
+        proxy.piece_bytes, proxy.bytes_per_s = 2000, 60_000
+    assert all(replica.run(kind, list(keys.values()), range(nodes)).ok)
+
+
+def test_a_sender_that_never_gives_its_trickle_up_is_overtaken(cluster):
+    """As when it is paused, and its kernel goes on sending."""
+    address, block = cluster.node().address, block_id("a")
+    slow, rival = (Offload(os.urandom(16), GENERATION, 1, 1, SLICE_BYTES) for _ in range(2))
+    put = Put(2, 0, slow, Part(0, 0, SLICE_BYTES), bytes(2), block)
+    frame, began_s = io.BytesIO(encode_frame(put, [bytes(SLICE_BYTES)])), time.monotonic()
+    with RawClient(address) as sender, RawClient(address) as other:
+        assert sender.ask(Claim(1, 0, slow, bytes(2), block, 60)).codes == bytes([codes.STAGED])
+        sender.sock.sendall(frame.read(1000))
+        while other.ask(Claim(1, 0, rival, bytes(2), block, 60)).codes != bytes([codes.STAGED]):
+            assert time.monotonic() - began_s < RECOVERY_S
+            sender.sock.sendall(frame.read(1000))

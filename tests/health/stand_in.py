@@ -107,8 +107,8 @@ class Client:
     def progress(self, writes):
         return self._model.links[writes].moved
 
-    def trickles(self):
-        return False
+    def arrived_bytes(self, writes):
+        return None
 
     def abandon(self, batch):
         if self._backend.grants_turns:

@@ -267,8 +267,9 @@ class NodeClient(Protocol):
         """A count that changes as the node takes or sends bytes: on the link that carries the
         slices of offloads if `writes`, and otherwise on the one that carries all else."""
 
-    def trickles(self) -> bool:
-        """Whether slices arrive too slowly to be waited for, though `progress` counts them."""
+    def arrived_bytes(self, writes: bool) -> int | None:
+        """A count that grows with the slices that reach the node if `writes`, and otherwise this
+        rank. None while none are known to be on their way."""
 
     def abandon(self, batch: Batch) -> bool:
         """Have a sent batch leave its slots alone, if that costs no link."""

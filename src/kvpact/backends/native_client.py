@@ -25,7 +25,6 @@ from kvpact.backends.base import (
 )
 from kvpact.backends.native_answers import answer_fits, reach_fits
 from kvpact.chains import PLACES
-from kvpact.health.pace import Pace
 from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEYS
 from kvpact.timing import HEARTBEAT_S, OVERDUE_S
@@ -135,7 +134,7 @@ class NativeClient:
         # When each frame of several slices began: puts by request and start, and answers by None.
         self._frames_s: dict[tuple[int, int] | None, float] = {}
         self._receiving: Batch | None = None  # its slices are on their way into its slots
-        self._pace = Pace()  # of those
+        self._put_bytes: int | None = None  # as the node has reported, during a slow frame
         self._unasked_bytes = 0  # that the node lets this link have in flight without a turn
         self._put_slices = self._get_slices = 0  # of batches that are open, or still on the link
 
@@ -166,9 +165,10 @@ class NativeClient:
         link = self._link
         return link is not None and link.progress() - link.received < link.written
 
-    def trickles(self) -> bool:
-        link, now = self._link, self._network.loop.now
-        return bool(link and self._receiving and self._pace.trickles(link.received, now))
+    def arrived_bytes(self, writes: bool) -> int | None:
+        if writes:
+            return self._put_bytes
+        return self._link.received if self._link and self._receiving else None
 
     def progress(self, writes: bool) -> int:
         """Only the node's own word counts, since a paused node's kernel goes on taking bytes."""
@@ -363,6 +363,8 @@ class NativeClient:
         if isinstance(answer, Answer):
             self._unasked_bytes = answer.unasked_bytes
             self._frames_s.pop((answer.id, answer.start), None)
+            if not sums:
+                self._put_bytes = None
             if len(sums) > 1:
                 self._frames_s[None] = self._network.loop.now
             return self._on_answer(answer, sums, slice_bytes)
@@ -379,7 +381,9 @@ class NativeClient:
             if answer.id and self._link:
                 self._open_reports -= 1
                 self._pinged()
-        elif isinstance(answer, Working) or (batch := self._batches.get(answer.id)) is None:
+        elif isinstance(answer, Working):
+            self._put_bytes = answer.received
+        elif (batch := self._batches.get(answer.id)) is None:
             pass
         elif isinstance(answer, Grant) and self._grant_fits(batch, answer):
             self._put(answer.id, batch, self._sent_slices[answer.id], answer.slices)
@@ -480,7 +484,7 @@ class NativeClient:
             return None
         positions = pick(batch.positions[answer.start : answer.start + len(answer.codes)], hits)
         assert batch.task.pool
-        self._receiving, self._pace.due_bytes = batch, 0
+        self._receiving = batch
         payload = batch.task.pool.payload(pick(batch.task.slots, positions), sums)
         payload.arrived = partial(self._verify, batch, answer, hits, positions, sums)
         return payload

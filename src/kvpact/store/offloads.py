@@ -5,7 +5,7 @@ from math import inf
 from typing import TYPE_CHECKING
 
 from kvpact import codes, crashpoints
-from kvpact.health.pace import TRICKLE, Pace
+from kvpact.health.pace import Pace
 from kvpact.store.arena import Numbers
 from kvpact.store.batches import unpack_batch, unpack_ids
 from kvpact.store.extents import slice_extents
@@ -45,7 +45,7 @@ class Offloads:
         self._clock_lead_s = 0.0  # of the node's clock over its loop's, then
         self._reported_bytes = 0  # as received, in the last `Working`
         self._working_s = 0.0  # when one was last sent for a put that waits
-        self._pace = Pace()
+        self._pace: Pace | None = None  # of a frame that is slow to arrive
 
     @property
     def owes_slices(self) -> bool:
@@ -84,12 +84,16 @@ class Offloads:
 
     def report_progress(self) -> None:
         """Slices are on their way in. While they move their offload is alive, and the sender must
-        hear so, since it cannot tell a slow path from a paused node."""
-        if self._pace.trickles(received := self._session.link.received, self._node.loop.now):
-            self._session.link.close(TRICKLE)
-        elif received != self._reported_bytes:
+        hear so, since it cannot tell a slow path from a paused node.
+
+        Only the sender can tell a trickle from its share of a link, so it is for the sender to give
+        up. But it may be paused, and its rivals must not wait for what its kernel still sends."""
+        received, now = self._session.link.received, self._node.loop.now
+        self._pace = self._pace or Pace(self._node.inbound.slow_frames, received, self._arriving_s)
+        if received != self._reported_bytes:
             self._reported_bytes = received
-            self._index.on_link(self._arriving_tag, self._node.loop.now, HEARTBEAT_S)
+            if not self._pace.trickles(received, now):
+                self._index.on_link(self._arriving_tag, now, HEARTBEAT_S)
             self._node.slow_puts[self] = self._arriving_s
             if self._session.use:
                 self._session.send(Working(received))
@@ -123,7 +127,7 @@ class Offloads:
             arrival.staging.senders[part.rank] = self._session
         node.receiving[self] = self._arriving_s = now
         self._clock_lead_s = index.clock_s - now
-        self._arriving_tag, self._pace.due_bytes = put.offload.tag, 0
+        self._arriving_tag, self._pace = put.offload.tag, None
         arrived = partial(self._arrived, answer, arrival, sums, slice_bytes)
         return Payload(node.region, extents, slice_bytes, sums, False, arrived)
 
@@ -246,7 +250,7 @@ class Offloads:
         self._index.judge_again(arrival, now, (may_wait or now > since_s) and now < until_s)
         if arrival.held_back and now - max(since_s, self._working_s) >= HEARTBEAT_S:
             self._working_s = now
-            self._session.send(Working(self._session.link.received))
+            self._session.send(Working())
         if not arrival.held_back:
             answer.codes = bytes(arrival.outcome)
             self._session.answer(answer)

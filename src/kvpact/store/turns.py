@@ -20,6 +20,7 @@ from dataclasses import dataclass, field
 from math import inf, log2
 from operator import attrgetter
 
+from kvpact.health.pace import SlowFrames
 from kvpact.store.gauges import LEAST_TURN_BYTES, Demand, Path
 from kvpact.store.replica_links import ReplicaLink, ReplicaLinks
 from kvpact.timing import (
@@ -112,6 +113,7 @@ class Turns:
         """A job is due `stretch` times its own time on the link after it came. `leads` is the
         link's other direction, if this one is to go first where they are in each other's way."""
         self.path = Path()
+        self.slow_frames = SlowFrames()
         self.shed_jobs = 0
         self.jobs: dict[bytes, _Job] = {}  # by name, until their last transfer ends
         self._stretch = stretch

@@ -36,7 +36,7 @@ class VerdictWait:
             may_wait = any(map(self._is_awaited, self._unheard))
             if may_wait and now - self._told_s >= HEARTBEAT_S:  # or the node would seem silent
                 self._told_s = now
-                self._session.send(Working(self._session.link.received))
+                self._session.send(Working())
         return self._attempt(may_wait)
 
     def _is_awaited(self, writer: "Session") -> bool:

@@ -298,7 +298,7 @@ class Working(Tagged, tag=14):
     """Sent unasked while a frame arrives slowly, or a verdict does, so that a slow path is not
     taken for a pause."""
 
-    received: int  # bytes, on this link
+    received: int | None = None  # bytes, on this link, if it is for a frame
 
 
 class Busy(Tagged, tag=28):

@@ -25,7 +25,6 @@ from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import SliceFields
 from kvpact.backends.valkey.visits import Visit
-from kvpact.health.pace import Pace
 from kvpact.wire.loop import Loop
 
 SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
@@ -66,7 +65,6 @@ class ValkeyClient:
         self._slices = cache(SliceFields)  # by pool and rank
         self._jobs: dict[Batch, BatchJob] = {}  # sent and not finished
         self._setups: list[Setup] = []
-        self._paces = {Step.GET: Pace(), Step.PUT: Pace()}
 
     @property
     def looking_up(self) -> bool:
@@ -123,12 +121,10 @@ class ValkeyClient:
     def progress(self, writes: bool) -> int:
         return self.links[-1 if writes else 0].moved // PROGRESS_BYTES
 
-    def trickles(self) -> bool:
-        steps, now = {batch.step for batch in self._jobs}, self._context.network.loop.now
-        return any(
-            step in steps and pace.trickles(self.progress(step is Step.PUT) * PROGRESS_BYTES, now)
-            for step, pace in self._paces.items()
-        )
+    def arrived_bytes(self, writes: bool) -> int | None:
+        step = Step.PUT if writes else Step.GET
+        is_open = any(batch.step is step for batch in self._jobs)
+        return self.progress(writes) * PROGRESS_BYTES if is_open else None
 
     def abandon(self, batch: Batch) -> bool:
         self._jobs[batch].abandon()
@@ -142,8 +138,6 @@ class ValkeyClient:
     def _finish(self, job: BatchJob) -> None:
         batch = job.batch
         del self._jobs[batch]
-        if pace := self._paces.get(batch.step):
-            pace.due_bytes = 0
         if MOVED in job.codes or (isinstance(job, WalkJob) and not job.reach):
             self._cluster.redirected(self.node)
         if isinstance(job, WalkJob):

@@ -1,11 +1,14 @@
-"""Carries health reports to the leader's tracker, and its view to every rank."""
+"""Carries health reports to the leader's tracker, its view to every rank, and what the ranks'
+slow frames move to each other."""
 
 import logging
 
 from kvpact.agreement.log import LEADER
-from kvpact.executor.replica.peers import Peers
+from kvpact.executor.replica.peers import HealthNews, Peers
 from kvpact.executor.transfer.nodes import Nodes
+from kvpact.health.pace import Crawled
 from kvpact.health.tracker import Healed, Standing, Tracker, Trouble, View
+from kvpact.timing import HEARTBEAT_S
 
 log = logging.getLogger(__name__)
 
@@ -18,6 +21,7 @@ class SharedHealth:
         self._nodes = nodes
         self._tracker = Tracker()
         self._view = View({})
+        self._crawled_s = 0.0  # when the peers were last told
 
     def report(self, message: Trouble | Healed) -> None:
         if self._rank == LEADER:
@@ -25,10 +29,12 @@ class SharedHealth:
         else:
             self._peers.send((LEADER,), message)
 
-    def receive(self, peer: int, message: Trouble | Healed | View) -> None:
+    def receive(self, peer: int, message: HealthNews) -> None:
         now = self._peers.loop.now
         if isinstance(message, View):
             self._nodes.see(message)
+        elif isinstance(message, Crawled):
+            self._nodes.slow_frames.moved_bytes += message.size_bytes
         elif isinstance(message, Trouble):
             self._tracker.trouble(peer, message, now)
         else:
@@ -39,11 +45,15 @@ class SharedHealth:
             self._peers.send((peer,), self._view)
 
     def tick(self) -> None:
+        frames, now = self._nodes.slow_frames, self._peers.loop.now
+        if frames.untold_bytes > 0 and now - self._crawled_s >= HEARTBEAT_S:
+            self._peers.send(list(self._peers.links), Crawled(frames.untold_bytes))
+            frames.untold_bytes, self._crawled_s = 0, now
         if self._rank != LEADER:
             return
         members = self._nodes.members
         self._tracker.keep_only(members)
-        view = self._tracker.view(self._peers.loop.now)
+        view = self._tracker.view(now)
         if view == self._view:
             return
         for node in self._view.nodes | view.nodes:

@@ -19,6 +19,7 @@ from kvpact.executor.replica.roll_call import Present
 from kvpact.executor.replica.validation import is_valid
 from kvpact.executor.replica.welcome import LoadNews
 from kvpact.executor.transfer.undecided import Undecided
+from kvpact.health.pace import Crawled
 from kvpact.health.tracker import Healed, Trouble, View
 from kvpact.identity import digest
 from kvpact.timing import HEARTBEAT_S, SUSPECT_S, TICK_S
@@ -35,9 +36,8 @@ class Leaving(Struct, array_like=True, tag=30):
     """This rank is being closed. It matters only to the logs."""
 
 
-PeerMessage = (
-    Message | Trouble | Healed | View | Leaving | TokenNews | LoadNews | Present | Undecided
-)
+HealthNews = Trouble | Healed | View | Crawled
+PeerMessage = Message | HealthNews | Leaving | TokenNews | LoadNews | Present | Undecided
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(PeerMessage).decode
 

@@ -6,6 +6,7 @@ from math import inf
 
 from kvpact.backends.base import GET, OFFER, PUT, Batch, NodeClient, Task
 from kvpact.health.contact import Contact
+from kvpact.health.pace import Pace
 from kvpact.timing import NODE_SILENCE_S, STILL_S
 
 
@@ -18,6 +19,7 @@ class Line:
     flying_blocks: int = 0
     moved_s: float = 0.0  # when one of them last got further
     progress: int | None = None  # the client's count, once they have been quiet for a tick
+    pace: Pace | None = None  # of the frame of slices that is on its way
     withdrawn_s: float = -inf  # when a batch last was, after it had been sent
 
     @property

@@ -20,7 +20,7 @@ from kvpact.backends.base import Backend, Batch, Context, Slots, Task
 from kvpact.backends.serials import Serials
 from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.health.contact import Contact
-from kvpact.health.pace import TRICKLE
+from kvpact.health.pace import TRICKLE, Pace, SlowFrames
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.timing import (
     FIRST_TERM_S,
@@ -85,6 +85,7 @@ class Nodes:
         self.in_use: dict[str, NodeState] = {}
         self.shares: dict[str, tuple[int, int]] = {}  # of reads and of offloads, where not full
         self.changed = True  # `troubles` or `members` has, since somebody last cleared this
+        self.slow_frames = SlowFrames()  # of the whole replica
         self._watched: dict[str, NodeState] = {}  # all in use but the idle and well
         self._rank = rank
         self._loop, self._rng = network.loop, network.rng
@@ -336,7 +337,7 @@ class Nodes:
         node = self.in_use[batch.node]
         line = node.line_of(batch)
         node.heard_s = line.moved_s = batch.moved_s = self._loop.now
-        line.progress = None
+        line.progress = line.pace = None
         if batch not in line.flying:
             return None
         if ended:
@@ -432,7 +433,7 @@ class Nodes:
         node.unwatched_s = quiet_s - node.silent_s
         if node.silent_s > NODE_SILENCE_S:
             return self.failed(node.address, f"no answer for {NODE_SILENCE_S:g} s", final=False)
-        if node.client.trickles():
+        if self._trickles(node, node.reloads) or self._trickles(node, node.offloads):
             return self.failed(node.address, TRICKLE, final=False)
         if node.keeps_slots_too_long(now) or self._is_clogged(node, now):
             self._dial_again(node)
@@ -442,6 +443,13 @@ class Nodes:
                 self._probe(node)
             self._probe_next_claims(node)
         self._feed(node)
+
+    def _trickles(self, node: NodeState, line: Line) -> bool:
+        if (count := node.client.arrived_bytes(line is node.offloads)) is None:
+            line.pace = None
+            return False
+        line.pace = line.pace or Pace(self.slow_frames, count, self._loop.now)
+        return line.pace.trickles(count, self._loop.now)
 
     def _is_clogged(self, node: NodeState, now: float) -> bool:
         """Whether a new link would serve better. Either one link stands still while another talks,
@@ -498,6 +506,7 @@ class Nodes:
         if self.in_use.get(node.address) is node:
             node.client = self.backend.client(node.address)
         node.linked = node.probing = False
+        node.reloads.pace = node.offloads.pace = None
         node.unwanted.clear()
         batches = [batch for line in node.lines for batch in line.flying]
         for batch in batches:
