@@ -38,9 +38,27 @@ nodes. Without that lead they closed the roll call and served, in 17 of 40 seeds
 alone now stays open for 2.4 s, which plain keys pay after a restart of all of etcd. Where a proxy hides etcd's
 processes, nodes that never stopped do not wait: there it made 5 of 300 seeds of `breaks` late.
 
-**What is left.** No node and no rank that knows is there, and their cache directories are gone; or, for a rank that
-does not know, the few seconds until one that does has told a node. Take two runs. In one, all nodes and etcd stop
-and start again. In the other, etcd is copied once the nodes have stopped, newcomers evict them and take writes,
-all of those go, and the copy is put back. The nodes, etcd and a new rank are in the same state in both. To miss
-in both would end plain keys at every restart of a whole store. To rule out the second, a newcomer would need the
-word of an old member, and a store whose nodes have all died would never work again.
+## With no node and no rank that knows
+
+Take two runs. In one, all nodes and etcd stop and start again. In the other, etcd is copied once the nodes have
+stopped, newcomers evict them and take writes, all of those go, and the copy is put back. The nodes, etcd and a new
+rank are in the same state in both. That argument holds, so one of the two runs must miss, or must not happen.
+
+| Option | Verdict |
+|---|---|
+| Believe no memory once every process of etcd has restarted | Every restart of a lone etcd, and every upgrade of a whole machine, would empty all plain keys |
+| Look for signs of a restore, such as Raft's term | A copy of the files leaves none |
+| Newcomers wait for some time, and memories count only after a shorter absence | Breaks both promises, each a little |
+| **The second run cannot happen** | Chosen. It costs availability in a rare case, and never a block |
+
+**Fix.** A roll call needs every member's memory. So it is enough that one member of any backup knows better, or can
+never answer again. A map with closed ranges names the members that had open ones before, and a newcomer's ranges open
+only once one of those has saved it, or is known to be gone for good. `membership/succession.py` has the rule.
+A record's `applied` did not prove that, since registering sets it before the memory is saved.
+
+**Test.** `tests/membership/test_succession.py`. Without the rule, the story `usurpers` serves replaced writes.
+
+**Cost.** [K211](K211-successors-wait.md). The map lists its owners twice.
+
+**What it rests on.** An operator's `--gone` is true, and no clone of a machine runs beside it. Newcomers that found a
+store in an emptied etcd have founded another store, whose writes replace nothing in the first.

@@ -51,6 +51,8 @@ def storm(world):
         world.operator.commit(Change(put={DRAIN + address: b""}))
     world.join()
     world.join()
+    clock.run(STORM_S + CALM_S)
+    world.give_up_on_departed()
     clock.run(STORM_S + CALM_S + 5)
     _require_fair_shares(world)
     world.rng.choice([node for node in world.living() if node.fence.leased]).alive = False
@@ -198,7 +200,8 @@ def swap(world):
 
 
 def succession(world):
-    """A newcomer takes over from all nodes of a backup. That is restored, and they return."""
+    """A newcomer takes over from all nodes of a backup, which are said to be gone for good. The
+    backup is restored, and they return."""
     clock = world.clock
     clock.run(FORMED_S)
     world.traffic(STORM_S + CALM_S, writes=True)
@@ -207,7 +210,9 @@ def succession(world):
     for node in founders:
         node.alive = False
     world.join()
-    clock.run(clock.now + LOST_S + 8)
+    clock.run(clock.now + LOST_S)
+    world.give_up_on_departed()
+    clock.run(clock.now + 8)
     world.restore(backup, 6)
     # They may reach etcd before the newcomer, whose first call goes to a silent member.
     late_s = world.rng.choice([1.5, 0, -1])
@@ -216,6 +221,32 @@ def succession(world):
         clock.after(6 + late_s, world.start, node, True)
     clock.run(STORM_S + CALM_S)
     _require_service(world, "the store did not come back after a restore")
+
+
+def usurpers(world):
+    """Newcomers come as the members go, in any order. Then all who could know of that die, and the
+    members return with an earlier etcd."""
+    clock, rng, backups = world.clock, world.rng, []
+    clock.run(FORMED_S)
+    world.traffic(3 * STORM_S, writes=True)
+    clock.run(FORMED_S + 3)
+    for node in (*world.living(), *[None] * 2):
+        backups.append((world.etcd.backup(), world.living()))
+        if node := node or rng.choice(world.living() or [None]):
+            rng.choice([node.lose_power, node.stop_for_restart, node.lose_power])()
+        for _ in range(rng.choice([0, 0, 1])):
+            world.join(rng.choice([None, node and node.address]))
+        clock.run(clock.now + rng.choice([0, 0, 0, 0.5, rng.uniform(0, 15)]))
+    world.join()
+    clock.run(clock.now + rng.choice([LOST_S, RESTART_S + LOST_S]))
+    backup, members = rng.choice([backups[0], rng.choice(backups)])
+    for node in world.living():
+        node.alive = False
+    world.restore(backup, 6)
+    for node in members:
+        world.start(node, with_blocks=True)
+    world.traffic(clock.now + STORM_S, writes=True)
+    clock.run(clock.now + STORM_S)
 
 
 def stand_in(world):
@@ -561,6 +592,6 @@ STORIES = {
     for story in (
         *(storm, restore, undone, nuisance, breaks, comeback),
         *(straggler, blackout, restart_in_blackout, last_map, unbroken, new_login),
-        *(stand_in, stand_ins, freezes, swap, succession),
+        *(stand_in, stand_ins, freezes, swap, succession, usurpers),
     )
 }

@@ -7,6 +7,7 @@ from random import Random
 from types import SimpleNamespace
 
 from kvpact.identity import generation_id
+from kvpact.membership import succession
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.lease import Applicant
 from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, Change, retire
@@ -108,6 +109,15 @@ class World:
 
     def drain(self, node):
         self.operator.commit(Change(put={DRAIN + node.address: b""}))
+
+    def give_up_on_departed(self):
+        """As `kvpact drain --gone` does, if plain keys wait for nodes that have no process."""
+        snapshot, arenas = self.snapshot(), {node.directory.arena_id for node in self.living()}
+        if succession.awaited(snapshot) and not any(
+            node.arena_id in arenas for node in snapshot.map.departed
+        ):
+            self.counts["given up"] += 1
+            self.operator.commit(succession.give_up_on_departed(snapshot, self.rng))
 
     def retire(self):
         change = retire(self.snapshot(), generation_id(str(self.generation)), b"")

@@ -200,22 +200,6 @@ def test_a_store_keeps_older_releases_out_once_all_its_nodes_are_upgraded():
             node.end()
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="no node or rank knows of the restore")
-def test_a_backups_nodes_serve_no_replaced_write_while_their_successor_is_down(world):
-    founders, backup = world.living(), world.etcd.backup()
-    for node in founders:
-        node.alive = False
-    world.join()
-    world.clock.run(world.clock.now + 3 * FAILOVER_S)
-    assert world.everywhere(world.write)
-    world.nodes[-1].alive = False
-    world.restore(backup, 6)
-    for node in founders:
-        world.start(node, with_blocks=True)
-    world.clock.run(world.clock.now + 2 * FAILOVER_S)
-    world.everywhere(world.read, 0)  # which checks each hit
-
-
 def test_a_node_serves_no_placed_key_that_a_stand_in_wrote_again_while_etcd_was_away(world):
     before, first = world.snapshot().map, world.nodes[0]
     world.placed.blocks = [b for b in world.blocks if world.address_of(before, b) == first.address]

@@ -16,7 +16,7 @@ def add_parser(subparsers: Any) -> None:
     how.add_argument(
         "--gone",
         action="store_true",
-        help="the node will never run again, so `kvpact retire` need not reach it",
+        help="the node will never run again, so neither `kvpact retire` nor its heirs wait for it",
     )
     how.add_argument("--undo", action="store_true", help="let a drained node join again")
     parser.set_defaults(run=run)
@@ -40,6 +40,9 @@ def run(arguments: argparse.Namespace) -> None:
             )
         admin.end_drain(node)
         print(f"{node} may join {location} again")
+        return
+    if arguments.gone and admin.give_up_on(node):
+        print(f"{location} no longer waits for the earlier node at {node}; the present one stays")
         return
     admin.start_drain(node, arguments.gone)
     print(f"draining {node}", flush=True)

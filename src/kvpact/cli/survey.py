@@ -22,7 +22,8 @@ SLOW_SHARE = 0.2  # a node that has lately been stalled for this share of the ti
 
 class NodeStatus(Struct):
     address: str
-    # Or slow, overloaded or down. With etcd also joining, draining, restarting, unleased, evicted.
+    # Or slow, overloaded or down.
+    # With etcd also joining, draining, restarting, unleased, waiting or evicted.
     health: str = "ok"
     cause: str | None = None
     share: float | None = None  # of the blocks, by the map in etcd
@@ -95,6 +96,8 @@ class Survey:
 
 
 def _members_in(snapshot: "Snapshot") -> StoreStatus:
+    from kvpact.membership import succession
+
     ranges = snapshot.map.shares() if snapshot.map else {}
     capacities = snapshot.capacities([n for n in snapshot.nodes if n not in snapshot.unwanted])
     all_ranges, all_bytes = max(sum(ranges.values()), 1), sum(capacities.values())
@@ -103,6 +106,8 @@ def _members_in(snapshot: "Snapshot") -> StoreStatus:
         node = NodeStatus(address, share=ranges.get(address, 0) / all_ranges)
         if address in snapshot.records and snapshot.records[address].away_s:
             node.health, node.cause = "restarting", "it was stopped, and its share waits for it"
+        elif departed := succession.awaited(snapshot):
+            node.health, node.cause = "waiting", succession.explain_wait(departed)
         elif address in snapshot.unwanted:
             node.health = "draining"
         elif ranges.get(address, -1) <= all_ranges * capacities[address] / all_bytes - 1:

@@ -4,6 +4,7 @@
     registry   the keys in etcd, as plain data
     lease      what one node may serve, and until when
     history    how a node notices that etcd was restored from a backup
+    succession when newcomers may take over from all members
     silences   when a silent node has certainly stopped serving, and how long it is awaited
     probes     whether a silent node's process is gone
     editor     when the map changes

@@ -4,10 +4,11 @@ import time
 from collections.abc import Callable
 from functools import partial
 from math import inf
+from random import SystemRandom
 from typing import TypeVar
 
 from kvpact.identity import generation_id
-from kvpact.membership import registry, storemap
+from kvpact.membership import registry, storemap, succession
 from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import Location
@@ -93,6 +94,14 @@ class Admin:
             put = {DRAIN + address: b"" if gone or has_left else UNHEARD}
             if self._commit(Change(snapshot.unchanged(NODES + address, DRAIN + address), put)):
                 return
+
+    def give_up_on(self, address: str) -> bool:
+        """If plain keys wait for a node that had this address, they go on without it. True if so,
+        and another node has the address now."""
+        while address in succession.awaited(snapshot := self.existing()):
+            if self._commit(succession.give_up_on_departed(snapshot, SystemRandom())):
+                return address in snapshot.alive
+        return False
 
     def end_drain(self, address: str) -> None:
         """Lets the node join again."""

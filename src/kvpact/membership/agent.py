@@ -27,11 +27,13 @@ from kvpact.membership.probes import connect_over
 from kvpact.membership.processes import look_with
 from kvpact.membership.registry import Change, Snapshot
 from kvpact.membership.rounds import Rounds
+from kvpact.membership.succession import explain_wait
 from kvpact.membership.threads import start_beside
 from kvpact.membership.timing import (
     ALIVE_TTL_S,
     CALL_TIMEOUT_S,
     HURRIED_ROUND_S,
+    LEASE_S,
     LEAVE_S,
     RESTART_S,
     ROUND_S,
@@ -97,6 +99,8 @@ class Agent:
         self._node = Applicant(
             address, socket_id, capacity_bytes, "", self._keeps_blocks, PROTOCOL_VERSION, _shm_id()
         )
+        if self._file.memory.host_name == socket.gethostname():  # or the folder may be shared
+            self._node = self._node._replace(follows=self._file.memory.arena_id)
         self._client = Client(location)  # for the loading thread, and then for the rounds
         self._leased_until_s = 0.0  # once it has left
         self._saving = threading.Lock()
@@ -177,6 +181,7 @@ class Agent:
         self._loading.join()
         # Registering takes a moment, which is worth no warning.
         warn_s, serving = lease_clock() + 2 * CALL_TIMEOUT_S, None
+        remind_s = lease_clock() + LEASE_S
         while not (self._keeper.drained or self._left):
             gap_s, obstacle = self._rounds.run_one(), self._obstacle()
             if not obstacle and not serving:
@@ -187,6 +192,11 @@ class Agent:
                     what = "only placed keys" if self._keeper.permit.tenure else "nothing"
                     log.warning("serving %s, and keeping its blocks: %s", what, obstacle)
                 serving = False
+            if self._keeper.departed and lease_clock() > remind_s:
+                log.warning("%s", explain_wait(self._keeper.departed))
+                remind_s = lease_clock() + RESTART_S
+            elif not self._keeper.departed:
+                remind_s = lease_clock() + LEASE_S  # most such waits end within a round
             time.sleep(gap_s)
         if not self._left:
             log.info("drained; exiting")

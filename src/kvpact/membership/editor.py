@@ -10,10 +10,13 @@ No two nodes serve a range at once, because a range moves in one of two ways:
 Several nodes edit at once, and a compare-and-swap on the map picks one proposal.
 """
 
+from dataclasses import replace
 from math import inf
 from random import Random
 
-from kvpact.membership import storemap
+from msgspec import structs
+
+from kvpact.membership import storemap, succession
 from kvpact.membership.registry import MAP, NEEDS, NODES, OPENED, Change, Snapshot
 from kvpact.membership.silences import Silences
 from kvpact.membership.storemap import StoreMap
@@ -46,8 +49,10 @@ class MapEditor:
         if eviction := self._evict(snapshot, current, wanted):
             return eviction
         if not snapshot.handed_over:
-            return self._open(snapshot, current, now)
-        if _least_protocol(snapshot) > snapshot.least_protocol:
+            # With the last elders gone no range is open, and placed keys need their fair shares.
+            if (opening := self._open(snapshot, current, now)) or not current.departed:
+                return opening
+        elif _least_protocol(snapshot) > snapshot.least_protocol:
             return _mark_opened(snapshot, current)
         silent = {n for n in current.nodes if n not in snapshot.alive or n in snapshot.waiting}
         # Nodes on probation are about to return, so their shares are kept for them. Otherwise the
@@ -64,7 +69,7 @@ class MapEditor:
             return None
         capacities = snapshot.capacities([*takers, *expected])
         if new := storemap.step(current, capacities, silent, self._rng, expected):
-            return _publish(snapshot, new, _purpose(current, new, wanted))
+            return _publish_step(snapshot, current, new, _purpose(current, new, wanted))
         self._at_rest = state
         return None
 
@@ -92,7 +97,7 @@ class MapEditor:
             unaware = {node for node, record in records.items() if record.applied < current.seized}
             if unaware.difference(self._silences.stopped()):
                 return None
-        return _mark_opened(snapshot, current)
+        return _mark_opened(snapshot, current) if succession.is_witnessed(snapshot) else None
 
     def _evict(
         self, snapshot: Snapshot, current: StoreMap, wanted: dict[str, int]
@@ -120,6 +125,7 @@ class MapEditor:
         new = storemap.evict(current, victims, snapshot.capacities(heirs), self._rng)
         if members.intersection(victims):
             new = storemap.seize(new, snapshot.handed_over)
+            new = succession.carry_elders(snapshot, new, victims)
         return Change(
             snapshot.unchanged(MAP, OPENED, *records),
             {MAP: storemap.encode_map(new)},
@@ -157,6 +163,13 @@ def _publish(snapshot: Snapshot, new: StoreMap, cause: str) -> Change:
     put = {MAP: storemap.encode_map(new)}
     delete = () if snapshot.map else (OPENED,)
     return Change(snapshot.unchanged(MAP), put, delete, f"map {new.version}: {cause}")
+
+
+def _publish_step(snapshot: Snapshot, old: StoreMap, new: StoreMap, cause: str) -> Change:
+    if snapshot.handed_over:
+        return _publish(snapshot, structs.replace(new, elders=old.owning, departed=()), cause)
+    new = structs.replace(new, handover=old.handover, givers=old.givers)
+    return replace(_publish(snapshot, new, cause), expect=snapshot.unchanged(MAP, OPENED))
 
 
 def _purpose(old: StoreMap, new: StoreMap, wanted: dict[str, int]) -> str:

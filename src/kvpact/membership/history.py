@@ -15,6 +15,7 @@ that was away all along it looks like an etcd that was merely down, so only othe
 - A node that has restarted within its last lease vouches as if it had gone on running.
 - Ranges that are taken from a node without its knowledge stay closed until every member has saved
   that map, or has outlived its lease. So whoever can vouch knows of them.
+- Newcomers take over no plain keys unless a member knows of it: see `succession`.
 """
 
 from collections.abc import Collection
@@ -71,7 +72,7 @@ class Memory(Struct, frozen=True):
     arena_id: str = ""  # of the blocks that it was saved with; empty up to release 0.3
     origin: str = ""  # of the store that all this is about; likewise
     others: "tuple[Memory, ...]" = ()  # of stores with the same name, in other etcds
-    strayed: bool = False  # the node has served in one of those since it served in this one
+    strayed: bool = False  # the node has since served in one of those, or has been drained
     host_name: str = ""  # that its socket's id was made with
     leased_until_s: float = 0  # if the process was stopped: by the clock of the machine's boot
 

@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 from msgspec import json, structs
 
-from kvpact.membership import storemap
+from kvpact.membership import storemap, succession
 from kvpact.membership.continuity import Continuity
 from kvpact.membership.editor import MapEditor
 from kvpact.membership.fence import Lease, PlacedPermit, permit_of, salts_of
@@ -58,6 +58,7 @@ class Applicant(NamedTuple):
     keeps_blocks: bool = True
     protocol: int = 0
     shm_id: str = ""  # of its /dev/shm, where it has revoked the witness of any other directory
+    follows: str = ""  # the `arena_id` of an earlier node on this machine, whose note it has found
 
 
 class LeaseKeeper:
@@ -79,6 +80,7 @@ class LeaseKeeper:
         # It must be saved before the lease and the permit are put into force.
         self.memory = structs.replace(memory, last=last)
         self.obstacle = "it has not reached etcd"  # why the last snapshot gave no lease
+        self.departed: list[str] = []  # plain keys wait for one of them: see `succession`
         self.registered = False  # its key under ALIVE should be kept alive
         self.busy = False  # the next snapshot is wanted soon
         self.probation_ends_s = -inf  # a snapshot is wanted then, too
@@ -206,6 +208,7 @@ class LeaseKeeper:
         """Only the process that was drained ends, so that a supervisor's next one stays up."""
         address, self.lease = self._node.address, Lease()
         self._give_up_tenure()
+        self.memory = structs.replace(self.memory, strayed=True)  # so it counts as gone for good
         self.obstacle = f"it was drained; `kvpact drain --undo {address}` lets it join again"
         self.leaving = self._has_served
         self.drained = self.leaving and not (record and record.socket_id == self._node.socket_id)
@@ -245,6 +248,9 @@ class LeaseKeeper:
                 arena_id=self._node.arena_id,
                 keeps_blocks=self._node.keeps_blocks,
                 protocol=self._node.protocol,
+                has_saved=False,
+                shm_id=self._node.shm_id,
+                follows=self._node.follows,
             )
             # It answers a roll call at once, since its key may not last until its next round.
             first = snapshot.waiting.get(snapshot.first_waiting)
@@ -258,10 +264,9 @@ class LeaseKeeper:
         if snapshot.map and why_anew:
             new = storemap.begin_tenure(snapshot.map, address, self.rng)
             if address in new.nodes:
-                new, expect = (
-                    storemap.seize(new, snapshot.handed_over),
-                    expect | snapshot.unchanged(OPENED),
-                )
+                new = storemap.seize(new, snapshot.handed_over)
+                new = succession.carry_elders(snapshot, new, [address], record)
+                expect |= snapshot.unchanged(OPENED)
             cause = f"{address} {why_anew}, so it starts empty"
         elif snapshot.map and old and self._changes_directory(snapshot, old):
             new = storemap.next_version(snapshot.map, self.rng)
@@ -351,8 +356,12 @@ class LeaseKeeper:
         self.memory = self.memory.after(snapshot, address, record, self._node.shm_id)
         self.obstacle, self.registered, self._has_served, self.leaving = "", True, True, False
         self.busy = current is None or not snapshot.handed_over or now < self._alert_until_s
-        if current and not snapshot.handed_over and record.applied < current.must_hear(address):
-            return _rewrite(snapshot, address, structs.replace(record, applied=current.version))
+        self.departed = succession.awaited(snapshot)
+        self.busy &= not self.departed or now < self._alert_until_s
+        saved = record.applied if record.has_saved else 0
+        if current and not snapshot.handed_over and saved < current.must_hear(address):
+            record = structs.replace(record, applied=current.version, has_saved=True)
+            return _rewrite(snapshot, address, record)
         # The node says so itself, since its key under ALIVE would outlive it by two seconds.
         if record.on_probation and now >= self.probation_ends_s:
             return _rewrite(snapshot, address, structs.replace(record, on_probation=False))

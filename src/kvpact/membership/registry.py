@@ -43,6 +43,9 @@ class NodeRecord(Struct, frozen=True, rename={"socket_id": "seat", "contents_id"
     keeps_blocks: bool = True  # they are in a data directory, and so may outlive the process
     loads: int = 0  # how many processes have been slow to load them since one last registered
     protocol: int = 0  # that it speaks to executors; 0 up to release 0.3
+    has_saved: bool = True  # its memory has the version `applied`, which registering does not do
+    shm_id: str = ""  # see `Applicant`; empty up to release 0.5
+    follows: str = ""  # likewise
 
 
 class Waiting(Struct, frozen=True):

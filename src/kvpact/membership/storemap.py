@@ -41,6 +41,17 @@ class Era(Struct, frozen=True):
     named_before_eras: bool
 
 
+class Departed(Struct, frozen=True):
+    """What a node's last record said: see `succession`."""
+
+    address: str
+    socket_id: str
+    arena_id: str
+    shm_id: str
+    keeps_blocks: bool
+    stopped: bool
+
+
 class StoreMap(Struct, frozen=True):
     version: int
     nodes: tuple[str, ...]  # the members; one that has just come or is about to go owns nothing
@@ -57,6 +68,8 @@ class StoreMap(Struct, frozen=True):
     first_era: str = ""  # see `origin`
     past_eras: tuple[str, ...] = ()  # the latest that led to this one
     seized: int = 0  # the last version that took ranges from a node which may not know it
+    elders: tuple[str, ...] | None = None  # see `succession`; None up to release 0.5
+    departed: tuple[Departed, ...] = ()  # likewise
 
     def __post_init__(self) -> None:
         count = len(self.owners)
@@ -113,6 +126,11 @@ class StoreMap(Struct, frozen=True):
         """How many ranges each member owns."""
         counts = Counter(self.owners)
         return {node: counts[index] for index, node in enumerate(self.nodes)}
+
+    @property
+    def owning(self) -> tuple[str, ...]:
+        """The members that have a range."""
+        return tuple(self.nodes[index] for index in sorted(set(self.owners)))
 
     def store_id(self, name: str) -> bytes:
         """What an executor and a node compare, to be sure that they follow the same maps."""
