@@ -215,15 +215,12 @@ def _disturb(world, traffic, until_s):
     for replica, source in zip(world.replicas, traffic, strict=True):
         if replica.unsettled if replica.private else replica.weights != weights:
             source.switch(weights)
-        for check in range(2, 8) if replica.private else ():
+        for check in range(2, 8) if replica.private and replica.needs_vouching else ():
             clock.after(check * AFTERSHOCK_S / 2, _vouch_if_asked, replica)
 
 
 def _vouch_if_asked(replica):
-    """Updates that overlapped, or a restart before the ranks had met, can leave the counts of
-    switches in doubt. A call then has the ranks say so, and their caller does as they ask."""
+    """After a restart the ranks cannot know that they hold the same weights, and ask the caller."""
     if all(rank.up and not rank.scripted for rank in replica.ranks):
-        if "switch_generation(None) on" in replica.ranks[0].api.stats().obstacle:
-            replica.world.start(replica, Kind.LOOKUP, replica.world.fresh_keys(1))
         for rank in replica.ranks:
             rank.vouch_if_asked()

@@ -137,13 +137,13 @@ class AsyncExecutor:
             loop.call_soon_threadsafe(self._wake, earlier)
 
         try:
-            await asyncio.to_thread(switch)
+            with self.executor._trying_switch(number, name, same_weights):
+                await asyncio.to_thread(switch)
         except asyncio.CancelledError:
             # The caller cannot know whether it will go on, so it must not let work in if it does.
             if number == self.executor._asked:
                 self.executor._ask_switch()
             raise
-        self.executor._confirm_switch(number)
 
     async def _result(self, submission: Submission) -> Completion:
         if not submission.accepted:

@@ -153,7 +153,7 @@ def test_private_names_stay_in_step_across_a_restart(cluster, between_switches):
     if between_switches:
         ranks[1].switch_generation(None)
     for executor in ranks:
-        executor.switch_generation(None)
+        executor.switch_generation(None, same_weights=True)
     assert replica.wait_ready().run("offload", [b"a"], [0]).ok == (True,)
     for executor in ranks[:2]:
         executor.switch_generation(None)

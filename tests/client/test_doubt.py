@@ -55,7 +55,7 @@ def test_a_private_name_forms_only_when_every_rank_has_switched_or_opened(cluste
             if step == "restart":
                 restart(replica, 2)
             else:
-                ranks[step].switch_generation(None)
+                ranks[step].switch_generation(None, same_weights="restart" in update)
             if step != update[-1]:
                 assert not stores(replica), (update, step)
     assert stores(replica)

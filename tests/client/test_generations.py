@@ -82,10 +82,10 @@ def test_after_a_restart_under_a_private_name_every_rank_says_whose_switch_it_aw
     assert all(replica.run("offload", [b"key"], [0]).ok)
     replica.ranks[1].close()
     replica.ranks[1] = replica.open_rank(1)
-    awaited = r"switch_generation(None) on rank 0, 2"
+    awaited = "switch_generation(None, same_weights=True) on rank 0, 2"
     eventually(lambda: all(awaited in executor.stats().obstacle for executor in replica.ranks))
     assert refusals(replica, "offload", [b"key"], [0]) == {Pressure.AWAITING_SWITCH}
-    assert capfd.readouterr().err.count("until this rank calls switch_generation(None)") == 2
+    assert capfd.readouterr().err.count("calls switch_generation(None, same_weights=True)") == 2
     for rank in (0, 2):
-        replica.ranks[rank].switch_generation(None)
+        replica.ranks[rank].switch_generation(None, same_weights=True)
     assert all(replica.wait_ready().run("offload", [b"key"], [0]).ok)

@@ -1,6 +1,7 @@
 """A private name never forms between ranks whose switches leave their weights in doubt."""
 
 import itertools
+from unittest.mock import patch
 
 import pytest
 from cluster import eventually
@@ -43,25 +44,65 @@ def test_the_first_update_is_waited_for_even_if_no_call_came_before(cluster):
     assert not stores(replica)
 
 
+@pytest.mark.parametrize("unused_updates", [0, 1])
+@pytest.mark.parametrize(("quick", "slow"), [(0, 1), (1, 0)])
+def test_a_call_in_the_middle_of_an_update_costs_only_that_call(
+    cluster, quick, slow, unused_updates
+):
+    replica = cluster.replica(2, generation=None)
+    switch(replica, *[0, 1] * unused_updates)
+    for first in (quick, quick, slow):
+        switch(replica, first)
+        assert not stores(replica)
+        switch(replica, 1 - first)
+        assert stores(replica)
+
+
 @pytest.mark.parametrize(("repeater", "other"), [(0, 1), (1, 0)])
-def test_a_repeated_switch_makes_no_name_at_later_updates_until_the_caller_vouches(
+def test_the_callers_word_mends_the_count_after_a_switch_that_stood_for_no_update(
     cluster, repeater, other
 ):
     replica = cluster.replica(2, generation=None)
     assert stores(replica)
     switch(replica, repeater, 0, 1)
-    for rank in (other, repeater, repeater, other):  # the counts are level after the first
-        assert not stores(replica)
-        switch(replica, rank)
     assert not stores(replica)
-    all_say(replica, f"switch_generation(None, same_weights=True) on rank {other}")
-    switch(replica, other, same_weights=True)
+    all_say(replica, "same_weights=True on every rank")
+    switch(replica, 0, 1, same_weights=True)
     for first in (other, repeater):
         assert stores(replica)
         switch(replica, first)
         assert not stores(replica)
         switch(replica, 1 - first)
     assert stores(replica)
+
+
+@pytest.mark.xfail(strict=True, reason="it makes the very calls of an update")
+def test_a_plain_switch_that_stands_for_no_update_is_not_counted(cluster):
+    replica = cluster.replica(2, generation=None)
+    assert stores(replica)
+    switch(replica, 0)  # against the manual
+    switch(replica, 1)  # to new weights, which rank 0 has yet to load
+    assert not stores(replica)
+
+
+@pytest.mark.parametrize("step", ["cancel_all", "take_all"])
+def test_a_switch_that_raised_and_is_made_again_is_one_update(cluster, step):
+    replica = cluster.replica(2, generation=None)
+    assert stores(replica)
+    interrupted = patch.object(replica.ranks[0]._calls, step, side_effect=KeyboardInterrupt)
+    with interrupted, pytest.raises(KeyboardInterrupt):
+        switch(replica, 0)
+    switch(replica, 0, 1)
+    assert stores(replica)
+
+
+def test_a_rank_that_has_returned_to_a_name_is_not_level_with_one_that_has_just_left_it(cluster):
+    replica = cluster.replica(2, generation="g1")
+    switch(replica, 0, 1)
+    for executor in replica.ranks:
+        executor.switch_generation("g1", same_weights=True)
+        executor.switch_generation(None)
+        assert stores(replica) == (executor.rank == 1)
 
 
 def test_a_switch_with_the_same_weights_stands_for_no_update(cluster):
@@ -89,7 +130,7 @@ def test_ranks_that_make_the_same_switches_get_a_name_whatever_came_before(clust
         if number % 3 == 0:
             replica.ranks[1].close()
             replica.ranks[1] = replica.open_rank(1)
-            switch(replica, 0)
+            switch(replica, 0, same_weights=True)
             assert stores(replica.wait_ready())
         for executor in replica.ranks:
             for name in (*names, None):
@@ -97,15 +138,47 @@ def test_ranks_that_make_the_same_switches_get_a_name_whatever_came_before(clust
         assert stores(replica.wait_ready())
 
 
-@pytest.mark.xfail(strict=True, reason="it looks just like the switch that a restart asks for")
-def test_a_restarted_rank_is_waited_for_at_the_next_update(cluster):
+@pytest.mark.parametrize("used", [False, True])
+@pytest.mark.parametrize("order", [(0, 1, 0, 1), (1, 0, 0, 1)])
+def test_no_plain_switch_brings_a_restarted_rank_in(cluster, used, order):
     replica = cluster.replica(2, generation=None)
-    assert stores(replica)
+    assert not used or stores(replica)
     replica.ranks[1].close()
     replica.ranks[1] = replica.open_rank(1)
-    all_say(replica, "switch_generation(None) on rank 0")
-    switch(replica, 0)  # to new weights, which rank 1 has yet to load
-    assert not stores(replica)
+    all_say(replica, "switch_generation(None, same_weights=True) on rank 0")
+    for rank in order:
+        assert not stores(replica)
+        switch(replica, rank)
+    all_say(replica, "switch_generation(None, same_weights=True) on rank 0, 1")
+    switch(replica, 0, 1, same_weights=True)
+    assert stores(replica)
+
+
+@pytest.mark.parametrize("vouching", [(0,), (0, 1), (1, 0)])
+def test_the_restarted_rank_may_vouch_too_or_not(cluster, vouching):
+    replica = cluster.replica(2, generation=None)
+    for _ in range(2):
+        assert stores(replica.wait_ready())
+        replica.ranks[1].close()
+        replica.ranks[1] = replica.open_rank(1)
+        replica.wait_ready()
+        switch(replica, *vouching, same_weights=True)
+    assert stores(replica.wait_ready())
+
+
+def test_ranks_that_all_restart_one_after_another_need_no_word(cluster):
+    replica = cluster.replica(3, generation=None)
+    assert stores(replica)
+    for rank in range(3):
+        replica.ranks[rank].close()
+        replica.ranks[rank] = replica.open_rank(rank)
+        assert stores(replica.wait_ready()) == (rank == 2)
+
+
+def test_ranks_may_switch_before_they_have_met(cluster):
+    replica = cluster.replica(2, generation=None, ready=False)
+    switch(replica, 0, 1)
+    assert stores(replica.wait_ready())
 
 
 @pytest.mark.parametrize("first", [0, 1])

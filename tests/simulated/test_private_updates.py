@@ -10,8 +10,10 @@ from simulation.world import Setup, running
 UPDATES = 4
 
 
+@pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("seed", range(24))
-def test_no_block_mixes_weights_however_far_ranks_are_apart(seed):
+def test_no_block_mixes_weights_however_far_ranks_are_apart(seed, restarts):
+    """The caller vouches only if a rank has restarted."""
     clock = Clock(seed)
     rng = clock.rng
     with running(clock, Setup(2 + seed % 2, private_replicas=1)) as world:
@@ -25,11 +27,14 @@ def test_no_block_mixes_weights_however_far_ranks_are_apart(seed):
             if clock.chance(0.2):
                 faults.strike("reset_peer_link", rng.choice(replica.ranks), 0)
             clock.run(clock.now + 1)
+            if restarts and clock.chance(0.3):
+                rng.choice(replica.ranks).crash(0.1)
+                clock.run(clock.now + 2)
             if clock.chance(0.5):
                 keys = world.fresh_keys(1)
                 world.store_plain(replica, keys)
                 world.finish(world.start(replica, Kind.RELOAD, keys))
-        for rank in replica.ranks:
+        for rank in replica.ranks if restarts else ():
             rank.vouch_if_asked()
         world.wait_healthy()
         assert world.store_plain(replica, world.fresh_keys(1)).ok

@@ -5,7 +5,8 @@ import operator
 import os
 import threading
 import weakref
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Self
 
 from msgspec import msgpack
@@ -291,12 +292,21 @@ class Executor:
         weights, and that this switch stands for no update. After a switch that was refused or timed
         out, work is refused until one succeeds.
         """
-        completions = self._switch(number := self._ask_switch(), name, timeout_s, same_weights)
-        self._confirm_switch(number)
-        return completions
+        with self._trying_switch(number := self._ask_switch(), name, same_weights):
+            return self._switch(number, name, timeout_s, same_weights)
 
-    def _confirm_switch(self, number: int) -> None:
-        """Its caller has seen it succeed. Until then it may be repeated under its name."""
+    @contextmanager
+    def _trying_switch(self, number: int, name: str | None, same_weights: bool) -> Iterator[None]:
+        """Until its caller has seen it succeed, a switch may be made again."""
+        if is_update := name is None and not same_weights:
+            with self._calls.lock:
+                self._generations.update_asked()
+        try:
+            yield
+        except BaseException:
+            if is_update:
+                self._generations.update_raised()
+            raise
         if number == self._asked:
             self._unconfirmed = None
 
@@ -503,15 +513,17 @@ class Executor:
         pressure = self._pressure()
         if pressure is Pressure.WRONG_GENERATION:
             return "a call of switch_generation has yet to succeed"
-        if pressure is Pressure.AWAITING_SWITCH and self._generations.astray:
-            ranks = ", ".join(map(str, self._generations.astray))
-            return (
-                "the ranks have not switched equally often. Once all hold the same weights, call "
-                f"switch_generation(None, same_weights=True) on rank {ranks}"
-            )
         if pressure is Pressure.AWAITING_SWITCH:
             ranks = ", ".join(map(str, self._generations.awaited))
-            return f"a new private generation waits for switch_generation(None) on rank {ranks}"
+            if self._generations.unvouched:
+                return (
+                    "once all ranks hold the same weights, a new private generation waits for "
+                    f"switch_generation(None, same_weights=True) on rank {ranks}"
+                )
+            return (
+                f"a new private generation waits for switch_generation(None) on rank {ranks}. If "
+                "all hold the same weights already, pass same_weights=True on every rank instead"
+            )
         return (self._readiness().obstacle or pressure) if pressure else ""
 
     def _readiness(self) -> Readiness:

@@ -5,12 +5,15 @@ a random token when it opens or switches, and the name is a digest of all the to
 has made a call under that name, those tokens are *spent* and make no other name. So the next name
 forms only after every rank has switched or opened again.
 
-That alone would let a rank that has switched twice meet one that has switched once. So the ranks
-must also have switched equally often. But a rank may be ahead only because it has repeated a
-switch, and the counts would then be level just when the weights differ. A caller shows that it
-takes the ranks to be level by making calls. So a rank that gets a call while all have switched, and
-it is behind, has gone *astray*: its count is never trusted again. `same_weights=True` is the
-caller's word that all ranks hold the same weights. It is not counted, and makes the rank level.
+That alone would let a rank that has had two updates meet one that has had one. So each rank counts
+its plain switches from a *base*, at which all held the same weights, and a name needs the same base
+and count on all. A given name is a base. So is a set of *pledges*, one of every rank. A rank
+pledges when it opens, and when `same_weights=True` gives the caller's word that all hold the same
+weights. A pledge goes into one base only. So a rank that opens on its own has no base until its
+peers pledge again: nothing else says if its weights are from before their next switch, or after.
+
+The ranks of a new replica may switch before they have met. Their pledges then make a base once
+their counts are equal, unless a call shows that the caller took them to be level before.
 
 A replica may return to a name that it has left, as in A, B, A. Keys that it matched during the
 first A must stay refused. So a placed key carries a *visit* number, which rises at each switch with
@@ -21,6 +24,7 @@ A restarted rank learns the number from its peers, but only from those under the
 itself. A peer that is one switch ahead has a number that this rank will reach by its own switch.
 """
 
+from collections import Counter
 from collections.abc import Callable
 
 from msgspec import msgpack, structs
@@ -28,9 +32,10 @@ from msgspec import msgpack, structs
 from kvpact.chains import VISIT_BYTES
 from kvpact.identity import ID_BYTES, digest, generation_id
 from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, SWITCHING, Channel
-from kvpact.ipc.records import Count, PrivateName, Token
+from kvpact.ipc.records import Level, PrivateName, Token
 
 MAX_NAME_CHARS = 1024
+PLEDGE_BYTES = 8
 
 _decode = msgpack.Decoder(PrivateName).decode
 
@@ -62,7 +67,10 @@ class Generations:
         self._channel = channel
         self._random_bytes = random_bytes
         self._changed = changed
-        self._token = Token(count=Count(opening))
+        self._token = Token(level=Level(pledge=opening.to_bytes(PLEDGE_BYTES), offered=True))
+        self._updates = 0  # that have been asked for, and that the next switch is to count
+        self._retry_is_due = False
+        self._private_spells = Counter[str]()  # that have followed each given name
         # The executor's last `PrivateName`: as read, decoded, and as the name that it makes.
         self._private_data, self._private = b"", PrivateName()
         self._formed_name: str | None = None
@@ -90,9 +98,9 @@ class Generations:
         return self._read_private().awaited
 
     @property
-    def astray(self) -> tuple[int, ...]:
-        """Those of them that must pass `same_weights=True`."""
-        return self._read_private().astray
+    def unvouched(self) -> bool:
+        """Whether they must pass `same_weights=True`."""
+        return self._read_private().unvouched
 
     def has_left(self, name: str, visit: int) -> bool:
         return visit <= self._left_in.get(name, -1)
@@ -115,13 +123,25 @@ class Generations:
         """The same as `name`, for a call that is being made. It spends a private name's tokens."""
         name = self.name
         if name and name != self.in_use:
-            tokens, level = self._private.tokens, self._private.level
-            self._enter(name, structs.replace(self._token, spent=tokens, level=level))
-        elif not name and not self._token.astray and self._is_lapped():
-            self._enter(self.in_use, structs.replace(self._token, astray=True))
+            level = structs.replace(self._level(), offered=False)
+            self._enter(name, structs.replace(self._token, spent=self._private.tokens, level=level))
+        elif (
+            not name and self.unvouched and (level := self._level()).since_pledge and level.offered
+        ):
+            level = structs.replace(level, offered=False)
+            self._enter(self.in_use, structs.replace(self._token, level=level))
         if (visit := self._peers_visit()) > self.visit:
             self._enter(self.in_use, structs.replace(self._token, visit=visit))
         return name
+
+    def update_asked(self) -> None:
+        """A plain `switch_generation(None)` has begun. It counts even if another overtakes it."""
+        self._updates += not self._retry_is_due
+        self._retry_is_due = False
+
+    def update_raised(self) -> None:
+        """However far it got, the caller will make it again, and that is no further update."""
+        self._retry_is_due = True
 
     def switch(self, name: str | None, same_weights: bool = False) -> None:
         visit = max(self.visit, self._peers_visit())
@@ -131,24 +151,31 @@ class Generations:
         self._channel.words[GENERATION_PRIVATE] = name is None
         self._channel.words[GENERATION_RETIRED] = 0
         own = b"" if name else self._random_bytes(ID_BYTES)
-        token = structs.replace(self._token, own=own, visit=visit)
-        token.vouched = same_weights and not name
-        # The caller's word shows that the ranks were level, as a call under their name would.
-        if not token.vouched and (private := self._read_private()).vouched:
-            token.spent, token.level = private.tokens, private.level
-        switches = token.count.switches + 1
+        level, updates, self._updates = self._level(), self._updates, 0
         if name:
-            token.count = Count(token.count.opening, switches, generation_id(name), switches)
+            # A rank that has returned to a name is not level with one that has yet to leave it.
+            spells = self._private_spells[name]
+            level = Level((digest(name, spells),))
         elif same_weights:
-            token.count = self._read_private().caught_up or token.count
-        else:
-            token.count = structs.replace(token.count, switches=switches)
-        token.astray &= not (name or same_weights)
-        self._enter(name, token)
+            level = self._pledged(structs.replace(level, updates=level.updates + updates))
+        elif updates:
+            if self.in_use and not self._token.own:
+                self._private_spells[self.in_use] += 1
+            level = _updated(level, updates)
+        self._retry_is_due &= not (name or same_weights)
+        self._enter(name, structs.replace(self._token, own=own, visit=visit, level=level))
 
-    def _is_lapped(self) -> bool:
-        private = self._read_private()
-        return private.uneven and private.caught_up is not None
+    def _level(self) -> Level:
+        self._read_private()
+        level, joined = self._token.level, self._private.joined
+        return level.joining(joined) if level.pledge in joined else level
+
+    def _pledged(self, level: Level) -> Level:
+        """A pledge that stands is kept, since a peer may be making a base of it just now."""
+        self._private_spells.clear()
+        if level.offered and not level.since_pledge:
+            return level
+        return Level(level.base, level.updates, self._random_bytes(PLEDGE_BYTES), offered=True)
 
     def _enter(self, name: str | None, token: Token) -> None:
         name_id = generation_id(name or "")
@@ -172,6 +199,12 @@ class Generations:
             self._private_data, self._private = data, _decode(data)
             self._formed_name = _private_name(self._private.tokens)
         return self._private if self._private.own == self._token.own else PrivateName()
+
+
+def _updated(level: Level, updates: int) -> Level:
+    offered = level.offered and not level.base
+    since_pledge = level.since_pledge + updates
+    return Level(level.base, level.updates + updates, level.pledge, since_pledge, offered)
 
 
 def has_generation(channel: Channel) -> bool:

@@ -123,17 +123,22 @@ class Readiness(Struct):
     obstacle_is_final: bool = False  # waiting cannot help, as when the secret is wrong
 
 
-class Count(Struct, array_like=True, frozen=True):
-    """How far a rank has got with its switches. Opening is the first."""
-
-    opening: int = 0  # its `Config.scheduler`
-    switches: int = 0
-    named: bytes = b""  # the id of the last given name
-    named_at: int = 0  # `switches`, at that one
+Pledges = tuple[bytes, ...]
+"""One of every rank."""
 
 
-Level = tuple[tuple[int, int], ...]
-"""Every rank's opening and number of switches, at a time when they made a private name."""
+class Level(Struct, array_like=True, frozen=True):
+    """Which weights a rank holds, as far as its switches show. See `client/generations.py`."""
+
+    base: tuple[bytes, ...] = ()  # `Pledges`, or a digest of a given name; empty if it has none
+    updates: int = 0  # since then
+    pledge: bytes = b""  # that it has not seen go into a base
+    since_pledge: int = 0  # updates
+    offered: bool = False  # the pledge may still make a new base
+
+    def joining(self, base: Pledges) -> "Level":
+        """If its pledge has gone into that base."""
+        return Level(base, self.since_pledge) if base else self
 
 
 class Token(Struct, array_like=True):
@@ -144,10 +149,7 @@ class Token(Struct, array_like=True):
     spent: tuple[bytes, ...] = ()  # every rank's token, in the private name that was last used
     visit: int = 0  # see `client/generations.py`
     visited: bytes = b""  # the id of the name that the visit is to; empty for a private one
-    count: Count = Count()
-    level: Level = ()  # when a private name was last used
-    astray: bool = False  # its count no longer says which weights it has
-    vouched: bool = False  # its last switch said that all ranks hold the same weights
+    level: Level = Level()
 
 
 class PrivateName(Struct, array_like=True):
@@ -158,8 +160,5 @@ class PrivateName(Struct, array_like=True):
     tokens: tuple[bytes, ...] = ()  # every rank's, if they make a name
     awaited: tuple[int, ...] = ()  # or else the ranks that have yet to switch
     visits: dict[bytes, int] = {}  # by `Token.visited`, the highest of any peer, unless that is 0
-    level: Level = ()  # if `tokens` make a name
-    vouched: bool = False  # for that name, by some rank
-    caught_up: Count | None = None  # if this rank is behind, the count that would make it level
-    uneven: bool = False  # every rank has switched, but not equally often
-    astray: tuple[int, ...] = ()  # those of `awaited` for which a plain switch will not do
+    unvouched: bool = False  # those of `awaited` must pass `same_weights=True`
+    joined: Pledges = ()  # the last base that a pledge of this rank has gone into

@@ -9,8 +9,8 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct, msgpack
 
-from kvpact.executor.replica.switch_counts import behind
-from kvpact.ipc.records import PrivateName, Token
+from kvpact.executor.replica.levels import behind, joined_by, new_base
+from kvpact.ipc.records import Level, Pledges, PrivateName, Token
 from kvpact.timing import SUSPECT_S
 
 RETELL_S = SUSPECT_S / 2
@@ -22,7 +22,7 @@ log = logging.getLogger(__name__)
 class TokenNews(Struct, array_like=True, tag=31):
     token: Token
     seen: bytes | None  # the receiver's token, as far as the sender knows it
-    first_met: tuple[int, ...] = ()  # every rank's opening, as the sender first saw them
+    joined: Pledges = ()  # as in `PrivateName`
 
 
 class PrivateNames:
@@ -39,17 +39,13 @@ class PrivateNames:
         self._send = send
         self._publish = publish
         self._news: dict[int, TokenNews] = {}  # each linked peer's last
-        self._first_met: tuple[int, ...] = ()
+        self._joined: Pledges = ()
+        self._warned = False
         self._published: PrivateName | None = None
         self._retell_s = 0.0
         self._named_s = 0.0  # when this rank last had a given name
 
     def own_changed(self, token: Token) -> None:
-        if token.astray and not self.token.astray:
-            log.warning(
-                "a peer has switched more often, so work is refused until all ranks hold the same "
-                "weights and this one calls switch_generation(None, same_weights=True)"
-            )
         if token != self.token:
             self.token = token
             self._update()
@@ -71,9 +67,7 @@ class PrivateNames:
 
     def tell(self, peer: int) -> None:
         news = self._news.get(peer)
-        self._send(
-            (peer,), TokenNews(self.token, news.token.own if news else None, self._first_met)
-        )
+        self._send((peer,), TokenNews(self.token, news.token.own if news else None, self._joined))
 
     def receive(self, peer: int, news: TokenNews) -> None:
         last, self._news[peer] = self._news.get(peer), news
@@ -90,36 +84,47 @@ class PrivateNames:
         for token in [news.token for news in self._news.values()]:
             if token.visit > name.visits.get(token.visited, 0):
                 name.visits[token.visited] = token.visit
-        if len(self._news) == self._size - 1:
-            ranks = [
-                self._news[r].token if r != self._rank else self.token for r in range(self._size)
-            ]
-            if not self._first_met and all(token.count.opening for token in ranks):
-                self._first_met = tuple(token.count.opening for token in ranks)
-            if own and all(news.seen == own for news in self._news.values()):
-                self._add_up(name, ranks)
-        spent = self._rank in name.awaited and not (name.uneven or name.astray)
-        if spent and self._published and not self._published.known:
-            log.warning(
-                "a rank has restarted, so the private generation is over: work is refused until "
-                "this rank calls switch_generation(None)"
-            )
+        news = [self._news.get(rank) for rank in range(self._size) if rank != self._rank]
+        ranks = [each.token for each in news if each]
+        ranks.insert(self._rank, self.token)
+        levels = self._levels(ranks)
+        if len(ranks) == self._size and own and all(each and each.seen == own for each in news):
+            self._add_up(name, ranks, levels)
+        name.joined = self._joined
         if name != self._published:
             self._published = name
             self._publish(msgpack.encode(name))
 
-    def _add_up(self, name: PrivateName, ranks: list[Token]) -> None:
-        name.known = True
+    def _levels(self, ranks: list[Token]) -> list[Level]:
+        """With each pledge that has gone into a base, or does so now, replaced by that."""
+        known = [self._joined, *(news.joined for news in self._news.values())]
+        known += [token.level.base for token in ranks]
+        levels = [token.level.joining(joined_by(token.level.pledge, known)) for token in ranks]
+        if len(ranks) == self._size and (base := new_base(levels)):
+            known, levels = [base], [level.joining(base) for level in levels]
+        self._joined = joined_by(self.token.level.pledge, known) or self._joined
+        return levels
+
+    def _add_up(self, name: PrivateName, ranks: list[Token], levels: list[Level]) -> None:
         tokens = tuple(token.own for token in ranks)
         spent = {t for token in ranks if token.spent != tokens for t in token.spent}
-        name.astray = tuple(rank for rank, token in enumerate(ranks) if token.astray)
-        awaited = {rank for rank, token in enumerate(tokens) if not token or token in spent}
-        if all(token.spent != tokens for token in ranks):
-            met = [self._first_met, *(news.first_met for news in self._news.values())]
-            caught_up = behind(ranks, [openings for openings in met if len(openings) == self._size])
-            name.caught_up, name.uneven = caught_up.get(self._rank), bool(caught_up and not awaited)
-            awaited = awaited or set(caught_up)
-        name.awaited = tuple(sorted(awaited.union(name.astray)))
-        if not name.awaited:
-            name.tokens, name.vouched = tokens, any(token.vouched for token in ranks)
-            name.level = tuple((token.count.opening, token.count.switches) for token in ranks)
+        named, lagging = {rank for rank, token in enumerate(tokens) if not token}, behind(levels)
+        if lagging or named:
+            awaited = named.union(lagging or ())
+        elif lagging is None:
+            awaited = {r for r, x in enumerate(levels) if x.since_pledge or not x.offered}
+        else:
+            awaited = {rank for rank, token in enumerate(tokens) if token in spent}
+        name.known, name.awaited = True, tuple(sorted(awaited))
+        name.tokens = () if awaited else tokens
+        name.unvouched = bool(awaited) and not (lagging or named)
+        self._warn(name.unvouched and lagging is None and self._rank in awaited)
+
+    def _warn(self, must_vouch: bool) -> None:
+        if must_vouch and not self._warned:
+            log.warning(
+                "nothing says that all ranks hold the same weights, as after one has restarted. "
+                "Work is refused until they do, and this rank calls "
+                "switch_generation(None, same_weights=True)"
+            )
+        self._warned = must_vouch
