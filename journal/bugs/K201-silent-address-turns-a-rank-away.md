@@ -1,4 +1,4 @@
-# A rightful rank is turned away for good while its address is silent
+# K201: a rightful rank is turned away for good while its address is silent
 
 **Found by** a reading of the code, and shown on real ranks behind a proxy that swallowed connections.
 
