@@ -1,5 +1,7 @@
 """Open bugs with Valkey as the store. The README describes each."""
 
+import time
+
 import pytest
 from cluster import eventually
 from proxy import Proxy
@@ -9,7 +11,9 @@ from kvpact.backends.valkey.keys import write_key
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.retire import retire
 from kvpact.backends.valkey.server import ServerError
+from kvpact.timing import TERM_S
 from tests.valkey.conftest import binary, start  # noqa: F401
+from tests.valkey.test_moves import Address
 from tests.valkey.test_upgrade import KEYS as OLD_KEYS
 from tests.valkey.test_upgrade import load
 
@@ -35,15 +39,56 @@ def finds(replica):
 
 
 @open_bug("K3")
-def test_a_lone_server_whose_address_returns_unseen_serves_no_replaced_write(cluster, start):
-    (first,), (second,) = start(), start()
+def test_a_lone_server_whose_own_address_returns_unseen_serves_no_replaced_write(cluster, start):
+    store = start()
+    address = Address(cluster, store[0], start()[0])
+    for label in ("replaced", "newer"):
+        stored(cluster, store.url, label).close()
+        address.move()
+    assert not finds(cluster.replica(ranks=1, store=store.url))
+
+
+@open_bug("K3")
+def test_an_address_that_leads_to_two_servers_in_turn_serves_no_replaced_write(cluster, start):
+    """Each is reached often enough to keep its term, and by replicas that never meet the other."""
+    first, second = start()[0], start()[0]
     proxy = cluster.enter_context(Proxy(first.address))
     url = f"valkey://{proxy.address}"
+    for server in (first, second):
+        cluster.replica(ranks=1, store=f"valkey://{server.address}")
     for server, label in ((first, "replaced"), (second, "newer")):
         proxy.target = server.address
         stored(cluster, url, label).close()
     proxy.target = first.address
     assert not finds(cluster.replica(ranks=1, store=url))
+
+
+@open_bug("K3")
+def test_a_cluster_whose_seed_returns_unseen_serves_no_replaced_write(cluster, start):
+    first, second = start(2), start(2)
+    seed = cluster.enter_context(Proxy(first[0].address))
+    for store, label in ((first, "replaced"), (second, "newer")):
+        seed.target = store[0].address
+        stored(cluster, f"valkey://{seed.address}", label).close()
+    seed.target = first[0].address
+    assert not finds(cluster.replica(ranks=1, store=f"valkey://{seed.address}"))
+
+
+@open_bug("K15")
+def test_plain_keys_behind_a_proxy_outlast_a_time_without_replicas(cluster, start):
+    url = f"valkey://{cluster.enter_context(Proxy(start()[0].address)).address}"
+    stored(cluster, url).close()
+    time.sleep(TERM_S + 1)
+    assert finds(cluster.replica(ranks=1, store=url))
+
+
+@open_bug("K15")
+def test_a_reset_of_the_statistics_after_a_backup_keeps_plain_keys(cluster, start):
+    store = (server,) = start()
+    server.ask("SAVE")
+    replica = stored(cluster, store.url)
+    server.ask("CONFIG", "RESETSTAT")
+    assert finds(replica)
 
 
 @open_bug("K6")

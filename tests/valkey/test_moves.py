@@ -2,14 +2,18 @@
 
 import os
 import signal
+import time
+from itertools import product
 
 import pytest
 from cluster import eventually
 from proxy import Proxy
 from valkey import ResponseError, Valkey
 
+from kvpact import codes
 from kvpact.backends.valkey.keys import HASH_SLOTS
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
+from kvpact.backends.valkey.link import UNHEARD_S
 from kvpact.backends.valkey.server import ServerError
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import MAX_VISITS, Visits
@@ -143,6 +147,112 @@ class TestOnServers:
         for now_s, report, emptied in [(2000, (), 0), (1000, (5,), 1), (1001, (5000,), 0)]:
             server.ask("SET", "clock", now_s)
             assert server.ask("FCALL", FUNCTION, 0, "check", *report) == emptied
+
+    @pytest.mark.parametrize("reporter", ["wall", "machine"])
+    def test_a_step_that_the_server_cannot_see_hides_no_report(self, start, reporter):
+        """1,000 s pass, and its clock shows 1. The report is of 500 s ago."""
+        (server,) = start()
+        clock = b"{tonumber(call('GET', 'clock')), 0}"
+        server.ask("FUNCTION", "LOAD", LIBRARY.replace(b"call('TIME')", clock))
+        server.ask("SET", "clock", 2000)
+        server.ask("FCALL", FUNCTION, 0, "check", "", "wall", 2_000_000, "machine", 7000)
+        server.ask("SET", "clock", 2001)
+        clocks = {
+            "wall": ("wall", 3_000_000, "a new machine", 5),
+            "machine": ("wall", 2_001_000, "machine", 1_007_000),
+        }
+        for emptied in (1, 0):
+            assert server.ask("FCALL", FUNCTION, 0, "check", 500_000, *clocks[reporter]) == emptied
+
+    def test_an_executor_dates_an_era_by_its_own_clocks(self, cluster, start):
+        store = start()
+        still = LIBRARY.replace(b"call('TIME')", b"{2000, 0}")
+        store[0].ask("FUNCTION", "LOAD", still)
+        address = Address(cluster, store[0], start()[0])
+        replica = cluster.replica(ranks=1, store=store.url, slots=32)
+        write(replica, "replaced")
+        address.move()
+        write(replica, "newer")
+        address.move()
+        assert found(replica, "replaced") == {None}
+
+    @pytest.mark.parametrize("servers", [1, 2])
+    @pytest.mark.parametrize("sign", ["seen", "hidden by a reset", "a file"])
+    def test_a_reset_hides_no_restore(self, cluster, start, servers, sign):
+        store = start(servers)
+        replica = cluster.replica(ranks=1, store=store.url, slots=32)
+        write(replica, "replaced")
+        if sign == "a file":  # `DUMP` itself would be a sign, so the keys are copied elsewhere
+            (reader,) = start()
+            for server, key in store.held():
+                reader.ask("HSET", key, *server.ask("HGETALL", key))
+                server.ask("SAVE")
+        copies = [
+            (server, key, (reader if sign == "a file" else server).ask("DUMP", key))
+            for server, key in store.held()
+        ]
+        for server in store if sign == "hidden by a reset" else ():
+            server.ask("CONFIG", "RESETSTAT")
+        write(replica, "newer")
+        os.kill(executor := replica.ranks[0].stats().executor_pid, signal.SIGSTOP)
+        for server, key, copy in copies:
+            server.ask("RESTORE", key, 0, copy, "REPLACE")
+        for server in store:
+            server.ask("CONFIG", "RESETSTAT")
+        os.kill(executor, signal.SIGCONT)
+        assert found(replica, "replaced", "newer") == {None}
+
+    def test_a_reset_after_a_backup_costs_no_placed_key(self, cluster, start):
+        store = (server,) = start()
+        replica = cluster.replica(ranks=1, store=store.url)
+        server.ask("SAVE")
+        assert replica.run("offload", replica.run("match", [b"a"]).keys, [0]).ok == (True,)
+        for _ in range(2):
+            server.ask("CONFIG", "RESETSTAT")
+            assert replica.run("match", [b"a"]).leading_hits == 1
+
+    @pytest.mark.parametrize("reader", ["new", "idle", "paused"])
+    def test_a_slot_is_taken_from_a_failed_server_and_handed_back(self, cluster, start, reader):
+        *others, failed = store = start(3, "--cluster-node-timeout", 1000)
+        taker, options = others[0], {"ranks": 1, "store": store.url, "slots": 32}
+        first = cluster.replica(**options)
+        write(first, "replaced")
+        keys = failed.ask("KEYS", "*")
+        slots = {failed.ask("CLUSTER", "KEYSLOT", key) for key in keys}
+        names = {server: server.ask("CLUSTER", "MYID") for server in store}
+        executor = first.ranks[0].stats().executor_pid
+        os.kill(executor, signal.SIGSTOP)  # so that its link to the server outlasts the pause
+        cluster.callback(os.kill, executor, signal.SIGCONT)
+        failed.pause()
+        for server in others:
+            eventually(lambda s=server: b"master,fail " in s.ask("CLUSTER", "NODES"))
+
+        def give(owner):
+            for server, slot in product(others, slots):
+                server.ask("CLUSTER", "SETSLOT", slot, "NODE", names[owner])
+
+        give(taker)
+        write(second := cluster.replica(**options), "newer")
+        second.close()
+        for key in keys:
+            taker.ask("DEL", key)
+        give(failed)
+        failed.resume()
+        for server in store:
+            eventually(lambda s=server: b"fail" not in s.ask("CLUSTER", "NODES"))
+            eventually(lambda s=server: b"cluster_state:ok" in s.ask("CLUSTER", "INFO"))
+        if reader == "new":
+            assert found(cluster.replica(**options), "replaced", "newer") == {None, "newer"}
+        elif reader == "idle":
+            os.kill(executor, signal.SIGCONT)
+            eventually(lambda: failed.ask("FCALL", FUNCTION, 0, "get", key, "")[0] != codes.HIT)
+            assert found(first, "replaced", "newer") == {None, "newer"}
+        else:
+            time.sleep(UNHEARD_S)
+            (reload,) = first.submit("reload", KEYS, range(1, 1 + len(KEYS)))
+            os.kill(executor, signal.SIGCONT)
+            hits = [slot for slot, ok in enumerate(reload.result(10).ok, 1) if ok]
+            assert all(first.holds(slot, "newer") for slot in hits)
 
     @pytest.mark.parametrize("servers", [1, 2])
     def test_keys_that_are_restored_by_hand_bring_nothing_back(self, cluster, start, servers):

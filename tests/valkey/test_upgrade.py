@@ -1,4 +1,4 @@
-"""Servers that hold blocks of kvpact 0.2 to 0.4, whose libraries are kept beside this file."""
+"""Servers that hold blocks of kvpact 0.2 to 0.5, whose libraries are kept beside this file."""
 
 import gzip
 import re
@@ -17,7 +17,7 @@ from kvpact.backends.valkey.server import ServerError
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 LIBRARIES = {
     release: gzip.decompress(Path(__file__).with_name(f"library-{release}.lua.gz").read_bytes())
-    for release in ("0.2", "0.3", "0.4")
+    for release in ("0.2", "0.3", "0.4", "0.5")
 }
 UPGRADE_RULES = ("+multi", "+exec", "+function|delete")
 KEYS = [key_in_slot(slot, b"ab") for slot in (0, 1, 300, 8191)]  # of a cluster's first server
@@ -36,7 +36,11 @@ def stamps(server, function=FUNCTION):
 
 def load(server, release):
     """Returns the name of its function."""
-    return server.ask("FUNCTION", "LOAD", LIBRARIES[release])
+    function = server.ask("FUNCTION", "LOAD", LIBRARIES[release])
+    if release == "0.5":  # which serves no hash slot of a cluster until it has taken it
+        for ticket, slots in server.ask("FCALL", function, 0, "wanted")[2:]:
+            server.ask("FCALL", function, 0, "take", ticket, "\n".join(map(str, slots)))
+    return function
 
 
 @pytest.fixture(params=LIBRARIES)
@@ -58,7 +62,7 @@ def server(request, start, release):
 def test_the_library_is_the_one_that_was_released():
     """If this fails after a release, put the old name first in EARLIER_FUNCTIONS, and its library
     in LIBRARIES."""
-    assert FUNCTION == b"kvpact_2915002dbdd1"
+    assert FUNCTION == b"kvpact_cbb7e49b6dae"
     names = [library.split(b"\n")[0].partition(b"=")[2] for library in LIBRARIES.values()]
     assert tuple(reversed(names)) == EARLIER_FUNCTIONS
 
@@ -217,3 +221,24 @@ def test_a_user_that_may_not_list_a_slots_keys_leaves_the_old_library_in_place(s
     with pytest.raises(ServerError, match="permission"):
         server.connect("ranks:word@")
     assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", old)
+
+
+def test_a_large_server_whose_keys_may_have_been_copied_keeps_every_slot(start):
+    server = start(2)[0]
+    old = load(server, "0.5")
+    for key in KEYS:
+        write(server, old, key, 1)
+    fill = "for n = 1, 6000 do redis.call('SET', KEYS[1] .. n, '') end"
+    for key in KEYS:
+        server.ask("EVAL", fill, 1, key)
+    server.ask("DUMP", KEYS[0])
+    server.connect()
+    assert stamps(server) == [1] * 4
+    assert server.ask("DBSIZE") == 6001 * 4
+
+
+def test_a_retirement_that_has_no_mark_outlasts_the_upgrade(start):
+    (server,) = start()
+    server.ask("FCALL", load(server, "0.5"), 0, "retire", "", "old")
+    server.connect()
+    assert server.ask("FCALL", FUNCTION, 0, "retired", 0)[1] == [b"old"]

@@ -4,6 +4,7 @@ import logging
 import random
 from collections.abc import Callable, Sequence
 from functools import partial
+from math import inf
 
 from kvpact.backends.base import Context, Task
 from kvpact.backends.valkey.client import ValkeyClient
@@ -13,12 +14,20 @@ from kvpact.backends.valkey.jobs import Check, Open
 from kvpact.backends.valkey.keys import HASH_SLOTS, hash_slot
 from kvpact.backends.valkey.link import start_thread
 from kvpact.backends.valkey.location import ValkeyLocation
-from kvpact.backends.valkey.preparation import Setup, prepare
+from kvpact.backends.valkey.preparation import Setup, ask_witnesses, prepare
 from kvpact.backends.valkey.retirements import Retirements
 from kvpact.backends.valkey.server import Server, ServerError
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import Visits
 from kvpact.chains import Groups
+from kvpact.timing import TERM_S
+from kvpact.wire.store_messages import STARTING
+
+ONLY_WHILE_DIALLED = (
+    "Valkey at %s drops its plain keys if no replica reaches it for %g s, since another server may "
+    "have had that address. Give its own IP address and allow CLIENT INFO, or if no other server "
+    "can ever answer there, end the store's URL with ?fixed-address"
+)
 
 log = logging.getLogger(__name__)
 
@@ -46,6 +55,7 @@ class ValkeyBackend:
             self._worth_asking,
             self._adopt,
             self._reached,
+            self._displaced,
             self._retirements,
             self._locate,
         )
@@ -67,6 +77,9 @@ class ValkeyBackend:
 
     def prepare(self, server: Server) -> Setup:
         return prepare(server, self._retirements, self._locate)
+
+    def replaced_s(self, server: Server) -> float | None:
+        return ask_witnesses(server, self._locate(server.topology()), server.process())
 
     def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None:
         self._forwarder.forward(verdicts, done)
@@ -102,6 +115,7 @@ class ValkeyBackend:
             self.redirected(node)  # it has to take its hash slots again
         client.process, client.admitted_s = setup.process, check.sent_s
         client.visit = self._visits.begin(setup.process, setup.topology, check.sent_s)
+        self._follower.may_move = setup.may_move
         self._adopt(setup.topology)
         if node in self.nodes:
             self.context.listener.answered(node)
@@ -116,6 +130,10 @@ class ValkeyBackend:
             )
         if not topology.ranges:
             raise ServerError("none of the cluster's hash slots has a server")
+        if setup.wait_s:
+            raise ServerError(STARTING + "it waits in case another server had this address")
+        if setup.may_move:
+            log.warning(ONLY_WHILE_DIALLED, node, TERM_S)
         if setup.advice:
             log.warning("Valkey at %s %s", node, setup.advice)
 
@@ -138,6 +156,12 @@ class ValkeyBackend:
         client = self._clients.get(node)
         if client and client.admitted_s < dialled_s and client.process != process:
             self.context.listener.failed(node, "another server has its address", False)
+
+    def _displaced(self, times_s: dict[str, float]) -> None:
+        """An idle link outlasts a pause or a cut of any length. A new one hears the witnesses."""
+        for node, client in list(self._clients.items()):
+            if client.visit and client.admitted_s < times_s.get(client.visit.member, -inf):
+                self.context.listener.failed(node, "another server has stood in for it", False)
 
     def _locate(self, topology: Topology) -> Topology:
         """Until there is a topology, an address may be a seed that leads to several servers."""

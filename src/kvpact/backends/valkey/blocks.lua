@@ -138,6 +138,7 @@ function steps.put(block, stamp, arguments)
     return CANCELLED
   end
   local published, in_doubt = read_state(block)
+  if is_plain(block) and not takes_plain_keys() then return MOVED end
   local code = arguments[6] == 'if_absent' and objection(stamp, published, in_doubt)
   if code == HIT then call('DEL', write) end
   if code then return code end
@@ -148,6 +149,7 @@ function steps.put(block, stamp, arguments)
     published, in_doubt = NO_STAMP, sub(in_doubt, ENTRY + 1)
   end
   complete.set(write, true)
+  if is_plain(block) then outdate_backups() end
   save(block, published, in_doubt .. stamp .. string.format('%013d', now_ms))
   call('HSET', write, 'generation', arguments[5])
   call('EXPIRE', write, BLOCK_LIFE_S)
@@ -187,6 +189,7 @@ function steps.drop(block, stamp)
   local published, in_doubt = read_state(block)
   if published == stamp then
     disown_copies(block, true)
+    outdate_backups()
     save(block, NO_STAMP, in_doubt)
   end
 end

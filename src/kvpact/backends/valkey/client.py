@@ -37,6 +37,9 @@ class Cluster(Protocol):
     def prepare(self, server: Server) -> Setup:
         """Called on a link's thread."""
 
+    def replaced_s(self, server: Server) -> float | None:
+        """As in `Setup`, and likewise on a link's thread."""
+
     def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None: ...
 
     def connected(self, client: "ValkeyClient", setups: list[Setup]) -> None: ...
@@ -75,7 +78,8 @@ class ValkeyClient:
             count = 1 + (self._context.slots.slice_bytes >= SEPARATE_LINK_BYTES)
             loop = self._context.network.loop
             assert isinstance(loop, Loop), "links use real sockets"
-            link = partial(ValkeyLink, self._location, self.node, loop, self, self._cluster.prepare)
+            questions = self._cluster.prepare, self._cluster.replaced_s
+            link = partial(ValkeyLink, self._location, self.node, loop, self, *questions)
             self.links = [link() for _ in range(count)]
         elif self.visit:
             self.links[0].add(Check(), partial(self._listener.answered, self.node))

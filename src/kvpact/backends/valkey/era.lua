@@ -14,6 +14,8 @@ local STAMP = 16 -- characters
 
 local era -- nil once it has ended, until the next call starts another
 local era_began_ms
+local era_dates -- when it began by other clocks than the server's, by their names
+local has_stepped_back = false -- the clock, since term.lua last looked
 local eras = 0 -- since the library was loaded
 local now_ms = 0 -- as of the last `read_clock`
 local clustered
@@ -30,7 +32,7 @@ end
 local function read_clock()
   local clock, before_ms = call('TIME'), now_ms
   now_ms = clock[1] * 1000 + math.floor(clock[2] / 1000)
-  if now_ms < before_ms then era_began_ms = -math.huge end -- its age can no longer be told
+  if now_ms < before_ms then era_began_ms, has_stepped_back = -math.huge, true end -- no age is known
   return clock
 end
 
@@ -51,15 +53,6 @@ local function were_counts_reset(used)
   uncounted_calls = calls - count_calls(used, 'fcall')
   if not is_marked then redis.pcall('TIME', 'mark') end
   return not is_marked or uncounted_calls > before
-end
-
-local seen_restores = 0
-
--- A key that RESTORE puts back may come from any backup.
-local function check_restores(used, was_reset)
-  local restores = count_calls(used, 'restore') - count_calls(used, 'restore', 'failed')
-  if restores ~= (was_reset and 0 or seen_restores) then era = nil end
-  seen_restores = restores
 end
 
 -- The backlog outlasts a replica's link, so a primary that is cut off still knows of it. But a
@@ -106,11 +99,14 @@ local function check_replication(info, used)
   end
 end
 
+local check_restores, forget_backups -- see restores.lua
+local follow_term -- see term.lua
 local follow_slots, forget_slots -- see slots.lua and handover.lua
 
 local function begin_era(clock)
   era = sub(redis.sha1hex(table.concat({seen_replid, clock[1], clock[2], eras}, ' ')), 1, STAMP)
-  era_began_ms, eras = now_ms, eras + 1
+  era_began_ms, era_dates, eras = now_ms, {}, eras + 1
+  forget_backups()
   forget_slots()
 end
 
@@ -123,18 +119,33 @@ local function check_setup(look_anyway)
   check_restores(used, was_reset)
   if clustered then follow_slots(used, was_reset, look_anyway) end
   if not era then begin_era(clock) end
+  if not clustered then follow_term() end
 end
 
 -- The calls that the library serves. Each takes the call's arguments, of which the first names it.
 local requests = {}
 
--- `arguments[2]`, if given, is how many milliseconds ago another server answered for this one's
+-- The longest that the era has lasted by any clock. The server's may have been put back unseen, so
+-- from `arguments[3]` on an executor gives the names and the readings of its own.
+local function era_age_ms(arguments)
+  local own_ms = now_ms - era_began_ms
+  local longest_ms = own_ms
+  for at = 3, #arguments, 2 do
+    local name, reading_ms = arguments[at], tonumber(arguments[at + 1])
+    era_dates[name] = era_dates[name] or reading_ms - own_ms
+    longest_ms = math.max(longest_ms, reading_ms - era_dates[name])
+  end
+  return longest_ms
+end
+
+-- `arguments[2]`, if a number, is how many milliseconds ago another server answered for this one's
 -- blocks. An era that began since then has missed nothing: so a restart loses no block twice, and
 -- of the many executors that report one move only the first has any effect. Answers 1 if it had.
 function requests.check(arguments)
   check_setup()
-  if not arguments[2] or era_began_ms >= now_ms - tonumber(arguments[2]) then return 0 end
+  if era_age_ms(arguments) <= (tonumber(arguments[2] or '') or math.huge) then return 0 end
   era = nil
   check_setup()
+  era_age_ms(arguments)
   return 1
 end

@@ -12,6 +12,7 @@ local deferred -- by slot, the set of verdicts that came while the slot was on i
 
 function forget_slots()
   labels, uncopied, turns, yielded, unconfirmed, deferred = {}, {}, {}, {}, {}, {}
+  plain_label = nil
 end
 
 local function ticket_for(slot)

@@ -18,6 +18,7 @@ Locate = Callable[[Topology], Topology]
 @dataclass(frozen=True)
 class _Member:
     server: Server
+    name: str
     knows_taker: bool  # one that the cluster has forgotten must not take slots from their owners
 
 
@@ -45,7 +46,12 @@ def take_slots(taker: Server, retirements: Retirements, locate: Locate = lambda 
         retirements.exchange(taker)
         for ticket, slots in wanted:
             try:
-                _take(taker, members, epoch, ticket, slots, all_asked=silence is None)
+                legacies = _collect(members, epoch, ticket, slots, all_asked=silence is None)
+                if not all(legacies.values()):
+                    _pass_over(taker, topology, members)
+                lines = [b"%d %b" % slot_and_legacy for slot_and_legacy in legacies.items()]
+                while lines:
+                    del lines[: taker.call("take", ticket, b"\n".join(lines))]
             except ServerError as error:
                 silence = error
     if silence and not taker.call("wanted")[0]:
@@ -70,18 +76,16 @@ def _meet(
                 continue
             views.append(locate(seen))
             if name not in seen.idle:
-                yield _Member(server, topology.myself in seen.addresses)
+                yield _Member(server, name, topology.myself in seen.addresses)
 
 
-def _take(
-    taker: Server,
-    members: list[_Member],
-    epoch: int,
-    ticket: bytes,
-    slots: list[int],
-    all_asked: bool,
-) -> None:
-    """A slot that its holder has yielded can have no other, so it waits for no silent member."""
+def _collect(
+    members: list[_Member], epoch: int, ticket: bytes, slots: list[int], all_asked: bool
+) -> dict[int, bytes]:
+    """The slots that may be taken, with the legacies of those that have one.
+
+    A slot that its holder has yielded can have no other, so it waits for no silent member.
+    """
     legacies: dict[int, bytes] = {}
     refused: set[int] = set()
     words = " ".join(map(str, slots))
@@ -90,10 +94,16 @@ def _take(
         refused.update(kept)
         for slot, legacy in left:  # of two labels, nothing says which is the later
             legacies[slot] = b"" if slot in legacies else legacy
-    lines = [
-        b"%d %b" % (slot, legacies.get(slot, b""))
+    return {
+        slot: legacies.get(slot, b"")
         for slot in slots
         if slot not in refused and (all_asked or slot in legacies)
-    ]
-    while lines:
-        del lines[: taker.call("take", ticket, b"\n".join(lines))]
+    }
+
+
+def _pass_over(taker: Server, topology: Topology, members: list[_Member]) -> None:
+    """Nobody has handed some slots on, so a member that was taken for dead may still hold them."""
+    heard = " ".join([topology.myself, *(member.name for member in members)])
+    known = " ".join(topology.addresses.keys() - topology.idle)
+    for server in (taker, *(member.server for member in members)):
+        server.call("pass_over", heard, known)

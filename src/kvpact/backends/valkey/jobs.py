@@ -8,6 +8,7 @@ import struct
 import time
 from binascii import hexlify, unhexlify
 from collections.abc import Callable, Sequence
+from functools import cache
 
 from kvpact import codes
 from kvpact.backends.base import Batch, Step, Task, salts
@@ -15,6 +16,7 @@ from kvpact.backends.valkey.keys import block_keys, write_key
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
+from kvpact.linux import own_network
 from kvpact.timing import NODE_SILENCE_S
 from kvpact.wire.store_messages import HELD, Reach, Serial, first_stamp
 
@@ -45,10 +47,9 @@ class Check(LinkJob):
 
     def send(self, stream: Stream) -> None:
         self.sent_s = time.monotonic()
-        if self._replaced_s is None:
-            stream.send([_call(b"check")])
-        else:
-            stream.send([_call(b"check", b"%d" % ((self.sent_s - self._replaced_s) * 1000))])
+        ago = b"" if self._replaced_s is None else _ms(self.sent_s - self._replaced_s)
+        clocks = b"wall", _ms(time.time()), _monotonic_clock(), _ms(self.sent_s)
+        stream.send([_call(b"check", ago, *clocks)])
 
     def receive(self, stream: Stream) -> bool:
         self.emptied = bool(stream.number(b":"))
@@ -305,6 +306,16 @@ def _for_each_block(step: bytes, keys: list[bytes], stamps: list[int], *more: by
 
 def _writes(keys: list[bytes], stamps: list[int]) -> tuple[bytes, bytes]:
     return b" ".join(keys), hexlify(struct.pack(f">{len(stamps)}Q", *stamps))
+
+
+def _ms(seconds: float) -> bytes:
+    return b"%d" % (seconds * 1000)
+
+
+@cache
+def _monotonic_clock() -> bytes:
+    """A name that only processes with the same one share."""
+    return own_network().encode()
 
 
 def _words(serial: Serial) -> tuple[bytes, bytes]:

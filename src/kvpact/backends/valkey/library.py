@@ -5,12 +5,17 @@ from importlib.resources import files
 
 # Each may use the names that earlier ones define.
 _FILES = (
-    *("era", "witness", "retired", "rivals", "labels", "slots", "handover"),
-    *("upgrade", "blocks", "links", "walk"),
+    *("era", "restores", "term", "witness", "retired", "rivals", "labels", "slots"),
+    *("handover", "upgrade", "blocks", "links", "walk"),
 )
 
-# Those of 0.4, 0.3 and 0.2, the latest first. A library has the name of its first function.
-EARLIER_FUNCTIONS = (b"kvpact_276a0f653d23", b"kvpact_1a4d93356449", b"kvpact_d9457a2ce3ec")
+# The latest first. A library has the name of its first function.
+EARLIER_FUNCTIONS = (
+    b"kvpact_2915002dbdd1",  # 0.5
+    b"kvpact_276a0f653d23",  # 0.4
+    b"kvpact_1a4d93356449",  # 0.3
+    b"kvpact_d9457a2ce3ec",  # 0.2
+)
 
 # Valkey lets a library call nothing while it loads, so the files run at the first call. Their
 # local variables then last from call to call. The function is not declared read-only even for
@@ -18,6 +23,7 @@ EARLIER_FUNCTIONS = (b"kvpact_276a0f653d23", b"kvpact_1a4d93356449", b"kvpact_d9
 # form of its own for one of the names.
 _FRAME = b"""#!lua name=%(name)b
 local calls = 0 -- of the function, with the present one
+local by_earlier_release -- whether the present one is
 local function start()
 %(code)b
 return requests
@@ -26,7 +32,7 @@ local requests
 local names, flags = {'%(name)b', '%(earlier)b'}, {'allow-oom', 'allow-cross-slot-keys'}
 for i = 1, #names do
   local function serve(_, arguments)
-    calls = calls + 1
+    calls, by_earlier_release = calls + 1, i > 1
     requests = requests or start()
     return (requests[names[i] .. ' ' .. arguments[1]] or requests[arguments[1]])(arguments)
   end

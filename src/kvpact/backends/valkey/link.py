@@ -13,6 +13,7 @@ import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from math import inf
 from queue import Empty, SimpleQueue
 from select import EPOLLRDHUP
 from typing import Protocol
@@ -28,6 +29,7 @@ from kvpact.wire.loop import Loop
 FIRST_WAIT_S = 0.001  # before asking again for a block that awaits a verdict
 LONGEST_WAIT_S = 0.016
 IDLE_S = 0.5  # Valkey's shortest `timeout` is 1 s
+UNHEARD_S = 10.0  # a cluster gives a silent server up after 15 s, unless it is set otherwise
 MAX_WAITING_TURNS = 4096  # lists of jobs not yet taken. Nothing else bounds queued verdicts
 REPORT_BYTES = 1 << 20  # waking the loop costs more than reading a little further
 
@@ -62,8 +64,11 @@ class ValkeyLink:
         loop: Loop,
         owner: LinkOwner,
         prepare: Callable[[Server], Setup],
+        replaced_s: Callable[[Server], float | None],
     ) -> None:
         self._loop, self._owner, self._prepare = loop, owner, prepare
+        self._replaced_s = replaced_s
+        self._asked_s, self._longest_unheard_s = 0.0, inf
         self._jobs: SimpleQueue[list[LinkJob]] = SimpleQueue()
         self._added: list[LinkJob] = []
         self.looking_up = True  # until the server's name has led to its last address
@@ -126,6 +131,8 @@ class ValkeyLink:
             with Server(location, address, on_last_address=self._found) as server:
                 self._found()
                 setup = self._prepare(server)
+                self._asked_s = server.dialled_s
+                self._longest_unheard_s = UNHEARD_S if setup.topology.clustered else inf
                 stream = self._open(server)
                 self._report(partial(self._owner.opened, setup))
                 jobs = self._serve(stream, [])
@@ -133,10 +140,19 @@ class ValkeyLink:
                 with Server(location, address) as server:
                     if server.process() != setup.process:
                         raise ServerError("it has restarted, or another server has its address")
+                    if self._is_long_unheard():
+                        if (self._replaced_s(server) or -inf) > self._asked_s:
+                            raise ServerError("another server has stood in for it")
+                        self._asked_s = server.dialled_s
                     jobs = self._serve(self._open(server), jobs)
         except OSError as error:
             final = isinstance(error, ServerError) and error.final
             self._report(partial(self._owner.broke, error.strerror or str(error), final))
+
+    def _is_long_unheard(self) -> bool:
+        """Whether the cluster may have given the server up, and taken it back, since it last
+        answered here. Its connections outlast that, and only the witnesses know."""
+        return time.monotonic() - self._asked_s > self._longest_unheard_s
 
     def _open(self, server: Server) -> Stream:
         self._sock = server.sock.dup()  # `close` must not meet a reused descriptor
@@ -144,18 +160,19 @@ class ValkeyLink:
         return Stream(server.sock)
 
     def _serve(self, stream: Stream, waiting: list[LinkJob]) -> list[LinkJob]:
-        """Work until the link is closed. If the server has closed an idle connection, return the
+        """Work until the link is closed. If an idle connection is closed or in doubt, return the
         jobs that are to go on a new one."""
         wait_s, used_s = 0.0, time.monotonic()
         while not self._closed:
             jobs = self._take(wait_s if waiting else None) + waiting
             wait_s = min(max(2 * wait_s, FIRST_WAIT_S), LONGEST_WAIT_S) if waiting else FIRST_WAIT_S
-            if time.monotonic() - used_s > IDLE_S and not _answers(stream):
+            asked_s = time.monotonic()
+            if self._is_long_unheard() or (asked_s - used_s > IDLE_S and not _answers(stream)):
                 return [] if self._closed else jobs
             with self._at_work:
                 if not self._closed:
                     waiting = self._exchange(stream, jobs)
-            used_s = time.monotonic()
+            self._asked_s, used_s = asked_s, time.monotonic()
         return []
 
     def _exchange(self, stream: Stream, jobs: list[LinkJob]) -> list[LinkJob]:

@@ -1,4 +1,7 @@
-"""`valkey://[USER:PASSWORD@]HOST:PORT[,HOST:PORT...]`. No message here repeats any part of it."""
+"""`valkey://[USER:PASSWORD@]HOST:PORT[,HOST:PORT...][?fixed-address]`.
+
+No message here repeats any part of it.
+"""
 
 from dataclasses import dataclass, field
 from importlib.util import find_spec
@@ -7,6 +10,7 @@ from urllib.parse import quote, unquote
 from kvpact.wire.address import parse_addresses
 
 SCHEME = "valkey://"
+FIXED_ADDRESS = "?fixed-address"
 
 
 @dataclass(frozen=True)
@@ -14,15 +18,18 @@ class ValkeyLocation:
     seeds: tuple[str, ...]
     user: str = field(default="", repr=False)
     password: str = field(default="", repr=False)
+    is_fixed: bool = False  # the operator's word that no other server will ever have the address
 
     def url(self) -> str:
         login = f"{quote(self.user, safe='')}:{quote(self.password, safe='')}@"
-        return SCHEME + (login if self.user or self.password else "") + ",".join(self.seeds)
+        hosts = ",".join(self.seeds) + FIXED_ADDRESS * self.is_fixed
+        return SCHEME + (login if self.user or self.password else "") + hosts
 
 
 def parse_location(store: str) -> ValkeyLocation:
     login, _, hosts = store.strip()[len(SCHEME) :].rpartition("@")
     user, _, password = login.partition(":")
+    is_fixed, hosts = hosts.endswith(FIXED_ADDRESS), hosts.removesuffix(FIXED_ADDRESS)
     try:
         seeds = parse_addresses(hosts.removesuffix("/0").removesuffix("/"))
     except ValueError:
@@ -30,8 +37,8 @@ def parse_location(store: str) -> ValkeyLocation:
     if not seeds or (login and ":" not in login):
         raise ValueError(
             "write a Valkey store as valkey://HOST:PORT or valkey://[USER]:PASSWORD@HOST:PORT, "
-            "with no database number and no options"
+            f"with no database number and no option but {FIXED_ADDRESS}"
         )
     if find_spec("valkey") is None:
         raise ValueError("a valkey:// store needs kvpact's valkey extra: pip install '.[valkey]'")
-    return ValkeyLocation(tuple(sorted(set(seeds))), unquote(user), unquote(password))
+    return ValkeyLocation(tuple(sorted(set(seeds))), unquote(user), unquote(password), is_fixed)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from kvpact.backends.valkey.handover import Locate, take_slots
 from kvpact.backends.valkey.retirements import Retirements
 from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.term import address_may_move, renew_term
 from kvpact.backends.valkey.topology import Topology
 
 OLDEST_VERSION = (7, 2)
@@ -20,6 +21,8 @@ class Setup:
     process: str  # differs between servers, and after a restart
     advice: str
     replaced_s: float | None  # when the cluster last saw another process in this one's place
+    may_move: bool  # it stands alone, at an address that could lead to another
+    wait_s: float  # until it takes plain keys
 
 
 def prepare(server: Server, retirements: Retirements, locate: Locate = lambda seen: seen) -> Setup:
@@ -31,14 +34,17 @@ def prepare(server: Server, retirements: Retirements, locate: Locate = lambda se
     server.load_library()
     server.call("check")
     retirements.exchange(server)
-    process, replaced_s = server.process(), None
+    process, replaced_s, may_move, wait_s = server.process(), None, False, 0.0
     if topology.clustered:
-        replaced_s = _ask_witnesses(server, locate(topology), process)
+        replaced_s = ask_witnesses(server, locate(topology), process)
         take_slots(server, retirements, locate)
-    return Setup(topology, process, _eviction_advice(server), replaced_s)
+    else:
+        may_move = address_may_move(server)
+        wait_s = renew_term(server, may_move).wait_s
+    return Setup(topology, process, _eviction_advice(server), replaced_s, may_move, wait_s)
 
 
-def _ask_witnesses(server: Server, topology: Topology, process: str) -> float | None:
+def ask_witnesses(server: Server, topology: Topology, process: str) -> float | None:
     """Tell the next servers of the cluster who answers here, and hear who did before.
 
     A process tells all members of itself when it takes its hash slots, so any one can testify.

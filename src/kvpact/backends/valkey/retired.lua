@@ -19,5 +19,6 @@ end
 
 -- Answers `libraries_read`, and then the list unless its sum is `arguments[2]`.
 function requests.retired(arguments)
+  if by_earlier_release then pcall(check_setup) end -- all that an idle one asks; see term.lua
   return {libraries_read, tonumber(arguments[2]) ~= retired_sum and retired_list or nil}
 end

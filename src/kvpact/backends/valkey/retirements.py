@@ -12,8 +12,7 @@ from hashlib import sha1
 
 from kvpact.backends.valkey.keys import retirement
 from kvpact.backends.valkey.server import Server
-
-GENERATIONS_A_CALL = 1000
+from kvpact.backends.valkey.upgrade import GENERATIONS_A_CALL
 
 
 class Retirements:

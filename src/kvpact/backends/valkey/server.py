@@ -3,6 +3,7 @@
 import os
 import re
 import socket
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from typing import Any
@@ -71,6 +72,7 @@ class Server:
     ) -> None:
         self.address = address
         self.location = location
+        self.dialled_s = time.monotonic()
         self._password = location.password or os.environ.get(PASSWORD_VARIABLE, "")
         host, port = split_address(address)
         self._connection: Any = _Connection(  # type: ignore[no-untyped-call]

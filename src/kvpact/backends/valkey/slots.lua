@@ -23,7 +23,7 @@ end
 -- What the block's state must start with in order to count. Raises if its slot is not served here.
 local function label_of(block)
   if is_elsewhere(block) then error({err = 'ERR the hash slot is elsewhere'}) end
-  return labels[slot_of(block)] or era
+  return plain_label and is_plain(block) and plain_label or labels[slot_of(block)] or era
 end
 
 -- Returns their names and states as one string.

@@ -29,6 +29,8 @@ function requests.inherit(arguments)
   end
   if is_first then -- those blocks may be as old as the process
     era_began_ms = now_ms - 1000 * (match(call('INFO', 'server'), 'uptime_in_seconds:(%d+)') + 1)
+    assume_outdated_backups()
+    note_dial(now_ms, false) -- so that the earlier release's replicas go on writing
   end
   return 0
 end

@@ -5,7 +5,8 @@ transaction therefore swaps them, and the new one also answers to the old functi
 
 A block counts only if it carries its hash slot's current label, which only the old library knows.
 It has no request that returns a label. So it is made to begin an empty write in each slot, and
-`upgrade.lua` reads the label from that write.
+`upgrade.lua` reads the label from that write. These writes have placed keys, so they do not show
+the label that `term.lua` gives to plain ones: the release that replaces this library must ask both.
 """
 
 import os
@@ -14,6 +15,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from typing import Any, Protocol
 
+from kvpact import codes
 from kvpact.backends.valkey.keys import HASH_SLOTS, key_in_slot
 from kvpact.backends.valkey.library import EARLIER_FUNCTIONS, FUNCTION, LIBRARY
 from kvpact.backends.valkey.topology import Topology
@@ -22,6 +24,8 @@ TURN_S = 5  # for one executor to make the swap
 TURN_POLL_S = 0.02
 MEMBER_TIMEOUT_S = 0.25
 UNKNOWN_PROCESS = "?"
+SLOTS_A_TRIAL = 256
+GENERATIONS_A_CALL = 1000
 
 Command = tuple[bytes | str | int, ...]
 
@@ -60,6 +64,8 @@ def replace_earlier_libraries(server: Server) -> bool:
     if earlier := _earlier_libraries(server):
         # An error inside a transaction does not stop it, so the server must be serving now.
         server.ask("FCALL", earlier[0], 0, "check")
+        if topology.clustered:
+            _have_writes_accepted(server, earlier[0], slots)
         lists = [
             b" ".join(key_in_slot(slot, b"%b%d" % (stamp, n)) for slot in slots) for n in range(3)
         ]
@@ -82,12 +88,37 @@ def replace_earlier_libraries(server: Server) -> bool:
                     ("FCALL", FUNCTION, 0, "witness", *words)
                     for words in _testimony(server, topology, earlier)
                 ],
+                *_retirements(server, earlier[0]),
                 ("EXEC",),
             ]
         )
     with suppress(ConnectionError):
         server.ask("DEL", turn)
     return True
+
+
+def _have_writes_accepted(server: Server, library: bytes, slots: list[int]) -> None:
+    """A library relabels a slot before it writes there, and only so many keys in one call. It would
+    turn the transaction's other writes away, and their slots' labels would be lost."""
+    for at in range(0, len(slots), SLOTS_A_TRIAL):
+        stamp = os.urandom(8).hex().encode()
+        keys = waiting = [key_in_slot(slot, stamp) for slot in slots[at : at + SLOTS_A_TRIAL]]
+        while waiting:
+            words = b" ".join(waiting), stamp * len(waiting), 0, "upgrade"
+            answers = zip(waiting, server.ask("FCALL", library, 0, "put", *words), strict=False)
+            waiting = [key for key, code in answers if code == codes.RIVAL_WRITE]
+        with suppress(ConnectionError):  # a slot has just left
+            server.ask_all([("DEL", key, key + stamp) for key in keys])
+
+
+def _retirements(server: Server, library: bytes) -> Iterator[Command]:
+    """A server that has restarted has no marks for those that it was told of since."""
+    try:
+        (generations,) = server.ask("FCALL", library, 0, "retired", -1)[1:]
+    except ConnectionError:  # before 0.5 there were only marks
+        return
+    for at in range(0, len(generations), GENERATIONS_A_CALL):
+        yield "FCALL", FUNCTION, 0, "retire", "", *generations[at : at + GENERATIONS_A_CALL]
 
 
 def _testimony(
