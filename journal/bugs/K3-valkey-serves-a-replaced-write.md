@@ -23,15 +23,31 @@ cluster marks that one as failed (15 s by default). A server is not connected to
 Any program's `RESTORE` empties a server. A lone server reads `INFO commandstats` at each check, and is dialled by
 each rank every 1 to 3 s.
 
-**What is left.**
+## The five cases that 0.5 left
 
-- A lone server's address goes to B and returns, and nobody who saw B is left. The server and a new replica see
-  exactly what they would had the fleet been idle, where the replica must hit. The same holds for up to 3 s while
-  old links still lead to A. Only a record outside both could tell, such as a process id in the address, and then
-  each restart of a server would need a new configuration.
-- A slot is taken by hand from a server that is paused or cut off and marked as failed, and later handed back
-  without that server's hearing of either. Never passing over a failed member would close this, and would keep every
-  restarted server out of use for as long as any one machine is down.
-- `RESTORE` from a backup's file and then `CONFIG RESETSTAT`, with no call of the library between them. That leaves
-  the same counts as the reset alone, which must keep the blocks.
-- A clock steps back by more than the era's age and by less than the time between two calls. Valkey shows no other clock.
+Each had an argument that two runs cannot be told apart. The arguments for the first and the fourth hold, so there the
+default now misses. The others overlooked state that can be kept.
+
+| Case | Fix | Cost |
+|---|---|---|
+| A lone server's address returns with no witness | Terms, as for a node (`term.lua`). Executors' dials stand in for the server's own. Plain keys end with a term, and the next takes none until any other server's has ended | Behind a name, a proxy or a NAT, plain keys are lost if no replica dials for `TERM_S`. A first replica waits `NEWCOMER_S`, and so do plain offloads after a restart. A small fleet dials about three times a second. An ACL user needs `client\|info` |
+| Old links lead to A, and new ones to B | The same: A's term ends before B takes a plain key | The same |
+| A slot is taken from a failed server that still runs, and handed back | Whoever takes slots with no label tells all members whom it has passed over, a forgotten member too. That is testimony like any other, and empties the server. Followers listen for it, and a link that has been unused for 10 s asks before it works | A member that was failed while another restarted is emptied on its return. Two dials before such a link's first job, which fails if no other member answers |
+| `RESETSTAT` hides a `RESTORE` | A harmful backup is older than a write, and that write's call sees its signs. So a reset ends the era only if there is such a write (`restores.lua`) | A reset empties a server that has had plain writes and a backup, a snapshot, an upgrade or an earlier reset |
+| The clock steps back unseen | An era is also dated by the executors' wall clocks, and by each machine's monotonic one. The longest age counts | After a restart, a replica whose wall clock is ahead by more than the downtime empties the server once more |
+
+Not built: never passing over a member that may hold the slot. It needs a record of each slot's possible holders that
+survives restarts, and leaves a dead machine's slots unserved. Also not built: terms for a server's own IP address. They
+would lose plain keys at each redeployment of the simplest setup.
+
+**Test.** `tests/valkey/test_terms.py` and `test_moves.py`.
+
+**What is left.** The first three have tests in `tests/known_bugs/test_valkey.py`.
+
+- A lone server's own IP address moves away and back, and nobody who saw the other server is left. A node's kernel would
+  tell it. Valkey shows nothing, so the run equals an idle fleet.
+- Replicas keep reaching A while the address leads others to B, and none of them meets both. Each sees a healthy store.
+- A seed leads to another cluster and back. Terms would need a second label for each slot, and dials of the seed.
+- With `cluster-node-timeout` under 10 s, or a `CLUSTER FORGET`, a slot can be taken and handed back within the 10 s. An idle
+  link then serves until some follower has heard of it, which takes up to about 3 s.
+- A step of the clock can still hide a gap between two dials, if it equals that gap to within a term.

@@ -211,10 +211,14 @@ class TestOnServers:
             server.ask("CONFIG", "RESETSTAT")
             assert replica.run("match", [b"a"]).leading_hits == 1
 
-    @pytest.mark.parametrize("reader", ["new", "idle", "paused"])
+    @pytest.mark.parametrize("reader", ["new", "idle", "unwarned"])
     def test_a_slot_is_taken_from_a_failed_server_and_handed_back(self, cluster, start, reader):
         *others, failed = store = start(3, "--cluster-node-timeout", 1000)
         taker, options = others[0], {"ranks": 1, "store": store.url, "slots": 32}
+        for server in store if reader == "unwarned" else ():  # as if its follower were too slow
+            server.ask(
+                "FUNCTION", "LOAD", LIBRARY.replace(b"if ago_ms >= 0 then", b"if false then")
+            )
         first = cluster.replica(**options)
         write(first, "replaced")
         keys = failed.ask("KEYS", "*")
@@ -248,11 +252,9 @@ class TestOnServers:
             eventually(lambda: failed.ask("FCALL", FUNCTION, 0, "get", key, "")[0] != codes.HIT)
             assert found(first, "replaced", "newer") == {None, "newer"}
         else:
-            time.sleep(UNHEARD_S)
-            (reload,) = first.submit("reload", KEYS, range(1, 1 + len(KEYS)))
             os.kill(executor, signal.SIGCONT)
-            hits = [slot for slot, ok in enumerate(reload.result(10).ok, 1) if ok]
-            assert all(first.holds(slot, "newer") for slot in hits)
+            time.sleep(UNHEARD_S)
+            assert found(first, "replaced", "newer") == {None, "newer"}
 
     @pytest.mark.parametrize("servers", [1, 2])
     def test_keys_that_are_restored_by_hand_bring_nothing_back(self, cluster, start, servers):

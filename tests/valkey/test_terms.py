@@ -9,7 +9,7 @@ from proxy import Proxy
 from kvpact import codes
 from kvpact.backends.valkey.keys import block_keys
 from kvpact.backends.valkey.library import FUNCTION
-from kvpact.timing import RECOVERY_S, TERM_S
+from kvpact.timing import NEWCOMER_S, TERM_S
 from tests.valkey.test_moves import KEYS, found, write
 from tests.valkey.test_upgrade import load
 from tests.valkey.test_upgrade import write as write_through
@@ -66,7 +66,7 @@ def test_a_restarted_server_takes_placed_keys_at_once_and_plain_ones_in_time(clu
     eventually(lambda: all(replica.run("offload", replica.run("match", [b"a"]).keys, [0]).ok))
     assert time.monotonic() - began_s < TERM_S
     write(replica, "after")
-    assert TERM_S < time.monotonic() - began_s < RECOVERY_S
+    assert TERM_S < time.monotonic() - began_s < NEWCOMER_S + 2.5
 
 
 def test_an_idle_replica_keeps_plain_keys_through_a_short_pause(cluster, start, join):
