@@ -21,11 +21,12 @@ a question to the homes of every block.
 Placed keys also still miss once 256 later maps have been made. A rank then cannot tell whether the key's map is an
 ancestor of its own or was undone by a restore of etcd, and a miss is the safe answer. A new match gives keys that work.
 
-**Weighed since, on paper.** Nothing that is left names the old run's head: its mark went with the node, and its place is a hash of that head.
+**Tried since.** Nothing that is left names the old run's head: its mark went with the node, and its place is a hash of that head.
 
-- One lookup for each possible head would find it. But every match that ends in a miss would then wait for all nodes, and promise 7 lets no
-  fault elsewhere fail it.
+- One lookup for each possible head finds it: that was built, and the test passed. But after 1,000 hits it took 2,008 questions, not 10, so every match that
+  ends in a miss waits for all nodes, and promise 7 lets no fault elsewhere fail it.
 - Doing that only after a loss needs a sign. A node that restarts empty cannot tell what it had.
 - A second mark at the run's other home would outlast one node's loss. It needs state and eviction of its own, on Valkey too, and has not been tried.
 
 The run is found again once two other chats have passed the prompt. For old keys, an exact answer needs the stamp of every map, so any limit only moves.
+Both parts have a test in `tests/client/test_whole_prefix.py` that is expected to fail.

@@ -13,8 +13,10 @@
 | Placed keys of two visits, of two generations | 6,059, 7,581 | 350, 119 |
 | Slots as a list of numpy integers | 1,122 | 635 |
 
-**Test.** `tests/client/test_submit_time.py`.
+**Test.** `tests/client/test_submit_time.py` takes the least of five tries. For a while it took the least of 200, which proved little. With eight
+copies on four cores, all 120 runs of five passed, and the slowest took 784 us.
 
 **Cost.** None.
 
-**What is left cannot be fixed.** On a shared core the kernel may take the core away in the middle of any call.
+**What is left cannot be fixed.** On a shared core the kernel may take the core away in the middle of any call. That
+test is expected to fail. A call of 4,096 keys that are not `bytes` has little margin: the worst of five took about 0.9 ms.

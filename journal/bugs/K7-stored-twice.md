@@ -35,5 +35,9 @@ first block had been evicted in between, and no reload mixes the two.
 | The first replica reports `stored` only once the node has acknowledged it | It cannot tell a lost verdict from a lost acknowledgement. `failed` would leave a failed write published, and waiting breaks promise 3 |
 | The rival or the node asks the first replica's ranks | The same cut or pause hides them |
 
+The first row was tried again as the default: all 40 seeds of `stuck_replica` failed, and 7 of the first 400 of all scenarios.
+A test now shows what readers see when a cut heals at any time from 6 to 10 s: only one of the two writes is ever served. So what the
+first replica suffers is a loss, as by an early eviction, and no hit is wrong.
+
 So of "written once", "a stuck replica keeps no other out for more than 10 s" and promise 1, one must give. Today it is
 the only one whose breach no reader can see: every hit is still all of one `stored` write, and the latest.

@@ -1,5 +1,8 @@
 """A submit of the most keys takes under 1 ms of CPU, in whatever form they are given."""
 
+import os
+import subprocess
+import sys
 import time
 
 import numpy as np
@@ -30,10 +33,27 @@ FORMS = {
 def test_a_submit_of_the_most_keys_takes_under_1_ms_of_cpu(cluster, form):
     replica = cluster.replica(ranks=1, slots=COUNT, slice_bytes=64)
     keys, slots = FORMS[form](cluster, replica)
-    for op_id in range(200):  # a busy machine can slow any one of them
+    took_s = []
+    for op_id in range(5):
         began_s = time.thread_time()
         submission = replica.ranks[0].offload(op_id, keys, slots)
-        if (took_s := time.thread_time() - began_s) < 0.001:
-            break
+        took_s.append(time.thread_time() - began_s)
         submission.result(20)
-    assert took_s < 0.001
+    assert min(took_s) < 0.001
+
+
+@pytest.mark.xfail(reason="the kernel may take the core away in any call", raises=AssertionError)
+def test_a_submit_takes_under_1_ms_on_a_shared_core(cluster):
+    [executor], cores, took_s = cluster.replica(ranks=1).ranks, os.sched_getaffinity(0), []
+    with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as rival:
+        try:
+            for pid in (0, rival.pid):
+                os.sched_setaffinity(pid, {min(cores)})
+            for op_id in range(1000):
+                began_s = time.perf_counter()
+                executor.lookup(op_id, HASHES)
+                took_s.append(time.perf_counter() - began_s)
+        finally:
+            rival.kill()
+            os.sched_setaffinity(0, cores)
+    assert max(took_s) < 0.001

@@ -98,3 +98,14 @@ def test_a_chain_is_found_after_its_lost_fork_point_was_stored_again_with_a_part
     nodes.indexes[nodes.node(places[-1])] = Index(1 << 26)
     store(nodes, chain[:10])
     assert nodes.match(chain).hits == len(chain)
+
+
+@pytest.mark.xfail(strict=True, reason="a map remembers only so many of those that led to it")
+def test_a_placed_key_whose_range_never_moved_is_sent_however_many_maps_have_followed():
+    rng, capacities = Random(0), {"a": 1, "b": 1}
+    first = latest = storemap.first_map(capacities, rng)
+    while latest.version <= first.version + storemap.MAX_REMEMBERED:
+        capacities = {"a": 1, "b": 1} if "c" in capacities else capacities | {"c": 1}
+        while changed := storemap.step(latest, capacities, (), rng):
+            latest = changed
+    assert latest.unmoved(first.id, [latest.since.index(first.version)]) == [True]

@@ -4,6 +4,7 @@ import pytest
 
 from kvpact import Kind
 from simulation.clock import Clock
+from simulation.history import Write
 from simulation.world import Setup, running
 
 
@@ -44,3 +45,25 @@ def test_an_absent_block_is_not_stored_by_a_rival_of_a_replica_that_is_cut_off_a
         clock.run(clock.now + 8)
         second = world.finish(world.start(rival, Kind.OFFLOAD, keys, if_absent=True))
         assert offload.first.verdicts != second.first.verdicts
+
+
+@pytest.mark.parametrize("healed_after_s", [n / 4 for n in range(24, 41)])
+def test_no_reader_can_tell_a_write_that_was_overtaken_from_one_that_was_evicted(healed_after_s):
+    """If both are `stored`, the first was never served, and the second is from then on."""
+    clock = Clock(0)
+    with running(clock, Setup(ranks=1, replicas=3, backs_off=False)) as world:
+        world.wait_healthy()
+        (silent, rival, reader), keys = world.replicas, world.fresh_keys(1)
+        first = world.start(silent, Kind.OFFLOAD, keys, if_absent=True)
+        while not world.history.deliveries.hosts_of(first):
+            clock.step()
+        world.network.cut(silent.ranks[0].name, world.nodes[0].name, healed_after_s)
+        offloads, began_s = [first], clock.now
+        while clock.now < began_s + 13:
+            offloads.append(world.start(rival, Kind.OFFLOAD, keys, if_absent=True))
+            world.start(reader, Kind.RELOAD, keys)
+            clock.run(clock.now + 0.2)
+        clock.run(clock.now + 2)
+        stored = [offload for offload in offloads if Write(offload, 0).stored]
+        assert {write.operation for write in world.history.hits.values()} == {stored[-1]}
+        assert stored[0] is first and len(stored) <= 2
