@@ -33,6 +33,7 @@ had been replaced, and the node's lease in etcd had lapsed. A search for their k
 | The ring was full | Room is kept for repeats: one of the largest, or thousands of small ones |
 | A switch of generation lay between the attempts | An attempt's digest has no generation |
 | The node had no lease, or its term was suspended | A node drops by the name that it holds the block under. With no map it closes the link, and so acknowledges nothing |
+| The block's range had moved | Only the range's owner acknowledges it, and the rank routes it again at each new map |
 | It overtook the write's verdict, which a peer gave | The node gives up the write in doubt, as Valkey did already |
 
 **What is left cannot be fixed.** Take two runs in which rank 0 offloads under a name, and rank 1 does so a moment

@@ -17,11 +17,14 @@ class Nodes:
         self.members, self.told = members, []
         self.in_use = {node: SimpleNamespace(linked=True) for node in members}
         self.backend = SimpleNamespace(settles_by_id=by_id, owners=members, places=lambda _: [0, 1])
-        self.backend.maps = None if by_id else SimpleNamespace(is_behind=True)
+        self.backend.maps = None if by_id else SimpleNamespace(is_behind=True, id=b"1")
+
+    def take_back(self, task):
+        self.told = [each for each in self.told if each[1] is not task]
 
     def settle(self, node, task, verdict):
         if node in self.members:
-            assert verdict == STORED
+            assert verdict in (STORED, codes.whole(codes.WITHDRAWN) * 2)
             self.told.append((node, task))
 
 
@@ -44,7 +47,7 @@ def test_a_verdict_waits_for_the_map_that_the_predecessor_had():
     verdicts.acknowledged(*nodes.told.pop())
     assert verdicts.owed
     nodes.members.append("lacking")
-    nodes.backend.maps.is_behind = False
+    nodes.backend.maps = SimpleNamespace(is_behind=False, id=b"2")
     verdicts.tick()
     assert "lacking" in dict(nodes.told)
     for node, task in nodes.told:
@@ -56,3 +59,18 @@ def test_a_verdict_that_names_its_blocks_follows_them_to_their_new_server():
     _, nodes = successor(by_id=True)
     [(node, task)] = nodes.told
     assert list(task.nodes[node]) == [0, 1]
+
+
+def test_a_withdrawal_goes_to_the_new_owner_if_the_map_changes_before_it_is_acknowledged():
+    nodes, loop = Nodes(["old"], by_id=False), SimpleNamespace(now=0.0)
+    nodes.backend.maps.is_behind = False
+    verdicts = Verdicts(Table(memoryview(bytearray(1 << 16))), nodes, loop, print)
+    verdicts.prepare_withdrawal(b"t" * 16, bytes(32), placed=False)
+    verdicts.withdraw(b"t" * 16)
+    nodes.members[:], nodes.backend.maps.id = ["new"], b"2"
+    verdicts.acknowledged(*nodes.told[0])  # as for a node that has left
+    verdicts.tick()
+    [(node, task)] = nodes.told
+    assert node == "new" and verdicts.owed
+    verdicts.acknowledged(node, task)
+    assert verdicts.idle and not verdicts.owed

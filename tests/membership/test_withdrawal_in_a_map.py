@@ -1,5 +1,7 @@
 """A block that may mix two attempts is taken back out of the node that the map gives it."""
 
+import os
+import signal
 import time
 
 import pytest
@@ -37,3 +39,22 @@ def test_a_node_whose_lease_has_lapsed_withdraws_the_block_all_the_same(store_al
         etcd.resume()
     eventually(lambda: all(reader.run("reload", [b"other"], [0]).ok))
     assert not any(reader.run("reload", keys, [0]).ok)
+
+
+@pytest.mark.parametrize("placed", [False, True])
+def test_a_withdrawal_that_is_routed_by_an_old_map_leaves_no_copy_and_no_sick_node(store, placed):
+    store.nodes(2)
+    writer, reader, hashes = store.replica(), store.replica(), [b"key %d" % n for n in range(200)]
+    keys = writer.run("match", hashes).keys if placed else hashes
+    assert all(agreed([e.offload(None, keys, range(200), label="a") for e in writer.ranks]).ok)
+    os.kill(pid := writer.ranks[0].stats().executor_pid, signal.SIGSTOP)
+    try:
+        with pytest.raises(ValueError, match="new label"):
+            writer.ranks[0].offload(None, keys, range(200), label="a")
+        store.node()
+        store.admin.wait_even(3, 30)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    eventually(lambda: all(writer.run("offload", [b"other" + h for h in hashes], range(200)).ok))
+    keys = reader.run("match", hashes).keys if placed else keys
+    eventually(lambda: not any(reader.run("reload", keys, range(200)).ok))

@@ -98,9 +98,10 @@ class Reloads:
             self._await_verdicts(get, order, partial(self._begin, get, order))
 
     def drop(self, drop: Drop) -> None:
-        if (names := self._session.held_names([drop.block], drop.tenure)) is None:
-            # Nothing more is acknowledged on it, so a withdrawal comes again.
-            return self._session.link.close("the node cannot drop a block without its map")
+        names = self._session.held_names([drop.block], drop.tenure)
+        if names is None or (drop.part is None and self._node.fence and NOT_SERVED in names):
+            # Nothing more is acknowledged on it, so a withdrawal comes again, or goes elsewhere.
+            return self._session.link.close("the node's map does not give it a block to be dropped")
         if drop.part is None:
             self._index.withdraw_in_doubt(names[0], drop.stamp)
         for stretch in self._index.published.stretches(names):

@@ -217,6 +217,11 @@ class Nodes:
             else:
                 self._feed(node)
 
+    def take_back(self, task: Task) -> None:
+        """Its nodes are no longer owed what `settle` was given."""
+        for address in self.in_use.keys() & task.nodes:
+            self.in_use[address].owed.pop(task, None)
+
     def hold(self, address: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         if address in self.members:
             node = self._use(address)

@@ -74,7 +74,7 @@ class Verdicts:
         self._prepared: set[bytes] = set()  # withdrawals that may yet be called off
         self._unsent: list[bytes] = []  # that this executor did not route, until it knows the nodes
         self._knows_nodes = False
-        self._provisional: list[bytes] = []  # sent by a map that is older than a predecessor's
+        self._provisional: dict[bytes, tuple[bytes, Task]] = {}  # those, by the map that sent them
         # The tags of a predecessor's offloads that have no verdict, by operation.
         self._inherited = {e.operation: t for t, e in self._entries.items() if not e.verdict[0]}
         for tag, entry in self._entries.items():
@@ -101,16 +101,16 @@ class Verdicts:
 
     def tick(self) -> None:
         self._knows_nodes = self._knows_nodes or any(n.linked for n in self._nodes.in_use.values())
-        maps = self._nodes.backend.maps
-        is_behind = maps is not None and maps.is_behind
-        if self._provisional and not is_behind:
-            self._unsent, self._provisional = self._provisional + self._unsent, []
+        for tag in list(filter(self._is_outdated, self._provisional)):
+            self._nodes.take_back(self._provisional.pop(tag)[1])
+            self._unsent.append(tag)
         if self._unsent and self._knows_nodes:
-            unsent, self._unsent = self._unsent, []
+            unsent, self._unsent, maps = self._unsent, [], self._nodes.backend.maps
             for tag in unsent:
-                self._debts[tag].nodes = {_SOME_NODE} if is_behind else set()
-                self._provisional += [tag] * is_behind
+                self._debts[tag].nodes = {_SOME_NODE} if maps and maps.is_behind else set()
                 self._send(tag, task := self._routed(self._entries[tag]), list(task.nodes))
+                if maps and tag in self._debts:
+                    self._provisional[tag] = maps.id, task
 
     # This executor's offloads.
 
@@ -154,11 +154,12 @@ class Verdicts:
     def acknowledged(self, node: str, task: Task) -> None:
         assert task.offload
         debt = self._debts.get(tag := task.offload.tag)
-        if debt is None or node not in debt.nodes:  # it was sent twice
+        if debt is None or self._is_outdated(tag):
             return
-        debt.nodes.remove(node)
+        debt.nodes.discard(node)
         if not debt.nodes:
             del self._debts[tag]
+            self._provisional.pop(tag, None)
             if (handle := self._entries[tag].handle) > 0:
                 self._on_told(handle)
             else:
@@ -245,6 +246,11 @@ class Verdicts:
                 return False
         self._table.put(entry.offload.tag, value)
         return True
+
+    def _is_outdated(self, tag: bytes) -> bool:
+        """Whether the map has changed since it was sent, so that other nodes may need it."""
+        maps, sent = self._nodes.backend.maps, self._provisional.get(tag)
+        return maps is not None and sent is not None and sent[0] != maps.id
 
     def _routed(self, entry: _Entry) -> Task:
         """Where it names its blocks, those of a node that is no member go to their owners."""
