@@ -13,7 +13,7 @@ from audit.rig import KVPACT, SCRATCH, Rig, add_host, node_ip, shell
 PROXIED, FLOATING, NAMED = range(3)  # the nodes, in the order of their sorted addresses
 NAME = "node2"
 HOSTS = SCRATCH / "hosts"  # stands for /etc/hosts in this run's mount namespace
-TERM_S = 3  # a node that cannot dial its own name or proxy for this long may drop its plain keys
+TERM_S = 10  # a node that cannot dial its own name or proxy for this long may drop its plain keys
 
 
 class MovingRig(Rig):

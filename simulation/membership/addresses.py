@@ -19,7 +19,7 @@ ADDRESS, BLOCK = "front:7400", bytes(range(16))
 STORM_S = 120.0
 OUTAGES = ("refuses", "closes", "swallows")  # what the address does while it leads to nobody
 FAULTS = ("move", "move", "visit", "visit", "pause", "cut", "restart", "outage", "glimpse")
-KEPT_S = 6.0  # no pause or cut this short ends a term
+KEPT_S = RECOVERY_S - 0.001  # no pause or cut this short ends a term
 
 
 class _Dial:
@@ -48,7 +48,7 @@ class _Dial:
 
     def _connect(self):
         target = self._node.world.target
-        if target == "refuses":
+        if target == "refuses" or self._node.world.clock.now < self._node.refused_until_s:
             return self._failed(REFUSED)
         self.heard_s = self._node.clock()
         self._node.connected()
@@ -72,6 +72,7 @@ class _Node:
         self.blocks, self.terms = (earlier.blocks, earlier.terms) if earlier else ({}, {})
         self.rng, self.greeting = Random(world.rng.random()), world.rng.randbytes(16)
         self.alive, self.paused_until_s, self.cut_until_s = True, 0.0, 0.0
+        self.refused_until_s = 0.0  # a firewall turns away its dials, and nobody else's
         self.on_connect = None  # an aimed fault
         self._rate = earlier._rate if earlier else 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
         self._terms = Terms(self, self.greeting, lambda _: None, self)
@@ -114,7 +115,7 @@ def simulate_moves(seed, trace=None):
         _strike(world)
     world.target = node = world.home
     for each in world.nodes:
-        each.paused_until_s = each.cut_until_s = 0.0
+        each.paused_until_s = each.cut_until_s = each.refused_until_s = 0.0
         each.on_connect = None
     clock.run(clock.now + 2.5 * TERM_S)
     if not (name := node.name()):
@@ -123,7 +124,7 @@ def simulate_moves(seed, trace=None):
         setattr(node, blindness, clock.now + KEPT_S)
         clock.run(clock.now + KEPT_S + 1.5)
     world.target = clock.rng.choice(OUTAGES)
-    clock.run(clock.now + RECOVERY_S - 0.001)
+    clock.run(clock.now + KEPT_S)
     world.target = node
     clock.run(clock.now + TERM_S)
     if node.name() != name:
@@ -142,7 +143,7 @@ def _strike(world):
     elif kind == "visit":  # the address leaves and returns, and its node may miss all of that
         world.target = rng.choice([other for other in world.nodes if other is not home])
         back_s = clock.now + seconds
-        if blindness := rng.choice([None, "paused_until_s", "cut_until_s"]):
+        if blindness := rng.choice([None, "paused_until_s", "cut_until_s", "refused_until_s"]):
             setattr(home, blindness, back_s)
         clock.run(back_s)
         world.target = home
@@ -163,9 +164,11 @@ def _strike(world):
         node.on_connect = lambda: setattr(node, "cut_until_s", clock.now + seconds)
         clock.run(node.cut_until_s + seconds)
         node.on_connect, world.target = None, home
-    elif kind == "restart":  # with its data directory, and the address may move meanwhile
+    elif kind == "restart":  # with its blocks or without, and the address may move meanwhile
         node.alive, world.target = False, rng.choice(world.nodes)
         clock.run(clock.now + seconds)
+        if clock.chance(0.3):
+            node.blocks = {}
         successor = world.nodes[world.nodes.index(node)] = _Node(world, node)
         world.target = world.home = successor if node is home else home
     else:

@@ -16,6 +16,7 @@ from kvpact.sizes import format_size
 HUGE_PAGE_BYTES = 2 << 20
 _MAP_FIXED = 0x10
 _MADV_COLLAPSE = 25
+_UNMAP_STEP_BYTES = 64 << 20  # a step holds up threads that allocate memory
 _CGROUP_FILES = (  # for versions 2 and 1: controller, limit, usage, and prefix in memory.stat
     ("", "memory.max", "memory.current", ""),
     ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
@@ -24,6 +25,7 @@ _CGROUP_FILES = (  # for versions 2 and 1: controller, limit, usage, and prefix 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.restype = ctypes.c_void_p
 _libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long)
+_libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
 
 class Region:
@@ -66,6 +68,13 @@ class Region:
             self.view[offset] = 0  # the kernel collapses only ranges that have a page
             with suppress(OSError):  # advice: kernels before 6.1 and fragmented memory decline it
                 self._room.madvise(_MADV_COLLAPSE, self._start + offset, HUGE_PAGE_BYTES)
+
+    def unmap_pages(self) -> None:
+        """The file keeps their bytes, and the next use maps them again. Other threads run on."""
+        address = ctypes.addressof(ctypes.c_char.from_buffer(self.view))
+        for offset in range(0, len(self.view), _UNMAP_STEP_BYTES):
+            size = min(_UNMAP_STEP_BYTES, len(self.view) - offset)
+            _libc.madvise(address + offset, size, mmap.MADV_DONTNEED)
 
     def close(self) -> None:
         if self.fd >= 0:

@@ -60,17 +60,20 @@ RAMP_S: Final = 3.0
 """A node that is back gets its whole share again over this time."""
 IDLE_LINK_S: Final = 120.0
 """An unused link in a large store is then closed. At the peak a rank uses each within 20 s."""
-TERM_S: Final = 6.5
-"""Behind a name or a proxy, a node serves plain keys for this long after it last checked it. It is
-as long as promise 6 allows, since another node must wait it out."""
+TERM_S: Final = 10.8
+"""Behind a name or a proxy, a node serves plain keys for this long after it last checked it, so
+that a break of under RECOVERY_S loses none. Another node must wait it out, against promise 6."""
 TERM_CHECK_S: Final = 0.2
 """It checks this often."""
 GAP_S: Final = 0.8
 """If it misses its checks for longer, the address may have been elsewhere meanwhile."""
 NEWCOMER_S: Final = 1.05 * TERM_S + GAP_S
 """A node waits this long for another's term to end. Two clocks' rates may differ by 5%."""
-FIRST_TERM_S: Final = 11.0
+FIRST_TERM_S: Final = 15.0
 """`wait_ready` waits this long for a node that is doing so."""
+REWIND_S: Final = 5.0
+"""A node whose clock has lost this much may have been put back from a snapshot. Less may be the
+error of a caller's clock."""
 
 # A node's link.
 
@@ -111,8 +114,7 @@ assert OVERDUE_S + 2 * HEARTBEAT_S < QUIET_S < PEER_TIMEOUT_S, "an offload that 
 assert PEER_TIMEOUT_S + HEARTBEAT_S < STILL_S, "a rival's late rank is waited for"
 assert VERDICT_WAIT_S + QUIET_S + OVERDUE_S < STILL_S, "a read outlasts its wait for a verdict"
 assert DOUBT_S + RECOVERY_S + PROBE_GAP_S < EXPIRY_S, "a broken link makes no orphan"
-assert 6 + 2 * TERM_CHECK_S < TERM_S, "a node's pause of 6 s ends no term"
-assert NODE_SILENCE_S + 2 * PROBE_GAP_S + NEWCOMER_S + TERM_CHECK_S < RECOVERY_S, "one soon begins"
+assert RECOVERY_S + 2 * TERM_CHECK_S < TERM_S, "a shorter pause or break ends no term"
 assert NEWCOMER_S + 2 * PROBE_GAP_S + SUSPECT_S < FIRST_TERM_S, "`wait_ready` waits for a first one"
 assert RECOVERY_S + 2 * PROBE_GAP_S < CLOSING_S, "a verdict gets over a link that has healed"
 assert STILL_S + OVERDUE_S + BRIEF_WAIT_S < VERDICT_S, "the nodes' word delays no result too long"

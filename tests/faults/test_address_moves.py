@@ -19,7 +19,7 @@ from kvpact import Reason, codes
 from kvpact.linux import own_network
 from kvpact.store import directory
 from kvpact.store.witness import witness_path
-from kvpact.timing import SUSPECT_S, TERM_S
+from kvpact.timing import RECOVERY_S, SUSPECT_S, TERM_S
 from kvpact.wire.store_messages import PLACED_IN_LIST, ExecutorGreeting, Lookup, Serial
 
 KEYS = [b"%d" % n for n in range(24)]
@@ -138,6 +138,32 @@ def test_a_pause_of_five_seconds_behind_a_proxy_loses_no_plain_key(cluster):
     node.resume()
     time.sleep(TERM_S)
     assert visit(cluster, proxy.address) == "old"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("away", "away_s"), [("paused", 9.5), ("down", 7)])
+def test_under_ten_seconds_away_behind_a_proxy_lose_no_plain_key(cluster, tmp_path, away, away_s):
+    node = durable_node(cluster, tmp_path)
+    proxy = cluster.enter_context(Proxy(node.address))
+    assert visit(cluster, proxy.address, "old") == "old"
+    node.pause() if away == "paused" else node.kill()
+    time.sleep(away_s)
+    node.resume() if away == "paused" else node.start()
+    time.sleep(2 * SUSPECT_S)
+    assert visit(cluster, proxy.address) == "old"
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("durable", [False, True])
+def test_a_node_that_is_back_empty_at_once_waits_for_no_term(cluster, tmp_path, durable):
+    node = durable_node(cluster, tmp_path) if durable else cluster.node()
+    proxy = cluster.enter_context(Proxy(node.address))
+    replica = cluster.replica(ranks=1, slots=len(KEYS), store=proxy.address)
+    node.kill()
+    for path in tmp_path.iterdir():
+        path.unlink()
+    node.start()
+    eventually(lambda: all(replica.run("offload", KEYS, SLOTS).ok), RECOVERY_S)
 
 
 @pytest.mark.slow

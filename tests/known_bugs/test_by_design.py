@@ -4,55 +4,15 @@ import os
 import signal
 import subprocess
 import sys
-from collections import Counter
 from contextlib import suppress
-from types import SimpleNamespace
 
 import psutil
 import pytest
 from cluster import eventually
 from raw import RawClient, block_id
 
-from kvpact.timing import TERM_S
 from simulation.checks import Violation
-from simulation.clock import Clock
-from simulation.membership import addresses
 from simulation.scenarios import flooded, simulate
-
-
-@pytest.mark.xfail(reason="K2", strict=True, raises=AssertionError)
-def test_an_address_that_leads_each_of_two_nodes_to_itself_has_one_owner():
-    clock = Clock(0)
-    worlds = [SimpleNamespace(clock=clock, rng=clock.rng) for _ in range(2)]
-    for world in worlds:
-        world.target = addresses._Node(world)
-    clock.run(2 * TERM_S)
-    assert not all(world.target.name() for world in worlds)
-
-
-@pytest.mark.xfail(reason="K13", strict=True, raises=AssertionError)
-def test_a_node_that_is_cut_off_from_its_address_for_nine_seconds_keeps_its_plain_keys():
-    clock = Clock(0)
-    world = SimpleNamespace(clock=clock, rng=clock.rng)
-    node = world.target = addresses._Node(world)
-    clock.run(2 * TERM_S)
-    before, node.cut_until_s = node.name(), clock.now + 9
-    clock.run(5 * TERM_S)
-    assert node.name() == before
-
-
-@pytest.mark.xfail(reason="K5", strict=True, raises=AssertionError)
-def test_a_node_that_was_frozen_with_its_clock_serves_no_plain_key_after_another_has():
-    clock = Clock(0)
-    world = SimpleNamespace(clock=clock, rng=clock.rng, counts=Counter())
-    frozen, other = addresses._Node(world), addresses._Node(world)
-    world.target = frozen
-    clock.run(2 * TERM_S)
-    before, stopped_s = frozen.name(), frozen.clock()
-    frozen.paused_until_s, world.target = 6 * TERM_S, other
-    clock.run(6 * TERM_S)
-    frozen.clock = lambda: stopped_s
-    assert not (before and other.name() and frozen.name() == before)
 
 
 @pytest.mark.timeout(600)

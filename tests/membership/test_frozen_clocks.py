@@ -5,13 +5,15 @@ from unittest.mock import patch
 
 import pytest
 from cluster import eventually
-from membership.blocks import hits, store_all
+from losing_time import losing_time
+from membership.blocks import KEYS, hits, settled_hits, store_all
 from membership.test_standing import real
 from planted import assert_caught
 from proxy import UP, Proxy
 
 from kvpact.membership.rank_clocks import RankClocks
 from kvpact.membership.timing import LEASE_S
+from kvpact.timing import REWIND_S
 from simulation.checks import Violation
 from simulation.membership import World, simulate
 from simulation.membership.stories import FORMED_S, freezes
@@ -39,41 +41,42 @@ def test_a_clock_that_is_ahead_is_believed_from_the_next_lease_on():
     assert clocks.lasts(1.1 + LEASE_S, 1102, 2)
 
 
-# Makes a process's clocks lose as many seconds as a file says.
-LOSING_TIME = """
-import os, time
-
-def losing(clock):
-    def read(*which):
-        with open(os.environ["LOST_FILE"]) as file:
-            return clock(*which) - float(file.read())
-    return read
-
-time.time, time.clock_gettime = losing(time.time), losing(time.clock_gettime)
-"""
-
-
 @real
 def test_a_rank_with_an_old_map_reads_no_replaced_write_from_a_thawed_node(
     store, cluster, tmp_path
 ):
-    (tmp_path / "sitecustomize.py").write_text(LOSING_TIME)
-    (lost := tmp_path / "lost").write_text("0")
+    environment, lose = losing_time(tmp_path)
     proxy = cluster.enter_context(Proxy(store.members[0].address))
     url = f"etcd://{proxy.address}/{store.name}"
-    frozen, stale, current = store.split(url, PYTHONPATH=str(tmp_path), LOST_FILE=str(lost))
+    frozen, stale, current = store.split(url, **environment)
     store_all(current, "old")
     assert eventually(lambda: hits(stale, "old"))
     frozen.pause()
     frozen_s = time.monotonic()
     proxy.hold(UP)
     store_all(current, "new", 30)
-    (tmp_path / "draft").write_text(str(time.monotonic() - frozen_s))
-    (tmp_path / "draft").replace(lost)
+    lose(time.monotonic() - frozen_s)
     frozen.resume()
     until_s = time.monotonic() + LEASE_S
     while time.monotonic() < until_s:
         assert hits(stale, "new") == 0
+
+
+@real
+@pytest.mark.parametrize("lost_s", [0, REWIND_S + 1])
+def test_a_node_that_is_not_evicted_misses_plain_keys_if_its_clock_has_lost_time(
+    store, cluster, tmp_path, lost_s
+):
+    """It may have been put back from a snapshot."""
+    environment, lose = losing_time(tmp_path)
+    node = cluster.node("64MiB", "--join", store.url, env=environment)
+    store.admin.wait_even(1, 30)
+    store_all(replica := store.replica(), "old")
+    node.pause()
+    time.sleep(REWIND_S + 1)
+    lose(lost_s)
+    node.resume()
+    assert settled_hits(replica, "old") == (0 if lost_s else len(KEYS))
 
 
 @pytest.mark.xfail(strict=True, raises=Violation, reason="it is the block's only holder")

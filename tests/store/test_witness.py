@@ -10,12 +10,15 @@ import time
 from pathlib import Path
 
 import pytest
-from durable import durable_node, files_of, put_header, restart, witness_of
+from durable import durable_node, files_of, put_header, remove_files_of, restart, witness_of
 from raw import RawClient, block_id
 
 from kvpact.identity import digest
+from kvpact.wire.store_messages import ExecutorGreeting, Serial
 
 A, OLD = block_id("a"), b"o" * 16
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it enters another network")
 
 
 @pytest.fixture
@@ -84,20 +87,23 @@ def test_a_directory_of_format_4_opens_whole(node, tmp_path):
 
 def in_a_container(cluster, address, *flags):
     other = cluster.add_node("1MiB", *flags, address=address)
-    other.command[:0] = ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    network = 'ip link set lo up && ip address add 192.0.2.1/32 dev lo && exec "$@"'
+    other.command[:0] = ["unshare", "-n", "sh", "-c", network, "sh"]
     other.start()
     return other
 
 
-def run_beside(node, script):
+def run_beside(node, script, address=None, dialled=""):
     """In its network, with `client` linked to it."""
     opening = f"from raw import *; from kvpact.wire.store_messages import *; A = {A!r}\n"
-    opening += f"client = RawClient({node.address!r})\n"
+    greeting = ExecutorGreeting(Serial(bytes(16), 1), address=dialled).encode() if dialled else b""
+    secret = node.env.get("KVPACT_SECRET", "").encode()
+    opening += f"client = RawClient({address or node.address!r}, {secret!r}, {greeting!r})\n"
     command = ["nsenter", "-n", "-t", str(node.process.pid), sys.executable, "-c", opening + script]
     subprocess.run(command, check=True, cwd=Path(__file__).parents[1])
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="it enters another network")
+@needs_root
 @pytest.mark.parametrize("durable", [False, True])
 def test_containers_with_one_inner_address_keep_their_own_blocks_and_retirements(
     cluster, node, tmp_path, durable, own_network
@@ -115,10 +121,57 @@ def test_containers_with_one_inner_address_keep_their_own_blocks_and_retirements
         client.store(A, b"new", generation=OLD)
 
 
-def test_a_stand_in_in_another_container_ends_the_proof(cluster, node, own_network):
+def stand_in(cluster, node, tmp_path):
+    """It starts empty in another container, while `node` is down."""
     node.kill()
-    other = cluster.add_node("1MiB", address=node.address)
-    other.command[:0] = ["unshare", "-rn", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
-    other.start()
+    return in_a_container(cluster, node.address, "--data-dir", tmp_path / "other")
+
+
+@needs_root
+@pytest.mark.parametrize(
+    "script", ["", "client.store(A, b'own')", f"client.ask(Retire(1, {OLD!r}))"]
+)
+def test_a_container_that_starts_empty_while_another_is_down_leaves_that_one_whole(
+    cluster, node, tmp_path, own_network, script
+):
+    other = stand_in(cluster, node, tmp_path)
+    run_beside(other, script)
+    other.kill()
     node.start()
-    assert served(node) is None
+    assert served(node) == b"old"
+    with RawClient(node.address) as client:
+        client.store(A, b"new", generation=OLD)
+
+
+@needs_root
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_stand_in_ends_the_proof_of_a_node_that_moves_with_its_callers(
+    cluster, node, tmp_path, own_network, restarts
+):
+    """As in a pod, which has a new network each time."""
+    other = stand_in(cluster, node, tmp_path)
+    if restarts:
+        restart(other)
+    run_beside(other, "client.store(A, b'new')")
+    back = in_a_container(cluster, node.address, "--data-dir", tmp_path / "data")
+    run_beside(back, "assert client.get(A, 3) is None")
+
+
+@needs_root
+@pytest.mark.parametrize("called_at", ["its own address", "a proxy"])
+def test_a_write_at_a_stand_ins_ip_address_ends_the_proof_unless_a_term_guards_it(
+    cluster, tmp_path, own_network, called_at, monkeypatch
+):
+    monkeypatch.setenv("KVPACT_SECRET", "s")
+    port = cluster.address().split(":")[1]
+    cluster.callback(remove_files_of, address := f"0.0.0.0:{port}")
+    flags, inner = ["--data-dir", tmp_path / "data"], f"192.0.2.1:{port}"
+    first = in_a_container(cluster, address, *flags)
+    run_beside(first, "client.store(A, b'old')", inner)
+    first.kill()
+    other = in_a_container(cluster, address)
+    dialled = inner if called_at == "its own address" else "192.0.2.1:1"
+    run_beside(other, "client.put(A, b'new')", inner, dialled)
+    found = None if dialled == inner else b"old"
+    back = in_a_container(cluster, address, *flags)
+    run_beside(back, f"assert client.get(A, 3) == {found}", inner)

@@ -30,7 +30,6 @@ from kvpact.sizes import MAX_KEYS
 from kvpact.timing import HEARTBEAT_S, OVERDUE_S
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
-    FIXED_LIST,
     MAX_BATCH_BLOCKS,
     MAX_HOLD_TAGS,
     MAX_MESSAGE_BYTES,
@@ -62,6 +61,7 @@ from kvpact.wire.store_messages import (
     Walk,
     Withdraw,
     Working,
+    dated,
     first_stamp,
 )
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload
@@ -305,7 +305,9 @@ class NativeClient:
         self._link.send(_encode(request))
 
     def _tenure(self, task: Task) -> int:
-        return task.tenures.get(self.node, PLACED_IN_LIST if task.placed else FIXED_LIST)
+        if self.node in task.tenures:
+            return task.tenures[self.node]
+        return PLACED_IN_LIST if task.placed else dated(self._network.date())
 
     def _job(self, batch: Batch) -> Job:
         task = batch.task

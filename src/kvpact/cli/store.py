@@ -41,8 +41,8 @@ def add_parser(subparsers: Any) -> None:
     parser.add_argument(
         "--advertise", metavar="HOST:PORT", help="what executors dial, if not --listen"
     )
-    # It keeps plain keys behind a name or proxy through a pause or restart of over 6 s, and saves
-    # the 8 s wait for a first term. It is off because an address that then goes to another node
+    # It keeps plain keys behind a name or proxy through a pause or restart of over 10 s, and saves
+    # the 12 s wait for a first term. It is off because an address that then goes to another node
     # and back would serve replaced writes. Turn it on only where that cannot happen.
     # See journal/address-moves.md.
     parser.add_argument(
@@ -84,13 +84,17 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.memory import Region, available_bytes
     from kvpact.store.arena import GRAIN_BYTES
     from kvpact.store.directory import WORKING_BYTES, DataDirectory
+    from kvpact.store.freezes import Dates, Freezes
     from kvpact.store.index import Index
+    from kvpact.store.listed_retirements import ListedRetirements
     from kvpact.store.node import Node
     from kvpact.store.own_addresses import OwnAddresses, first_stamps
     from kvpact.store.retired import RetiredCopy
-    from kvpact.store.seats import Seat
+    from kvpact.store.rivals import Rivals, note_rivals
+    from kvpact.store.seat_notes import SeatNotes
     from kvpact.store.terms import NO_SALT
-    from kvpact.store.witness import revoke_witnesses
+    from kvpact.store.unmapping import keep_few_pages_mapped
+    from kvpact.store.witness import revoke_witnesses, take_seat
     from kvpact.timing import TICK_S
     from kvpact.wire import address, cores
     from kvpact.wire.loop import Loop, spare_the_collector
@@ -132,17 +136,19 @@ def run(arguments: argparse.Namespace) -> None:
     network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
     directory, server, resumed = None, None, False
     if data_dir:
-        with _room_for_threads(bool(scrapes) + 2 * bool(agent)):
+        with _room_for_threads(1 + bool(scrapes) + 2 * bool(agent)):
             directory = DataDirectory(
                 data_dir, capacity_bytes, listener, arguments.fixed_address, bool(agent)
             )
-        region, index = directory.region, directory.index
+        region, index, seat = directory.region, directory.index, directory.seat
+        keep_few_pages_mapped(region)
         server, resumed, stamps = directory.server, directory.resumed, directory.first_stamps
     else:
         region, index = Region.create("the store's arena", capacity_bytes), Index(capacity_bytes)
         stamps = first_stamps(listener)
-        seat = Seat(listener)
+        seat = take_seat(listener)
         revoke_witnesses(listener, seat)
+        note_rivals(listener, seat, resumes=False)
     if (spare_bytes := available_bytes()) < WORKING_BYTES:
         raise ValueError(
             f"only {format_size(spare_bytes)} of memory are left beside the blocks, and the "
@@ -154,15 +160,24 @@ def run(arguments: argparse.Namespace) -> None:
     # loss after a pause. It is off because only the operator can know that the address never
     # moves. See journal/address-moves.md.
     own = (lambda _: NO_SALT) if arguments.fixed_address else OwnAddresses(listener, stamps).salt
-    node = Node(network, listener, region, index, network.clock, addresses, server, own, directory)
+    notes, freezes = SeatNotes(seat, directory), None
+    if directory:
+        dates = (resumed and notes.dates) or Dates(network.date() - network.clock())
+        notes.save_dates(dates)
+        freezes = Freezes(dates, notes.save_dates)
+    node = Node(
+        network, listener, region, index, network.clock, addresses, server, own, notes, freezes
+    )
     index.stats.started_s = time.time()
     if agent:
         agent.start(node, network, server or os.urandom(ID_BYTES), resumed)
-    elif not directory:
-        retired = RetiredCopy(listener, seat=seat.number)
-        for generation in retired.generations:
-            index.retire(generation)
-        node.note_retired = lambda generation: retired.add([generation])
+    else:
+        copy = None if directory else RetiredCopy(listener, seat=seat.number)
+        foreign = directory.foreign_retired if directory else {}
+        node.note_retired = ListedRetirements(index, seat.name, copy, foreign).add
+        node.keep_to_itself(foreign)
+        if not arguments.fixed_address and (rivals := Rivals(seat)):
+            node.outdate_rivals = rivals.outdate
     print(f"listening on {name}", flush=True)
     if scrapes:
         serve_scrapes(scrapes[0], NodeMetrics(node))

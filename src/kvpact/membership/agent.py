@@ -232,12 +232,12 @@ class Agent:
             self._copied = snapshot.retired
             self._retired_copy.add(snapshot.retired)
 
-    def _note_retired(self, generation: bytes) -> None:
-        """Or a process that starts while etcd is away would serve that generation again."""
+    def _note_retired(self, generations: list[bytes]) -> None:
+        """Or a process that starts while etcd is away would serve them again."""
         if self._retired_copy:
-            self._retired_copy.add([generation])
+            self._retired_copy.add(generations)
         with self._saving:
-            self._confirmed |= {generation}
+            self._confirmed |= set(generations)
             self._save_memory(self._file.memory)
 
     def _save_memory(self, memory: Memory) -> None:

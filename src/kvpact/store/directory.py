@@ -63,6 +63,7 @@ from kvpact.store.retired import (
     parse_retired,
     undamaged,
 )
+from kvpact.store.rivals import note_rivals
 from kvpact.store.seats import Seat
 from kvpact.store.segment import Saved
 from kvpact.store.terms import SavedTerm
@@ -71,6 +72,7 @@ from kvpact.store.witness import (
     Witness,
     check_witness_room,
     revoke_witnesses,
+    take_seat,
     upgrade_mark,
 )
 from kvpact.wire.address import join_address
@@ -110,6 +112,8 @@ class Header(_Versioned):
     first_stamps: list[int] = []  # see own_addresses.py
     fixed_address: bool = False  # the flag, which changes the names of plain keys
     seat: int = 0  # see seats.py
+    # So many of the retired ids, from the first, date from before it came to this address.
+    foreign_retired: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class DataDirectory(ExitStack):
@@ -119,8 +123,10 @@ class DataDirectory(ExitStack):
     region: Region
     index: Index
     resumed: bool
+    seat: Seat
     server: bytes  # a random name for these blocks, which is new whenever the node starts empty
     first_stamps: list[int]
+    foreign_retired: dict[bytes, None]  # as in `Header`; they may be another store's
 
     def __init__(
         self,
@@ -162,10 +168,10 @@ class DataDirectory(ExitStack):
     def _load(self) -> None:
         self._check_names()
         self._retired = parse_retired(self._read(RETIRED, RETIRED_BYTES))
-        self._seat = Seat(self._listener, self._last_seat())
-        self.callback(self._seat.close)
-        self._witness = Witness(self._listener, self._seat)
-        self._retired_copy = RetiredCopy(self._listener, seat=self._seat.number)
+        self.seat = take_seat(self._listener, self._read_last_header())
+        self.callback(self.seat.close)
+        self._witness = Witness(self._listener, self.seat)
+        self._retired_copy = RetiredCopy(self._listener, seat=self.seat.number)
         try:
             ledger, saved = self._resume()
             self.resumed = True
@@ -175,7 +181,14 @@ class DataDirectory(ExitStack):
             saved = Saved(array("I"), 0, inf, self._retired)
             log.warning("starting empty in %s: %s", self._path, why)
         self.save_terms(self.terms)
-        self._retired_copy.add(self._retired)
+        self._retired_copy.add(self._retired[len(self.foreign_retired) :])
+        if self.foreign_retired and not self._in_etcd:
+            log.warning(
+                "refusing %d generations that were retired while %s served another address; if "
+                "that was another store, empty it",
+                len(self.foreign_retired),
+                self._path,
+            )
         self._save_checks()
         self._retired_fd = self._open(RETIRED)
         self.callback(os.close, self._retired_fd)
@@ -184,11 +197,17 @@ class DataDirectory(ExitStack):
         self.index = Index(self._capacity_bytes, ledger)
         self.index.restore(saved._replace(retired=[]) if self._in_etcd else saved)
 
-    def _last_seat(self) -> int:
+    def _read_last_header(self) -> int | None:
+        """Returns its seat, if that is still its own."""
+        self.foreign_retired = {}
         with suppress(Unproven):
             header = self._parse_header(self._read(HEADER, MAX_HEADER_BYTES))
-            return header.seat if header.address == self._address() else 0
-        return 0
+            is_here = header.address == self._address()
+            foreign = self._retired[: header.foreign_retired or 0] if is_here else self._retired
+            self.foreign_retired = dict.fromkeys(foreign)
+            if is_here and header.boot_id == BOOT_ID.read_text().strip():
+                return header.seat
+        return None
 
     def _resume(self) -> tuple[Ledger, Saved]:
         text = self._read(HEADER, MAX_HEADER_BYTES)
@@ -221,7 +240,8 @@ class DataDirectory(ExitStack):
         self._allocate()  # a tool may have punched holes since
         ledger = self._map_ledger()
         saved = ledger.load(self._retired)
-        revoke_witnesses(self._listener, self._seat, resumes=True)
+        revoke_witnesses(self._listener, self.seat, resumes=True)
+        note_rivals(self._listener, self.seat, resumes=True)
         self.server, self.first_stamps = bytes.fromhex(header.nonce), header.first_stamps
         with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             saved_terms = self._read(TERMS, TERMS_BYTES)
@@ -284,13 +304,20 @@ class DataDirectory(ExitStack):
     def _start_afresh(self) -> Ledger:
         self._sizes[LEDGER] = ledger_bytes(self._capacity_bytes)
         self._check_room()
-        revoke_witnesses(self._listener, self._seat)
+        revoke_witnesses(self._listener, self.seat)
+        note_rivals(self._listener, self.seat, resumes=False)
         if self._is_new():  # it begins another store, which owes nothing to the last one here
             self._retired_copy.clear()
         if len(checks := self._read(CHECKS, CHECKS_BYTES)) == CHECKS_BYTES:
             self._retired = undamaged(self._retired, checks)
-        known = self._retired_copy.generations | dict.fromkeys(self._retired)
-        self._retired = list(known)[:MAX_RETIRED]
+        own = self._retired_copy.generations
+        foreign = [
+            name for name in self._retired if name in self.foreign_retired and name not in own
+        ]
+        self.foreign_retired = dict.fromkeys(foreign[: MAX_RETIRED - len(own)])
+        self._retired = list(self.foreign_retired | own | dict.fromkeys(self._retired))[
+            :MAX_RETIRED
+        ]
         try:
             self._remove_data()  # new files, since a hard-linked copy may share the old ones
             with self._replacing(RETIRED) as retired:
@@ -310,7 +337,8 @@ class DataDirectory(ExitStack):
                 self.server.hex(),
                 self.first_stamps,
                 self._fixed_address,
-                self._seat.number,
+                self.seat.number,
+                len(self.foreign_retired) or msgspec.UNSET,
             )
             text = self._write_header(
                 header, 2 * digest_retired(self._retired).to_bytes(8, "little")
@@ -344,7 +372,7 @@ class DataDirectory(ExitStack):
                 f"{self._path} needs {format_size(needed)} of space, and its file system has "
                 f"{format_size(free)} free; lower --capacity or make room",
             )
-        check_witness_room(self._seat)
+        check_witness_room(self.seat)
         needed += WORKING_BYTES
         if needed > (available := available_bytes() + held):
             raise OSError(

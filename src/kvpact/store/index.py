@@ -467,10 +467,11 @@ class Index:
             self._persistence.displace(clock_s)
         return True
 
-    def drop_displaced(self, blocks: list[bytes]) -> None:
-        """Call before each use of plain keys. Only a request says which keys are plain."""
-        if self._displaced_s > self._oldest_s:
-            self.published.drop_written_before(self._displaced_s, blocks)
+    def drop_displaced(self, blocks: list[bytes], suspected_s: float = 0.0) -> None:
+        """Call before each use of plain keys. Only a request says which keys are plain.
+        Those from before `suspected_s` go too (see freezes.py)."""
+        if (before_s := max(self._displaced_s, suspected_s)) > self._oldest_s:
+            self.published.drop_written_before(before_s, blocks)
 
     def _abandon_where(self, condition: Callable[[Origin], bool]) -> None:
         for staging in [s for s in self._by_tag.values() if condition(s.origin)]:

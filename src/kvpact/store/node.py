@@ -4,8 +4,10 @@ It takes its links, time and randomness from what it is given, so the simulation
 """
 
 import logging
-from collections.abc import Callable, Sequence
-from itertools import islice
+from collections.abc import Callable, Collection, Sequence
+from functools import reduce
+from itertools import filterfalse, islice
+from operator import xor
 from typing import Protocol
 
 from msgspec import DecodeError, msgpack
@@ -15,7 +17,7 @@ from kvpact.linux import own_network
 from kvpact.memory import Region
 from kvpact.store.clients import Clients
 from kvpact.store.followers import Followers, Source
-from kvpact.store.freezes import Freezes
+from kvpact.store.freezes import Dates, Freezes
 from kvpact.store.identities import Uses
 from kvpact.store.index import Index
 from kvpact.store.offloads import Offloads
@@ -106,6 +108,7 @@ class Node:
         server: bytes | None = None,
         own_salt: OwnSalt = lambda _: NO_SALT,
         keeper: Keeper | None = None,
+        freezes: Freezes | None = None,
     ) -> None:
         """`clock` goes on through pauses and restarts of the process, unlike the loop's.
         `server` names blocks that outlive the process, and is the same at each start if they do."""
@@ -115,8 +118,9 @@ class Node:
         self.index = index
         self.fence: Fence | None = None  # in a store in etcd
         self.followers: Followers | None = None  # likewise
-        # Is given a retired generation before the node confirms it, to note for the next process.
-        self.note_retired: Callable[[bytes], None] = lambda _: None
+        # Is given retired generations before the node confirms them, to note for the next process.
+        self.note_retired: Callable[[list[bytes]], None] = lambda _: None
+        self.outdate_rivals: Callable[[bool], None] | None = None  # if it has any; see rivals.py
         self.clients = Clients()
         self.uses = Uses()
         self.waiters: list[Waiter] = []
@@ -128,6 +132,7 @@ class Node:
         self.outbound = Turns(RELOAD_STRETCH, leads=self.inbound)
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
         self._sightings = SightingLog()
+        self.keep_to_itself(())
         self._obstacle: Callable[[], str] = lambda: ""
         self._closing = False
         self._inbound_busy_s = 0.0  # as last seen
@@ -136,7 +141,8 @@ class Node:
         self._round_s = self._spoke_s = -1.0  # see `keep_talking`
         index.start(self.loop.now)
         self._started_s = clock()
-        self._date, self._freezes = network.date, Freezes(network.date(), clock())
+        self._date = network.date
+        self.freezes = freezes or Freezes(Dates(network.date() - clock()))
         process = network.rng.randbytes(ID_BYTES)
         self._greeting = msgpack.encode(NodeGreeting(server or process, process))
         self.terms = Terms(network, self._greeting, own_salt, keeper)
@@ -182,7 +188,7 @@ class Node:
         if tick:
             self._tick_s = now + TICK_S
             self._report_progress(now)
-            self._hear_date(self._date())
+            self.hear_date(self._date(), is_own=True)
             self.terms.tick()
             if now - self._swept_s >= SWEEP_S:
                 self._sweep(now)
@@ -240,7 +246,7 @@ class Node:
     def displaced(self, clock_s: float) -> None:
         now = self.index.clock_s
         if self.index.displace(clock_s := min(clock_s, now)):
-            self.index.displace(self._freezes.at_the_latest(clock_s))
+            self.index.displace(self.freezes.at_the_latest(clock_s))
             log.warning(
                 "forgetting the plain keys from before another server answered at this address, "
                 "%.0f s ago",
@@ -248,21 +254,35 @@ class Node:
             )
 
     def state(self, request: AskState) -> State:
-        self._hear_date(request.unix_s)
-        published, page = self.index.published, b""
-        if (retired_sum := published.retired_sum.to_bytes(ID_BYTES)) != request.retired_sum:
-            page = b"".join(islice(published.retired, request.skip, request.skip + RETIRED_A_PAGE))
-        return State(self.clock(), retired_sum, page)
+        self.hear_date(request.unix_s)
+        published, page, retired_sum = self.index.published, b"", self._foreign_sum
+        retired_sum ^= published.retired_sum
+        if retired_sum.to_bytes(ID_BYTES) != request.retired_sum:
+            own = filterfalse(self._foreign.__contains__, published.retired)
+            page = b"".join(islice(own, request.skip, request.skip + RETIRED_A_PAGE))
+        return State(self.clock(), retired_sum.to_bytes(ID_BYTES), page)
 
-    def retire(self, generation: bytes) -> bool:
-        """False if it cannot."""
-        if retired := self.index.retire(generation):
-            self.note_retired(generation)
-        return retired
+    def keep_to_itself(self, retired: Collection[bytes]) -> None:
+        """These may be another store's, so they must not spread to the list's other nodes."""
+        self._foreign, self._foreign_sum = retired, reduce(xor, map(int.from_bytes, retired), 0)
 
-    def _hear_date(self, unix_s: float) -> None:
-        if lost_s := self._freezes.note(unix_s, self.clock()):
+    def retire(self, generations: list[bytes]) -> bool:
+        """False if it cannot retire them all."""
+        retired = list(filter(self.index.retire, generations))
+        self.note_retired(retired)
+        return len(retired) == len(generations)
+
+    def hear_date(self, unix_s: float, is_own: bool = False) -> None:
+        suspected_s, now = self.freezes.suspected_s, self.clock()
+        if lost_s := self.freezes.note(unix_s, now, is_own):
             self.terms.stood_still(lost_s)
+        if self.freezes.suspected_s > suspected_s:
+            self.index.clock_s = now  # or the write that brought this date would be suspected
+            log.warning(
+                "a date is %.0f s further ahead than any before, as after a return to a snapshot; "
+                "earlier plain keys miss, unless a caller's date shows that only a clock is wrong",
+                lost_s,
+            )
 
     def _why_closed(self) -> str:
         return "" if self.fence and self.fence.has_tenure else self._obstacle()

@@ -11,7 +11,6 @@ import socket
 import zlib
 from collections.abc import Iterable
 from contextlib import suppress
-from io import FileIO
 from pathlib import Path
 
 from kvpact.identity import ID_BYTES, split_ids
@@ -51,7 +50,7 @@ class RetiredCopy:
         """`store` names one in etcd, whose nodes may all share a list."""
         self._path = retired_copy_path(seats.seat_name(listener, seat), store)
         self.generations: dict[bytes, None] = {}  # in the order of the file
-        with suppress(OSError), self._open(os.O_RDONLY) as file:
+        with suppress(OSError), seats.open_own(self._path, os.O_RDONLY) as file:
             self.generations = dict.fromkeys(parse_retired(file.read(RETIRED_BYTES)))
 
     def clear(self) -> None:
@@ -63,16 +62,9 @@ class RetiredCopy:
         if not (new := [name for name in generations if name not in self.generations]):
             return
         try:
-            with self._open(os.O_RDWR | os.O_CREAT) as file:
+            with seats.open_own(self._path, os.O_RDWR | os.O_CREAT) as file:
                 os.pwrite(file.fileno(), b"".join(new), len(self.generations) * ID_BYTES)
         except OSError as error:  # a directory or etcd has them, and the next start tries again
             log.warning("cannot copy the retired generations to %s: %s", self._path, error)
         else:
             self.generations.update(dict.fromkeys(new))
-
-    def _open(self, flags: int) -> FileIO:
-        file = FileIO(os.open(self._path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600))
-        if os.fstat(file.fileno()).st_uid != os.geteuid():
-            file.close()
-            raise PermissionError("it is another user's")
-        return file

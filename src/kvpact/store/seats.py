@@ -9,8 +9,9 @@ import fcntl
 import os
 import socket
 import struct
+from collections.abc import Iterable
 from contextlib import suppress
-from itertools import chain, count
+from io import FileIO
 from pathlib import Path
 
 from kvpact.identity import digest
@@ -34,10 +35,10 @@ def is_held(name: str) -> bool:
 
 
 class Seat:
-    def __init__(self, listener: socket.socket, wanted: int = 0) -> None:
-        """The `wanted` one, or else the first that is free."""
+    def __init__(self, listener: socket.socket, numbers: Iterable[int]) -> None:
+        """The first of these that nobody holds. They must not run out."""
         self._fd = os.open(FOLDER, os.O_RDONLY)
-        for number in chain([wanted], count()):
+        for number in numbers:
             self.number, self.name = number, seat_name(listener, number)
             _lock(self._fd, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, self.name)
             if not _others_hold(self._fd, self.name):
@@ -49,6 +50,15 @@ class Seat:
 
     def close(self) -> None:
         os.close(self._fd)
+
+
+def open_own(path: Path, flags: int) -> FileIO:
+    """Anybody can make files in FOLDER."""
+    file = FileIO(os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600))
+    if os.fstat(file.fileno()).st_uid != os.geteuid():
+        file.close()
+        raise PermissionError("it is another user's")
+    return file
 
 
 def _others_hold(fd: int, name: str) -> bool:

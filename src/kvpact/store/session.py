@@ -16,6 +16,7 @@ from kvpact.store.offloads import Offloads
 from kvpact.store.reloads import Reloads
 from kvpact.store.turns import Transfer, Turns
 from kvpact.timing import LONGEST_WAIT_S, RECOVERY_S, SWEEP_S, TERM_S, VERDICT_WAIT_S
+from kvpact.wire.address import is_loopback
 from kvpact.wire.links import Link, ProtocolError
 from kvpact.wire.store_messages import (
     FIXED_LIST,
@@ -49,6 +50,7 @@ from kvpact.wire.store_messages import (
     Tenure,
     Walk,
     Withdraw,
+    date_of,
 )
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload
 
@@ -64,6 +66,10 @@ _encode = msgpack.Encoder().encode
 
 Attempt = Callable[[bool], bool]
 """Answers a request and returns True, unless a rival's write is in the way and it may wait."""
+
+
+def _is_plain(tenure: Tenure) -> bool:
+    return tenure <= FIXED_LIST and tenure != PLACED_IN_LIST
 
 
 @dataclass(slots=True, eq=False)
@@ -108,6 +114,8 @@ class Session:
         match request:
             case Put():
                 self._check_map(request)
+                if node.outdate_rivals and self._is_unguarded(request.tenure):
+                    node.outdate_rivals(is_loopback(self.link.reached))
                 return self.offloads.put(request, sums, slice_bytes)
             case Release():
                 self.reloads.release(request.receipt)
@@ -166,20 +174,19 @@ class Session:
     def names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes]:
         """What the index calls each block, or NOT_SERVED."""
         if self.node.fence:
-            return self.node.fence.names(blocks, tenure)
-        if tenure != FIXED_LIST:
-            return blocks
-        if self._address:
+            blocks = self.node.fence.names(blocks, tenure)
+        elif self._address and _is_plain(tenure):
             self._uses_plain_keys = True
             blocks = self.node.terms.names(self._address, blocks)
-        self._index.drop_displaced(blocks)
+        if _is_plain(tenure):
+            self._index.drop_displaced(blocks, self.node.freezes.suspected_s)
         return blocks
 
     def held_names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes] | None:
         """The same, whether or not the node may serve them now. None if it cannot tell."""
         if self.node.fence:
             return self.node.fence.held_names(blocks, tenure)
-        if tenure == FIXED_LIST and self._address:
+        if _is_plain(tenure) and self._address:
             return self.node.terms.names(self._address, blocks, to_drop=True)
         return blocks
 
@@ -263,10 +270,19 @@ class Session:
         self.offloads.withdraw(request_id)
         self.reloads.withdraw(request_id)
 
+    def _is_unguarded(self, tenure: Tenure) -> bool:
+        return _is_plain(tenure) and (not self._address or self.node.terms.is_own(self._address))
+
     def _check_map(self, request: Put | Claim | Get | Lookup | Walk) -> None:
         # A node restarted without its `--join` holds no lease, so it must not serve that store.
-        if (request.tenure in (FIXED_LIST, PLACED_IN_LIST)) != (self.node.fence is None):
+        is_dated = request.tenure < PLACED_IN_LIST
+        has_list = (
+            bool(self._address) if is_dated else request.tenure in (FIXED_LIST, PLACED_IN_LIST)
+        )
+        if has_list != (self.node.fence is None):
             raise ProtocolError("one side uses a map in etcd, and the other a fixed list")
+        if is_dated:
+            self.node.hear_date(date_of(request.tenure))
         if self.use:
             self.use.used_s = self._index.clock_s
 
@@ -277,8 +293,7 @@ class Session:
             case AskState():
                 self.answer(Answer(request.id, state=node.state(request)))
             case Retired():
-                for generation in unpack_ids(request.generations):
-                    node.retire(generation)
+                node.retire(unpack_ids(request.generations))
             case Seen():
                 if len(self.watched) < MAX_WATCHED_ADDRESSES:
                     self.watched.add(request.address)
@@ -294,7 +309,9 @@ class Session:
             case Identify():
                 self.use = node.uses.named(request)
             case Retire():
-                if not node.retire(request.generation):
+                if node.outdate_rivals:
+                    node.outdate_rivals(is_loopback(self.link.reached))
+                if not node.retire([request.generation]):
                     raise ProtocolError("a generation that cannot be retired")
                 self.answer(Answer(request.id))
             case AskStats():

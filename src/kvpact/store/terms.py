@@ -7,15 +7,11 @@ dials show that no other node is there.
 
 - A term lasts TERM_S from the last dial that found the node itself. It ends at once if a dial finds
   another. A node that is paused, or cut off from the address, lets it run out.
-- Dials count only once they have found the same for longer than GAP_S. An address that comes back
+- Dials count only once they have found the node for longer than GAP_S. An address that comes back
   for less may do so between two dials of the node that has it now.
 - A term begins once the node has found itself there for NEWCOMER_S. So any other node's has ended.
 - The index knows a plain key by a name that depends on the term, so each term starts empty.
-- A process that resumes from a data directory goes on in the terms that have not run out.
-
-While dials get through to the address and find nobody behind it, a term that runs out is only
-suspended, for up to RECOVERY_S from the last that found the node. Otherwise a short break between a
-proxy and the node would lose its blocks, against promise 2.
+- The next process at the same socket goes on in the terms that have not run out.
 
 Placed keys are written once, and need no term. Nor does the node's own IP address, for which the
 kernel vouches (see `own_addresses`).
@@ -26,13 +22,15 @@ from collections import OrderedDict, deque
 from collections.abc import Callable
 from math import inf
 from random import Random
-from typing import NamedTuple, Protocol
+from typing import Protocol
+
+from msgspec import Struct
 
 from kvpact.identity import ID_BYTES
 from kvpact.store.segment import salted
 from kvpact.store.staging import NOT_SERVED
-from kvpact.timing import GAP_S, NEWCOMER_S, RECOVERY_S, SUSPECT_S, TERM_CHECK_S, TERM_S
-from kvpact.wire.links import REFUSED, Link, Network, Refusal
+from kvpact.timing import GAP_S, NEWCOMER_S, SUSPECT_S, TERM_CHECK_S, TERM_S
+from kvpact.wire.links import Link, Network, Refusal
 from kvpact.wire.store_messages import PURPOSE, WHO_ANSWERS
 
 OPEN_DIALS = 1 + round(GAP_S / TERM_CHECK_S)  # the oldest is given up when another begins
@@ -51,14 +49,13 @@ OwnSalt = Callable[[str], bytes | None]
 log = logging.getLogger(__name__)
 
 
-class SavedTerm(NamedTuple):
+class SavedTerm(Struct, array_like=True, frozen=True):
     salt: bytes
     until_s: float
-    kept_s: float = 0.0  # until when it may go on after that
 
 
 class Keeper(Protocol):
-    """Keeps terms beside the blocks. One that it gives back late or stale has simply run out."""
+    """Keeps terms for the next process. One that it gives back late or stale has simply run out."""
 
     terms: dict[str, SavedTerm]  # of the last process, by address
 
@@ -66,15 +63,15 @@ class Keeper(Protocol):
 
 
 class _Streak:
-    """The latest dials that found the same, with no gap between them."""
+    """The latest dials that found the node itself, with no gap between them."""
 
     def __init__(self) -> None:
         self.first_s = inf  # when the first ended
         self.last_s = -inf  # when the last began
 
-    def add(self, dialled_s: float, found_by_s: float, now: float) -> float:
+    def add(self, dialled_s: float, now: float) -> float:
         """Returns for how long they have surely found that."""
-        if found_by_s - self.last_s > GAP_S:
+        if now - self.last_s > GAP_S:
             self.first_s = now
         self.last_s = max(self.last_s, dialled_s)
         return self.last_s - self.first_s
@@ -83,16 +80,16 @@ class _Streak:
 class Term:
     """What the dials of one address have shown. Times are on a clock that counts pauses."""
 
-    def __init__(self, rng: Random, saved: SavedTerm | None) -> None:
-        self._rng = rng
-        self._salt, self._until_s, self._kept_s = saved or (NO_SALT, -inf, -inf)
-        self._itself, self._nobody = _Streak(), _Streak()
+    def __init__(self, rng: Random, saved: SavedTerm | None, began: Callable[[], None]) -> None:
+        self._rng, self._began = rng, began
+        self._salt, self._until_s = (saved.salt, saved.until_s) if saved else (NO_SALT, -inf)
+        self._itself = _Streak()
         self._other_s = -inf  # when it last found another node
         self.elsewhere_s = inf  # since when the address has led to others
 
     @property
     def saved(self) -> SavedTerm:
-        return SavedTerm(self._salt, max(self._until_s, 0), max(self._kept_s, 0))
+        return SavedTerm(self._salt, max(self._until_s, 0))
 
     def salt(self, now: float) -> bytes | None:
         return self._salt if now < self._until_s else None
@@ -105,52 +102,35 @@ class Term:
         if dialled_s <= self._other_s:
             return
         self.elsewhere_s = inf
-        for_s, in_time = self._itself.add(dialled_s, now, now), self._is_in_time(self._itself)
+        for_s = self._itself.add(dialled_s, now)
+        in_time = self._itself.first_s < self._until_s  # before another node's term could begin
         if for_s > (GAP_S if in_time else NEWCOMER_S):
+            self._until_s = self._itself.last_s + TERM_S
             if not in_time:
                 self._salt = self._rng.randbytes(ID_BYTES)
-            self._until_s = self._itself.last_s + TERM_S
-
-    def found_nobody(self, dialled_s: float, now: float) -> None:
-        if self._nobody.add(dialled_s, dialled_s, now) > GAP_S and self._is_in_time(self._nobody):
-            # A firewall may turn away only the node's own dials, so this cannot go on for long.
-            latest_s = self._until_s - TERM_S + RECOVERY_S + GAP_S
-            self._kept_s = min(self._nobody.last_s + TERM_S, latest_s)
+                self._began()  # to save it before a block is stored under it
 
     def found_another(self, now: float) -> None:
-        self._until_s, self._kept_s, self._other_s = -inf, -inf, now
+        self._until_s, self._other_s = -inf, now
         self._itself = _Streak()
         self.elsewhere_s = min(self.elsewhere_s, now)
 
     def stood_still(self, lost_s: float) -> None:
         """As a pause of that length, just now."""
-        self._until_s, self._kept_s = self._until_s - lost_s, self._kept_s - lost_s
-        self._itself, self._nobody = _Streak(), _Streak()
-
-    def _is_in_time(self, streak: _Streak) -> bool:
-        """Whether it began before another node's term could."""
-        return streak.first_s < max(self._until_s, self._kept_s)
+        self._until_s -= lost_s
+        self._itself = _Streak()
 
 
 class _Dial:
     def __init__(self, network: Network, address: str, own_greeting: bytes, term: Term) -> None:
         self._clock, self._own_greeting, self._term = network.clock, own_greeting, term
         self._dialled_s = network.clock()
-        self._ended = self._refused = False
         self._attempt = network.dial(address, PURPOSE, WHO_ANSWERS, self._opened, self._failed)
 
-    @property
-    def got_through(self) -> bool:
-        """Whether something at the address has accepted or refused the connection."""
-        return self._refused or self._attempt.heard_s > self._attempt.started_s
-
     def give_up(self) -> None:
-        if not self._ended and self.got_through:
-            self._term.found_nobody(self._dialled_s, self._clock())
         self._attempt.abandon()
 
     def _opened(self, link: Link, greeting: bytes) -> None:
-        self._ended = True
         link.close("checked", reset=False)  # a proxy may log each reset
         if greeting == self._own_greeting:
             self._term.found_itself(self._dialled_s, self._clock())
@@ -158,13 +138,8 @@ class _Dial:
             self._term.found_another(self._clock())
 
     def _failed(self, refusal: Refusal) -> None:
-        if self._ended:  # by closing its own link
-            return
-        self._ended, self._refused = True, refusal == REFUSED
         if refusal.final:
             self._term.found_another(self._clock())
-        elif self.got_through:
-            self._term.found_nobody(self._dialled_s, self._clock())
 
 
 class _Address:
@@ -212,8 +187,8 @@ class Terms:
         self._warned_of_tunnel = False
         self._due_s = -inf
         for address, saved in keeper.terms.items() if keeper else ():
-            if network.clock() < max(saved.until_s, saved.kept_s):
-                self._watch(address, Term(network.rng, saved))
+            if network.clock() < saved.until_s:
+                self._watch(address, saved)
 
     def called_at(self, address: str) -> bool:
         """A caller has dialled this address. True if a term there is about to begin."""
@@ -225,7 +200,7 @@ class Terms:
                 log.warning(ONLY_PLACED_KEYS, "another machine's localhost, which it cannot check")
             return False
         if address not in self._addresses:
-            self._watch(address, Term(self._network.rng, None))
+            self._watch(address, None)
         self._addresses.move_to_end(address)
         if len(self._addresses) > MAX_ADDRESSES:
             self._addresses.popitem(last=False)[1].close()
@@ -237,14 +212,17 @@ class Terms:
         self._due_s = now + TERM_CHECK_S
         for address in self._addresses.values():
             address.dial()
-        if self._keeper:
-            self._keeper.save_terms({name: at.term.saved for name, at in self._addresses.items()})
+        self._save()
 
     def stood_still(self, lost_s: float) -> None:
         """The node's clock has lost so much time."""
         for address in self._addresses.values():
             address.term.stood_still(lost_s)
         self._due_s = -inf
+
+    def is_own(self, address: str) -> bool:
+        """Whether it serves plain keys there with no term."""
+        return address not in self._addresses and self._own_salt(address) is not None
 
     def elsewhere_s(self, address: str) -> float:
         """Since when the address has led to another node, or else `inf`."""
@@ -262,5 +240,10 @@ class Terms:
             return [NOT_SERVED] * len(blocks)
         return salted(b"".join(blocks), salt * len(blocks)) if salt else blocks
 
-    def _watch(self, address: str, term: Term) -> None:
+    def _watch(self, address: str, saved: SavedTerm | None) -> None:
+        term = Term(self._network.rng, saved, self._save)
         self._addresses[address] = _Address(self._network, address, self._own_greeting, term)
+
+    def _save(self) -> None:
+        if self._keeper:
+            self._keeper.save_terms({name: at.term.saved for name, at in self._addresses.items()})

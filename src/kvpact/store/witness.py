@@ -21,6 +21,8 @@ import os
 import socket
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from itertools import chain
+from itertools import count as counter
 from pathlib import Path
 
 from kvpact.identity import digest
@@ -38,7 +40,7 @@ _SO_NETNS_COOKIE = 71
 
 def witness_path(listener: socket.socket) -> Path:
     """At the address's first seat."""
-    return seats.FOLDER / f"{_PREFIX}{seats.seat_name(listener)}"
+    return _witness_at(seats.seat_name(listener))
 
 
 def upgrade_mark(name: bytes) -> Path:
@@ -53,31 +55,43 @@ def check_witness_room(seat: Seat) -> None:
         raise _full(errno.ENOSPC)
 
 
+def take_seat(listener: socket.socket, wanted: int | None = None) -> Seat:
+    """A node in another network keeps its seat while it is down."""
+    kept = set(seats_elsewhere(listener))
+    free = (number for number in counter() if seats.seat_name(listener, number) not in kept)
+    return Seat(listener, free if wanted is None else chain([wanted], free))
+
+
+def seats_elsewhere(listener: socket.socket) -> list[str]:
+    """Of the nodes with a witness that last ran at such an address in another network."""
+    return [name for name in _seats_alike(listener) if _is_elsewhere(name, listener)]
+
+
+def pin_path(seat_name: str) -> Path:
+    """An empty file. While it exists, that witness counts only in the network that it names."""
+    return seats.FOLDER / f"kvpact-pin-{seat_name}"
+
+
 def revoke_witnesses(
     listener: socket.socket, seat: Seat | None = None, resumes: bool = False
 ) -> None:
     """Take away the proof of every earlier node that clients could mistake for this one.
+    For those in other networks, see rivals.py."""
+    for name in _seats_alike(listener):
+        if not (resumes if seat and name == seat.name else _is_elsewhere(name, listener)):
+            try:
+                revoke(name)
+            except PermissionError:
+                raise ValueError(
+                    f"another user's node keeps blocks for port {listener.getsockname()[1]}, and "
+                    "they would go stale; choose another port, or have that user remove "
+                    f"{_witness_at(name)}"
+                ) from None
 
-    A node in another network may have been in a container that this one's has replaced. That is
-    not so if it still runs. Nor if this one `resumes`, since then both have run at the same time.
-    """
-    host, port = listener.getsockname()[:2]
-    for path in seats.FOLDER.glob(f"{_PREFIX}{port}-*"):
-        name = path.name.removeprefix(_PREFIX)
-        other = name.partition("-")[2].partition("+")[0]
-        if seat and name == seat.name:
-            mistakable = not resumes
-        else:
-            is_apart = _is_elsewhere(path, listener) and (resumes or seats.is_held(name))
-            mistakable = (other == host or _overlaps(host, other)) and not is_apart
-        try:
-            for each in [path, *_tallies(name).values()] if mistakable else ():
-                each.unlink(missing_ok=True)
-        except PermissionError:
-            raise ValueError(
-                f"another user's node keeps blocks for port {port}, and they would go stale; "
-                f"choose another port, or have that user remove {path}"
-            ) from None
+
+def revoke(seat_name: str) -> None:
+    for path in (_witness_at(seat_name), *_tallies(seat_name).values(), pin_path(seat_name)):
+        path.unlink(missing_ok=True)
 
 
 class Witness:
@@ -126,6 +140,10 @@ class Witness:
             if not is_sealed or ahead not in (0, 1):
                 raise self._outdated()
             self._words = memoryview(mmap.mmap(fd, _BYTES))[TOKEN_BYTES:].cast("Q")
+        if (pin := pin_path(self._seat.name)).exists():
+            if _is_elsewhere(self._seat.name, self._listener):
+                raise Unproven("another container's node has served this address since")
+            pin.unlink()
         self._words[_COUNT], self._words[_NETWORK] = count, _network_of(self._listener)
 
     def read_earlier_format(self, token: bytes, may_be_unsealed: bool) -> bytes:
@@ -177,6 +195,19 @@ def _sealed(token: bytes, witness: Path, tally: Path) -> bytes:
     return digest(token, *files[0], *files[1], size=TOKEN_BYTES)
 
 
+def _witness_at(seat_name: str) -> Path:
+    return seats.FOLDER / f"{_PREFIX}{seat_name}"
+
+
+def _seats_alike(listener: socket.socket) -> Iterator[str]:
+    """Those with a witness, at an address that callers could take for the listener's."""
+    host, port = listener.getsockname()[:2]
+    for path in list(seats.FOLDER.glob(f"{_PREFIX}{port}-*")):
+        name = path.name.removeprefix(_PREFIX)
+        if (other := name.partition("-")[2].partition("+")[0]) == host or _overlaps(host, other):
+            yield name
+
+
 def _full(code: int | None) -> OSError:
     return OSError(code, f"too little shared memory: {seats.FOLDER} is full")
 
@@ -195,10 +226,10 @@ def _network_of(listener: socket.socket) -> int:
     return int.from_bytes(digest(own_network(), size=8))
 
 
-def _is_elsewhere(witness: Path, listener: socket.socket) -> bool:
+def _is_elsewhere(seat_name: str, listener: socket.socket) -> bool:
     """Whether its node is known to have run in another network."""
     with suppress(OSError):
-        fd = os.open(witness, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+        fd = os.open(_witness_at(seat_name), os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
         with open(fd, "rb", buffering=0) as file:
             network = os.pread(file.fileno(), 8, TOKEN_BYTES + 8 * _NETWORK)
         return int.from_bytes(network, "little") not in (0, _network_of(listener))

@@ -1,8 +1,10 @@
 """A store node's process."""
 
 import sys
+from contextlib import suppress
 
 from kvpact.harness.cluster.process import Context, Process
+from kvpact.store.listed_retirements import lasting_path
 from kvpact.store.seats import FOLDER
 from kvpact.wire.address import split_address
 from kvpact.wire.query import node_stats
@@ -29,11 +31,15 @@ class Node(Process):
 
     def discard(self) -> None:
         """Ends it for good. The next node at its address is of another store, and must not find its
-        retired generations. A data directory looks after its own."""
+        retired generations or its terms. A data directory looks after its own."""
         self.kill()
-        if self._has_served and "--data-dir" not in self.command:
-            host, port = split_address(self.address)
-            for path in FOLDER.glob(f"kvpact-retired*-{port}-{host}"):
+        if not self._has_served:
+            return
+        host, port = split_address(self.address)
+        with suppress(OSError):
+            lasting_path(f"{port}-{host}").unlink()
+        for kind in ["terms", "dates"] + ["retired*"] * ("--data-dir" not in self.command):
+            for path in FOLDER.glob(f"kvpact-{kind}-{port}-{host}"):
                 path.unlink(missing_ok=True)
 
     def _on_exit(self, code: int) -> None:

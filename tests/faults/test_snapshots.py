@@ -1,0 +1,90 @@
+"""A machine that was frozen, or put back from a snapshot, has a clock that has lost time.
+
+The tests make a node's clocks lose it. The writes that it then lacks need not happen: it cannot
+know of them, so it must miss either way.
+"""
+
+import time
+
+import pytest
+from cluster import eventually
+from durable import files_of, remove_files_of, restart
+from losing_time import losing_time
+from raw import RawClient
+
+from kvpact import Reason
+from kvpact.timing import REWIND_S, SUSPECT_S
+from kvpact.wire.store_messages import AskState
+
+KEY, OTHER = [b"key"], [b"other"]
+
+
+def finds(replica, keys):
+    """Once the node answers."""
+
+    def attempt():
+        done = replica.run("reload", keys, [0])
+        return set(done.reasons) <= {None, Reason.ABSENT} and list(done.ok)
+
+    return eventually(attempt)[0]
+
+
+@pytest.fixture
+def scene(cluster, tmp_path):
+    environment, lose = losing_time(tmp_path)
+    node = cluster.node("1MiB", "--data-dir", tmp_path / "data", env=environment)
+    cluster.callback(remove_files_of, node.address)
+    replica = cluster.replica(ranks=1, slots=1)
+    placed = replica.run("match", [b"hash"]).keys
+    assert all(replica.run("offload", keys, [0]).ok[0] for keys in (KEY, OTHER, placed))
+    return node, replica, placed, lose
+
+
+def away(node, lose, seconds, leave, come_back):
+    leave()
+    time.sleep(seconds)
+    lose(seconds)
+    come_back()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("its_node", ["runs", "is stopped"])
+def test_plain_keys_from_before_miss_also_on_a_link_that_stayed_open(scene, its_node):
+    node, replica, placed, lose = scene
+    steps = (node.pause, node.resume) if its_node == "runs" else (node.kill, node.start)
+    away(node, lose, REWIND_S + 1, *steps)
+    assert not finds(replica, KEY) and finds(replica, placed)
+    eventually(lambda: all(replica.run("offload", KEY, [0]).ok))
+    time.sleep(2 * SUSPECT_S)
+    restart(node)
+    assert finds(replica, KEY) and not finds(replica, OTHER)
+
+
+def test_a_freeze_of_three_seconds_loses_no_block(scene):
+    node, replica, _, lose = scene
+    away(node, lose, 3, node.pause, node.resume)
+    assert finds(replica, KEY)
+
+
+def test_a_caller_whose_clock_is_far_ahead_costs_the_others_no_block(scene):
+    node, replica, _, _ = scene
+    for _ in range(2):
+        with RawClient(node.address) as client:
+            client.ask(AskState(1, time.time() + 3600))
+        time.sleep(1.1 * SUSPECT_S)
+        assert finds(replica, KEY)
+        restart(node)
+    assert finds(replica, OTHER)
+
+
+def test_a_node_whose_own_date_is_wrong_keeps_its_blocks_at_an_upgrade_and_after(cluster, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text("import time\ntime.time = time.monotonic\n")
+    node = cluster.node("1MiB", "--data-dir", tmp_path / "data", env={"PYTHONPATH": str(tmp_path)})
+    cluster.callback(remove_files_of, node.address)
+    replica = cluster.replica(ranks=1, slots=1)
+    assert all(replica.run("offload", KEY, [0]).ok)
+    (note,) = (path for path in files_of(node.address) if "dates" in path.name)
+    note.unlink()  # earlier releases kept none
+    for _ in range(2):
+        restart(node)
+        assert finds(replica, KEY)

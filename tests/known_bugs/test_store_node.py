@@ -1,0 +1,123 @@
+"""Open bugs of the store node. The README describes each."""
+
+import json
+import shutil
+import subprocess
+import time
+from contextlib import suppress
+from types import SimpleNamespace
+
+import pytest
+from durable import put_header, remove_files_of, unseal, witness_of
+from faults.test_address_moves import visit
+from losing_time import losing_time
+from proxy import Proxy
+from raw import RawClient, block_id
+from store.test_reboots import OLD, is_retired, retire
+from store.test_witness import in_a_container, needs_root, run_beside
+
+from kvpact.timing import RECOVERY_S, REWIND_S, TERM_S
+from simulation.clock import Clock
+from simulation.membership import addresses
+
+
+def known(bug):
+    return pytest.mark.xfail(reason=bug, strict=True, raises=AssertionError)
+
+
+def world_of_one_node(clock):
+    world = SimpleNamespace(clock=clock, rng=clock.rng)
+    world.target = addresses._Node(world)
+    return world
+
+
+@known("K2")
+def test_an_address_that_leads_each_of_two_nodes_to_itself_has_one_owner():
+    clock = Clock(0)
+    worlds = [world_of_one_node(clock) for _ in range(2)]
+    clock.run(2 * TERM_S)
+    assert not all(world.target.name() for world in worlds)
+
+
+@known("K210")
+def test_plain_keys_behind_a_name_resume_within_ten_seconds_of_a_long_cut():
+    node = world_of_one_node(clock := Clock(0)).target
+    clock.run(30)
+    node.cut_until_s = 60
+    clock.run(60 + RECOVERY_S)
+    assert node.name()
+
+
+@known("K5")
+def test_a_node_whose_clock_may_be_that_of_a_recent_snapshot_misses(cluster, tmp_path):
+    environment, lose = losing_time(tmp_path)
+    node = cluster.node(env=environment)
+    visit(cluster, node.address, "old")
+    node.pause()
+    time.sleep(REWIND_S - 1)
+    lose(REWIND_S - 1)
+    node.resume()
+    assert visit(cluster, node.address) is None
+
+
+@known("K6")
+def test_a_retirement_outlasts_the_loss_of_every_nodes_disk(cluster, tmp_path):
+    retire(node := cluster.node(env={"XDG_CACHE_HOME": str(tmp_path / "cache")}), OLD)
+    node.kill()
+    remove_files_of(node.address)
+    shutil.rmtree(tmp_path / "cache")
+    node.start()
+    assert is_retired(node, OLD)
+
+
+@known("K59")
+def test_plain_keys_behind_a_proxy_outlast_the_upgrade_from_0_2(cluster, tmp_path):
+    """With --fixed-address a node names its plain keys as release 0.2 did."""
+    node = cluster.node("1MiB", "--data-dir", tmp_path, "--fixed-address")
+    cluster.callback(remove_files_of, node.address)
+    proxy = cluster.enter_context(Proxy(node.address))
+    visit(cluster, proxy.address, "old")
+    node.kill()
+    header = json.loads((tmp_path / "kvpact.json").read_text()) | {"kvpact_data_version": 2}
+    put_header(tmp_path, text := json.dumps(header).encode())
+    unseal(witness_of(node.address), text)
+    node.command.remove("--fixed-address")
+    node.start()
+    assert visit(cluster, proxy.address) == "old"
+
+
+@needs_root
+@known("K124")
+def test_a_container_keeps_its_blocks_if_a_stranger_is_called_at_the_same_address(
+    cluster, tmp_path, own_network
+):
+    cluster.callback(remove_files_of, address := cluster.address())
+    for flags in (["--data-dir", tmp_path], []):
+        run_beside(node := in_a_container(cluster, address, *flags), "client.store(A, b'own')")
+        node.kill()
+    assert_served = "assert client.get(A, 3) == b'own'"
+    try:
+        run_beside(in_a_container(cluster, address, "--data-dir", tmp_path), assert_served)
+    except subprocess.CalledProcessError as error:
+        raise AssertionError from error
+
+
+@known("K24")
+def test_a_node_outlives_a_full_disk_that_needs_new_space_for_each_write(
+    cluster, tmp_path, own_network
+):
+    """A hole in its ledger stands for a page that a snapshot shares."""
+    node = cluster.add_node("1MiB", "--data-dir", tmp_path)
+    cluster.callback(remove_files_of, node.address)
+    mounted = f'mount -t tmpfs -o size=8m tmpfs {tmp_path} && exec "$@"'
+    node.command[:0] = ["unshare", "-rm", "sh", "-c", mounted, "sh"]
+    node.start()
+    fill = "fallocate -p -l 1M kvpact.ledger && cat /dev/zero >filler"
+    subprocess.run(fill, shell=True, cwd=f"/proc/{node.process.pid}/root{tmp_path}")
+    with suppress(ConnectionError), RawClient(node.address) as client:
+        client.put(block_id("a"), b"new")
+    with suppress(subprocess.TimeoutExpired):
+        node.process.wait(1)
+    is_alive = node.process.poll() is None
+    node.kill()
+    assert is_alive
