@@ -47,6 +47,18 @@ and that one's turns take twice as long as another's, the other's job is let in 
 |---|---|
 | Let in, at its usual place | 0 of 8: it waited for a minute, and showed nothing |
 | First, while only one replica's turns have lately arrived | 11 of 16: the slow turns had yet to show that they were passed |
-| First, while the other's turns are slower (kept) | 39 of 40. Seed 27 sheds one offload |
+| First, while the other's turns are slower | 39 of 40. Seed 27 sheds one offload |
+| The same, also by the time that the node's link does not explain | 197 of 200 |
+| First, while the other's turns are slower, or one of them is late now (kept) | 210 of 210 |
+
+The last seeds failed because the slow replica's turns were still on their way, and so had yet to show in its usual time.
 
 The test is in `tests/store/test_replica_links.py`. If the node's own link is the slow one, a new replica's first job now passes that queue.
+
+The rig of the first table, on 4 cores, once at each rate and just before that last rule:
+
+| `--replica-mbit` | Links used | Stored | Hits | Violations | Nodes taken for sick |
+|---|---|---|---|---|---|
+| 300 | 56% | 100% | 98% | 0 | 0 |
+| 250 | 67% | 100% | 98% | 0 | 0 |
+| 200 | 83% | 100% | 92% | 0 | 0 |

@@ -165,10 +165,7 @@ def test_a_replica_that_was_alone_for_long_behind_a_slow_link_keeps_no_other_out
     assert all(offload.took_s < 0.5 for offload in network.offloads[-5:])
 
 
-STILL_SHEDS = pytest.mark.xfail(reason="K17", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("seed", [*range(16), pytest.param(27, marks=STILL_SHEDS)])
+@pytest.mark.parametrize("seed", [*range(16), 27, 115, 159, 165])
 def test_nor_does_one_that_is_the_first_that_the_node_serves(seed):
     network = Network([150e6] * 2, [600e6, 5e6], seed)
     for _ in range(4):

@@ -347,7 +347,10 @@ class Turns:
             return False
         link = next(iter(self.jobs.values())).link
         alone = all(job.link is link for job in self.jobs.values())
-        return alone and link.is_slower_than(self._replicas.of(asked.replica))
+        if not alone or (other := self._replicas.of(asked.replica)) is link:
+            return False
+        # Turns that are late have yet to show in the usual time.
+        return link.is_slower_than(other) or any(job.lapsed for job in self.jobs.values())
 
     def _thin_out(self) -> None:
         """A flood fills the queue before it is recognised. Judge those jobs again by their tickets,
