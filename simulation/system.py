@@ -112,6 +112,7 @@ class Keeper:
         self.channel = Channel(memory, Bell(self._rouse), Bell(system.rank.on_results), limit)
         self.channel.config.put(msgpack.encode(config))
         self.earlier = []  # the executors that have started
+        self.cut_short = {}  # knowers by operation, where one was killed as it took the verdict in
         self.executor = ExecutorProcess(self, 0)
         self._gone = Bell()
         self._revive_s = self._clock.now + SUSPECT_S
@@ -241,6 +242,8 @@ class ExecutorProcess(Process):
         )
         self._member, operations = self._service.member, self._service.operations
         operations.decide = partial(self._decide, operations.decide)
+        verdicts = self._service._verdicts
+        verdicts.learn = partial(self._learn, verdicts.learn)
         self._inherit()
 
     def _inherit(self):
@@ -260,7 +263,18 @@ class ExecutorProcess(Process):
         in_epoch = any(incarnation == self.incarnation for incarnation, _ in self._member.roster)
         if in_epoch and operation.call.kind == OFFLOAD and verdict.codes[0] != codes.UNDECIDED:
             self._knowers(operation).setdefault(self, self.clock.now)
+            self._keeper.cut_short[operation.epoch, *operation.id] = self._knowers(operation)
         decide(verdict)
+        self._keeper.cut_short.pop((operation.epoch, *operation.id), None)
+
+    def _learn(self, learn, operation, verdict):
+        """No code can save a verdict in the instant at which it comes. If an executor was killed in
+        that step, and no peer is left who knows, its successors never had the verdict."""
+        unsaved = operation in self._service._verdicts._inherited and verdict[0] == codes.UNDECIDED
+        if unsaved and (knowers := self._keeper.cut_short.pop(operation, None)):
+            for executor in self._keeper.earlier:
+                knowers.pop(executor, None)
+        learn(operation, verdict)
 
     def _knowers(self, operation):
         """A call without an id that failed before it was paired names no write."""

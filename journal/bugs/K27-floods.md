@@ -11,4 +11,8 @@ total as the nodes'. So 90% needs nearly every link on both sides full at once, 
 
 **Late seeds.** None of 1,100 seeds completed late, and the longest wait was 1.81 s. That is too few to show a rate of a few in 100,000.
 
+**Seed 310434** failed "bounded state", and the check was wrong. One rank's executor was killed in the very step in which it learnt a verdict, before
+it could save that, and then the other rank died in that same step. The check counted the first one's successor as knowing the verdict, though it
+had reported `undecided`. That is the doubt of [K181](K181-verdict-dies-with-its-replica.md). A successor now counts as not knowing only in just that case.
+
 **Test.** `tests/known_bugs/test_by_design.py`, expected to fail.
