@@ -385,6 +385,8 @@ class NativeClient:
                 self._pinged()
         elif isinstance(answer, Working):
             self._put_bytes = answer.received
+            if answer.put:
+                self._frames_s.pop(answer.put, None)
         elif (batch := self._batches.get(answer.id)) is None:
             pass
         elif isinstance(answer, Grant) and self._grant_fits(batch, answer):

@@ -234,6 +234,8 @@ class Offloads:
             now, until_s = node.loop.now, arrival.staging.patient_until_s
             if until_s == inf:  # it came with no claim
                 until_s = now + QUIET_S
+            if len(sums) > 1:  # or its sender would take the wait for a turn that drags on
+                self._session.send(Working(put=(answer.id, answer.start)))
             return self._session.attempt(partial(self._judge_again, answer, arrival, now, until_s))
         self._session.answer(answer)
         node.keep_talking()

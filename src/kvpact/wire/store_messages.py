@@ -299,6 +299,7 @@ class Working(Tagged, tag=14):
     taken for a pause."""
 
     received: int | None = None  # bytes, on this link, if it is for a frame
+    put: tuple[int, int] | None = None  # the id and start of one that has come, and awaits a rival
 
 
 class Busy(Tagged, tag=28):
