@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from kvpact import Kind
+from kvpact import Kind, Reason, Verdict
 from simulation import rank as simulated_rank
 from simulation.clock import Clock
 from simulation.world import Setup, running
@@ -54,17 +54,49 @@ def test_a_burst_of_offloads_that_share_keys_keeps_its_tail(if_absent):
         assert offloads[-1].ended_s - offloads[-1].began_s > 3
 
 
-@pytest.mark.xfail(strict=True, reason="patience for rivals ends at a fixed age")
-def test_a_long_line_of_healthy_writers_is_waited_for():
-    with running(Clock(0), Setup(ranks=1, replicas=16)) as world:
+LINES = {
+    "each shares a key with the one before": lambda keys, n: keys[n : n + 2],
+    "ever longer prefixes": lambda keys, n: keys[: n + 1],
+    "ever longer prefixes with ends of their own": lambda keys, n: [*keys[: n + 1], keys[-n - 1]],
+    "ever shorter steps": lambda keys, n: keys[n * (80 - n) // 2 : (n + 1) * (79 - n) // 2 + 1],
+}
+
+
+@pytest.mark.parametrize("line", LINES)
+@pytest.mark.parametrize(("replicas", "ranks"), [(16, 1), (32, 2)])
+def test_a_long_line_of_healthy_writers_is_waited_for(line, replicas, ranks):
+    with running(Clock(0), Setup(ranks, replicas, slots=64, capacity_blocks=4000)) as world:
         world.wait_healthy()
         world.network.slow(world.nodes[0].name, 60, 0.06)
         world.checks.throttled_until_s = 60
-        keys, offloads = world.fresh_keys(17), []
+        keys, offloads = world.fresh_keys(900), []
         for n, replica in enumerate(world.replicas):
-            offloads.append(world.start(replica, Kind.OFFLOAD, keys[n : n + 2], if_absent=True))
+            offloads.append(
+                world.start(replica, Kind.OFFLOAD, LINES[line](keys, n), if_absent=True)
+            )
             world.clock.run(world.clock.now + 0.005)
         assert all(world.finish(offload).ok for offload in offloads)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_many_writers_of_overlapping_keys_all_succeed_and_store_each_once(seed):
+    rng = Random(seed)
+    setup = Setup(rng.choice((1, 2)), 24, nodes=rng.choice((1, 1, 2)), slots=64, delay_s=0.02)
+    with running(Clock(seed), setup) as world:
+        world.wait_healthy()
+        keys, offloads = world.fresh_keys(60), []
+        for n, replica in enumerate(world.replicas):
+            own = keys[max(2 * n - rng.choice((1, 2, 8, 60)), 0) : 2 * n + rng.randint(2, 4)]
+            offloads.append(world.start(replica, Kind.OFFLOAD, own, if_absent=True))
+            world.clock.run(world.clock.now + rng.choice((0.002, 0.02)))
+        assert all(world.finish(offload).ok for offload in offloads)
+        stored = [
+            key
+            for offload in offloads
+            for key, verdict in zip(offload.keys, offload.first.completion.verdicts, strict=True)
+            if verdict is Verdict.STORED
+        ]
+        assert sorted(stored) == sorted({key for offload in offloads for key in offload.keys})
 
 
 def test_ranks_may_make_an_offload_with_an_id_and_a_labelled_one_in_opposite_orders():
@@ -114,3 +146,22 @@ def test_an_offload_that_a_plain_one_passes_waits_for_its_slow_verdict():
         world.clock.run(world.clock.now + 0.05)
         passed.ranks[2].submit(offload)
         assert world.finish(rival).ok and world.finish(offload).ok
+
+
+def test_slices_that_a_plain_offload_has_passed_wait_as_long_as_a_claim_does():
+    with running(Clock(0), Setup(ranks=3, replicas=2)) as world:
+        world.wait_healthy()
+        world.checks.throttled_until_s = 60
+        (plain, passed), keys = world.replicas, world.fresh_keys(2)
+        offload = world.history.new(passed, Kind.OFFLOAD, next(passed.ids), keys, True)
+        for rank in passed.ranks[:2]:
+            rank.submit(offload)
+        world.clock.run(world.clock.now + 0.01)
+        for rank in plain.ranks[1:]:
+            world.network.cut(plain.ranks[0].name, rank.name, 3)
+            world.network.cut(rank.name, plain.ranks[0].name, 3)
+        world.network.cut(plain.ranks[1].name, plain.ranks[2].name, 3)
+        world.start(plain, Kind.OFFLOAD, keys)
+        world.clock.run(world.clock.now + 0.01)
+        passed.ranks[2].submit(offload)
+        assert set(world.finish(offload).first.completion.reasons) == {Reason.RIVAL_WRITE}

@@ -6,6 +6,10 @@ for a block in the order in which they ask. The first writes it. The others awai
 No two wait for each other: an offload joins all its lines on a node in one step, and goes to the
 next node, in the order of their addresses, only once it waits for nobody here.
 
+An offload's verdict waits for those of its rivals, so each one in a chain of waiters adds a round
+trip. One that would make such a chain too deep *stands by*: it takes no block on this node, so
+nobody waits for it here. Once there is room the largest goes first, which leaves least to others.
+
 An offload waits in line for a fixed time, since no rank can tell what slows the others. It waits
 longer only for a rival whose slices are queued for a link or moving on it, since a full link is no
 fault. That ends once a rank of the rival has met a fault.
@@ -25,6 +29,8 @@ from kvpact.store.published import Published
 from kvpact.store.staging import NOT_SERVED, Staging, Writes
 from kvpact.timing import ORPHANED_S, OVERDUE_S, PEER_TIMEOUT_S, QUIET_S, STILL_S
 
+MAX_DEPTH = 4  # of a chain of offloads that wait for each other, with the first, which does not
+
 _WAIT = 0  # no answer yet
 
 
@@ -39,12 +45,16 @@ class Claims:
         self._in_doubt = in_doubt
         self._stagings = stagings
         self._lines: dict[bytes, tuple[Staging, ...]] = {}  # by block; the first may write it
+        self._awaited: dict[Staging, set[Staging]] = {}  # the writers that each waits for
+        # With the blocks that each wants, and the writers that it would wait for.
+        self._standing_by: dict[Staging, tuple[list[bytes], set[Staging]]] = {}
 
     def decide(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
     ) -> tuple[bytes, list[bytes]]:
         """A code for each block, and the blocks that are a HIT for the first time."""
-        answers = staging.answers
+        answers, stood_by = staging.answers, self._standing_by.pop(staging, None) is not None
+        self._awaited.pop(staging, None)
         outcome = bytes(map(answers.get, positions, repeat(0)) if answers else len(positions))
         if NOT_SERVED not in blocks:
             if 0 not in outcome:
@@ -54,10 +64,17 @@ class Claims:
                 staging.claimed += blocks
                 _grant(staging, positions, now)
                 return bytes([codes.STAGED]) * len(blocks), []
+        if stood_by:
+            self._call_larger_ones(len(blocks), now)
+        if self._stands_by(staging, blocks, now):
+            return bytes([codes.RIVAL_WRITE]) * len(blocks), []
         return self._decide_each(staging, positions, blocks, now)
 
     def release(self, staging: Staging, blocks: list[bytes]) -> None:
         """The offload will not write these, so nobody need wait for it."""
+        if staging.closed:
+            self._awaited.pop(staging, None)
+            self._standing_by.pop(staging, None)
         lines, alone = self._lines, (staging,)
         for block in blocks:
             if (line := lines.get(block, ())) == alone:
@@ -72,6 +89,8 @@ class Claims:
         self.release(staging, blocks)
 
     def must_wait(self, staging: Staging, block: bytes, now: float) -> bool:
+        if staging in self._standing_by:
+            return self._is_too_deep(self._standing_by[staging][1])
         return self._judge(staging, block, self._stamps([block])[0] > 0, now) == _WAIT
 
     def writers(self, blocks: list[bytes]) -> set[Staging]:
@@ -104,7 +123,7 @@ class Claims:
     def _decide_each(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
     ) -> tuple[bytes, list[bytes]]:
-        outcome, present, waits = bytearray(), [], False
+        outcome, present, awaited = bytearray(), [], []
         for position, block, stamp in zip(positions, blocks, self._stamps(blocks), strict=True):
             code = staging.answers.get(position) if block else codes.NODE_UNHEALTHY
             if code is None:
@@ -117,10 +136,48 @@ class Claims:
                 if code == codes.HIT:
                     staging.stamps[position] = stamp
                     present.append(block)
-            waits |= code == _WAIT
+            if code == _WAIT:
+                awaited.append(block)
             outcome.append(code or codes.RIVAL_WRITE)
-        staging.waits = waits
+        self._note_wait(staging, awaited)
         return bytes(outcome), present
+
+    def _note_wait(self, staging: Staging, awaited: list[bytes]) -> None:
+        staging.waits = bool(awaited)
+        if awaited:
+            self._awaited[staging] = self.writers(awaited) - {staging}
+
+    def _stands_by(self, staging: Staging, blocks: list[bytes], now: float) -> bool:
+        if len(self._awaited) < MAX_DEPTH - 1 or staging.claimed or staging.answers:
+            return False
+        if NOT_SERVED in blocks or now >= staging.patient_until_s - OVERDUE_S:
+            return False
+        if self._is_too_deep(ahead := self._ahead_of(staging, blocks, now)):
+            self._standing_by[staging], staging.waits = (blocks, ahead), True
+        return staging in self._standing_by
+
+    def _is_too_deep(self, ahead: set[Staging]) -> bool:
+        for _ in range(MAX_DEPTH - 1):
+            ahead = {x for each in ahead for x in self._awaited.get(each, ()) if not x.closed}
+        return bool(ahead)
+
+    def _ahead_of(self, staging: Staging, blocks: list[bytes], now: float) -> set[Staging]:
+        pairs = zip(blocks, self._stamps(blocks), strict=True)
+        return self.writers([b for b, at in pairs if self._judge(staging, b, at > 0, now) == _WAIT])
+
+    def _call_larger_ones(self, count: int, now: float) -> None:
+        """Line up those that stand by with more blocks than this, and need no longer."""
+        standing_by = self._standing_by
+        for other in sorted(standing_by, key=lambda each: -len(standing_by[each][0])):
+            blocks, ahead = standing_by[other]
+            if len(blocks) <= count or self._is_too_deep(ahead) or not _keeps_its_place(other, now):
+                continue
+            del standing_by[other]
+            if not self._stands_by(other, blocks, now):
+                self._awaited[other] = self._ahead_of(other, blocks, now)
+                for block, stamp in zip(blocks, self._stamps(blocks), strict=True):
+                    if not stamp:
+                        self._line_up(other, block, _WAIT)
 
     def _objection(self, staging: Staging, block: bytes, present: bool, now: float) -> int:
         """What the block's complete writes mean for another. STAGED if they allow it."""
