@@ -9,7 +9,7 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
-_MFD_CLOEXEC = 1
+_MFD_CLOEXEC, _F_GET_SEALS = 1, 1034
 _FS_IOC_GETFLAGS, _FS_IOC_SETFLAGS, _FS_NOCOW_FL = 0x80086601, 0x40086602, 0x800000
 _AT_FDCWD, _AT_SYMLINK_NOFOLLOW, _STATX_BTIME = -100, 0x100, 0x800
 _STATX = struct.Struct("=I76xqI164x")  # of a struct statx: what is filled in, and the birth time
@@ -27,6 +27,13 @@ def write_in_place(fd: int) -> None:
     with suppress(OSError):  # others know no such flag
         (flags,) = struct.unpack("i", fcntl.ioctl(fd, _FS_IOC_GETFLAGS, bytes(4)))
         fcntl.ioctl(fd, _FS_IOC_SETFLAGS, struct.pack("i", flags | _FS_NOCOW_FL))
+
+
+def is_in_memory(fd: int) -> bool:
+    """Whether the file is on a tmpfs. Only such files have seals."""
+    with suppress(OSError):
+        return fcntl.fcntl(fd, _F_GET_SEALS) >= 0
+    return False
 
 
 def birth_time(path: Path) -> int:

@@ -1,11 +1,13 @@
 """A directory's ledger takes more memory only to keep the newest tenth of the capacity."""
 
+import os
 import random
 import socket
+import subprocess
 from array import array
 
 import pytest
-from durable import remove_files_of
+from durable import durable_node, remove_files_of
 from indexes import held
 
 from kvpact.store import ledger
@@ -74,3 +76,23 @@ def test_a_small_ledger_stays_while_there_is_no_memory_to_enlarge_it(
         with DataDirectory(tmp_path, CAPACITY_BYTES, listener) as directory:
             assert all(held(directory.index, blocks))
         assert (tmp_path / LEDGER).stat().st_size == ledger.ledger_bytes(CAPACITY_BYTES, version)
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a disk")
+def test_a_full_disk_does_not_kill_a_node_whose_ledger_was_read(cluster, tmp_path):
+    """Reading ahead caches it in large pieces, of which one may reach into its hole."""
+    image, disk = tmp_path / "image", tmp_path / "disk"
+    mount = f"truncate -s 100M {image} && mkfs.ext4 -qm0 -b 4096 {image} && mount {image} {disk}"
+    disk.mkdir()
+    if subprocess.run(mount, shell=True).returncode:
+        pytest.skip("no loop device")
+    cluster.callback(subprocess.run, ["umount", "-l", disk])
+    node = durable_node(cluster, disk, CAPACITY_BYTES)
+    subprocess.run("tar c kvpact.* | wc -c", shell=True, cwd=disk, check=True)
+    fill = "for n in 1 2 3; do dd if=/dev/zero of=filler$n bs=4k; sync -f .; done"
+    subprocess.run(fill, shell=True, cwd=disk, capture_output=True)
+    replica = cluster.replica(ranks=1, slots=64, slice_bytes=512)
+    for call in range(2000):
+        replica.run("offload", [b"%d %d" % (call, n) for n in range(64)], range(64))
+        assert node.process.poll() is None

@@ -39,7 +39,7 @@ import msgspec
 import psutil
 
 from kvpact.identity import ID_BYTES, digest
-from kvpact.linux import write_in_place
+from kvpact.linux import is_in_memory, write_in_place
 from kvpact.memory import HUGE_PAGE_BYTES, Region, available_bytes
 from kvpact.sizes import format_size
 from kvpact.store import small_ledgers
@@ -430,15 +430,29 @@ class DataDirectory(ExitStack):
     def _map_ledger(self) -> Ledger:
         region, words = Region(self._open(LEDGER)), self._witness.ledger_words
         append_retired = None if self._in_etcd else self._append_retired
-        backing = Backing(first_cells(self._capacity_bytes), self._grow_ledger)
+        backing = Backing(self._first_safe_cells(), self._grow_ledger)
         ledger = Ledger(region.view, words, append_retired, self._witness.count_write, backing)
         region.close()
         return ledger
 
+    def _first_safe_cells(self) -> int:
+        """A disk's pages are cached in pieces as large as a huge page, and a write needs space for
+        all of its piece. If the disk is full, one that reaches into a hole would kill the node."""
+        first_bytes, marks = self._first_sizes()[LEDGER], self._sizes[LEDGER] // (1 + CELL_BYTES)
+        with open(self._open(LEDGER), "rb") as file:
+            if not is_in_memory(file.fileno()) and first_bytes < self._sizes[LEDGER]:
+                first_bytes -= first_bytes % HUGE_PAGE_BYTES
+                is_sparse = os.fstat(file.fileno()).st_blocks * 512 < self._sizes[LEDGER]
+                if is_sparse and (used_bytes := small_ledgers.used_bytes(file)) > first_bytes:
+                    self._grow_ledger(used_bytes, 1)  # earlier releases filled part of a piece
+        return (first_bytes - marks) // CELL_BYTES
+
     def _grow_ledger(self, end_bytes: int, more_bytes: int) -> bool:
+        start = end_bytes - more_bytes
+        end_bytes = min(end_bytes + -end_bytes % HUGE_PAGE_BYTES, self._sizes[LEDGER])
         with suppress(OSError), open(self._open(LEDGER), "r+b") as file:
-            if available_bytes() > more_bytes + WORKING_BYTES:
-                os.posix_fallocate(file.fileno(), end_bytes - more_bytes, more_bytes)
+            if available_bytes() > end_bytes - start + WORKING_BYTES:
+                os.posix_fallocate(file.fileno(), start, end_bytes - start)
                 return True
         return False
 
