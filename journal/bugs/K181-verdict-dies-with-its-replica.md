@@ -39,6 +39,15 @@ This holds for any protocol. Designs that were weighed against it:
 
 A node that is away for over 10 minutes after its writer has ended is left in the same doubt.
 
+## Ranks that close while cut off from each other
+
+Each reported `undecided`, so nobody had heard `stored`. But only the ranks together knew that, and they could not talk. Now each one's courier
+tells the nodes that it has ended without the verdict, and a node aborts the write once all ranks have. The tests are in
+`tests/simulated/test_verdict_delivery.py`, at every step of an offload, and `tests/faults/test_last_verdicts.py`.
+
+It costs one more message in the protocol, and a courier for a rank that ends with an offload in doubt. The write stays in doubt on Valkey, where this is
+not built, and if the node restarts between two ranks' words, since it keeps them only in memory.
+
 ## A successor that does not know the node
 
 A reading of the code found that a successor or a courier dropped its debt to any node outside its first view of the store. That view

@@ -1,5 +1,7 @@
 """An offload's verdict reaches its node although the whole replica has closed, or was killed."""
 
+import os
+import signal
 import subprocess
 import sys
 import time
@@ -126,3 +128,19 @@ def test_a_ranks_exit_waits_for_the_verdict_since_its_container_would_end_too(
     heal(proxy)
     assert child.wait(5) == 0
     assert cluster.nodes[0].stats().staged_writes == 0 and reads_the_first_write(reader)
+
+
+def test_ranks_that_all_close_undecided_hide_no_stored_write(cluster, proxy, reader):
+    writer, node = (
+        cluster.replica(ranks=2, store=proxy.address, peer_timeout_s=60),
+        cluster.nodes[0],
+    )
+    leader, follower = writer.ranks
+    calls = [leader.offload(1, KEYS, [0])]
+    eventually(lambda: node.stats().slices_in == 3)
+    os.kill(leader.stats().executor_pid, signal.SIGSTOP)  # `close` ends it
+    calls.append(follower.offload(1, KEYS, [0]))
+    eventually(lambda: node.stats().slices_in == 4)
+    writer.close()
+    assert calls[0].result().undecided
+    assert reads_the_first_write(reader)

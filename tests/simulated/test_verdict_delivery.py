@@ -5,7 +5,7 @@ from itertools import count
 
 import pytest
 
-from kvpact import Kind, crashpoints
+from kvpact import Kind, Verdict, crashpoints
 from kvpact.wire.store_messages import PURPOSE, Echo
 from simulation import bugs
 from simulation.clock import Clock
@@ -247,3 +247,29 @@ def test_ranks_that_share_a_shard_keep_no_verdicts_for_a_node_that_was_sent_noth
             clock.run(clock.now + 0.1)
             owed.append(sum(len(r.executor._service._verdicts._debts) for r in writer.ranks))
         assert max(owed[50:]) <= max(owed[:50]) + len(writer.ranks)
+
+
+def close_while_cut_off(world, replica):
+    for rank in replica.ranks:
+        for other in replica.ranks:
+            if other is not rank:
+                world.network.cut(rank.name, other.name, 60)
+        world.checks.impaired_until_s[rank] = world.clock.now + 60
+        rank.soon(world.clock.now + 0.1, rank.restart, None)
+    world.clock.run(world.clock.now + 8)
+
+
+@pytest.mark.parametrize(("ranks", "ranks_a_shard"), [(2, 1), (3, 1), (2, 2)])
+def test_ranks_that_close_while_cut_off_at_any_step_leave_the_reported_write_readable(
+    ranks, ranks_a_shard
+):
+    outcomes = set()
+    for step in range(40):
+        with key_stored(ranks=ranks, ranks_a_shard=ranks_a_shard) as (world, writer, first):
+            offload = world.start(writer, Kind.OFFLOAD, KEYS)
+            world.clock.run(world.clock.now + step / 4000)
+            close_while_cut_off(world, writer)
+            verdicts = frozenset(call.verdicts[0] for call in offload.calls.values())
+            assert served(world) is (offload if Verdict.STORED in verdicts else first), step
+            outcomes.add(verdicts)
+    assert {Verdict.STORED} in outcomes and {Verdict.UNDECIDED} in outcomes

@@ -97,6 +97,7 @@ class Task(Struct, eq=False, gc=False):
     told_s: float = 0.0  # `moved_s`, as last passed on to those that wait for this task
     long_transfer_s: float = -inf  # when it, or a rival ahead of it, last had one under way
     troubled: bool = False  # it has lost blocks, or stood still for QUIET_S
+    abstainer: tuple[int, int] = (0, 1)  # this rank and their number, for the verdict UNDECIDED
     if_absent: bool = False  # its slices follow a claim
     sent_by_twin: bool = False  # another rank of its shard sends the slices
     patient: bool = True  # still willing to wait for rivals' verdicts
@@ -257,7 +258,7 @@ class NodeClient(Protocol):
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         """Publish or abort an offload's writes, and call `done` once the node has. Any rank may
-        repeat it."""
+        repeat it. Only a backend that does not settle by id is given UNDECIDED: see `Abstain`."""
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         """Keep these offloads' staged writes from expiring. `done` is told, for each, whether

@@ -36,6 +36,7 @@ from kvpact.wire.store_messages import (
     PLACED_IN_LIST,
     PURPOSE,
     TICKETS,
+    Abstain,
     Answer,
     Ask,
     Busy,
@@ -262,6 +263,8 @@ class NativeClient:
                 self._guard.served(self.node, server, sent_s)
             done()
 
+        if verdict[0] == codes.UNDECIDED:
+            return self.tell(Abstain(self._expect(acknowledged), task.offload.tag, *task.abstainer))
         if verdict[0] == codes.WITHDRAWN:
             first = first_stamp(task.offload.tag)
             for position in task.nodes[self.node]:

@@ -31,6 +31,7 @@ class Courier:
             notes=channel.notes,
             scheduler=config.scheduler,
         )
+        self._transfers.verdicts.abstain(config.rank, len(config.ranks))
 
     def turn(self) -> float | None:
         """Returns how long the caller may wait for input, or None once the courier has ended."""

@@ -363,6 +363,15 @@ class Index:
             self.stats.published += sum([len(writes.ids) for writes in stored])
             self.published.add(staging.segments(stored), self.clock_s)
 
+    def abstain(self, tag: bytes, rank: int, ranks: int) -> bool:
+        """True if every rank has now ended without the verdict, and so the offload has failed."""
+        if (staging := self._by_tag.get(tag)) is None:
+            return False
+        staging.abstained |= 1 << rank
+        if by_all := staging.abstained == (1 << ranks) - 1:
+            self.settle(tag, codes.whole(codes.REPLICA_INCOMPLETE))
+        return by_all
+
     def expire(self, now: float) -> None:
         """Drop the incomplete writes of offloads that have long been silent."""
         while self._stagings:

@@ -22,6 +22,7 @@ from kvpact.wire.store_messages import (
     FIXED_LIST,
     MAX_OPEN_REQUESTS,
     PLACED_IN_LIST,
+    Abstain,
     Answer,
     Ask,
     AskIdentities,
@@ -136,6 +137,9 @@ class Session:
                 crashpoints.reach("published")
                 if request.id:
                     self.answer(Answer(request.id))
+            case Abstain():
+                node.settled |= index.abstain(request.tag, request.rank, request.ranks)
+                self.answer(Answer(request.id))
             case Lookup():
                 self._check_map(request)
                 self.reloads.lookup(request)

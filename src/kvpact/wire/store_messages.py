@@ -220,6 +220,16 @@ class Settle(Tagged, tag=3):
     id: int = 0  # answered, unless 0
 
 
+class Abstain(Tagged, tag=32):
+    """This rank has ended without the offload's verdict. Once all have, none has reported `stored`,
+    and the node aborts it."""
+
+    id: int
+    tag: Id
+    rank: Annotated[int, Meta(ge=0, lt=MAX_RANKS)]
+    ranks: Annotated[int, Meta(ge=1, le=MAX_RANKS)]  # of the replica, however they share shards
+
+
 class Release(Tagged, tag=4):
     """The reader has every byte of this answer, so its turn is over and its space may be reused."""
 
@@ -465,7 +475,8 @@ HIT_RATIOS = {
 """The field of `NodeStats` for each multiple of the capacity."""
 
 
-BlockRequest = Put | Ask | Claim | Get | Lookup | Walk | Settle | Hold | Release | Withdraw | Drop
+WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
+BlockRequest = WriteRequest | Get | Lookup | Walk | Release | Withdraw | Drop
 ListRequest = AskState | Retired | Seen | Displaced
 NodeRequest = Ping | Echo | Identify | Retire | AskStats | AskIdentities | AskMap
 Request = BlockRequest | ListRequest | NodeRequest

@@ -74,6 +74,7 @@ class Verdicts:
         self._prepared: set[bytes] = set()  # withdrawals that may yet be called off
         self._unsent: list[bytes] = []  # that this executor did not route, until it knows the nodes
         self._knows_nodes = False
+        self._abstainer = (0, 1)
         self._provisional: dict[bytes, tuple[bytes, Task]] = {}  # those, by the map that sent them
         # The tags of a predecessor's offloads that have no verdict, by operation.
         self._inherited = {e.operation: t for t, e in self._entries.items() if not e.verdict[0]}
@@ -94,7 +95,9 @@ class Verdicts:
     @property
     def stay_ms(self) -> int:
         """For how much longer a short fault may be keeping a verdict from its node. At least 1
-        while any is owed."""
+        while any is owed. A rank that ends without a verdict owes its abstention."""
+        if len(self._entries) > len(self._debts) and not self._nodes.backend.settles_by_id:
+            return int(1000 * CLOSING_S)
         if (latest := next(reversed(self._debts.values()), None)) is None:
             return 0
         return max(int(1000 * (latest.since_s + CLOSING_S - self._loop.now)), 1)
@@ -223,6 +226,14 @@ class Verdicts:
         for operation in list(self._inherited):
             self.learn(operation, codes.whole(code))
 
+    def abstain(self, rank: int, size: int) -> None:
+        """The rank has ended. It never reported a verdict that is not in the table."""
+        self._abstainer = rank, size
+        for tag, entry in self._entries.items():
+            if entry.verdict[0] in (0, codes.UNDECIDED) and not self._nodes.backend.settles_by_id:
+                entry.verdict = codes.whole(codes.UNDECIDED)
+                self._owe_later(tag)
+
     def _leave_undecided(self, tag: bytes) -> None:
         """The entry keeps its handle, so that no successor reports anything else."""
         self._save(self._entries[tag], codes.whole(codes.UNDECIDED))
@@ -255,6 +266,7 @@ class Verdicts:
     def _routed(self, entry: _Entry) -> Task:
         """Where it names its blocks, those of a node that is no member go to their owners."""
         task, backend = entry.task(), self._nodes.backend
+        task.abstainer = self._abstainer
         gone = [node for node in task.nodes if node not in self._nodes.members]
         if entry.ids and gone and backend.owners:
             task.hashes = array("Q", entry.ids)[::2]
