@@ -7,15 +7,11 @@ from cluster import eventually
 from proxy import Proxy
 
 from kvpact import Reason
-from kvpact.backends.valkey.keys import write_key
-from kvpact.backends.valkey.location import parse_location
-from kvpact.backends.valkey.retire import retire
-from kvpact.backends.valkey.server import ServerError
 from kvpact.timing import TERM_S
 from tests.valkey.conftest import binary, start  # noqa: F401
+from tests.valkey.test_departures import migrate, remove
 from tests.valkey.test_moves import Address
-from tests.valkey.test_upgrade import KEYS as OLD_KEYS
-from tests.valkey.test_upgrade import load
+from tests.valkey.test_retirements import retire_old
 
 # ruff: noqa: F811
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
@@ -92,9 +88,9 @@ def test_a_reset_of_the_statistics_after_a_backup_keeps_plain_keys(cluster, star
 
 
 @open_bug("K6")
-def test_a_retirement_outlasts_every_server_and_replica_that_knew_it(cluster, start):
+def test_a_retirement_outlasts_every_server_and_machine_that_knew_it(cluster, start):
     store = (server,) = start()
-    retire(parse_location(store.url), "old")
+    retire_old(store)
     server.kill()
     server.start()
     replica = cluster.replica(ranks=1, store=store.url, generation="old")
@@ -123,22 +119,13 @@ def test_a_full_server_evicts_no_new_block(cluster, start):
 
 
 @open_bug("K84")
-def test_a_server_that_takes_anothers_last_slots_stays_in_use(cluster, start):
-    taker, _, leaving = store = start(3, "--repl-diskless-sync-delay", 0)
-    replica = stored(cluster, store.url)
-    slots = "SLOTSRANGE", 10922, 16383
-    leaving.ask("CLUSTER", "MIGRATESLOTS", *slots, "NODE", taker.ask("CLUSTER", "MYID"))
-    eventually(lambda: b"master_link_status:up" in leaving.ask("INFO", "replication"))
-    eventually(lambda: finds(replica), 10)
-
-
-@open_bug("K151", raises=ServerError)
-def test_a_full_server_that_evicts_nothing_can_be_upgraded(start):
-    (server,) = start(1, "--maxmemory-policy", "noeviction")
-    load(server, "0.4")
-    server.ask("HSET", write_key(OLD_KEYS[0], 1), "slice", bytes(16 << 20))
-    server.ask("CONFIG", "SET", "maxmemory", "12mb")
-    server.connect()
+def test_a_server_that_is_stopped_as_soon_as_its_slots_have_moved_costs_no_block(cluster, start):
+    *others, leaving = store = start(3)
+    stored(cluster, store.url).close()
+    migrate(leaving, others[0], store)
+    remove(leaving, others)
+    leaving.kill()
+    assert finds(cluster.replica(ranks=1, store=store.url))
 
 
 @open_bug("K164")

@@ -86,8 +86,9 @@ def rules(version):
 
 
 @pytest.fixture
-def start(cluster, binary):
+def start(cluster, binary, monkeypatch, tmp_path):
     """Starts one server, or a cluster of several."""
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))  # other tests reuse the ports
 
     def start(count=1, *options, capacity=256 << 20, password=None):
         options += ("--requirepass", password) if password else ()

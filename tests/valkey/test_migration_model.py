@@ -14,12 +14,13 @@ from valkey.exceptions import ResponseError
 
 from kvpact import codes
 from kvpact.backends.valkey import library
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.handover import take_slots
 from kvpact.backends.valkey.keys import block_keys, write_key
 from kvpact.backends.valkey.keys import slot_of_key as key_slot
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.retirements import Retirements
-from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.topology import Topology
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]

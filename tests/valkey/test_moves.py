@@ -11,10 +11,10 @@ from proxy import Proxy
 from valkey import ResponseError, Valkey
 
 from kvpact import codes
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.keys import HASH_SLOTS
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.link import UNHEARD_S
-from kvpact.backends.valkey.server import ServerError
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import MAX_VISITS, Visits
 from kvpact.harness.cluster import LocalStore
@@ -200,6 +200,22 @@ class TestOnServers:
         for server in store:
             server.ask("CONFIG", "RESETSTAT")
         os.kill(executor, signal.SIGCONT)
+        assert found(replica, "replaced", "newer") == {None}
+
+    @pytest.mark.parametrize("backup", ["SAVE", "BGSAVE", "append-only file"])
+    def test_a_backup_that_is_migrated_in_brings_nothing_back(self, cluster, start, backup):
+        store = start(2, "--appendonly", "no" if backup.isupper() else "yes")
+        replica = cluster.replica(ranks=1, store=store.url, slots=32)
+        write(replica, "replaced")
+        (spare,), copies = start(), []
+        for server, key in store.held():  # `DUMP` on the server itself would be a sign
+            spare.ask("HSET", key, *server.ask("HGETALL", key))
+            copies.append((server, key, spare.ask("DUMP", key)))
+        for server in store if backup.isupper() else ():
+            server.ask(backup)
+        write(replica, "newer")
+        for server, key, copy in copies:
+            server.ask("RESTORE-ASKING", key, 0, copy, "REPLACE")
         assert found(replica, "replaced", "newer") == {None}
 
     def test_a_reset_after_a_backup_costs_no_placed_key(self, cluster, start):

@@ -1,5 +1,10 @@
 """A retired generation stays retired, whatever a server forgets."""
 
+import os
+import shutil
+from tempfile import TemporaryDirectory
+from unittest.mock import patch
+
 import pytest
 from cluster import eventually
 
@@ -18,7 +23,9 @@ def offload(replica):
 
 
 def retire_old(store):
-    assert retire(parse_location(store.url), "old") == [None] * len(store)
+    """From another machine, so that the command's note tells the test's replicas nothing."""
+    with TemporaryDirectory() as cache, patch.dict(os.environ, XDG_CACHE_HOME=cache):
+        assert retire(parse_location(store.url), "old") == [None] * len(store)
 
 
 def straggler(cluster, store):
@@ -56,6 +63,7 @@ def test_a_lone_server_hears_of_retirements_from_a_replica_of_any_generation(
     eventually(lambda: server.calls("function|list") > looks)
     forget(server)
     eventually(lambda: offload(replica) == {None}, 10)
+    shutil.rmtree(os.environ["XDG_CACHE_HOME"])  # the straggler is on another machine
     assert offload(straggler(cluster, store)) == {Reason.RETIRED}
 
 
@@ -89,3 +97,26 @@ def test_a_full_server_that_evicts_nothing_can_retire(cluster, start, has_librar
     retire_old(store)
     assert server.ask("DBSIZE") == 0
     assert offload(straggler(cluster, store)) == {Reason.RETIRED}
+
+
+@pytest.mark.parametrize("knower", ["command", "replica"])
+def test_a_machine_remembers_a_retirement_when_all_that_knew_it_have_ended(cluster, start, knower):
+    store = (server,) = start()
+    if knower == "command":
+        retire(parse_location(store.url), "old")
+    else:
+        retire_old(store)
+        cluster.replica(ranks=1, store=store.url, generation="new").close()
+    restart(server)
+    assert offload(straggler(cluster, store)) == {Reason.RETIRED}
+
+
+def test_a_slot_that_is_half_moved_does_not_stop_a_retirement(cluster, start):
+    source, target = store = start(2)
+    assert offload(straggler(cluster, store)) == {None}
+    key = source.ask("KEYS", "*")[0]
+    slot = source.ask("CLUSTER", "KEYSLOT", key)
+    target.ask("CLUSTER", "SETSLOT", slot, "IMPORTING", source.ask("CLUSTER", "MYID"))
+    source.ask("MIGRATE", target.host, target.port, key, 0, 5000)
+    retire_old(store)
+    assert len(store.held()) <= 1

@@ -4,15 +4,21 @@ import gzip
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from valkey import ResponseError
 
 from kvpact import codes
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.keys import key_in_slot, write_key
-from kvpact.backends.valkey.library import EARLIER_FUNCTIONS, FUNCTION
-from kvpact.backends.valkey.server import ServerError
+from kvpact.backends.valkey.library import EARLIER_FUNCTIONS, FUNCTION, LIBRARY
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.preparation import ask_witnesses
+from kvpact.backends.valkey.retire import idle_times, retire
+from kvpact.backends.valkey.server import Server
+from kvpact.identity import generation_id
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 LIBRARIES = {
@@ -62,7 +68,7 @@ def server(request, start, release):
 def test_the_library_is_the_one_that_was_released():
     """If this fails after a release, put the old name first in EARLIER_FUNCTIONS, and its library
     in LIBRARIES."""
-    assert FUNCTION == b"kvpact_cbb7e49b6dae"
+    assert FUNCTION == b"kvpact_643103a1c027"
     names = [library.split(b"\n")[0].partition(b"=")[2] for library in LIBRARIES.values()]
     assert tuple(reversed(names)) == EARLIER_FUNCTIONS
 
@@ -242,3 +248,85 @@ def test_a_retirement_that_has_no_mark_outlasts_the_upgrade(start):
     server.ask("FCALL", load(server, "0.5"), 0, "retire", "", "old")
     server.connect()
     assert server.ask("FCALL", FUNCTION, 0, "retired", 0)[1] == [b"old"]
+
+
+def test_a_member_that_is_silent_during_the_swap_keeps_its_blocks(start, release):
+    server, other = store = start(2)
+    old, _ = (load(each, release) for each in store)
+    write(server, old, KEYS[0], 1)
+    process = re.search(rb"run_id:(\w+)", server.ask("INFO", "server"))[1]
+    other.ask("FCALL", old, 0, "witness", server.ask("CLUSTER", "MYID"), process)
+    server.pause()
+    with pytest.raises(ServerError):
+        other.connect()
+    server.resume()
+    assert server.connect().replaced_s is None
+    assert stamps(server)[0] == 1
+
+
+def test_the_witnesses_that_earlier_releases_tell_are_asked(start):
+    """Their addresses are made to sort against their names."""
+    server, *others = store = start(6, "--bind", *(f"127.0.0.{n}" for n in range(1, 10)))
+    hosts = {each.ask("CLUSTER", "MYID").decode(): 9 - n for n, each in enumerate(others)}
+    name = server.ask("CLUSTER", "MYID")
+    addresses = {
+        other: f"127.0.0.{host}:{each.port}"
+        for (other, host), each in zip(hosts.items(), others, strict=True)
+    }
+    for each in store:
+        each.ask("FUNCTION", "LOAD", LIBRARY)
+    others[-1].ask("FCALL", FUNCTION, 0, "witness", name, "another")
+    with Server(parse_location(store.url), server.address) as client:
+        assert ask_witnesses(client, client.topology().moved(addresses), client.process())
+
+
+@pytest.fixture
+def full(start, release):
+    (server,) = start(1, "--maxmemory-policy", "noeviction")
+    server.old = load(server, release)
+    write(server, server.old, KEYS[0], 1)
+    server.ask("SET", "filling", bytes(16 << 20))
+    server.ask("CONFIG", "SET", "maxmemory", "12mb")
+    return server
+
+
+def test_a_full_server_that_evicts_nothing_is_upgraded_and_keeps_its_limit(full):
+    def connect(_):
+        with suppress(ServerError):  # another's limit has ended in the middle of this one's swap
+            full.connect()
+
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(connect, range(8)))
+    full.connect()
+    assert stamps(full) == stamps(full, full.old) == [1, None, None, None]
+    assert int(full.ask("CONFIG", "GET", "maxmemory")[1]) == 12 << 20
+    assert full.ask("EXISTS", "filling")
+
+
+@pytest.mark.parametrize("release", ["0.3", "0.4", "0.5"])
+def test_an_old_replica_has_no_library_to_load_into_a_full_server(full):
+    full.ask("CONFIG", "SET", "maxmemory", "64mb")
+    full.connect()
+    assert full.ask("FUNCTION", "LIST", "LIBRARYNAME", full.old)
+    full.connect()
+    assert stamps(full, full.old)[0] == 1
+
+
+def test_a_user_that_may_not_raise_the_limit_is_told_the_ways_out(full):
+    full.ask("ACL", "SETUSER", "ranks", "on", ">word", "~*", "+@all", "-config")
+    with pytest.raises(ServerError, match="too full"):
+        full.connect("ranks:word@")
+    assert stamps(full, full.old)[0] == 1
+
+
+def test_retire_leaves_an_earlier_library_in_place(start, release):
+    store = (server,) = start()
+    old, location = load(server, release), parse_location(store.url)
+    server.ask("HSET", write_key(KEYS[0], 1), "slice", "bytes")
+    server.ask("FCALL", old, 0, "put", KEYS[0], f"{1:016x}", 1, generation_id("g"))
+    (idle_s,) = idle_times(location, "g")
+    assert idle_s is not None
+    assert retire(location, "g") == [None]
+    assert not server.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION)
+    server.connect()
+    assert server.ask("FCALL", FUNCTION, 0, "retired", 0)[1] == [generation_id("g")]

@@ -121,6 +121,7 @@ def test_a_server_is_used_again_once_the_one_that_it_emptied_is_removed(cluster,
     taker, other, leaving = store = start(3, "--repl-diskless-sync-delay", 0)
     replica = cluster.replica(ranks=1, store=store.url)
     assert stores(replica)
+    leaving.ask("CONFIG", "SET", "cluster-allow-replica-migration", "yes")  # as if it were denied
     slots, kept = ("SLOTSRANGE", 10922, 16383), len(KEYS) - leaving.ask("DBSIZE")
     leaving.ask("CLUSTER", "MIGRATESLOTS", *slots, "NODE", taker.ask("CLUSTER", "MYID"))
     eventually(lambda: b"master_link_status:up" in leaving.ask("INFO", "replication"))

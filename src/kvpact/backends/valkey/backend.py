@@ -8,6 +8,7 @@ from math import inf
 
 from kvpact.backends.base import Context, Task
 from kvpact.backends.valkey.client import ValkeyClient
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.follower import TopologyFollower
 from kvpact.backends.valkey.forwarder import Forwarder, Verdict
 from kvpact.backends.valkey.jobs import Check, Open
@@ -16,7 +17,7 @@ from kvpact.backends.valkey.link import start_thread
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup, ask_witnesses, prepare
 from kvpact.backends.valkey.retirements import Retirements
-from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import Visits
 from kvpact.chains import Groups
@@ -48,7 +49,7 @@ class ValkeyBackend:
         self._topology: Topology | None = None
         self._clients: dict[str, ValkeyClient] = {}
         self._visits = Visits(context.notes)
-        self._retirements, loop = Retirements(), context.network.loop
+        self._retirements, loop = Retirements(location), context.network.loop
         self._follower = TopologyFollower(
             location,
             loop,

@@ -7,10 +7,11 @@ from contextlib import suppress
 from functools import partial
 from queue import Empty, Full, Queue
 
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.handover import Locate, take_slots
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.retirements import Retirements
-from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.term import renew_term
 from kvpact.backends.valkey.topology import Topology
 from kvpact.wire.links import EventLoop

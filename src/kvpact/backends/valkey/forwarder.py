@@ -7,11 +7,12 @@ from contextlib import suppress
 from dataclasses import dataclass
 from queue import SimpleQueue
 
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.jobs import MOVED
 from kvpact.backends.valkey.keys import slot_of_key
 from kvpact.backends.valkey.link import start_thread
 from kvpact.backends.valkey.location import ValkeyLocation
-from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.server import Server
 from kvpact.wire.links import EventLoop
 
 TIMEOUT_S = 0.5

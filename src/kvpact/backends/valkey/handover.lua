@@ -47,20 +47,24 @@ local function legacy_of(slot)
   return table.concat(words, ' ')
 end
 
--- The arguments are the asking server's epoch, its ticket, and the slots. Answers the slots that
--- are refused, and each slot that has a legacy, with that legacy.
+-- The arguments are the asking server's epoch, its ticket, the slots, and perhaps how many
+-- milliseconds ago this server was displaced. Answers the slots that are refused, and each slot that
+-- has a legacy, with that legacy.
 --
 -- Of two owners, Valkey will keep the one with the higher epoch. A server that cannot serve now
--- yields everything, and vouches for no label.
+-- yields everything. It vouches for its labels only if all that it lacks is a working cluster, as
+-- one does that has just been removed.
 function requests.yield(arguments)
   local is_well = pcall(check_setup, true)
+  local vouches = era and (is_well or down_at_call == calls)
+  if vouches and arguments[5] then vouches = now_ms - era_began_ms <= tonumber(arguments[5]) end
   local epoch, ticket, refused, legacies = tonumber(arguments[2]), arguments[3], {}, {}
   for word in string.gmatch(arguments[4], '%d+') do
     local slot = tonumber(word)
     if is_well and owned[slot] and own_epoch >= epoch then
       refused[#refused + 1] = slot
     else
-      if labels[slot] then yielded[slot] = is_well and {ticket, legacy_of(slot)} or nil end
+      if labels[slot] then yielded[slot] = vouches and {ticket, legacy_of(slot)} or nil end
       labels[slot], deferred[slot], turns[slot] = nil, nil, (turns[slot] or 0) + 1
       if yielded[slot] and yielded[slot][1] == ticket then
         legacies[#legacies + 1] = {slot, yielded[slot][2]}
@@ -86,7 +90,7 @@ function requests.take(arguments)
     if not has_time_to_relabel() then break end
     local slot = tonumber(word)
     if is_wanted(slot) and ticket_for(slot) == arguments[2] then
-      if not labels[slot] then relabel(slot, label ~= '' and label) end
+      relabel(slot, labels[slot] or (label ~= '' and label))
       unconfirmed[slot] = nil
       for step, block, stamp in string.gmatch(verdicts, '(%S+) (%S+) (%S+)') do
         defer(slot, step, block, stamp)

@@ -1,15 +1,21 @@
 """Gets a server the hash slots that it owns and does not hold yet. `handover.lua` has the rules."""
 
+import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
-from dataclasses import dataclass
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass, replace
 
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.retirements import Retirements
-from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.topology import Topology
+from kvpact.wire.address import join_address
 
 PATIENT_S = 2.0  # for each member, while the server is of no use without its answer
 BRIEF_S = 0.25
+GONE_S = 0.5  # for one that is failed or removed; under Valkey's shortest `timeout` for the others
+DIALS_AT_ONCE = 64
 
 Locate = Callable[[Topology], Topology]
 """Puts in the addresses at which servers are known to answer."""
@@ -46,12 +52,8 @@ def take_slots(taker: Server, retirements: Retirements, locate: Locate = lambda 
         retirements.exchange(taker)
         for ticket, slots in wanted:
             try:
-                legacies = _collect(members, epoch, ticket, slots, all_asked=silence is None)
-                if not all(legacies.values()):
-                    _pass_over(taker, topology, members)
-                lines = [b"%d %b" % slot_and_legacy for slot_and_legacy in legacies.items()]
-                while lines:
-                    del lines[: taker.call("take", ticket, b"\n".join(lines))]
+                handover = _Handover(taker, topology, members, epoch, ticket)
+                handover.run(slots, stack, all_asked=silence is None)
             except ServerError as error:
                 silence = error
     if silence and not taker.call("wanted")[0]:
@@ -64,46 +66,106 @@ def _meet(
     """Every primary that the taker or another knows, or why one that may be serving is silent."""
     met, views = {topology.myself}, [locate(topology)]
     for view in views:
-        for name in view.addresses.keys() - met:
-            met.add(name)
-            if name in view.idle:
+        names = view.addresses.keys() - met
+        met |= names
+        waits_s = {
+            name: min(timeout_s, GONE_S) if name in view.failed else timeout_s
+            for name in names - view.idle
+        }
+        for name, found in _dial(taker, view, waits_s, stack).items():
+            if isinstance(found, ServerError):
+                if not view.has_stopped(name, found.vacant):
+                    yield ServerError(f"{view.addresses[name]}: {found}")
                 continue
-            try:
-                server, seen = taker.meet(view, name, timeout_s, stack)
-            except ServerError as error:
-                if not view.has_stopped(name, error.vacant):
-                    yield ServerError(f"{view.addresses[name]}: {error}")
-                continue
+            server, seen = found
             views.append(locate(seen))
             if name not in seen.idle:
                 yield _Member(server, name, topology.myself in seen.addresses)
 
 
-def _collect(
-    members: list[_Member], epoch: int, ticket: bytes, slots: list[int], all_asked: bool
-) -> dict[int, bytes]:
-    """The slots that may be taken, with the legacies of those that have one.
+def _dial(
+    taker: Server, view: Topology, waits_s: dict[str, float], stack: ExitStack
+) -> dict[str, tuple[Server, Topology] | ServerError]:
+    """All at once, since a machine that dies silences many."""
 
-    A slot that its holder has yielded can have no other, so it waits for no silent member.
-    """
-    legacies: dict[int, bytes] = {}
-    refused: set[int] = set()
-    words = " ".join(map(str, slots))
-    for member in members:
-        kept, left = member.server.call("yield", epoch if member.knows_taker else -1, ticket, words)
-        refused.update(kept)
+    def dial(name: str) -> tuple[Server, Topology] | ServerError:
+        try:
+            return taker.meet(view, name, waits_s[name], stack)
+        except ServerError as error:
+            return error
+
+    with ThreadPoolExecutor(DIALS_AT_ONCE) as threads:
+        return dict(zip(waits_s, threads.map(dial, waits_s), strict=True))
+
+
+class _Handover:
+    """Of the slots that one ticket is for."""
+
+    def __init__(
+        self, taker: Server, topology: Topology, members: list[_Member], epoch: int, ticket: bytes
+    ) -> None:
+        self._taker, self._topology, self._members = taker, topology, members
+        self._epoch, self._ticket = epoch, ticket
+        self._witnesses = [taker, *(member.server for member in members)]
+        self._heard = {topology.myself}
+        self._legacies: dict[int, bytes] = {}
+        self._displaced_s: dict[str, float] = {}  # by name
+        for witness in self._witnesses:
+            for name, ago_ms in witness.call("displaced"):
+                at_s, name = time.monotonic() - ago_ms / 1000, name.decode()
+                self._displaced_s[name] = max(at_s, self._displaced_s.get(name, at_s))
+
+    def run(self, slots: list[int], stack: ExitStack, all_asked: bool) -> None:
+        """A slot that its holder has yielded can have no other, and waits for no silent member."""
+        refused = {slot for member in self._members for slot in self._ask(member, slots)}
+        slots = [slot for slot in slots if slot not in refused]
+        if not all_asked:
+            slots = [slot for slot in slots if slot in self._legacies]
+        elif unclaimed := [slot for slot in slots if slot not in self._legacies]:
+            for removed in self._meet_removed(stack):
+                with suppress(ServerError):
+                    self._ask(removed, unclaimed)
+            if not self._legacies.keys() >= set(unclaimed):
+                self._pass_over()
+        lines = [b"%d %b" % (slot, self._legacies.get(slot, b"")) for slot in slots]
+        while lines:
+            del lines[: self._taker.call("take", self._ticket, b"\n".join(lines))]
+
+    def _ask(self, member: _Member, slots: list[int]) -> list[int]:
+        """Has it yield the slots. Returns those that it keeps."""
+        words: list[bytes | str | int] = [
+            self._epoch if member.knows_taker else -1,
+            self._ticket,
+            " ".join(map(str, slots)),
+        ]
+        if member.name in self._displaced_s:
+            words.append(int(1000 * (time.monotonic() - self._displaced_s[member.name])))
+        kept, left = member.server.call("yield", *words)
         for slot, legacy in left:  # of two labels, nothing says which is the later
-            legacies[slot] = b"" if slot in legacies else legacy
-    return {
-        slot: legacies.get(slot, b"")
-        for slot in slots
-        if slot not in refused and (all_asked or slot in legacies)
-    }
+            self._legacies[slot] = b"" if slot in self._legacies else legacy
+        if member in self._members or not kept:
+            self._heard.add(member.name)
+        return list(kept)
 
+    def _meet_removed(self, stack: ExitStack) -> list[_Member]:
+        """A server may be removed as soon as its slots have moved, and before it is asked for their
+        labels. `valkey-cli --cluster del-node` leaves it running."""
+        addresses = {}
+        for witness in self._witnesses:
+            for name, address in witness.call("holders"):
+                host, _, port = address.decode().rpartition(":")
+                addresses[name.decode()] = join_address(host, int(port))
+        names = addresses.keys() - self._topology.addresses.keys() - self._heard
+        view = replace(self._topology, addresses=addresses)
+        found = _dial(self._taker, view, dict.fromkeys(names, GONE_S), stack)
+        return [
+            _Member(met[0], name, knows_taker=False)
+            for name, met in found.items()
+            if not isinstance(met, ServerError)
+        ]
 
-def _pass_over(taker: Server, topology: Topology, members: list[_Member]) -> None:
-    """Nobody has handed some slots on, so a member that was taken for dead may still hold them."""
-    heard = " ".join([topology.myself, *(member.name for member in members)])
-    known = " ".join(topology.addresses.keys() - topology.idle)
-    for server in (taker, *(member.server for member in members)):
-        server.call("pass_over", heard, known)
+    def _pass_over(self) -> None:
+        """Nobody has handed some slots on, so a member that was taken for dead may hold them."""
+        known = self._topology.addresses.keys() - self._topology.idle
+        for witness in self._witnesses:
+            witness.call("pass_over", " ".join(self._heard), " ".join(known))

@@ -5,11 +5,15 @@
 -- them into service. The library runs only when called, and cannot tell afterwards which keys went
 -- where. So it keeps one rule: no write is completed or dropped under a label that a copy may bear.
 -- Before that, the keys that are here get a new label. Every copy that counts is thus up to date.
+--
+-- A file is a copy too, whose keys can be migrated back in. But it outdates only by a plain write or
+-- a drop, so other writes need not follow each snapshot with new labels.
 
 local KEYS_A_CALL = 5000 -- to relabel, which takes about 20 ms
 
 local labels -- by slot, for those that this server holds; see handover.lua
 local uncopied -- true by slot, if no key can have been copied since it got its label
+local unsaved = {} -- true by slot, if no file can have been written since then
 local label_count = 0
 
 local CRC = {}
@@ -42,8 +46,20 @@ local function has_time_to_relabel()
   return relabelled_keys < KEYS_A_CALL
 end
 
+local seen_files, files_call
+
+-- Every snapshot but SAVE's begins with a fork. An append-only file can be copied at any time.
+local function follow_files()
+  if files_call == calls then return end
+  local info = call('INFO', 'persistence', 'stats')
+  local files = match(info, 'total_forks:%d+') .. match(info, 'rdb_saves:%d+')
+  if files ~= seen_files or find(info, 'aof_enabled:1', 1, true) then unsaved = {} end
+  seen_files, files_call = files, calls
+end
+
 -- Gives the slot a label that no copy bears. The blocks that bear `old`, if any, go on counting.
 local function relabel(slot, old)
+  follow_files()
   label_count = label_count + 1
   local new = sub(redis.sha1hex(era .. label_count), 1, STAMP)
   local keys = old and call('CLUSTER', 'GETKEYSINSLOT', slot, 2147483647) or {}
@@ -56,14 +72,17 @@ local function relabel(slot, old)
       end
     end
   end
-  labels[slot], uncopied[slot] = new, true
+  labels[slot], uncopied[slot], unsaved[slot] = new, true, true
   relabelled_keys = relabelled_keys + #keys
 end
 
 -- Makes sure that no copy bears the label of the block's slot. False if this call has no time left.
-local function disown_copies(block, cannot_wait)
-  local slot = slot_of(block)
-  if not clustered or uncopied[slot] then return true end
-  if cannot_wait or has_time_to_relabel() then relabel(slot, labels[slot]) end
-  return uncopied[slot]
+local function disown_copies(block, is_drop)
+  if not clustered then return true end
+  local slot, replaces = slot_of(block), is_drop or is_plain(block)
+  if replaces then follow_files() end
+  if uncopied[slot] and (unsaved[slot] or not replaces) then return true end
+  if not (is_drop or has_time_to_relabel()) then return false end
+  relabel(slot, labels[slot])
+  return true
 end

@@ -42,3 +42,8 @@ end"""
 _CODE = b"\n".join(files(__package__).joinpath(f"{name}.lua").read_bytes() for name in _FILES)
 FUNCTION = b"kvpact_" + blake2b(_FRAME + _CODE, digest_size=6).hexdigest().encode()
 LIBRARY = _FRAME % {b"name": FUNCTION, b"earlier": b"', '".join(EARLIER_FUNCTIONS), b"code": _CODE}
+
+
+def empty_library(name: bytes, function: bytes) -> bytes:
+    """One that matters only by its name. Valkey wants a function in each."""
+    return b"#!lua name=%b\nredis.register_function('%b', function() end)" % (name, function)

@@ -18,11 +18,12 @@ from queue import Empty, SimpleQueue
 from select import EPOLLRDHUP
 from typing import Protocol
 
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.jobs import Check, LinkJob
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.progress import Progress
-from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.stream import Stream
 from kvpact.wire.loop import Loop
 

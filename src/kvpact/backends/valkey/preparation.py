@@ -4,13 +4,15 @@ import time
 from contextlib import ExitStack
 from dataclasses import dataclass
 
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.handover import Locate, take_slots
 from kvpact.backends.valkey.retirements import Retirements
-from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.term import address_may_move, renew_term
 from kvpact.backends.valkey.topology import Topology
 
 OLDEST_VERSION = (7, 2)
+TURNS_REPLICA = "cluster-allow-replica-migration"
 WITNESSES = 2
 WITNESS_TIMEOUTS_S = (0.1, 1.0)  # at first, one that is down must not make this server seem down
 
@@ -35,22 +37,31 @@ def prepare(server: Server, retirements: Retirements, locate: Locate = lambda se
     server.call("check")
     retirements.exchange(server)
     process, replaced_s, may_move, wait_s = server.process(), None, False, 0.0
+    advice = [_eviction_advice(server)]
     if topology.clustered:
         replaced_s = ask_witnesses(server, locate(topology), process)
         take_slots(server, retirements, locate)
+        advice.append(_keep_primary(server))
     else:
         may_move = address_may_move(server)
         wait_s = renew_term(server, may_move).wait_s
-    return Setup(topology, process, _eviction_advice(server), replaced_s, may_move, wait_s)
+    return Setup(
+        topology, process, ". It ".join(filter(None, advice)), replaced_s, may_move, wait_s
+    )
 
 
 def ask_witnesses(server: Server, topology: Topology, process: str) -> float | None:
     """Tell the next servers of the cluster who answers here, and hear who did before.
 
     A process tells all members of itself when it takes its hash slots, so any one can testify.
+    But replicas before 0.5 tell only the next two by address, so those are always asked.
     """
     others = topology.addresses.keys() - topology.idle - {topology.myself}
     unheard = sorted(others, key=lambda name: (name < topology.myself, name))
+    own = server.address
+    by_address = sorted(others, key=lambda n: (topology.addresses[n] < own, topology.addresses[n]))
+    needed = {*unheard[:WITNESSES], *by_address[:WITNESSES]}
+    unheard.sort(key=lambda name: name not in needed)
     answers: list[float | None] = []
     for timeout_s in WITNESS_TIMEOUTS_S:
         asked, unheard = unheard, []
@@ -65,11 +76,24 @@ def ask_witnesses(server: Server, topology: Topology, process: str) -> float | N
                 if not topology.has_stopped(name, error.vacant):
                     unheard.append(name)
                     cause = f"{topology.addresses[name]}: {error}"
-            if answers and len(answers) + len(unheard) >= WITNESSES:
+            if answers and len(answers) + len(unheard) >= len(needed):
                 break
         if answers or not unheard:
             return max((at_s for at_s in answers if at_s is not None), default=None)
     raise ServerError(f"no other server of its cluster can vouch for it; {cause}")
+
+
+def _keep_primary(server: Server) -> str:
+    """Valkey makes a server that loses its last slot a replica of the taker, which wipes the slots'
+    labels and has the taker refused. Without replicas, the setting does nothing else."""
+    if server.location.user:  # who should not have CONFIG, and would fill the log of denials
+        return ""
+    try:
+        if server.ask("CONFIG", "GET", TURNS_REPLICA)[1] != b"no":
+            server.ask("CONFIG", "SET", TURNS_REPLICA, "no")
+    except (ServerError, IndexError):
+        return f"loses its blocks when it is scaled in, unless {TURNS_REPLICA} is no"
+    return ""
 
 
 def _eviction_advice(server: Server) -> str:

@@ -3,9 +3,9 @@
 -- RESTORE shows only in the counts of commands, and CONFIG RESETSTAT wipes those. So a reset is
 -- taken for a RESTORE whenever one could do harm: if a backup may exist, and a write has since been
 -- replaced or dropped. The call that does that sees the backup's signs, or the reset that hid them.
+-- A cluster needs no such rule, since labels.lua gives the keys a new label before that write.
 
-local BACKUPS = {'sync', 'save', 'bgsave', 'bgrewriteaof'} -- of the whole server
-local KEY_BACKUPS = {'dump', 'migrate', 'psync'} -- in a cluster, labels.lua outdates these
+local BACKUPS = {'sync', 'psync', 'save', 'bgsave', 'bgrewriteaof', 'dump', 'migrate'}
 
 local seen_restores, seen_counts = 0, nil
 local has_been_reset -- in this era
@@ -40,10 +40,9 @@ local function has_run(commands)
 end
 
 local function may_have_outdated_backup()
-  if not outdating then return false end
+  if clustered or not outdating then return false end
   local last_saved_s, is_writing = read_files()
   return outdating.after_reset or is_writing or last_saved_s ~= saved_s or has_run(BACKUPS)
-    or (not clustered and has_run(KEY_BACKUPS))
 end
 
 function check_restores(used, was_reset)

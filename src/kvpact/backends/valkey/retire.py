@@ -7,19 +7,26 @@ from functools import reduce
 from operator import or_
 from typing import TypeVar
 
+from kvpact.backends.valkey.errors import FULL, ServerError
 from kvpact.backends.valkey.keys import HASH_SLOTS, KEY_PATTERN, retirement
+from kvpact.backends.valkey.library import FUNCTION, empty_library
 from kvpact.backends.valkey.location import ValkeyLocation
-from kvpact.backends.valkey.server import FULL, Server, ServerError
+from kvpact.backends.valkey.retirements import Retirements
+from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import STAGING_LIFE_S
+from kvpact.backends.valkey.upgrade import earlier_libraries
 from kvpact.identity import generation_id
 
 KEYS_A_SCAN = 500
-_MARK = b"#!lua name=%b\nredis.register_function('%b', function() end)"
 _SWEEP = """#!lua flags=allow-oom,allow-cross-slot-keys
 local found = redis.call('SCAN', ARGV[1], 'MATCH', ARGV[2], 'COUNT', ARGV[3], 'TYPE', 'hash')
 for _, key in ipairs(found[2]) do
-  if redis.call('HGET', key, 'generation') == ARGV[4] then redis.call('UNLINK', key) end
-  redis.call('EXPIRE', key, ARGV[5], 'NX') -- a sender died between a slice and its life
+  -- A key whose hash slot is not this server's cannot be touched, and is not served.
+  local generation = redis.pcall('HGET', key, 'generation')
+  local failure = type(generation) == 'table' and generation
+  if failure and not string.find(failure.err, 'non local key') then return failure end
+  if generation == ARGV[4] then redis.call('UNLINK', key) end
+  redis.pcall('EXPIRE', key, ARGV[5], 'NX') -- a sender died between a slice and its life
 end
 return found[1]"""
 
@@ -28,7 +35,10 @@ Outcome = TypeVar("Outcome")
 
 def retire(location: ValkeyLocation, generation: str) -> list[ConnectionError | None]:
     """The outcome on each server."""
-    return _on_each_server(location, _retire_on, generation)
+    outcomes = _on_each_server(location, _retire_on, generation)
+    if None in outcomes:
+        Retirements(location).learn([generation_id(generation)])
+    return outcomes
 
 
 def idle_times(location: ValkeyLocation, generation: str) -> list[ConnectionError | float | None]:
@@ -70,9 +80,23 @@ def _reach(location: ValkeyLocation, name: str, addresses: list[str]) -> Server:
 
 
 def _idle_s(server: Server, generation: bytes) -> float | None:
-    server.load_library()
-    idle_ms: int = server.call("idle", generation)
-    return idle_ms / 1000 if idle_ms >= 0 else None
+    idle_ms = _call(server, "idle", generation)
+    return idle_ms / 1000 if idle_ms is not None and idle_ms >= 0 else None
+
+
+def _call(server: Server, *arguments: bytes | str) -> int | None:
+    """Of whichever library it has. A swap would leave a fleet of an earlier release with one that
+    it cannot hand slots over in. None if there is none, or it lacks the request."""
+    is_current = server.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION)
+    for function in [FUNCTION] if is_current else earlier_libraries(server)[:1]:
+        try:
+            answer: int = server.ask("FCALL", function, 0, *arguments)
+        except ServerError as error:
+            if is_current or "attempt to call" not in str(error):
+                raise
+        else:
+            return answer
+    return None
 
 
 def _members(location: ValkeyLocation) -> tuple[dict[str, list[str]], int]:
@@ -107,10 +131,11 @@ def _retire_on(server: Server, generation: bytes) -> None:
 
 
 def _refuse(server: Server, generation: bytes) -> None:
-    server.load_library()
-    server.call("retire", "", generation)
     name = retirement(generation)
-    server.ask("FUNCTION", "LOAD", "REPLACE", _MARK % (name, name))
+    try:
+        server.ask_with_room([("FUNCTION", "LOAD", "REPLACE", empty_library(name, name))])
+    finally:  # an executor that loads the library later finds the mark
+        _call(server, "retire", "", generation)
 
 
 def _sweep(server: Server, generation: bytes) -> None:

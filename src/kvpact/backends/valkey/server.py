@@ -1,7 +1,6 @@
 """A connection to one Valkey server. Everything blocks."""
 
 import os
-import re
 import socket
 import time
 from collections.abc import Callable, Iterator
@@ -10,6 +9,7 @@ from typing import Any
 
 from valkey import Connection, exceptions
 
+from kvpact.backends.valkey.errors import FULL, ServerError, error_from_reply
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.topology import Topology
@@ -18,25 +18,7 @@ from kvpact.wire.address import split_address
 
 PASSWORD_VARIABLE = "KVPACT_VALKEY_PASSWORD"
 TIMEOUT_S = 2.0
-REFUSED = "REFUSED "
-FULL = "it is too full to load a function; raise its maxmemory, or retire a generation"
-
-
-class ServerError(ConnectionError):
-    """Safe to show. `final` means that only a change of setup can help, and `vacant` that the
-    server is not at its address."""
-
-    def __init__(self, cause: str, final: bool = False, vacant: bool = False) -> None:
-        super().__init__(cause)
-        self.final, self.vacant = final, vacant
-
-
-def error_from_reply(text: str) -> ServerError:
-    text = re.sub(r" script: kvpact_.*", "", text)
-    _, refused, reason = text.partition(REFUSED)
-    if refused:
-        return ServerError(f"unsafe for kvpact: {reason}", final=True)
-    return ServerError(f"Valkey answered: {text[:200]}", final="ACL failure" in text)
+ROOM_BYTES = 64 << 20  # for a swap of libraries, and what others write in that moment
 
 
 class _Connection(Connection):
@@ -116,6 +98,24 @@ class Server:
                 raise errors[0]
             return replies
 
+    def ask_with_room(self, commands: list[tuple[bytes | str | int, ...]]) -> None:
+        """For one command or one transaction. Valkey loads no function while over `maxmemory`, and
+        with `noeviction` it stays so. The limit is then raised, and put back by the same send.
+        """
+        try:
+            self.ask_all(commands)
+        except ServerError as error:
+            if str(error) != FULL:
+                raise
+            memory, setting = self.info("memory"), ("CONFIG", "SET", "maxmemory")
+            limit, used = int(memory["maxmemory"]), int(memory["used_memory"])
+            if not 0 < limit < used + ROOM_BYTES // 2:  # another executor has raised it just now
+                raise
+            try:
+                self.ask_all([(*setting, used + ROOM_BYTES), *commands, (*setting, limit)])
+            except ServerError as again:
+                raise (error if again.final else again) from None
+
     def info(self, *sections: str) -> dict[str, str]:
         lines = self.ask("INFO", *sections).decode(errors="replace").splitlines()
         return dict(line.split(":", 1) for line in lines if ":" in line)
@@ -151,7 +151,7 @@ class Server:
             return
         if not replace_earlier_libraries(self):
             try:
-                self.ask("FUNCTION", "LOAD", LIBRARY)
+                self.ask_with_room([("FUNCTION", "LOAD", LIBRARY)])
             except ServerError as error:
                 if "already exists" not in str(error):  # another executor was quicker
                     raise

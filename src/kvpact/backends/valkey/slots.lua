@@ -12,6 +12,7 @@ local ENDED = {success = true, failed = true, cancelled = true} -- states of an 
 
 local owned = {} -- true by slot, unless it is on its way out
 local own_epoch
+local down_at_call -- the latest that found the cluster down
 local seen_orders, seen_copies, seen_starts
 local seen_states, any_running, exporting -- of atomic migrations; the last reads like ' 5 7-9'
 
@@ -46,7 +47,9 @@ local function read_migrations()
 end
 
 local function read_owned()
-  local own = match(call('CLUSTER', 'NODES'), ' myself[^\n]* %a*connected([^\n]*)')
+  local nodes = call('CLUSTER', 'NODES')
+  local own = match(nodes, ' myself[^\n]* %a*connected([^\n]*)')
+  note_addresses(nodes)
   owned = {}
   local function mark(ranges, is_owned) -- `ranges` reads like ' 5 7-9'
     for first, last in string.gmatch(ranges, ' (%d+)%-?(%d*)') do
@@ -65,9 +68,10 @@ local function count_each(used, commands)
 end
 
 function follow_slots(used, was_reset, look_anyway)
-  if was_reset then seen_orders, seen_copies, seen_starts = nil, nil, nil end
+  if was_reset then seen_orders, seen_copies, seen_starts, seen_files = nil, nil, nil, nil end
   local info = call('CLUSTER', 'INFO')
   if not find(info, 'cluster_state:ok', 1, true) then
+    down_at_call = calls
     error({err = 'ERR the cluster is starting, or is down as this server sees it'})
   end
   if not seen_orders then call('CLUSTER', 'GETKEYSINSLOT', 0, 0) end -- tells a user who may not

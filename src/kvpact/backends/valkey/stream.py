@@ -6,7 +6,7 @@ import socket
 import struct
 from collections.abc import Sequence
 
-from kvpact.backends.valkey.server import ServerError, error_from_reply
+from kvpact.backends.valkey.errors import ServerError, error_from_reply
 from kvpact.wire.address import tune
 
 READ_BUFFER_BYTES = 64 << 10

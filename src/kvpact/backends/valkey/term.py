@@ -4,7 +4,8 @@ import time
 from ipaddress import ip_address
 from typing import NamedTuple
 
-from kvpact.backends.valkey.server import Server, ServerError
+from kvpact.backends.valkey.errors import ServerError
+from kvpact.backends.valkey.server import Server
 from kvpact.timing import NEWCOMER_S, TERM_S
 from kvpact.wire.address import join_address, split_address
 

@@ -16,13 +16,14 @@ from contextlib import ExitStack, suppress
 from typing import Any, Protocol
 
 from kvpact import codes
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.keys import HASH_SLOTS, key_in_slot
-from kvpact.backends.valkey.library import EARLIER_FUNCTIONS, FUNCTION, LIBRARY
+from kvpact.backends.valkey.library import EARLIER_FUNCTIONS, FUNCTION, LIBRARY, empty_library
 from kvpact.backends.valkey.topology import Topology
 
 TURN_S = 5  # for one executor to make the swap
 TURN_POLL_S = 0.02
-MEMBER_TIMEOUT_S = 0.25
+MEMBER_TIMEOUT_S = 0.5
 UNKNOWN_PROCESS = "?"
 SLOTS_A_TRIAL = 256
 GENERATIONS_A_CALL = 1000
@@ -35,6 +36,10 @@ class Server(Protocol):
 
     def ask_all(self, commands: list[Command]) -> list[Any]: ...
 
+    def ask_with_room(self, commands: list[Command]) -> None: ...
+
+    def info(self, *sections: str) -> dict[str, str]: ...
+
     def topology(self) -> Topology: ...
 
     def process(self) -> str: ...
@@ -46,22 +51,23 @@ class Server(Protocol):
 
 def replace_earlier_libraries(server: Server) -> bool:
     """False if there were none."""
-    if not _earlier_libraries(server):
+    if not earlier_libraries(server):
         return False
     # A rehearsal. If MULTI alone were refused, the rest would run one by one.
-    server.ask_all([("MULTI",), ("FUNCTION", "DELETE", "kvpact_none"), ("EXEC",)])
+    server.ask_with_room([("MULTI",), ("FUNCTION", "DELETE", "kvpact_none"), ("EXEC",)])
     topology, stamp = server.topology(), os.urandom(8).hex().encode()
     if topology.clustered:  # the new library would be of no use to this user, nor to older ones
         server.ask("CLUSTER", "GETKEYSINSLOT", 0, 0)
+    processes = _processes(server, topology)
     own = topology.slots[topology.myself] if topology.clustered else 1
     slots = [slot for slot in range(HASH_SLOTS) if own >> slot & 1]
     # The swap takes 25 us a slot, and every rank that starts now would repeat it. That is all that
     # the turn saves, so the swap goes on without it if the key's slot is on its way elsewhere.
     turn = key_in_slot(min(slots, default=0), b"swap")
     with suppress(ConnectionError):
-        while not server.ask("SET", turn, 1, "NX", "EX", TURN_S) and _earlier_libraries(server):
+        while not server.ask("SET", turn, 1, "NX", "EX", TURN_S) and earlier_libraries(server):
             time.sleep(TURN_POLL_S)
-    if earlier := _earlier_libraries(server):
+    if earlier := earlier_libraries(server):
         # An error inside a transaction does not stop it, so the server must be serving now.
         server.ask("FCALL", earlier[0], 0, "check")
         if topology.clustered:
@@ -77,7 +83,7 @@ def replace_earlier_libraries(server: Server) -> bool:
         for older in earlier[1:2]:  # only 0.2's and 0.3's can stand side by side
             ending = "FCALL", older, 0, "check", 0  # the clock stands still in a transaction
             showing += [show(older, lists[1]), ending, show(older, lists[2])]
-        server.ask_all(
+        server.ask_with_room(
             [
                 ("MULTI",),
                 *showing,
@@ -86,9 +92,10 @@ def replace_earlier_libraries(server: Server) -> bool:
                 ("FCALL", FUNCTION, 0, "inherit", stamp, *lists[: 3 if earlier[1:] else 1]),
                 *[
                     ("FCALL", FUNCTION, 0, "witness", *words)
-                    for words in _testimony(server, topology, earlier)
+                    for words in _testimony(server, processes, earlier)
                 ],
                 *_retirements(server, earlier[0]),
+                *_placeholders(server, earlier),
                 ("EXEC",),
             ]
         )
@@ -121,24 +128,48 @@ def _retirements(server: Server, library: bytes) -> Iterator[Command]:
         yield "FCALL", FUNCTION, 0, "retire", "", *generations[at : at + GENERATIONS_A_CALL]
 
 
-def _testimony(
-    server: Server, topology: Topology, libraries: list[bytes]
-) -> Iterator[tuple[str, str, int]]:
-    """For each other member: its name, its process, and how long ago another had that name.
+def _placeholders(server: Server, libraries: list[bytes]) -> Iterator[Command]:
+    """A replica that finds no library of its release's name tries to load one. It passes over the
+    answer that the function exists, but a server that is full gives another."""
+    if not server.info("memory")["maxmemory_policy"].startswith("allkeys"):
+        for name in set(libraries) - {EARLIER_FUNCTIONS[-1]}:  # 0.3 would call one of 0.2's name
+            yield "FUNCTION", "LOAD", "REPLACE", empty_library(name, name + b"_replaced")
 
-    The libraries cannot say which process they saw. So if a member is silent, any may be another.
+
+def _processes(server: Server, topology: Topology) -> dict[str, str]:
+    """Of the other members, by name.
+
+    The libraries cannot say which process they saw, only whether it was a given one. A member whose
+    process is unknown thus counts as replaced, and is emptied. So all that may serve must answer.
     """
-    for name in topology.addresses.keys() - {topology.myself}:
-        process = UNKNOWN_PROCESS
-        with suppress(ConnectionError), ExitStack() as stack:
-            process = server.meet(topology, name, MEMBER_TIMEOUT_S, stack)[0].process()
+    processes = dict.fromkeys(topology.addresses.keys() - {topology.myself}, UNKNOWN_PROCESS)
+    for name in processes.keys() - topology.idle:
+        try:
+            with ExitStack() as stack:
+                processes[name] = server.meet(topology, name, MEMBER_TIMEOUT_S, stack)[0].process()
+        except ServerError as error:
+            if not topology.has_stopped(name, error.vacant):
+                cause = f"its upgrade waits for {topology.addresses[name]}: {error}"
+                raise ServerError(cause, error.final) from None
+    return processes
+
+
+def _testimony(
+    server: Server, processes: dict[str, str], libraries: list[bytes]
+) -> Iterator[tuple[str, str, int]]:
+    """For each other member: its name, its process, and how long ago another had that name."""
+    for name, process in processes.items():
         ages_ms = [server.ask("FCALL", old, 0, "witness", name, process) for old in libraries]
         ago_ms = min((age_ms for age_ms in ages_ms if age_ms >= 0), default=-1)
         if process != UNKNOWN_PROCESS or ago_ms >= 0:
             yield name, process, ago_ms
 
 
-def _earlier_libraries(server: Server) -> list[bytes]:
-    """The latest first, which has inherited from the others."""
+def earlier_libraries(server: Server) -> list[bytes]:
+    """The latest first, which has inherited from the others. A placeholder is none."""
     lists = server.ask_all([("FUNCTION", "LIST", "LIBRARYNAME", n) for n in EARLIER_FUNCTIONS])
-    return [name for name, found in zip(EARLIER_FUNCTIONS, lists, strict=True) if found]
+    return [
+        name
+        for name, found in zip(EARLIER_FUNCTIONS, lists, strict=True)
+        if found and any(function[1] == name for function in found[0][5])
+    ]

@@ -3,6 +3,13 @@
 local TESTIMONY_LIFE_MS = 3600 * 1000 -- so that the drift between two servers' clocks stays small
 local PASSED_OVER = 'passed over' -- in place of a process
 local members = {} -- by name
+local addresses = {} -- by name, of each primary that has been listed and not passed over since
+
+local function note_addresses(nodes)
+  for name, address in string.gmatch(nodes, '(%x+) (%S+:%d+)@%S* master ') do
+    addresses[name] = address
+  end
+end
 
 local function note(name, process, earlier_ms)
   local member = members[name] or {reached_ms = earlier_ms}
@@ -14,9 +21,9 @@ local function note(name, process, earlier_ms)
 end
 
 local function displaced_ago_ms(member)
-  local at_ms = member.process == PASSED_OVER and member.reached_ms or member.other_ms
-  if not at_ms or now_ms - member.since_ms > TESTIMONY_LIFE_MS then return -1 end
-  return math.max(0, now_ms - at_ms)
+  if member.process == PASSED_OVER then return math.max(0, now_ms - member.reached_ms) end
+  if not member.other_ms or now_ms - member.since_ms > TESTIMONY_LIFE_MS then return -1 end
+  return math.max(0, now_ms - member.other_ms)
 end
 
 -- An executor has reached process `arguments[3]` under the cluster name `arguments[2]`. Answers how
@@ -35,10 +42,21 @@ end
 function requests.pass_over(arguments)
   read_clock()
   for name in string.gmatch(arguments[3], '%x+') do members[name] = members[name] or {} end
+  for name in pairs(addresses) do members[name] = members[name] or {} end
   for name in pairs(members) do
-    if not find(arguments[2], name, 1, true) then note(name, PASSED_OVER) end
+    if not find(arguments[2], name, 1, true) then
+      note(name, PASSED_OVER)
+      addresses[name] = nil
+    end
   end
   return 0
+end
+
+-- Answers the name and address of each that may hold slots, though the cluster may have removed it.
+function requests.holders()
+  local answer = {}
+  for name, address in pairs(addresses) do answer[#answer + 1] = {name, address} end
+  return answer
 end
 
 -- Answers the name of each member that has been displaced, with how many milliseconds ago.
