@@ -7,7 +7,7 @@ from cluster import eventually
 from proxy import Proxy
 
 from kvpact import Reason
-from kvpact.timing import TERM_S
+from kvpact.timing import RECOVERY_S, TERM_S
 from tests.valkey.conftest import binary, start  # noqa: F401
 from tests.valkey.test_departures import migrate, remove
 from tests.valkey.test_moves import Address
@@ -85,6 +85,15 @@ def test_a_reset_of_the_statistics_after_a_backup_keeps_plain_keys(cluster, star
     replica = stored(cluster, store.url)
     server.ask("CONFIG", "RESETSTAT")
     assert finds(replica)
+
+
+@open_bug("K260")
+def test_a_server_that_restarts_behind_a_proxy_takes_plain_keys_in_time(cluster, start):
+    (server,) = start()
+    replica = stored(cluster, f"valkey://{cluster.enter_context(Proxy(server.address)).address}")
+    server.kill()
+    server.start()
+    eventually(lambda: all(replica.run("offload", KEYS, [0] * len(KEYS)).ok), RECOVERY_S)
 
 
 @open_bug("K6")

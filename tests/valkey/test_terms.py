@@ -57,7 +57,7 @@ def test_old_links_serve_nothing_that_another_server_has_replaced(
         assert old.holds(1, "newer")
 
 
-def test_a_restarted_server_takes_placed_keys_at_once_and_plain_ones_in_time(cluster, start, join):
+def test_a_restarted_server_takes_placed_keys_at_once_and_plain_ones_later(cluster, start, join):
     (server,) = start()
     replica = join(cluster.enter_context(Proxy(server.address)).address)
     server.kill()
@@ -65,7 +65,7 @@ def test_a_restarted_server_takes_placed_keys_at_once_and_plain_ones_in_time(clu
     began_s = time.monotonic()
     eventually(lambda: all(replica.run("offload", replica.run("match", [b"a"]).keys, [0]).ok))
     assert time.monotonic() - began_s < TERM_S
-    write(replica, "after")
+    eventually(lambda: all(replica.run("offload", KEYS, [0] * len(KEYS)).ok), 2 * NEWCOMER_S)
     assert TERM_S < time.monotonic() - began_s < NEWCOMER_S + 2.5
 
 
