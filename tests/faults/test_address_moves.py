@@ -75,6 +75,26 @@ def test_a_server_that_comes_back_serves_nothing_that_was_replaced(cluster, witn
     assert all(reload(reader))
 
 
+@pytest.mark.parametrize("neighbour_misses", ["the reader", "the writer"])
+def test_a_neighbour_that_was_away_still_hears_of_two_servers(cluster, neighbour_misses):
+    """The address leads the reader to one, and the writer to the other."""
+    a, b, neighbour = (cluster.node("64MiB", "--fixed-address") for _ in range(3))
+    proxy = cluster.enter_context(Proxy(a.address))
+    options = {"ranks": 1, "slots": len(KEYS), "store": f"{proxy.address},{neighbour.address}"}
+    store(reader := cluster.replica(**options), "old")
+    neighbour.kill()
+    proxy.target = b.address
+    if neighbour_misses == "the reader":
+        neighbour.start()
+        reload(reader)
+    writer = cluster.replica(**options, ready=False)
+    if neighbour_misses == "the writer":
+        eventually(lambda: Reason.ABSENT in writer.run("lookup", KEYS).reasons)
+        neighbour.start()
+    store(writer.wait_ready(), "new")
+    eventually(lambda: all(reload(reader)) and all(reader.holds(slot, "new") for slot in SLOTS))
+
+
 def test_a_link_that_breaks_after_a_restart_costs_no_block(cluster):
     node, other = cluster.node(), cluster.node()
     proxy = cluster.enter_context(Proxy(node.address))

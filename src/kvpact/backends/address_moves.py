@@ -39,10 +39,11 @@ class Notes:
         self._indexes = {node: index for index, node in enumerate(nodes)}
         self._memory = memory
 
-    def neighbours(self, node: str) -> list[str]:
+    def neighbours(self, node: str, direction: int = 1) -> list[str]:
+        """With -1, those whose neighbour it is."""
         nodes, index = self._nodes, self._indexes[node]
         steps = range(1, min(NEIGHBOURS + 1, len(nodes)))
-        return [nodes[(index + step) % len(nodes)] for step in steps]
+        return [nodes[(index + direction * step) % len(nodes)] for step in steps]
 
     def met(self, node: str, server: bytes, clock_s: float) -> float | None:
         """Note that the server answered then. Returns when another one last did."""
@@ -67,6 +68,7 @@ class AddressMoves:
         self._clients: dict[str, NativeClient] = {}  # that the executor has
         self._has_work = False
         self._reached: set[str] = set()  # the nodes that it has ever had a link to
+        self._met: dict[str, tuple[bytes, float]] = {}  # whom each open link has met, and when
         self._asking: dict[str, tuple[float, list[NativeClient]]] = {}  # until when, and whom
         self._visits: dict[NativeClient, float] = {}  # to neighbours not in use; until when
 
@@ -96,6 +98,7 @@ class AddressMoves:
         if client not in self._visits:
             self._reached.add(client.node)
             self._states.read(client, partial(self._look_for_moves, client, server))
+            self._report_again(client)
 
     def served(self, node: str, server: bytes, asked_s: float) -> None:
         self._notes.met(node, server, asked_s)
@@ -136,6 +139,7 @@ class AddressMoves:
         if self._visits.pop(client, None) is None:
             del self._clients[client.node]
             self._asking.pop(client.node, None)
+            self._met.pop(client.node, None)
 
     def _displace(self, own: NativeClient, other_s: float) -> None:
         """The node acts on this before any later request of the link."""
@@ -149,8 +153,17 @@ class AddressMoves:
         if asking := self._asking.get(node):  # it lives, so its reply is worth the wait
             self._asking[node] = (self._network.loop.now + OVERDUE_S, asking[1])
 
+    def _report_again(self, neighbour: NativeClient) -> None:
+        """It may have been away for the first report, and it tells only links that have asked."""
+        for node in self._notes.neighbours(neighbour.node, -1):
+            if node in self._met and neighbour not in self._asking.get(node, (0, []))[1]:
+                self._states.read(
+                    neighbour, partial(self._report, neighbour, node, *self._met[node])
+                )
+
     def _look_for_moves(self, own: NativeClient, server: bytes, reading: Reading) -> None:
         node, met_s = own.node, reading.asked_s
+        self._met[node] = server, met_s
         if (other_s := self._notes.met(node, server, met_s)) is not None:
             self._displace(own, other_s)
         asked = [self._reach(neighbour) for neighbour in self._notes.neighbours(node)]
