@@ -33,7 +33,7 @@ The term was first 2 s. It is now 3.5 s, the least that outlasts a pause of 3 s 
 takes plain writes after 3.9 s, and `wait_ready`, which must cover that, waits 6 s for starting nodes in place of 5. A data
 directory keeps each term's end, so a restart within it loses nothing. The file needs no sync: an old copy has run out.
 
-It has since become 6.5 s, and single dials no longer count: see [K13](bugs/K13-pause-behind-a-name.md) and
+It has since become 10.8 s, and neither single dials nor those that find nobody count: see [K13](bugs/K13-pause-behind-a-name.md) and
 [K2](bugs/K2-address-returns-for-a-moment.md).
 
 A directory of release 0.2 has plain keys under their bare ids. The first term after the upgrade takes those over, unless

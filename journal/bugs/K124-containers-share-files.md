@@ -7,9 +7,17 @@
 **Cause.** The files in `/dev/shm` were named by port and IP address alone.
 
 **Fix.** A node holds a seat at its address, by a lock on a byte of the folder, and names its files after it. A directory
-remembers its seat. A node leaves the witness of another network alone if that node runs, or if it resumes itself.
+remembers its seat. It keeps that seat while it is down.
+
+A container that started empty while another was down used to be taken for its stand-in at once, and took its witness away. It now only
+notes that *rival*, until both have run at the same time. Terms, etcd and `--fixed-address` cover a stand-in already, and placed keys
+need no cover. So it acts only before a retirement, or a plain write at its own address. If that came by loopback, the rival may still
+resume in its old network, whose callers are others.
 
 **Test.** `tests/store/test_witness.py`.
 
-**Cost.** A container that starts empty while another with its address is down still takes that one's place: it
-cannot be told from a replacement, which must. Nodes with no directory may swap seats if both are down.
+**Cost.** A container whose directory is thrown away may leave a few small files until the next reboot.
+
+**What is left.** Callers use the same inner address for both, one takes such a write while the other is down, and that one returns in
+a new network or is not on loopback. A pod that goes from one directory to another and back, with its callers, does exactly that, and must
+miss. Nodes with no directory may swap seats if both are down.

@@ -18,3 +18,4 @@ session of its own, and one that is adopted from within its session, as by a con
 **Looked at again.** A node that `setsid` started, and whose parent has gone, has the same parent, session, environment
 and descriptors as one that a service manager started in a session of its own. The first must end and the second must
 not. Only a parent that names itself could tell them apart, and that would be a new flag.
+kvpact's own commands start no node in a session of its own.

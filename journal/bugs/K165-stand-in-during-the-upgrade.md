@@ -18,5 +18,4 @@ the monotonic clock on the test machine, which is far less than a move takes.
 the old keys.
 
 **Cost.** Behind a name or a proxy, the plain keys of a 0.1 or 0.2 directory start empty at the upgrade,
-unless the node has `--fixed-address`. So K59, a restart during that upgrade, is no longer a case of its own:
-it is part of K13.
+unless the node has `--fixed-address`. That is [K59](K59-plain-keys-of-0.2.md).

@@ -10,16 +10,21 @@ the node's own.
 
 **Fix.** Dials count only once they have found the same for over 0.8 s, which is the longest gap that a newcomer
 overlooks. A return that is long enough to renew A's term is thus long enough to begin B's wait again. Dials that
-find nobody no longer let a node serve: they only let it go on with its old keys if it finds itself within 10.8 s.
+find nobody count for nothing, now that a term outlasts a break of 10 s ([K13](K13-pause-behind-a-name.md)).
+
+An executor told a node's neighbours of it only once. One that was away then, or restarted later, never warned a link that stayed
+open to the other node. The executor now reports again on each new link to a neighbour.
 
 **Test.** `tests/membership/test_simulated_moves.py`, with a new fault that aims such a return at the end of a cut.
 Before, 37 of 100 seeds had two owners; now 0 of 1,500 have. The rule that a silent dial counts only if later ones
-connect has gone, with its planted bug: a streak of 0.8 s implies it.
+connect has gone, with its planted bug: a streak of 0.8 s implies it. The simulation also has a firewall that turns away
+only one node's dials. `tests/faults/test_address_moves.py` has the neighbour that was away.
 
-**Cost.** A node that never runs for 0.8 s on end loses its term after 6.5 s.
+**Cost.** A node that never runs for 0.8 s on end loses its term after 10.8 s. Up to two more reports on each new link.
 
 **What is left.** An address that leads different callers to different places. Let it lead A and one replica to A, and
 B and another replica to B, with no other node in reach. Each pair sees exactly a healthy store of one node, in which
 it must hit. No message passes between the pairs, so no rule can make one of them miss. That holds for a node's own IP
 address too. Where a neighbour of the list is in reach of both, it tells them ([address-moves.md](../address-moves.md)).
-A firewall that turns away only A's dials, while B takes over and leaves again within 10.8 s, is a case of this.
+A lease from a majority of the list would close this for longer lists. But a node must serve while all the others are down
+(promise 7), and then it is again alone with its callers. The neighbours' word also comes a moment after the write.

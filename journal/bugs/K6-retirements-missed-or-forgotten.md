@@ -26,4 +26,19 @@ of such a node, or `kvpact drain --gone`, by which the operator says that it is 
 
 **Cost.** For a dead node, `retire` exits with 1 until the drain has `--gone`.
 
-**What is left.** A listed node whose machine has rebooted with no disk equals a new one.
+## A listed node that has lost its files
+
+An independent test of the store node found that, after a reboot, a straggler stored blocks of a retired generation, and they hit.
+
+**Fix.** An executor gathers the retirements of every node that it dials, and of that node's neighbours, and gives a node
+those that it lacks. Equal lists are told by their sum, so they cost no bytes. That left a power cut of all machines, which was
+held to equal a new store. It does not, if they have disks: each node now copies its list to the cache folder. The copy counts only after
+a reboot, so emptying a node still begins a new store.
+
+**Test.** `tests/faults/test_news_of_nodes.py`, and `tests/store/test_reboots.py`, which gives a real node another boot's id.
+
+**Cost.** One emptied node no longer takes a retirement back, and a node that is in two lists passes its retirements to both
+([K212](K212-retirements-of-another-store.md)). One `fsync` for each retirement, in the node's loop.
+
+**What is left.** All nodes in an executor's reach have lost their disks too, or `/dev/shm` and their directories with no reboot, and
+it has met no other since the retirement. That is how a new store begins, which must take the generation. [Valkey](K6-valkey-forgets-retirements.md) has its own part.

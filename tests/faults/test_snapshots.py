@@ -8,8 +8,9 @@ import time
 
 import pytest
 from cluster import eventually
-from durable import files_of, remove_files_of, restart
+from durable import durable_node, files_of, remove_files_of, restart
 from losing_time import losing_time
+from proxy import Proxy
 from raw import RawClient
 
 from kvpact import Reason
@@ -88,3 +89,20 @@ def test_a_node_whose_own_date_is_wrong_keeps_its_blocks_at_an_upgrade_and_after
     for _ in range(2):
         restart(node)
         assert finds(replica, KEY)
+
+
+@pytest.mark.slow
+def test_a_callers_steady_lead_is_no_pause_at_a_restart(cluster, tmp_path):
+    node = durable_node(cluster, tmp_path)
+    proxy = cluster.enter_context(Proxy(node.address))
+
+    def call_from_ahead():
+        with RawClient(node.address) as client:
+            client.ask(AskState(1, time.time() + 60))
+
+    call_from_ahead()
+    replica = cluster.replica(ranks=1, slots=1, store=proxy.address)
+    assert all(replica.run("offload", KEY, [0]).ok)
+    restart(node)
+    call_from_ahead()
+    assert finds(replica, KEY)

@@ -121,3 +121,11 @@ def test_a_node_outlives_a_full_disk_that_needs_new_space_for_each_write(
     is_alive = node.process.poll() is None
     node.kill()
     assert is_alive
+
+
+@known("K212")
+def test_a_node_that_keeps_its_address_takes_no_retirement_to_another_list(cluster):
+    retire(spare := cluster.node(), OLD)
+    other = cluster.node()
+    cluster.replica(ranks=1, store=f"{spare.address},{other.address}").close()
+    assert not is_retired(other, OLD)

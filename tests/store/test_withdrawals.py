@@ -1,6 +1,5 @@
 """A node drops a withdrawn write in whatever state it is."""
 
-from math import inf
 from random import Random
 from types import SimpleNamespace
 
@@ -25,12 +24,9 @@ def test_a_withdrawal_may_overtake_the_verdict(cluster, own_stamp):
 
 
 def test_a_plain_key_keeps_its_name_for_a_drop_while_its_term_is_suspended():
-    def terms_at(now):
-        network = SimpleNamespace(clock=lambda: now, rng=Random(0))
-        keeper = SimpleNamespace(terms={"node:1": SavedTerm(b"s" * 16, until_s=5, kept_s=inf)})
-        return Terms(network, b"", lambda _: None, keeper)
-
-    assert terms_at(6).names("node:1", [BLOCK]) == [NOT_SERVED]
-    assert terms_at(6).names("node:1", [BLOCK], to_drop=True) == terms_at(4).names(
-        "node:1", [BLOCK]
-    )
+    network = SimpleNamespace(clock=lambda: 4, rng=Random(0))
+    keeper = SimpleNamespace(terms={"node:1": SavedTerm(b"s" * 16, until_s=5)})
+    terms = Terms(network, b"", lambda _: None, keeper)
+    name, network.clock = terms.names("node:1", [BLOCK]), lambda: 6
+    assert terms.names("node:1", [BLOCK]) == [NOT_SERVED]
+    assert terms.names("node:1", [BLOCK], to_drop=True) == name != [NOT_SERVED]

@@ -1,0 +1,17 @@
+# K212: a spare spread another store's retirements through a fixed list
+
+**Found by.** An independent test of the operator's tools.
+
+**How it showed.** A spare took a dead node's address. Its directory had served a store that retired the same name. All nodes then dropped
+their live generation, and refused it for good.
+
+**Cause.** A node that starts empty keeps its directory's retirements, and executors pass any node's on ([K6](K6-retirements-missed-or-forgotten.md)).
+
+**Fix.** Those from before a directory came to its address are *foreign*, and the header counts them. The node refuses them, since a pod that has
+a new address may be in the same store. But it tells nobody of them, and logs how to be rid of them.
+
+**Test.** `tests/store/test_reboots.py`.
+
+**Cost.** If all nodes change their addresses, a node that joins later does not hear of the earlier retirements.
+
+**What is left.** A node that keeps its `--listen` and is put into another list. That is just how a list grows, and then its retirements must spread.
