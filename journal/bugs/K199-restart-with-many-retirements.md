@@ -8,6 +8,7 @@
 
 **Fix.** The reader starts from a long remembered list, and checks it by the count, as it does while it runs.
 
-**Test.** `tests/membership/test_retirements.py`.
+**Test.** `tests/membership/test_many_retirements.py` restarts three of four real nodes with 60,000 retirements, over a slow link
+to etcd. Without the fix they are evicted. The first script, with its 48 nodes, passes.
 
 **Cost.** None.
