@@ -6,11 +6,14 @@ from msgspec import structs
 from kvpact.membership.client import LOCKED_OUT, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.fence import MapFence
+from kvpact.membership.handover import Handover
 from kvpact.membership.history import Memory
 from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges
 from kvpact.membership.probes import Finding
 from kvpact.membership.rounds import Rounds
-from kvpact.membership.timing import CALL_TIMEOUT_S, RESTART_S, ROUND_S
+from kvpact.membership.timing import CALL_TIMEOUT_S, PIECE_S, RESTART_S, ROUND_S
+from kvpact.wire.links import Refusal
+from simulation.membership.shelf import Blocks, Shelf
 
 CLOCK_DRIFT = 0.02
 NAME = "store"
@@ -20,7 +23,8 @@ CUTS = ("held", "lost", "reset")  # what becomes of a call that is made during a
 
 class DataDirectory:
     def __init__(self, arena_id):
-        self.blocks, self.retired, self.memory = {}, set(), Memory()
+        self.blocks, self.retired, self.memory = Blocks(), set(), Memory()
+        self.in_doubt = {}  # by name, the write that awaits its verdict
         self.arena_id, self.clock_rate = arena_id, 0  # a machine's processes share a clock
 
     def retire(self, generation, most):
@@ -49,6 +53,9 @@ class Node:
         applicant = applicant._replace(arena_id=self.directory.arena_id)
         self.keeper = LeaseKeeper(applicant, memory, bool(directory), world.rng)
         self.directory.memory = self.keeper.memory
+        shelf, rng = Shelf(world, self.directory), world.copy_rng
+        self.handover = Handover(NAME, self.address, shelf, self, self.now, rng)
+        self.keeper.copied = lambda: self.handover.copied
         if last := self.keeper.remembered:
             held = self.keeper.permit, last.retired, last.map.store_id(NAME)
             self.keeper.resumes_s = self.now() + ROUND_S
@@ -124,6 +131,7 @@ class Node:
         self.directory.memory = self.keeper.memory
         self._sleep(0.001)
         store_id = snapshot.map.store_id(NAME) if snapshot.map else b""
+        self.handover.follow(snapshot, snapshot.is_from_etcd and not self.keeper.obstacle)
         self.fence.apply(self.keeper.lease, self.keeper.permit, snapshot.retired, store_id)
 
     def _connect(self, address, done):
@@ -144,6 +152,29 @@ class Node:
             and now >= max(self.cut_until_s, node.cut_until_s, node.paused_until_s)
         ]
         self.soon(0.003 if maps else CALL_TIMEOUT_S, done, maps[-1] if maps else b"")
+
+    def ask(self, giver, store_id, ask, done):
+        """For copies. Any process that has the address may answer, and either may be paused."""
+        world, rng, waiting = self.world, self.world.copy_rng, [done]
+
+        def finish(answer):
+            if waiting:
+                waiting.pop()(answer)
+
+        def answer(node):
+            if world.clock.now >= max(self.cut_until_s, node.cut_until_s):
+                self.soon(rng.uniform(0, world.piece_s), finish, node.handover.answer(ask))
+
+        nodes = [n for n in world.living() if (n.address, n.fence.store_id) == (giver, store_id)]
+        if node := rng.choice(nodes or [None]):
+            node.soon(rng.uniform(0, world.piece_s), answer, node)
+        self.soon(PIECE_S if node else 0.001, finish, Refusal("no answer", final=False))
+
+    def hang_up(self):
+        """An answer that is on its way still comes."""
+
+    def later(self, delay_s, call):
+        self.soon(delay_s, call)
 
     def _look(self, found):
         etcd, now = self.world.etcd, self.world.clock.now

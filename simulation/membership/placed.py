@@ -13,6 +13,7 @@ class PlacedKeys:
     def __init__(self, world, seed):
         self._world, self._rng = world, Random(f"placed {seed}")
         self.blocks = [self._rng.randbytes(16) for _ in range(BLOCKS)]
+        self.eviction_chance = EVICTION_CHANCE
         self._writes = count(1)
         self._last_stored = {}  # by key, which is a block and the id of its match's map
 
@@ -21,7 +22,7 @@ class PlacedKeys:
         for block in rng.sample(self.blocks, 2) if maps else ():
             matched_by, view = (rng.choice([maps[-1], rng.choice(maps)]) for _ in range(2))
             node, name = self._route(block, matched_by, view)
-            if name and writes and rng.random() < EVICTION_CHANCE:
+            if name and writes and rng.random() < self.eviction_chance:
                 node.directory.blocks.pop(name, None)
             elif name:
                 self._use(node, name, (block, matched_by.id), writes and rng.random() < 0.4)

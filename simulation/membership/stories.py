@@ -98,6 +98,56 @@ def _strike(world):
         world.join()
 
 
+def handovers(world):
+    """Nodes join and drain over slow links, while blocks are written and evicted, verdicts are
+    late, and anything else may happen."""
+    clock, rng = world.clock, world.rng
+    world.piece_s, world.verdict_s = rng.choice([0.05, 0.5]), rng.choice([1, 4, 20])
+    world.write_chance, world.eviction_chance = rng.choice([(0.4, 0.2), (0.05, 0.05)])
+    clock.run(FORMED_S)
+    world.traffic(2 * STORM_S, writes=True)
+    while clock.now < 2 * STORM_S:
+        clock.run(clock.now + rng.uniform(0, 5))
+        _join_or_drain(world)
+        clock.run(clock.now + rng.uniform(0, 3))
+        if clock.chance(0.3):
+            _strike(world)
+        elif clock.chance(0.3) and world.living():
+            world.restart(world.living()[-1], rng.random() / 2, clock.chance(0.5))
+
+
+def planned(world):
+    """Nodes join and drain, one upon the other, and lose no block. Nor does a short break."""
+    clock, rng = world.clock, world.rng
+    world.piece_s, world.verdict_s = rng.choice([0.001, 0.1]), rng.choice([0, 4])
+    world.write_chance = 0.05
+    clock.run(FORMED_S)
+    _require_service(world, "the store did not form")
+    world.placed.everywhere(world.snapshot().map, world.snapshot().map, write=True)
+    world.placed.eviction_chance = 0
+    world.traffic(STORM_S, writes=True)
+    while clock.now < STORM_S:
+        _join_or_drain(world)
+        clock.run(clock.now + rng.choice([0, rng.random(), rng.uniform(0, 5)]))
+        if clock.chance(0.2):
+            _silence(world, rng.choice(world.living()), rng.uniform(0, BREAK_S - 0.001))
+            clock.run(clock.now + BREAK_S + 2)
+    clock.run(clock.now + 3 * CALM_S)
+    _require_fair_shares(world)
+    current = world.snapshot().map
+    if not (world.everywhere(world.read, 0) and world.placed.everywhere(current, current, False)):
+        raise Violation("kept", "a join or a drain lost a block")
+
+
+def _join_or_drain(world):
+    staying = [node for node in world.living() if node.address not in world.snapshot().unwanted]
+    if len(staying) > world.rng.randint(1, 5):
+        world.drain(leaver := world.rng.choice(staying), gone=False)
+        world.clock.note("fault", "drain", leaver.address)
+    else:
+        world.join()
+
+
 def restore(world):
     """Some nodes leave after a backup, their blocks are written anew, and etcd is put back to the
     backup. Then they return, while the nodes that know better may be late, forgetful or dead."""
@@ -593,5 +643,6 @@ STORIES = {
         *(storm, restore, undone, nuisance, breaks, comeback),
         *(straggler, blackout, restart_in_blackout, last_map, unbroken, new_login),
         *(stand_in, stand_ins, freezes, swap, succession, usurpers),
+        *(handovers, planned),
     )
 }

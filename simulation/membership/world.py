@@ -10,7 +10,7 @@ from kvpact.identity import generation_id
 from kvpact.membership import succession
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.lease import Applicant
-from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, Change, retire
+from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, UNHEARD, Change, retire
 from kvpact.membership.timing import LEASE_OVER_S
 from kvpact.wire.store_messages import NEEDS_LEASE, dated
 from simulation.checks import Violation
@@ -46,6 +46,8 @@ class World:
         self._history = defaultdict(list)
         self.notes, self.notes_are_current = defaultdict(list), False  # memories, by address
         self._note_rng = Random(f"notes {seed}")
+        self.copy_rng, self.piece_s = Random(f"copies {seed}"), 0.001  # each way, at most
+        self.write_chance, self.eviction_chance, self.verdict_s = 0.4, 0.0, 0.0
         self.placed = PlacedKeys(self, seed)
         for _ in range(self.rng.randint(2, 5)):
             self.join()
@@ -107,8 +109,8 @@ class World:
         node.alive = False
         self.clock.after(down_s, self.start, node, with_blocks)
 
-    def drain(self, node):
-        self.operator.commit(Change(put={DRAIN + node.address: b""}))
+    def drain(self, node, gone=True):
+        self.operator.commit(Change(put={DRAIN + node.address: b"" if gone else UNHEARD}))
 
     def give_up_on_departed(self):
         """As `kvpact drain --gone` does, if plain keys wait for nodes that have no process."""
@@ -160,7 +162,13 @@ class World:
         self.placed.traffic(writes)
         for block in rng.sample(self.blocks, 4) if self.maps else ():
             if node := self._owner(rng.choice([self.maps[-1], rng.choice(self.maps)]), block):
-                action = self.write if writes and self.clock.chance(0.4) else self.read
+                action = (
+                    self.write if writes and self.clock.chance(self.write_chance) else self.read
+                )
+                if self.copy_rng.random() < self.eviction_chance:
+                    action = self.evict
+                elif action == self.write and self.verdict_s:
+                    action = self.write_slowly
                 node.soon(rng.random() / 100, action, node, block, self.clock.now)
         if self.clock.now < until_s:
             self.clock.after(TRAFFIC_GAP_S, self.traffic, until_s, writes)
@@ -173,9 +181,38 @@ class World:
             self.counts["stored"] += 1
         return bool(name)
 
+    def write_slowly(self, node, block, begun_s):
+        """Its ranks may agree that it has failed. The node hears of that later, or never."""
+        name, rng, directory = (
+            self._name(node, block, self.generation, begun_s),
+            self.copy_rng,
+            node.directory,
+        )
+        if not name or name in directory.in_doubt:
+            return
+        agreed_s, is_stored = self.verdict_s * rng.random() ** 4, rng.random() < 0.8
+        written = directory.in_doubt[name] = Written(begun_s, self.clock.now + agreed_s)
+        if is_stored:
+            self._history[block, self.generation].append(written)
+            self.counts["stored"] += 1
+
+        def settle():
+            del directory.in_doubt[name]
+            if self.eviction_chance and rng.random() < 0.05:  # its room was needed first
+                directory.blocks.pop(name)
+            elif is_stored:
+                directory.blocks[name] = written
+
+        self.clock.after(agreed_s + self.verdict_s * rng.random() ** 4, settle)
+
+    def evict(self, node, block, begun_s):
+        if (name := self._name(node, block, self.generation, begun_s)) in node.directory.blocks:
+            node.directory.blocks.pop(name)
+
     def read(self, node, block, begun_s, generation=None):
         generation = self.rng.randint(0, self.generation) if generation is None else generation
-        if not (served := node.directory.blocks.get(self._name(node, block, generation, begun_s))):
+        name = self._name(node, block, generation, begun_s)
+        if name in node.directory.in_doubt or not (served := node.directory.blocks.get(name)):
             return False
         for other in self._history[block, generation]:
             if served.reported_s < other.begun_s and other.reported_s < begun_s:

@@ -91,6 +91,30 @@ def test_a_home_is_asked_for_as_long_as_any_of_its_lanes_has_not_moved(seed):
     assert set(asked_counts[: len(heads)]) <= {1, 2} and max(asked_counts) <= MAX_DEPTH + 2
 
 
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        *((2, 3), (3, 2), (12, 13), (13, 12)),
+        pytest.param(
+            2, 12, marks=pytest.mark.xfail(reason="K187", strict=True, raises=AssertionError)
+        ),
+    ],
+)
+def test_a_home_is_still_asked_after_its_blocks_have_followed_their_range(before, after):
+    def past_homes():
+        owners = [store_map.nodes[index] for index in store_map.owners]
+        return PastHomes(owners, store_map.since, Groups(MIN_RANGES, WIDTH))
+
+    rng = Random(0)
+    store_map = storemap.first_map({f"n{n}": 1 for n in range(before)}, rng)
+    past = past_homes()
+    used = {head: past.homes(head)[0] for head in (rng.randbytes(8) for _ in range(2000))}
+    while changed := storemap.step(store_map, {f"n{n}": 1 for n in range(after)}, (), rng):
+        store_map = changed
+    past = past_homes()
+    assert all(set(used[head]) <= set().union(*past.homes(head)) for head in used)
+
+
 @pytest.mark.xfail(strict=True, reason="no walk asks about a run that begins among the hits")
 def test_a_chain_is_found_after_its_lost_fork_point_was_stored_again_with_a_part_of_it():
     nodes = Nodes(48)

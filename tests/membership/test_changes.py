@@ -86,7 +86,7 @@ def test_a_node_that_was_down_during_a_retire_never_serves_it_from_its_disk(stor
 
 
 @pytest.mark.slow
-def test_a_joining_node_ramps_up_and_only_its_share_misses(store):
+def test_a_joining_node_ramps_up_and_takes_only_its_share(store):
     store.nodes(3)
     replica = store.replica()
     store_all(replica, "a")
@@ -100,15 +100,14 @@ def test_a_joining_node_ramps_up_and_only_its_share_misses(store):
     assert sum(since > before.version for since in store.map.since) == RANGES // 4
 
     store.admin.wait_even(4, 30)  # until a node has read the last map, the one before looks settled
-    kept = settled_hits(replica, "a")
+    assert settled_hits(replica, "a") == len(KEYS)
     assert all(offload(replica, "b").ok)
     assert hits(replica, "b") == len(KEYS)
-    assert kept == len(KEYS) - newcomer.stats().blocks
+    assert 32 < newcomer.stats().published < 96
     assert [rank.stats().executor_pid for rank in replica.ranks] == pids
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="K187", strict=True, raises=AssertionError)
 def test_a_planned_join_loses_no_block(store):
     store.nodes(2)
     replica = store.replica()
@@ -119,7 +118,7 @@ def test_a_planned_join_loses_no_block(store):
 
 
 @pytest.mark.slow
-def test_ranges_that_come_back_after_a_drain_start_empty(store):
+def test_ranges_that_come_back_after_a_drain_bring_their_latest_writes(store):
     store.nodes(2)
     replica = store.replica()
     store_all(replica, "old")
@@ -127,10 +126,10 @@ def test_ranges_that_come_back_after_a_drain_start_empty(store):
     store.admin.wait_even(3, 30)
     store_all(replica, "new")
     assert hits(replica, "new") == len(KEYS)
-    moved = guest.stats().blocks
+    assert guest.stats().blocks
     assert main(["drain", guest.address, "--store", store.url]) == 0
     assert guest.process.wait(10) == 0
-    assert settled_hits(replica, "new") == len(KEYS) - moved
+    assert settled_hits(replica, "new") == len(KEYS)
     assert guest.address not in replica.ranks[0].stats().nodes
     assert all(offload(replica, "newer").ok)
 
@@ -154,7 +153,7 @@ def test_a_dead_node_is_replaced_in_time_and_its_old_blocks_stay_dead(
     while store.map.shares().get(victim.address, 0) < RANGES // 2:
         assert hits(replica, "new") > 64
     store.admin.wait_even(2, 30)
-    assert 64 < settled_hits(replica, "new") < 192
+    assert settled_hits(replica, "new") == len(KEYS)
 
 
 @pytest.mark.slow

@@ -105,6 +105,7 @@ def test_a_rank_tells_a_backups_nodes_that_they_have_been_replaced(store_alone, 
     restore = back_up(member, tmp_path)
     founder.kill()
     successor = store.node()
+    eventually(lambda: store.map.departed, 40)
     assert main(["drain", founder.address, "--gone", "--store", store.url]) == 0  # by mistake
     store_all(replica, "new", 40)
 

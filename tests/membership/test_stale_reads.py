@@ -111,7 +111,7 @@ def test_an_evicted_node_that_still_reads_the_old_map_serves_no_replaced_write(s
     assert hits(stale, "new") == 0
     proxy.thaw()
     store.admin.wait_even(2, 60)
-    assert 64 < settled_hits(current, "new") < 192
+    assert settled_hits(current, "new") == len(KEYS)
 
 
 def test_an_old_map_from_etcd_gets_nothing_of_a_moved_range_and_is_put_right(store, proxy):

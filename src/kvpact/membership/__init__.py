@@ -9,6 +9,7 @@
     probes     whether a silent node's process is gone
     editor     when the map changes
     fence      checks each block against the lease or the tenure
+    handover   how the blocks of a range that moves follow it, over the links of `couriers`
     etcd       snapshots and transactions, over the calls of `client`
     retired    its copy of the retired generations
     rounds     a node's loop over all of these; `agent` runs it on a thread
@@ -16,5 +17,5 @@
     finder     how an executor finds those
     admin      what operators do
 
-Only `client`, `agent`, `probes`, `finder` and `admin` use a socket, a file or a clock.
+Only `client`, `agent`, `probes`, `couriers`, `finder` and `admin` use a socket, a file or a clock.
 """

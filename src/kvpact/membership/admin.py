@@ -49,6 +49,8 @@ class Admin:
         def even(now: Snapshot) -> bool:
             if now.map is None or now.waiting or len(now.alive) != count:
                 return False
+            if now.copying:
+                return False
             return now.handed_over and storemap.is_even(now.map, now.capacities(sorted(now.alive)))
 
         self._wait(even, timeout_s, f"the store does not have {count} nodes with fair shares")
@@ -90,7 +92,7 @@ class Admin:
                     )
                 time.sleep(ROUND_S / 4)
                 continue
-            has_left = address in snapshot.unwanted - snapshot.unheard
+            has_left = address in snapshot.gone
             put = {DRAIN + address: b"" if gone or has_left else UNHEARD}
             if self._commit(Change(snapshot.unchanged(NODES + address, DRAIN + address), put)):
                 return
@@ -116,7 +118,9 @@ class Admin:
 
     def _wait(self, done: Callable[[Snapshot], bool], timeout_s: float, failure: str) -> None:
         deadline_s = time.monotonic() + timeout_s
-        while not done(self.snapshot()):
+        while not done(snapshot := self.snapshot()):
+            if snapshot.copying:  # which takes as long as the blocks need
+                deadline_s = time.monotonic() + timeout_s
             if time.monotonic() > deadline_s:
                 raise TimeoutError(f"after {timeout_s:g} s, {failure}")
             time.sleep(ROUND_S / 4)

@@ -16,8 +16,10 @@ from msgspec import structs
 
 from kvpact.identity import digest
 from kvpact.membership.client import Client, EtcdError
+from kvpact.membership.couriers import TcpCouriers
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.fence import Lease, MapFence, PlacedPermit
+from kvpact.membership.handover import Handover
 from kvpact.membership.history import Memory
 from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges, keep_while_loading
 from kvpact.membership.location import Location
@@ -42,6 +44,7 @@ from kvpact.notes import cache_path
 from kvpact.store.node import Node
 from kvpact.store.retired import RetiredCopy
 from kvpact.store.seats import FOLDER as WITNESSES
+from kvpact.store.shelf import Shelf
 from kvpact.wire.address import join_address, split_address
 from kvpact.wire.proofs import PROTOCOL_VERSION
 from kvpact.wire.tcp import TcpNetwork
@@ -129,6 +132,11 @@ class Agent:
         self._loop, self._fence = node.loop, MapFence(node.index, lease_clock, time.time)
         self._fence.on_trail = lambda trail: self._keeper.hear(trail, lease_clock())
         node.fence_with(self._fence, self._obstacle)
+        shelf, couriers = Shelf(node, network.rng), TcpCouriers(network)
+        self._handover = Handover(
+            self._location.name, address, shelf, couriers, lambda: self._loop.now, network.rng
+        )
+        node.copies, self._keeper.copied = self._handover.answer, lambda: self._handover.copied
         node.note_retired = self._note_retired
         if (last := self._keeper.remembered) and last.map:
             etcd.start_from(last.retired)
@@ -214,6 +222,7 @@ class Agent:
         if self._fence and not self._left:
             self._follow_retirements(snapshot)
             store_id = snapshot.map.store_id(self._location.name) if snapshot.map else b""
+            self._handover.follow(snapshot, snapshot.is_from_etcd and not self._keeper.obstacle)
             self._fence.apply(self._keeper.lease, self._keeper.permit, snapshot.retired, store_id)
             applied.set()
 

@@ -63,12 +63,17 @@ class MapEditor:
         # Nor does a drain wait for a node that is restarting or locked out.
         resting = self._resting_owners(snapshot, current) if draining else []
         takers = [node for node in wanted if node not in resting] or list(wanted)
-        state = (current.version, current.stamps[-1:], wanted, takers, silent, expected)
+        copying = [m for m in snapshot.copying if m.taker not in self._silences.locked_out()]
+        state = (current.version, current.stamps[-1:], wanted, takers, silent, expected, copying)
         self.busy = state != self._at_rest or bool(on_probation)
         if state == self._at_rest or now < self._step_s:
             return None
         capacities = snapshot.capacities([*takers, *expected])
-        if new := storemap.step(current, capacities, silent, self._rng, expected):
+        new = storemap.step(current, capacities, silent, self._rng, expected)
+        # Promise 6 gives a node that is back from an eviction no time to wait for copies.
+        is_urgent = not (wanted.keys() - silent).isdisjoint((*current.returning, *current.lost))
+        if new and (is_urgent or all(map(new.leaves_alone, copying))):
+            new = structs.replace(new, moves=(*filter(new.stands, snapshot.copying), *new.moves))
             return _publish_step(snapshot, current, new, _purpose(current, new, wanted))
         self._at_rest = state
         return None
@@ -110,8 +115,9 @@ class MapEditor:
             if node not in snapshot.unwanted
         }
         stopped = self._silences.stopped()
-        # Only a member that is to stay has blocks worth waiting for.
-        awaited = self._silences.awaited().intersection(current.nodes) - snapshot.unwanted
+        # A member that drains still has blocks to hand over, unless it is said to be gone.
+        awaited = self._silences.awaited().intersection(current.nodes) - snapshot.gone
+        awaited -= snapshot.unwanted.intersection(self._silences.locked_out())  # it never could
         overdue = [n for n in stopped if stopped[n] > planned.get(n, 0) and n not in awaited]
         victims = overdue[:MAX_VICTIMS]
         if not victims:

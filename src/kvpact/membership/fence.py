@@ -6,7 +6,8 @@ tenure (see `storemap`).
 
 The index knows a block by a name that depends on the era and on the map version that assigned the
 range. So a range that is lost and regained starts empty, even on a node that slept through both or
-kept its blocks on disk: the old blocks have no name left, and are evicted.
+kept its blocks on disk: the old blocks have no name left, and are evicted. Only its last owner's
+blocks follow it, as `handover` allows.
 """
 
 import struct
@@ -68,19 +69,19 @@ def salts_of(
     return _salts(store_map, store_map.plain_era, address, contents_id, open_before)
 
 
+def salt_of(contents_id: str, since: int, era: Era) -> bytes:
+    """Data directories hold blocks under these, so the recipe must not change."""
+    era_name = () if era.named_before_eras else (era.name,)
+    number = int.from_bytes(digest("tenure", contents_id, since, *era_name)) | 1
+    return number.to_bytes(ID_BYTES, "little")
+
+
 def _salts(
     store_map: StoreMap, era: Era, address: str, contents_id: str, open_before: float
 ) -> Sequence[bytes]:
     if address not in store_map.nodes:
         return Lease().salts
-    era_name = () if era.named_before_eras else (era.name,)
-
-    @cache
-    def salt(since: int) -> bytes:
-        """Data directories hold blocks under these, so the recipe must not change."""
-        number = int.from_bytes(digest("tenure", contents_id, since, *era_name)) | 1
-        return number.to_bytes(ID_BYTES, "little")
-
+    salt = cache(lambda since: salt_of(contents_id, since, era))
     own = store_map.nodes.index(address)
     return [
         salt(since) if owner == own and since < open_before else CLOSED

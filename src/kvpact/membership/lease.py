@@ -10,7 +10,7 @@ snapshot until it has a lease by another, and so does the next process at its so
          ^------- a lease's time without a snapshot, an eviction, or a restored etcd
 """
 
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 from dataclasses import replace
 from math import inf
 from random import Random
@@ -89,6 +89,7 @@ class LeaseKeeper:
         self.drained = False  # and etcd has been told, so the process should end
         self.resumes_s = inf  # when it serves by `remembered`, if etcd has not answered
         self.continuity = Continuity()
+        self.copied: Callable[[], int] = lambda: 0  # see `Handover`
         self._served_unasked = False
         self._trails: dict[Trail, float] = {}  # from ranks, and when each came
         self._node, self._resumed, self.rng = node, resumed, rng
@@ -249,6 +250,7 @@ class LeaseKeeper:
                 keeps_blocks=self._node.keeps_blocks,
                 protocol=self._node.protocol,
                 has_saved=False,
+                copied=0,
                 shm_id=self._node.shm_id,
                 follows=self._node.follows,
             )
@@ -362,6 +364,9 @@ class LeaseKeeper:
         if current and not snapshot.handed_over and saved < current.must_hear(address):
             record = structs.replace(record, applied=current.version, has_saved=True)
             return _rewrite(snapshot, address, record)
+        copied = self.copied()
+        if any(move.taker == address and move.version <= copied for move in snapshot.copying):
+            return _rewrite(snapshot, address, structs.replace(record, copied=copied))
         # The node says so itself, since its key under ALIVE would outlive it by two seconds.
         if record.on_probation and now >= self.probation_ends_s:
             return _rewrite(snapshot, address, structs.replace(record, on_probation=False))

@@ -7,7 +7,7 @@ from functools import cached_property, lru_cache
 from msgspec import DecodeError, Struct, json
 
 from kvpact.identity import ID_BYTES
-from kvpact.membership.storemap import StoreMap, decode_map
+from kvpact.membership.storemap import Move, StoreMap, decode_map
 
 MAP = "map"
 OPENED = "opened"  # the last handover whose givers have all let go, and then perhaps NEEDS
@@ -46,6 +46,7 @@ class NodeRecord(Struct, frozen=True, rename={"socket_id": "seat", "contents_id"
     has_saved: bool = True  # its memory has the version `applied`, which registering does not do
     shm_id: str = ""  # see `Applicant`; empty up to release 0.5
     follows: str = ""  # likewise
+    copied: int | None = None  # as `Handover.copied`; None up to release 0.5, which copies nothing
 
 
 class Waiting(Struct, frozen=True):
@@ -91,6 +92,30 @@ class Snapshot:
     def handed_over(self) -> bool:
         """Whether the ranges of the last handover may be served."""
         return self.map is None or self.map.handover in (0, self.opened)
+
+    @property
+    def is_from_etcd(self) -> bool:
+        """Or else it was made of a map that a node had saved."""
+        return self.revisions.get(MAP) != 0
+
+    @cached_property
+    def copying(self) -> list[Move]:
+        """The moves whose takers may still be fetching blocks, as far as its records tell."""
+        if self.map is None:
+            return []
+        takers = {n: r.copied for n, r in self.records.items() if not r.away_s}
+        return [
+            move
+            for move in self.map.moves
+            if (copied := takers.get(move.taker)) is not None
+            and copied < move.version
+            and self.map.stands(move)
+        ]
+
+    @property
+    def gone(self) -> frozenset[str]:
+        """The drained nodes that have stopped serving, or that the operator has given up on."""
+        return self.unwanted - self.unheard
 
     @property
     def draining(self) -> frozenset[str]:

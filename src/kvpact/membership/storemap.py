@@ -12,7 +12,7 @@ no lease is needed. models/tenure.pml checks this.
 import heapq
 import struct
 import zlib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from functools import lru_cache
 from math import ceil, floor
@@ -52,6 +52,25 @@ class Departed(Struct, frozen=True):
     stopped: bool
 
 
+class Move(Struct, frozen=True):
+    """Ranges whose blocks follow them: see `handover`."""
+
+    by: bytes  # the id of the map that moved them
+    giver: str
+    taker: str
+    since: int  # the version that had assigned them to the giver
+    ranges: tuple[int, ...]
+    of: int  # so many ranges, which that map had
+
+    def __post_init__(self) -> None:
+        if len(self.by) != MAP_ID.size or not all(0 <= index < self.of for index in self.ranges):
+            raise ValueError("a move does not add up")
+
+    @property
+    def version(self) -> int:
+        return int(MAP_ID.unpack(self.by)[0])
+
+
 class StoreMap(Struct, frozen=True):
     version: int
     nodes: tuple[str, ...]  # the members; one that has just come or is about to go owns nothing
@@ -70,6 +89,8 @@ class StoreMap(Struct, frozen=True):
     seized: int = 0  # the last version that took ranges from a node which may not know it
     elders: tuple[str, ...] | None = None  # see `succession`; None up to release 0.5
     departed: tuple[Departed, ...] = ()  # likewise
+    moves: tuple[Move, ...] = ()  # of this era; a step leaves out those that have ended
+    returning: tuple[str, ...] = ()  # were evicted and let back in, and lack some of their share
 
     def __post_init__(self) -> None:
         count = len(self.owners)
@@ -81,6 +102,8 @@ class StoreMap(Struct, frozen=True):
             raise ValueError("the map has no stamp")
         if len(self.tenures) not in (0, len(self.nodes)):
             raise ValueError("a node has no tenure")
+        if any(move.of > count for move in self.moves):
+            raise ValueError("a move has too many ranges")
 
     @property
     def id(self) -> bytes:
@@ -105,6 +128,16 @@ class StoreMap(Struct, frozen=True):
         if self.seized >= self.handover:
             return self.seized
         return self.handover if node in self.givers else 0
+
+    def stands(self, move: Move) -> bool:
+        """Whether its giver is still a member, and its taker still has any of those ranges."""
+        version = move.version
+        return move.giver in self.nodes and any(self.since[i] == version for i in move.ranges)
+
+    def leaves_alone(self, move: Move) -> bool:
+        """Whether this version has neither let the giver go, nor moved those ranges on."""
+        halves = (self.since[index :: move.of] for index in move.ranges)
+        return move.giver in self.nodes and not any(self.version in each for each in halves)
 
     def descends_from(self, version: int, stamp: int) -> bool:
         """Whether that map is this one, or one of the recent ones that led to it."""
@@ -174,6 +207,7 @@ def begin_era(old: StoreMap, rng: Random, keep_blocks: bool = False) -> StoreMap
     era = rng.randbytes(12).hex()
     past = tuple(filter(None, (*old.past_eras, old.era)))[-MAX_ERAS:]
     new = structs.replace(next_version(old, rng), first_era=old.origin or era, past_eras=past)
+    new = structs.replace(new, moves=())
     return structs.replace(new, era=era, named_before_eras=keep_blocks, kept_era=None)
 
 
@@ -248,9 +282,13 @@ def step(
     draft.even_out([node for node in old.nodes if node in draft.held and node not in silent])
     for node in expected:
         del draft.held[node]
-    new = draft.finish((), rng)
-    if draft.givers:
-        return structs.replace(new, handover=new.version, givers=tuple(sorted(draft.givers)))
+    new = structs.replace(draft.finish((), rng), moves=())
+    back = (node for node in (*old.returning, *old.lost) if node in draft.held)
+    new = structs.replace(new, returning=tuple(n for n in back if draft.surplus(n) <= -1))
+    count = len(new.owners)
+    if moves := tuple(Move(new.id, *key, tuple(at), count) for key, at in draft.moved.items()):
+        givers = tuple(sorted({move.giver for move in moves}))
+        return structs.replace(new, handover=new.version, givers=givers, moves=moves)
     return None if (new.nodes, len(new.owners)) == (old.nodes, len(old.owners)) else new
 
 
@@ -269,7 +307,7 @@ def _fair(capacities: Capacities, ranges: int) -> dict[str, float]:
 class _Draft:
     def __init__(self, old: StoreMap, capacities: Capacities, ranges: int) -> None:
         self.held: dict[str, list[int]] = {node: [] for node in (*old.nodes, *capacities)}
-        self.givers: set[str] = set()
+        self.moved = defaultdict[tuple[str, str, int], list[int]](list)  # as in `Move`
         self._old = old
         self._fair = _fair(capacities, ranges)
         owners = old.owners * (ranges // len(old.owners))
@@ -287,7 +325,7 @@ class _Draft:
     def move(self, giver: str, taker: str) -> None:
         index = self.held[giver].pop()
         self.held[taker].append(index)
-        self.givers.add(giver)
+        self.moved[giver, taker, self._since[index]].append(index)
         self._since[index] = self._old.version + 1
 
     def even_out(self, nodes: list[str]) -> None:

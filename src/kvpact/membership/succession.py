@@ -86,7 +86,7 @@ def _departed(address: str, record: NodeRecord | None) -> Departed:
 
 def _is_gone(node: Departed, snapshot: Snapshot, records: Iterable[NodeRecord]) -> bool:
     """Whether it can never answer a roll call with the memory that it had."""
-    if node.address in snapshot.unwanted - snapshot.unheard:
+    if node.address in snapshot.gone:
         return True
     return (node.stopped and not node.keeps_blocks) or any(_ends(r, node) for r in records)
 

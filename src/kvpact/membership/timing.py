@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from kvpact.timing import RECOVERY_S
+from kvpact.timing import RECOVERY_S, VERDICT_S
 from kvpact.wire.store_messages import CLOCK_TOLERANCE
 
 ROUND_S: Final = 0.4
@@ -33,6 +33,14 @@ ROLL_CALL_S: Final = 2 * RECOVERY_S
 in a row fit in it."""
 OBJECTION_S: Final = 2 * CALL_TIMEOUT_S + ROUND_S
 """A node that is up has reached an etcd that is back by then, past two silent members."""
+PIECE_S: Final = 2.0
+"""A giver has this long to send one piece of a handover, which needs a link of 1 Mbit/s."""
+SHORTEST_REST_S: Final = 0.01
+"""A taker saves its rests up until they are this long, since a timer is not much finer."""
+UNSETTLED_S: Final = RECOVERY_S + VERDICT_S
+"""A giver waits this long for the verdicts on its last writes, which outlasts a short break."""
+SILENT_GIVER_S: Final = RECOVERY_S + 2 * PIECE_S
+"""A taker waits this long for a giver that does not answer, which does so too."""
 
 assert LONGEST_ROUND_S < CALL_TIMEOUT_S, "every node has read a new map within a call's time"
 assert CALL_TIMEOUT_S < ALIVE_TTL_S - LONGEST_ROUND_S, "a call lost as a break ends evicts no node"

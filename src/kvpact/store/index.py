@@ -23,10 +23,12 @@ from math import inf
 from msgspec import Struct
 
 from kvpact import codes
+from kvpact.sizes import MAX_KEYS
 from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.claims import Claims
 from kvpact.store.orphans import Orphans
 from kvpact.store.published import Published, Stretch
+from kvpact.store.ranking import depth_at
 from kvpact.store.room import Room
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
 from kvpact.store.staging import NOT_SERVED, STAGING_POSITIONS, Staging, Writes
@@ -372,6 +374,32 @@ class Index:
             self.settle(tag, codes.whole(codes.REPLICA_INCOMPLETE))
         return by_all
 
+    def adopt(self, arrival: Arrival, depth: int, is_wanted: Callable[[bytes], bool]) -> None:
+        """Publish another node's copies, which lie whole in the arena. They count as older than
+        every write in doubt. `is_wanted` is asked last, since making room may drop such a write."""
+        staging = arrival.staging
+        self.broken_off(arrival)
+        self.order += 1
+        saved = [
+            writes
+            for writes in staging.distinct_writes()
+            if self._room.save(staging, writes, self.order, self.clock_s)
+        ]
+        for writes in self._close(staging):
+            kept = [writes in saved and is_wanted(block) for block in writes.ids]
+            lost = staging.select(writes, [not keep for keep in kept])
+            self._forget(lost.entries)
+            self._room.free(staging, lost)
+            if any(kept):
+                segment = staging.segment(staging.select(writes, kept))
+                segment.depth = min(depth, depth_at(MAX_KEYS))
+                self.published.add([segment], self.clock_s)
+
+    def unsettled(self) -> set[bytes]:
+        """The blocks with a write that has begun, and has no verdict."""
+        stagings = self._by_tag.values()
+        return {block for each in stagings for w in each.distinct_writes() for block in w.ids}
+
     def expire(self, now: float) -> None:
         """Drop the incomplete writes of offloads that have long been silent."""
         while self._stagings:
@@ -448,7 +476,10 @@ class Index:
             self._persistence.count_write()
 
     def withdraw_in_doubt(self, block: bytes, stamp: int) -> None:
-        """A withdrawal may overtake the write's verdict, which must then publish nothing."""
+        """A withdrawal may overtake the write's verdict, which must then publish nothing.
+        It may also overtake the write's copy, which must then be refused."""
+        if self.published.on_loss:
+            self.published.on_loss([block])
         for writes in self._in_doubt.get(block, ()):
             if first_stamp(writes.tag) + writes.positions[writes.ids.index(block)] == stamp:
                 self._abandon(self._by_tag[writes.tag])

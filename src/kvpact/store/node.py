@@ -37,8 +37,10 @@ from kvpact.wire.store_messages import (
     RETIRED_A_PAGE,
     STARTING,
     WHO_ANSWERS,
+    AskCopies,
     AskState,
     Busy,
+    Copies,
     ExecutorGreeting,
     NodeGreeting,
     NodeStats,
@@ -121,6 +123,7 @@ class Node:
         # Is given retired generations before the node confirms them, to note for the next process.
         self.note_retired: Callable[[list[bytes]], None] = lambda _: None
         self.outdate_rivals: Callable[[bool], None] | None = None  # if it has any; see rivals.py
+        self.copies: Callable[[AskCopies], Copies] = lambda _: Copies(ready=False)  # in a map
         self.clients = Clients()
         self.uses = Uses()
         self.waiters: list[Waiter] = []

@@ -7,7 +7,7 @@ first for the blocks that it is asked about.
 """
 
 from array import array
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import compress
@@ -80,6 +80,8 @@ class Published:
         self.retired: set[bytes] = set()
         self.retired_sum = 0  # their XOR
         self.work = 0  # so far
+        # Is told of each block that goes, or whose write goes before it was published.
+        self.on_loss: Callable[[list[bytes]], None] | None = None
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
         self.policy = Policy(capacity_bytes, int(memory_bytes * GHOSTS_SHARE), stats)
@@ -142,6 +144,23 @@ class Published:
                 start, stop = locate(segment.packed_ids, blocks, at)
                 yield at, segment, start, stop
                 at += stop - start
+
+    def scan(self) -> Iterator[list[Segment]]:
+        """All that stay meanwhile, a few at a time. None while it still reads saved records."""
+        while self._unread:
+            self._tidy_for(TURN_WORK)
+            yield []
+        runs, cursor = self._runs.some(0)
+        while runs:
+            yield [segment for run in runs for segment in run]
+            runs, cursor = self._runs.some(cursor)
+
+    def mark_forks(self, blocks: list[bytes]) -> None:
+        for block in blocks:
+            for segment in self._isolate([block]):
+                segment.branches = segment.branches or Branches()
+                segment.branches.is_fork = True
+                self._record_fork(segment)
 
     def add(self, segments: list[Segment], clock_s: float) -> None:
         """Publish one offload's blocks in place of their earlier writes."""
@@ -213,6 +232,8 @@ class Published:
         return reach
 
     def drop(self, blocks: list[bytes]) -> None:
+        if self.on_loss:
+            self.on_loss(blocks)
         for segment in self._isolate(blocks):
             self._remove(segment, remember=False)
 
@@ -405,6 +426,8 @@ class Published:
 
     def _remove(self, segment: Segment, remember: bool, evicted: bool = False) -> None:
         origin, count = segment.origin, segment.count
+        if self.on_loss:
+            self.on_loss(segment.ids)
         if self._persistence:
             self._persistence.remove(segment.entries)
         self.policy.remove(segment, remember, evicted)

@@ -25,6 +25,7 @@ from kvpact.wire.store_messages import (
     Abstain,
     Answer,
     Ask,
+    AskCopies,
     AskIdentities,
     AskMap,
     AskState,
@@ -149,6 +150,8 @@ class Session:
                 if node.followers is None:
                     raise ProtocolError("a node of a fixed list has no map")
                 node.followers.ask(self, request.known_map_id, request.trail)
+            case AskCopies():
+                self.send(node.copies(request))
             case Ping():
                 self.answer(Answer(request.id))
             case Echo():

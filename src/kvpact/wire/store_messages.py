@@ -21,6 +21,7 @@ SUCCESSOR_BYTES = 4
 TICKETS = 1 << 12
 CLOCK_TOLERANCE = 1.05  # for the rates of two machines' clocks
 RETIRED_A_PAGE = 4096
+PIECE_BYTES = 256 << 10  # of blocks, in one answer of a handover
 MAX_HOLD_TAGS = 1024
 MAX_DESCRIPTION_CHARACTERS = 1024
 MAX_LISTED_IDENTITIES = 1024  # in one answer; each answer costs the node a pass over them all
@@ -412,6 +413,43 @@ class MapNews(Tagged, tag=41):
     packed_map: bytes  # empty if it is the known one
 
 
+class AskCopies(Tagged, tag=42):
+    """From a range's new owner to its last one. The answer is a `Copies`."""
+
+    moved_by: Annotated[bytes, Meta(max_length=8)]  # the id of the map that moved it
+    taker: Address
+    listing: int = 0  # as last answered. With any other, the giver begins its list again
+    start: Annotated[int, Meta(ge=0, le=1 << 48)] = 0  # in that list
+    offset: Annotated[int, Meta(ge=0)] = 0  # in that block
+
+
+class Piece(Plain):
+    """Some whole blocks of one offload, or a part of one."""
+
+    generation: Id
+    identity: Id
+    block_bytes: Annotated[int, Meta(ge=1, le=MAX_RANKS * MAX_SLICE_BYTES)]
+    ranks: Annotated[int, Meta(ge=1, le=MAX_RANKS)]
+    depth: Annotated[int, Meta(ge=0)]  # in their chain, as eviction counts it
+    ids: Blocks
+    stamps: Stamps
+    sums: bytes  # array("Q"), with one for each rank of each block
+    forks: bytes  # for each block, whether it is a fork point
+    offset: Annotated[int, Meta(ge=0)]
+    data: bytes
+
+
+class Copies(Tagged, tag=43):
+    ready: bool = True  # the giver has served by that map
+    wait: bool = False  # for another taker's turn, or for a verdict
+    done: bool = False
+    listing: int = 0
+    first: int = 0  # where in the list this answer begins
+    next: int = 0  # and where the next should, once the pieces' blocks are whole
+    # Each after its era: 1 for placed keys that have outlived theirs, and otherwise 0.
+    pieces: list[tuple[Annotated[int, Meta(ge=0)], Piece]] = []
+
+
 class Answer(Tagged, tag=10):
     id: int
     codes: bytes = b""
@@ -478,5 +516,5 @@ HIT_RATIOS = {
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
 BlockRequest = WriteRequest | Get | Lookup | Walk | Release | Withdraw | Drop
 ListRequest = AskState | Retired | Seen | Displaced
-NodeRequest = Ping | Echo | Identify | Retire | AskStats | AskIdentities | AskMap
+NodeRequest = Ping | Echo | Identify | Retire | AskStats | AskIdentities | AskMap | AskCopies
 Request = BlockRequest | ListRequest | NodeRequest

@@ -1,8 +1,8 @@
 """Where runs may lie in a store whose map changes. Pure: no I/O and no clock.
 
 A run's second home is its first candidate on another node than the first home, and so depends on
-the map. A block never moves, so a walk also asks each candidate that can have been the second home
-under an earlier map, as far as the ranges that have kept their owner since can tell.
+the map. A block never changes its place, so a walk also asks each candidate that can have been the
+second home under an earlier map, as far as the ranges that have kept their owner since can tell.
 """
 
 from bisect import bisect
@@ -33,8 +33,10 @@ class PastHomes:
         deepest = self._depth(self._owning_from[-1])
         current = [place for place in asked if places.index(place) <= deepest]
         for depth, place in enumerate(places[: MAX_DEPTH + 1]):
-            # Nothing that was stored at this home before this version is still there.
-            version = min([owner(since, lane) for lane in self._groups.lanes(place)])
+            # Blocks follow their range, and so may be of any age. But a home that is deeper than
+            # writers now go is asked only for those that never moved, or walks would stay costly.
+            lanes = self._groups.lanes(place)
+            version = 1 if depth <= deepest else min([owner(since, lane) for lane in lanes])
             if place in asked or depth > self._depth(version):
                 continue
             passed = {owner(owners, p) for p in places[:depth] if owner(since, p) <= version}

@@ -1,0 +1,142 @@
+"""Blocks follow their ranges at a join or a drain, and no copy is a replaced write."""
+
+from functools import partial
+from math import inf
+from unittest.mock import patch
+
+import pytest
+from membership.blocks import KEYS, settled_hits, store_all
+from membership.test_simulated import around
+from membership.test_standing import real, stop
+from planted import assert_caught
+
+from kvpact.cli import main
+from kvpact.membership.handover import Handover
+from kvpact.membership.registry import Snapshot
+from kvpact.membership.storemap import is_even
+from kvpact.wire.store_messages import PIECE_BYTES
+from simulation.membership import simulate
+from simulation.membership.node import NAME
+from simulation.membership.shelf import Shelf
+from simulation.membership.stories import FORMED_S, comeback, handovers, planned
+
+
+@pytest.mark.parametrize("story", [planned, handovers])
+@pytest.mark.parametrize(
+    "seeds", [range(2), pytest.param(range(2, 50), marks=pytest.mark.slow)], ids=["few", "many"]
+)
+def test_blocks_follow_their_ranges_and_no_copy_is_a_replaced_write(story, seeds):
+    assert sum(simulate(seed, story=story)["copied"] for seed in seeds) > 20 * len(seeds)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_slow_copies_do_not_delay_nodes_that_are_back_from_an_eviction(seed):
+    def story(world):
+        world.piece_s = 1
+        comeback(world)
+
+    assert simulate(seed, story=story)["maps"] > 2
+
+
+def test_slow_copies_do_not_delay_the_steps_of_a_join():
+    def story(world):
+        world.piece_s = 1
+        world.clock.run(FORMED_S)
+        assert world.everywhere(world.write)
+        world.join()
+        world.clock.run(FORMED_S + 2)
+        snapshot = world.snapshot()
+        assert snapshot.copying and is_even(snapshot.map, snapshot.capacities(snapshot.nodes))
+        world.clock.run(60)
+        assert world.everywhere(world.read)
+
+    assert simulate(0, story=story)["copied"]
+
+
+@pytest.mark.xfail(reason="K187", strict=True, raises=AssertionError)
+def test_a_block_hits_while_its_copy_is_on_its_way():
+    def story(world):
+        world.piece_s = 1
+        world.clock.run(FORMED_S)
+        world.everywhere(world.write)
+        world.join()
+        world.clock.run(FORMED_S + 2.5)
+        assert world.everywhere(world.read)
+
+    simulate(0, story=story)
+
+
+def copy_outlives_a_lost_write():
+    return patch.object(Shelf, "watch", lambda *_: None)
+
+
+def giver_awaits_no_verdict():
+    return patch.object(Shelf, "unsettled", lambda _: set())
+
+
+def restarted_taker_goes_on():
+    def begin(real, me, current):
+        if me._seen == inf:
+            me._store_id, me._seen = current.store_id(NAME), 0
+        real(me, current)
+
+    return around(Handover, "_begin", begin)
+
+
+def next_step_does_not_wait():
+    return patch.object(Snapshot, "copying", [])
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize(
+    ("bug", "story", "promise"),
+    [
+        (copy_outlives_a_lost_write, handovers, "one write"),
+        (giver_awaits_no_verdict, handovers, "one write"),
+        (restarted_taker_goes_on, handovers, "one write"),
+        (next_step_does_not_wait, planned, "kept"),
+    ],
+)
+def test_those_stories_catch_a_planted_bug(bug, story, promise):
+    assert_caught(bug, promise, partial(simulate, story=story), 200)
+
+
+@real
+@pytest.mark.parametrize("slice_bytes", [64, PIECE_BYTES // 2 + 8], ids=["short", "long"])
+def test_a_join_and_a_drain_lose_no_block(store, tmp_path, slice_bytes):
+    def node(name):
+        return store.cluster.node("128MiB", "--join", store.url, "--data-dir", tmp_path / name)
+
+    first, _ = node("a"), node("b")
+    store.admin.wait_even(2, 30)
+    store_all(replica := store.replica(slice_bytes=slice_bytes), "a")
+    newcomer = node("c")
+    store.admin.wait_even(3, 30)
+    assert settled_hits(replica, "a") == len(KEYS)
+    assert main(["drain", first.address, "--store", store.url]) == 0
+    assert first.process.wait(10) == 0
+    assert settled_hits(replica, "a") == len(KEYS)
+    stop(newcomer)
+    newcomer.start()
+    assert settled_hits(replica, "a") == len(KEYS)
+
+
+@real
+def test_a_new_match_finds_the_chains_of_ranges_that_have_moved(store):
+    first, _ = store.nodes(2)
+    replica = store.replica()
+    chains = [[b"%d-%d" % (chain, n) for n in range(20)] for chain in range(200)]
+
+    def found():
+        return [replica.run("match", chain).leading_hits for chain in chains]
+
+    for chain in chains:
+        assert all(replica.run("offload", replica.run("match", chain).keys, range(20)).ok)
+    store.node()
+    store.admin.wait_even(3, 30)
+    settled_hits(replica, "none")
+    assert found() == [20] * len(chains)
+    assert main(["drain", first.address, "--store", store.url]) == 0
+    settled_hits(replica, "none")
+    assert found() == [20] * len(chains)

@@ -1,0 +1,148 @@
+"""Copies from one real index to another, while the taker writes, evicts and is killed."""
+
+from itertools import count
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+from indexes import Disk, complete, held, run_of, served, store, walk
+from msgspec import structs
+
+from kvpact import codes
+from kvpact.store import shelf
+from kvpact.store.shelf import Shelf
+from kvpact.timing import EXPIRY_S
+from kvpact.wire._pump import gather, scatter
+from kvpact.wire.links import ProtocolError
+from kvpact.wire.store_messages import PIECE_BYTES, first_stamp
+
+CAPACITY_BYTES = 4 << 20
+_seeds = count()
+
+
+class Side:
+    def __init__(self, disk=None):
+        self.disk = disk or Disk(cells=2000)
+        self.index = self.disk.open(CAPACITY_BYTES)
+        self.region = SimpleNamespace(view=memoryview(bytearray(CAPACITY_BYTES)))
+        self.loop, self.clock = SimpleNamespace(now=0.0), lambda: 0.0
+        self.shelf = Shelf(self, Random(next(_seeds)))
+        self.shelf.watch(True)
+
+    def store(self, blocks, size):
+        store(self.index, blocks, size)
+        for stamp, extents, _ in served(self.index, blocks).values():
+            scatter(self.region.view, extents, memoryview(Random(stamp).randbytes(size)))
+
+    def contents(self, blocks):
+        return {
+            block: (stamp, sums, gather(self.region.view, extents, sum(n for _, n in extents)))
+            for block, (stamp, extents, sums) in served(self.index, blocks).items()
+        }
+
+
+def copying(giver, taker):
+    """Yields between the pieces."""
+    names, offset = [name for some in giver.shelf.scan() for name in some], 0
+    while names:
+        finished, piece = giver.shelf.read(names[:256], offset)
+        yield
+        ids = [piece.ids[at : at + 16] for at in range(0, len(piece.ids), 16)] if piece else []
+        offset = taker.shelf.write(ids, piece) if piece else None
+        names, offset = (names[finished:], 0) if offset is None else (names, offset)
+
+
+@pytest.mark.parametrize("size", [1, 5000, PIECE_BYTES, 2 * PIECE_BYTES + 7])
+def test_copies_keep_their_bytes_stamps_and_fork_points_through_a_restart(size):
+    giver, taker, rng = Side(), Side(), Random(0)
+    chain = run_of(rng, min(300, CAPACITY_BYTES // size // 2))
+    giver.store(chain, size)
+    for _ in range(2):
+        walk(giver.index, chain[:2] + run_of(rng, 1))
+    giver = Side(giver.disk) if size == 1 else giver  # whose records are still unread
+    list(copying(giver, taker))
+    assert taker.contents(chain) == giver.contents(chain) and all(held(taker.index, chain))
+    again = taker.disk.open(CAPACITY_BYTES)
+    assert served(again, chain) == served(taker.index, chain)
+    assert walk(again, chain).forks == [2]
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_copy_never_replaces_or_outlives_a_write_that_the_taker_took(seed):
+    rng, giver, taker = Random(seed), Side(), Side()
+    blocks, stored, failed, in_doubt = [b for _ in range(12) for b in run_of(rng, 2)], set(), [], []
+    for at in range(0, len(blocks), 2):
+        giver.store(blocks[at : at + 2], rng.choice([100, 100, PIECE_BYTES + 1]))
+    old = giver.contents(blocks)
+
+    def check(index):
+        found = served(index, sorted(stored))
+        assert all(found[block][0] != old[block][0] for block in found)
+
+    def give_verdicts():
+        while in_doubt:
+            tag, verdict = in_doubt.pop(rng.randrange(len(in_doubt)))
+            taker.index.settle(tag, verdict)
+
+    taker.disk.watch = lambda: check(taker.disk.copy().open(CAPACITY_BYTES))
+    for _ in copying(giver, taker):
+        block, fate = rng.choice(blocks), rng.choice(["stored", "failed", "evicted", "abandoned"])
+        tag, verdict = complete(taker.index, [block])
+        if fate == "failed":
+            failed.append(block)
+            in_doubt.append((tag, codes.whole(codes.CANCELLED)))
+            continue
+        stored.add(block)
+        in_doubt.append((tag, verdict))
+        if fate == "abandoned":
+            taker.index.withdraw_in_doubt(block, first_stamp(tag))
+        elif fate == "evicted":
+            give_verdicts()
+            for segment in list(taker.index.published._isolate([block])):
+                taker.index.published._evict_tail(segment, 0, 0.0)
+        check(taker.index)
+    give_verdicts()
+    check(taker.index)
+    untouched = [block for block in blocks if block not in stored]
+    assert taker.contents(untouched) == {block: old[block] for block in untouched}
+    taker.index.expire(EXPIRY_S + 1)
+    taker.index.retire(b"g" * 16)
+    assert taker.index.snapshot().used_bytes == taker.index.snapshot().staged_writes == 0
+
+
+def test_a_copy_that_was_withdrawn_before_it_came_is_refused():
+    giver, taker, blocks = Side(), Side(), run_of(Random(0), 2)
+    giver.store(blocks, 10)
+    taker.index.withdraw_in_doubt(blocks[0], served(giver.index, blocks)[blocks[0]][0])
+    list(copying(giver, taker))
+    assert held(taker.index, blocks) == [False, True]
+
+
+def test_a_taker_that_cannot_note_all_that_it_lost_takes_no_copy(monkeypatch):
+    monkeypatch.setattr(shelf, "MAX_LOST", 2)
+    giver, taker, blocks = Side(), Side(), run_of(Random(0), 5)
+    for side in giver, taker:
+        side.store(blocks, 10)
+    for block in blocks:
+        taker.index.withdraw([block])
+    list(copying(giver, taker))
+    assert not any(held(taker.index, blocks))
+
+
+def test_a_long_block_that_the_giver_loses_half_way_leaves_nothing():
+    giver, taker, blocks = Side(), Side(), run_of(Random(0), 2)
+    giver.store(blocks, 3 * PIECE_BYTES)
+    for number, _ in enumerate(copying(giver, taker)):
+        if number == 1:
+            giver.index.withdraw(blocks[:1])
+    assert taker.contents(blocks) == giver.contents(blocks[1:])
+    assert taker.index.snapshot().used_bytes == 3 * PIECE_BYTES
+
+
+@pytest.mark.parametrize("field", ["stamps", "sums", "forks", "data"])
+def test_a_piece_that_does_not_add_up_is_refused(field):
+    giver, blocks = Side(), run_of(Random(0), 2)
+    giver.store(blocks, 10)
+    _, piece = giver.shelf.read(blocks, 0)
+    with pytest.raises(ProtocolError):
+        Side().shelf.write(blocks, structs.replace(piece, **{field: getattr(piece, field)[1:]}))
