@@ -1,9 +1,12 @@
 """The order of a replica's offloads of one plain key."""
 
+import os
+import signal
 from math import inf
 from random import Random
 
 import pytest
+from cluster import agreed, eventually
 
 from kvpact.executor.operations.offload_order import OffloadOrder
 
@@ -43,3 +46,20 @@ def test_a_line_gets_further_only_while_its_first_offload_does():
     assert [order.moved_s(handle) for handle in (1, 2, 3)] == [5.0, 5.0, -inf]
     order.leave(0, -inf)  # it failed
     assert (order.holds_up(1), order.holds_up(2), order.moved_s(2)) == (False, True, 5.0)
+
+
+@pytest.mark.parametrize("restarted", ["executor", "rank"])
+def test_a_labelled_offload_waits_for_no_id_from_before_a_restart(cluster, restarted):
+    replica = cluster.replica(2, peer_timeout_s=15)
+    assert all(replica.run("offload", [b"early"], [0]).ok)
+    if restarted == "executor":
+        os.kill(pid := replica.ranks[1].stats().executor_pid, signal.SIGKILL)
+        eventually(lambda: replica.ranks[1].stats().executor_pid not in (pid, 0, None))
+    else:
+        replica.ranks[1].close()
+        eventually(lambda: not replica.ranks[0].stats().ready)
+        assert not replica.ranks[0].offload(7, [b"refused"], [0]).accepted
+        replica.ranks[1] = replica.open_rank(1)
+    replica.wait_ready()
+    calls = [rank.offload(None, [b"other"], [0], label="later") for rank in replica.ranks]
+    assert all(agreed(calls, timeout_s=8).ok)

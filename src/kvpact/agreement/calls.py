@@ -46,6 +46,8 @@ class Calls:
         self._handles: dict[Operation, int] = {}
         self._unvoted: list[OrderedDict[int, None]] = [OrderedDict() for _ in range(SERIES)]
         self._seen = [NO_ID] * SERIES  # the last id taken or refused
+        # The last id taken in this epoch. A restarted peer would wait in vain for an earlier one.
+        self.last_taken = [NO_ID] * SERIES
         self._closed: OrderedDict[Operation, Entry] = OrderedDict()  # failures
         self._due_early: deque[Operation] = deque(maxlen=MAX_DUE_EARLY)  # before their calls
         # What the leader has yet to be told.
@@ -71,9 +73,12 @@ class Calls:
         self.opened_s[handle] = now
         if isinstance(call, Offer):
             self._unpaired[handle], self._names[handle] = False, call
-            self._offers.append(structs.replace(call, handle=handle, after=self._seen[call.kind]))
+            after = self.last_taken[call.kind]
+            self._offers.append(structs.replace(call, handle=handle, after=after))
             self.urgent = True
         else:
+            series, op_id = call
+            self.last_taken[series] = op_id
             self._start(handle, call)
 
     def paired(self, pairing: Pairing) -> None:
@@ -206,6 +211,7 @@ class Calls:
         for operation in list(self._handles):
             self._finish(operation, codes.whole(code))
         self._seen[KINDS:] = [NO_ID] * (SERIES - KINDS)
+        self.last_taken = [NO_ID] * SERIES
         self._closed.clear()
         self._due_early.clear()
         self._withdrawn.clear()

@@ -70,7 +70,7 @@ class Offer(Plain):
     kind: Annotated[int, Meta(ge=0, lt=KINDS)]
     name: bytes  # a digest of its keys and its label
     handle: int | None = None  # None if the rank refused the call
-    after: int = NO_ID  # the last id of its kind that the rank had used
+    after: int = NO_ID  # the last id of its kind that the rank had taken in this epoch
 
 
 class Pairing(Plain):

@@ -156,7 +156,8 @@ class Operations:
         self.longest_bytes = max(self.longest_bytes, moved_bytes)
         self.welcome.arrived()
         if submit.kind == OFFLOAD and not submit.pieces:  # placed keys are written once
-            self._order.enter(handle, submit.lengths, submit.keys, submit.op_id)
+            after = self._member.last_taken(OFFLOAD)
+            self._order.enter(handle, submit.lengths, submit.keys, submit.op_id, after)
         if submit.op_id is not None:
             if submit.kind == OFFLOAD:
                 self._order.passed(submit.op_id, self._loop.now)

@@ -7,8 +7,8 @@ last rank's slice, so the earlier write is then complete first, or can never be 
 
 No rank waits here for another. But a claim waits at its node for an offload that needs all ranks,
 so ranks must not hold back different ones. Calls with names may come in any order, and therefore go
-in the order in which the leader pairs them, and after each call with an id that any rank made
-before. Where all ranks made their calls in one order, it is that one.
+in the order in which the leader pairs them, and after each call with an id that any rank took
+before, in the same epoch. Where all ranks made their calls in one order, it is that one.
 """
 
 from collections import OrderedDict, deque
@@ -38,18 +38,20 @@ class OffloadOrder:
         self._offloads: dict[int, _Offload] = {}  # by handle, the oldest first
         self._latest: dict[bytes, _Offload] = {}  # for each key
         self._unpaired: dict[int, None] = {}  # handles of those with names
-        self._last_id = self._after = NO_ID  # of the last to enter, and the last to be paired
+        self._after = NO_ID  # of the last to be paired
         self._pairings = count(1)
         self._seen_id = NO_ID  # no call up to this one is still to come, whatever its keys
         self._early: OrderedDict[int, tuple[int, float]] = OrderedDict()  # for which id, how long
 
-    def enter(self, handle: int, lengths: bytes, packed_keys: bytes, op_id: int | None) -> None:
+    def enter(
+        self, handle: int, lengths: bytes, packed_keys: bytes, op_id: int | None, after: int = NO_ID
+    ) -> None:
+        """One with a name has no `op_id`, and follows the id `after` on this rank."""
         ends = accumulate(lengths, initial=0)
         keys = [packed_keys[start:end] for start, end in pairwise(ends)]
         if op_id is None:
             self._unpaired[handle] = None
-            return self._append(_Offload(handle, keys, (self._last_id, inf)))
-        self._last_id = op_id
+            return self._append(_Offload(handle, keys, (after, inf)))
         self._append(_Offload(handle, keys, (op_id, 0)))
         if op_id <= self._after:
             self._sort()
