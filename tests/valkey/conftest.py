@@ -100,3 +100,18 @@ def start(cluster, binary, monkeypatch, tmp_path):
         return store
 
     return start
+
+
+@pytest.fixture
+def back_up(binary, tmp_path):
+    def back_up(server):
+        command = [
+            binary.with_name("valkey-cli"),
+            "-p",
+            str(server.port),
+            "--rdb",
+            tmp_path / "rdb",
+        ]
+        subprocess.run(command, check=True, capture_output=True)
+
+    return back_up

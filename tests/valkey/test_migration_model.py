@@ -375,6 +375,26 @@ def test_one_server_serves_a_slot_whose_export_failed_only_on_its_source(rig, re
     assert rig.read(b, key)
 
 
+def test_one_server_serves_a_slot_whose_target_may_still_take_over(rig):
+    a, b, _ = rig.servers
+    (key,) = rig.blocks(a)
+    assert rig.write(a, key)
+    b.ask("DEBUG", "SLOTMIGRATION", "PREVENT-FAILOVER", 1)
+    rig.export(a, b, key)
+    rig.wait_for(b, b"failover-granted")
+    b.pause()
+    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
+    assert rig.write(a, key)
+    b.resume()
+    b.ask("DEBUG", "SLOTMIGRATION", "PREVENT-FAILOVER", 0)
+    rig.wait_until_no_migration_runs()
+    for server in (b, a) * 2:
+        rig.visit(server)
+        assert not (rig.read(a, key) & rig.read(b, key))
+    owner = rig.owner(key)
+    assert rig.write(owner, key) and rig.read(owner, key)
+
+
 @pytest.mark.parametrize("outranks", [False, True])
 def test_a_slot_is_taken_by_hand_with_no_mark_on_its_owner(rig, outranks):
     a, _, c = rig.servers
@@ -425,6 +445,28 @@ def test_a_slot_that_its_holder_yields_waits_for_no_third_server(rig):
     c.pause()
     rig.visit(b)
     assert rig.read(b, key)
+
+
+@pytest.mark.parametrize("onward", [False, True])
+def test_a_slot_that_leaves_again_before_it_is_taken_keeps_its_blocks(rig, onward):
+    a, b, c = rig.servers
+    (key,) = rig.blocks(a)
+    assert rig.write(a, key)
+    rig.move(a, b, key)
+    _, epoch, (ticket, (slot,)) = rig.call(b, "wanted")
+    ((_, legacy),) = rig.call(a, "yield", epoch, ticket, slot)[1]
+    rig.move(b, last := c if onward else a, key)
+    rig.call(b, "take", ticket, b"%d %b" % (slot, legacy))
+    assert rig.settled_read(last, key)
+
+
+def test_taking_slots_touches_none_of_their_keys(rig):
+    a, b, _ = rig.servers
+    (key,) = rig.blocks(a)
+    assert rig.write(a, key)
+    rig.move(a, b, key)
+    assert rig.settled_read(b, key)
+    assert b.calls("hset") == 0
 
 
 def test_a_copy_does_not_bring_a_withdrawn_write_back(rig):

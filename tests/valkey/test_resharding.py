@@ -123,6 +123,13 @@ def assert_reloads(cluster, store, label):
     assert found(cluster.replica(ranks=2, store=store.url), "earlier", "later") == {label}
 
 
+def assert_if_absent_ends_well(cluster, store):
+    """No write is left in doubt, to keep others from the block."""
+    writer = cluster.replica(ranks=2, store=store.url)
+    eventually(lambda: writer.run("offload", [b"a"], [0], if_absent=True).ok == (True,), 10)
+    assert writer.run("reload", [b"a"], [1]).ok == (True,)
+
+
 @pytest.mark.parametrize("taken", [True, False])
 @pytest.mark.parametrize("stored", [True, False])
 @pytest.mark.parametrize("way", [Move.by_key, Move.atomic])
@@ -136,6 +143,7 @@ def test_a_verdict_follows_its_slot(cluster, start, way, stored, taken):
     replica.close()
     assert_reloads(cluster, store, "later" if stored else "earlier")
     assert store.held() == [(move.target, only_block(store)[1])]
+    assert_if_absent_ends_well(cluster, store)
 
 
 @pytest.mark.parametrize("end", [Move.finish, Move.abandon])
@@ -151,6 +159,7 @@ def test_a_verdict_reaches_a_half_migrated_slot(cluster, start, block_moved, wri
     end(move)
     is_stranded = end is Move.abandon and write_moved | block_moved  # on the wrong server
     assert_reloads(cluster, store, None if is_stranded else "later")
+    assert_if_absent_ends_well(cluster, store)
     write(cluster.replica(store=store.url), "again")
 
 
@@ -165,6 +174,7 @@ def test_the_documented_permissions_suffice_for_a_migration(cluster, start, rule
     decide()
     move.finish()
     assert_reloads(cluster, store, "later")
+    assert_if_absent_ends_well(cluster, store)
     write(cluster.replica(store=store.url, slots=32), "afterwards", KEYS)
     assert [server.ask("ACL", "LOG") for server in store] == [[]] * 3
 
@@ -179,29 +189,36 @@ def test_a_verdict_goes_along_with_an_atomic_migration(cluster, start):
     move.target.ask("CLIENT", "UNPAUSE")
     move.wait()
     assert_reloads(cluster, store, "later")
+    assert_if_absent_ends_well(cluster, store)
 
 
-def test_a_verdict_follows_the_last_slots_of_a_server(cluster, start):
+@pytest.mark.parametrize("taken", [True, False])
+def test_a_verdict_follows_the_last_slots_of_a_server(cluster, start, taken):
     store = start(2, "--cluster-allow-replica-migration", "no")
     _, move, decide = undecided_rewrite(cluster, store)
     move.slot = 8192 * (move.slot // 8192)
     move.order(move.slot + 8191)
     move.wait()
-    cluster.replica(ranks=1, store=store.url).close()
-    time.sleep(3.5)  # for the rank that runs to follow
+    if taken:
+        cluster.replica(ranks=1, store=store.url).close()
+        time.sleep(3.5)  # for the rank that runs to follow
     decide()
     assert_reloads(cluster, store, "later")
+    assert_if_absent_ends_well(cluster, store)
 
 
+@pytest.mark.parametrize("rewrites", [False, True])
 @pytest.mark.parametrize("way", [Move.by_key, Move.atomic])
-def test_no_block_is_lost_as_a_slot_goes_round_the_cluster(cluster, start, way):
+def test_no_block_is_lost_as_a_slot_goes_round_the_cluster(cluster, start, way, rewrites):
     store = start(3)
     replica = cluster.replica(store=store.url, slots=32)
-    write(replica, "kept", KEYS)
+    write(replica, latest := 0, KEYS)
     source, key = store.held()[0]
     for target in (store[1], store[2], store[0], store[1]):
         way(Move(store, source, key, target))
-        assert found(replica, "kept", keys=KEYS) == {"kept"}
+        assert found(replica, *range(latest + 1), keys=KEYS) == {latest}
+        if rewrites:
+            write(replica, latest := latest + 1, KEYS)
         assert target.ask("EXISTS", key)
         source = target
         eventually(lambda: len({str(sorted(s.ask("CLUSTER", "SLOTS"))) for s in store}) == 1)
@@ -256,6 +273,10 @@ def test_a_placed_chain_follows_its_slot(cluster, start):
     assert replica.run("match", KEYS).leading_hits == 24
     Move(store, *store.held()[0]).by_key()
     eventually(lambda: replica.run("match", KEYS).leading_hits == 24, 10)
+    longer = [*KEYS, b"one more"]
+    keys = eventually(lambda: (m := replica.run("match", longer)).leading_hits and m.keys, 10)
+    eventually(lambda: replica.run("offload", keys[24:], [0]).ok == (True,), 10)
+    eventually(lambda: replica.run("match", longer).leading_hits == 25, 10)
 
 
 @pytest.mark.parametrize("restarted", ["source", "target"])
@@ -326,7 +347,7 @@ def test_an_ordinary_reshard_and_its_reverse_keep_every_block(cluster, start, bi
     store = start(3)
     replica = cluster.replica(store=store.url, slots=1001, slice_bytes=64)
     keys, busy_keys = ([b"%b %d" % (kind, n) for n in range(1000)] for kind in (b"kept", b"busy"))
-    write(replica, "kept", keys)
+    write(replica, latest := 0, keys)
     for source, target in (store[:2], store[1::-1]):
         held = set(source.ask("KEYS", "*"))
         command = [binary.with_name("valkey-cli"), "--cluster", "reshard", source.address]
@@ -337,4 +358,5 @@ def test_an_ordinary_reshard_and_its_reverse_keep_every_block(cluster, start, bi
                 replica.run("offload", busy_keys, [0] * 1000)
         assert reshard.returncode == 0
         assert len(held & set(target.ask("KEYS", "*"))) > 10
-        assert found(replica, "kept", keys=keys) == {"kept"}
+        assert found(replica, *range(latest + 1), keys=keys) == {latest}
+        write(replica, latest := latest + 1, keys)

@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from cluster import eventually
 from valkey import ResponseError
 
 from kvpact import codes
@@ -68,7 +69,7 @@ def server(request, start, release):
 def test_the_library_is_the_one_that_was_released():
     """If this fails after a release, put the old name first in EARLIER_FUNCTIONS, and its library
     in LIBRARIES."""
-    assert FUNCTION == b"kvpact_643103a1c027"
+    assert FUNCTION == b"kvpact_28e17aa725a8"
     names = [library.split(b"\n")[0].partition(b"=")[2] for library in LIBRARIES.values()]
     assert tuple(reversed(names)) == EARLIER_FUNCTIONS
 
@@ -330,3 +331,30 @@ def test_retire_leaves_an_earlier_library_in_place(start, release):
     assert not server.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION)
     server.connect()
     assert server.ask("FCALL", FUNCTION, 0, "retired", 0)[1] == [generation_id("g")]
+
+
+@pytest.mark.parametrize("release", ["0.4", "0.5"])
+def test_replication_that_ended_long_ago_does_not_count_again(start, release, back_up):
+    (server,), (other,) = start(1, "--repl-diskless-sync-delay", 0), start()
+    other.ask("REPLICAOF", server.host, server.port)
+    eventually(lambda: b"master_link_status:up" in other.ask("INFO", "replication"))
+    other.kill()
+    server.ask("CONFIG", "SET", "repl-backlog-ttl", 1)
+    eventually(lambda: b"repl_backlog_active:0" in server.ask("INFO", "replication"))
+    server.ask("CONFIG", "SET", "repl-backlog-ttl", 3600)
+    write(server, load(server, release), KEYS[0], 1)
+    back_up(server)
+    server.connect()
+    assert stamps(server)[0] == 1
+
+
+def test_the_documented_permissions_suffice_for_the_swap_on_every_member(start, rules, release):
+    store = start(3)
+    allowed = *rules["server"], *rules["cluster"], *UPGRADE_RULES
+    for server in store:
+        load(server, release)
+        server.ask("ACL", "SETUSER", "ranks", "on", ">word", *allowed)
+    store[0].connect("ranks:word@")
+    for server in store:
+        assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION)
+        assert server.ask("ACL", "LOG") == []

@@ -1,7 +1,6 @@
 """An operator's ordinary steps cost no block that they need not, and put no server out of use."""
 
 import itertools
-import subprocess
 from contextlib import suppress
 
 import pytest
@@ -31,21 +30,6 @@ def restart_from_a_snapshot(server):
     server.ask("SAVE")
     server.kill()
     server.start()
-
-
-@pytest.fixture
-def back_up(binary, tmp_path):
-    def back_up(server):
-        command = [
-            binary.with_name("valkey-cli"),
-            "-p",
-            str(server.port),
-            "--rdb",
-            tmp_path / "rdb",
-        ]
-        subprocess.run(command, check=True, capture_output=True)
-
-    return back_up
 
 
 @pytest.mark.parametrize("then", ["restart", "reset"])
@@ -197,3 +181,28 @@ def test_two_servers_that_are_listed_at_one_address_keep_their_own_slots():
     )
     topology = Topology.of_cluster(lines, "new:1").moved({"a": "new:1", "b": "old:1"})
     assert topology.ranges == ((0, 9, "new:1"), (10, 16383, "old:1"))
+
+
+def test_relabelling_many_full_slots_fails_no_offload(cluster, start):
+    store = start(2)
+    replica = cluster.replica(ranks=1, store=store.url)
+    keys = [b"%d" % n for n in range(64)]
+    assert all(replica.run("offload", keys, [0] * 64).ok)
+    fill = "for n = 1, 5000 do redis.call('HSET', KEYS[1] .. n, 'state', ARGV[1]) end"
+    for server, key in store.held():
+        server.ask("EVAL", fill, 1, key, server.ask("HGET", key, "state"))
+        server.ask("DUMP", key)
+    assert all(replica.run("offload", keys, [0] * 64).ok)
+
+
+def test_a_new_member_whose_epoch_collides_costs_no_block(cluster, start):
+    store, (newcomer, other) = start(2), start(2)
+    replica = cluster.replica(ranks=1, store=store.url)
+    assert stores(replica)
+    other.kill()
+    newcomer.ask("CLUSTER", "RESET", "HARD")
+    newcomer.ask("CLUSTER", "SET-CONFIG-EPOCH", 1)  # the first server's name is lower, so it yields
+    bus_port = newcomer.ask("CONFIG", "GET", "cluster-port")[1]
+    store[0].ask("CLUSTER", "MEET", newcomer.host, newcomer.port, bus_port)
+    eventually(lambda: b"cluster_my_epoch:1\r" not in store[0].ask("CLUSTER", "INFO"))
+    assert finds(replica)

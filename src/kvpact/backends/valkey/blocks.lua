@@ -142,7 +142,7 @@ function steps.put(block, stamp, arguments)
   local code = arguments[6] == 'if_absent' and objection(stamp, published, in_doubt)
   if code == HIT then call('DEL', write) end
   if code then return code end
-  if not disown_copies(block) then return RIVAL_WRITE end -- on which the sender asks again
+  if not disown_copies(block) then return by_earlier_release and RIVAL_WRITE or ASK_AGAIN end
   if #in_doubt >= MAX_IN_DOUBT * ENTRY then
     if age_ms(heard_ms, sub(in_doubt, 1, ENTRY)) < VERDICT_LOST_MS then return GIVE_UP end
     remove_earlier(block, in_doubt, ENTRY + 1)

@@ -55,6 +55,11 @@ local function were_counts_reset(used)
   return not is_marked or uncounted_calls > before
 end
 
+local function count_replications(used)
+  local turns = count_calls(used, 'replicaof') + count_calls(used, 'slaveof')
+  return count_calls(used, 'psync'), turns + count_calls(used, 'cluster|replicate')
+end
+
 -- The backlog outlasts a replica's link, so a primary that is cut off still knows of it. But a
 -- backup over SYNC also leaves a backlog and changes the replication id, and so does a restart from
 -- a file. The commands that the server has run tell these apart. The id changes again when a backlog
@@ -65,9 +70,7 @@ local function check_replication(info, used)
   local primary = find(info, 'role:master', 1, true)
   if replid == seen_replid and primary and not backlog and not replicating then return end
 
-  local syncs = count_calls(used, 'psync')
-  local turns = count_calls(used, 'replicaof') + count_calls(used, 'slaveof')
-    + count_calls(used, 'cluster|replicate')
+  local syncs, turns = count_replications(used)
   -- A promotion makes the old id the second. A REPLICAOF that changes nothing leaves no sign.
   local second_id = match(info, 'master_replid2:(%x+)')
   local has_second_id = find(second_id, '[^0]')

@@ -38,12 +38,15 @@ function requests.wanted()
   return answer
 end
 
--- A label, and after it the step, block and stamp of each verdict that has yet to be applied.
+local SOUND = 'sound' -- says of a label that no outdated key bears it, not even in a file
+
+-- A label, the step, block and stamp of each verdict that has yet to be applied, and perhaps SOUND.
 local function legacy_of(slot)
   local words = {labels[slot]}
   for _, verdict in pairs(deferred[slot] or {}) do
     words[#words + 1] = table.concat(verdict, ' ')
   end
+  if not unconfirmed[slot] then words[#words + 1] = SOUND end
   return table.concat(words, ' ')
 end
 
@@ -82,15 +85,21 @@ end
 -- The arguments are a ticket, and a line for each slot that all have yielded to it: the slot, and
 -- its legacy if there is one. Answers how many lines it had time for.
 --
--- The old label must end here, since a file of its last holder may have outdated keys that bear it.
+-- A sound label goes on as it is, even if the slot is already leaving again. An earlier release's
+-- must end here, since a file of its last holder may have outdated keys that bear it.
 function requests.take(arguments)
   check_setup(true)
   local lines = 0
   for word, label, verdicts in string.gmatch(arguments[3], '(%d+) ?(%x*)([^\n]*)') do
     if not has_time_to_relabel() then break end
     local slot = tonumber(word)
-    if is_wanted(slot) and ticket_for(slot) == arguments[2] then
-      relabel(slot, labels[slot] or (label ~= '' and label))
+    local is_sound = not labels[slot] and sub(verdicts, -#SOUND) == SOUND
+    if (is_wanted(slot) or is_sound) and ticket_for(slot) == arguments[2] then
+      if is_sound then
+        labels[slot], uncopied[slot] = label, nil
+      else
+        relabel(slot, labels[slot] or (label ~= '' and label))
+      end
       unconfirmed[slot] = nil
       for step, block, stamp in string.gmatch(verdicts, '(%S+) (%S+) (%S+)') do
         defer(slot, step, block, stamp)

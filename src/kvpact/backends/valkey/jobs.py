@@ -22,6 +22,7 @@ from kvpact.wire.store_messages import HELD, Reach, Serial, first_stamp
 
 PATIENCE_S = 0.2  # of a writer, for a rival's verdict
 MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way
+ASK_AGAIN = 254  # the call had no time left to relabel the block's hash slot; the next gets further
 GIVE_UP = 255  # the library's code for a rival that is not worth waiting for
 ANSWER_BYTES = 17  # a code, and a stamp in hex
 
@@ -257,6 +258,9 @@ class PutJob(BatchJob):
         self._read_answer(stream)
         for i, code in refused.items():
             self.codes[i] = code
+        if ASK_AGAIN in self.codes:
+            self.codes = self.codes.replace(codes.whole(ASK_AGAIN), codes.whole(codes.RIVAL_WRITE))
+            self._patient_until_s = time.monotonic() + PATIENCE_S
         return self._done_waiting()
 
 

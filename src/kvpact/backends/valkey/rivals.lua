@@ -3,9 +3,9 @@
 -- quiet may be overtaken until its write is complete. From then on it may have been reported
 -- `stored`, so those who cannot wait any longer fail, until it counts as stuck.
 
--- As in codes.py, and jobs.py for MOVED and GIVE_UP.
+-- As in codes.py, and jobs.py for MOVED, ASK_AGAIN and GIVE_UP.
 local STAGED, STORED, HIT, ABSENT, RIVAL_WRITE = '\1', '\2', '\3', '\4', '\5'
-local RETIRED, MOVED, CANCELLED, GIVE_UP = '\8', '\9', '\15', '\255'
+local RETIRED, MOVED, CANCELLED, ASK_AGAIN, GIVE_UP = '\8', '\9', '\15', '\254', '\255'
 
 -- Two offloads may each wait for the other, so the lower stamp has more patience with a complete
 -- write and less with a claim. A server sees progress only when a batch has arrived in full.

@@ -11,12 +11,21 @@ local function read_labels(keys, stamp)
   return found
 end
 
+local function has_begun_any(keys)
+  for block in string.gmatch(keys, '%S+') do
+    if redis.pcall('HEXISTS', block, 'state') == 1 then return true end
+  end
+end
+
 -- The arguments are that stamp, and the keys that show the latest library's labels. If an older one
 -- stood beside it, two more lists show its labels before and after it was told to end any era but a
 -- brand new one. Where those differ it was in use, and may have known of a write that the other
 -- missed: so there the two must agree.
 function requests.inherit(arguments)
   local is_first = calls == 1 -- or else this library began those writes itself
+  if is_first and has_begun_any(arguments[3]) then -- so it knew these to have left no replica
+    past_syncs, past_turns = count_replications(call('INFO', 'commandstats'))
+  end
   check_setup()
   local stamp = arguments[2]
   local latest, older = read_labels(arguments[3], stamp), read_labels(arguments[4], stamp)
