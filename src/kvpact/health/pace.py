@@ -21,9 +21,11 @@ TRICKLE = f"slices move at under {LEAST_BYTES / STILL_S / 1000:.0f} kB/s"
 
 
 class Crawled(HealthMessage, tag=23):
-    """From each rank to all others: what its slow frames have moved since it last said so."""
+    """From each rank to all others while any has slow frames: what its own have moved since it
+    last said so."""
 
-    size_bytes: Annotated[int, Meta(ge=1, le=1 << 48)]
+    size_bytes: Annotated[int, Meta(ge=0, le=1 << 48)]
+    nodes: list[str]  # that it has heard from meanwhile
 
 
 class SlowFrames:

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
 
+TCP_THIN_LINEAR_TIMEOUTS = 16  # equal gaps, while only a few packets are under way
 BACKLOG = 4096
 
 _NAME = re.compile(r"(\w[\w-]{0,62}\.)*\w[\w-]{0,62}\.?")
@@ -99,6 +100,9 @@ def is_local(numeric_host: str) -> bool:
 def tune(sock: socket.socket) -> None:
     sock.setblocking(False)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # TCP doubles the gaps between its tries, which makes a lossy path seem silent.
+    with suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1)
     # BBR paces with timers, which doubles the CPU a byte. Unprivileged processes may be
     # allowed only reno, which does as well inside a data centre.
     for algorithm in (b"cubic", b"reno"):

@@ -2,13 +2,14 @@
 slow frames move to each other."""
 
 import logging
+from math import inf
 
 from kvpact.agreement.log import LEADER
 from kvpact.executor.replica.peers import HealthNews, Peers
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.health.pace import Crawled
 from kvpact.health.tracker import Healed, Standing, Tracker, Trouble, View
-from kvpact.timing import HEARTBEAT_S
+from kvpact.timing import HEARTBEAT_S, OVERDUE_S, STILL_S
 
 log = logging.getLogger(__name__)
 
@@ -21,7 +22,8 @@ class SharedHealth:
         self._nodes = nodes
         self._tracker = Tracker()
         self._view = View({})
-        self._crawled_s = 0.0  # when the peers were last told
+        self._slow_bytes, self._slow_s = 0, -inf  # the replica's count, and when it last grew
+        self._told_s = 0.0  # when the peers were last sent a `Crawled`
 
     def report(self, message: Trouble | Healed) -> None:
         if self._rank == LEADER:
@@ -34,7 +36,7 @@ class SharedHealth:
         if isinstance(message, View):
             self._nodes.see(message)
         elif isinstance(message, Crawled):
-            self._nodes.slow_frames.moved_bytes += message.size_bytes
+            self._nodes.peer_crawled(message)
         elif isinstance(message, Trouble):
             self._tracker.trouble(peer, message, now)
         else:
@@ -45,10 +47,7 @@ class SharedHealth:
             self._peers.send((peer,), self._view)
 
     def tick(self) -> None:
-        frames, now = self._nodes.slow_frames, self._peers.loop.now
-        if frames.untold_bytes > 0 and now - self._crawled_s >= HEARTBEAT_S:
-            self._peers.send(list(self._peers.links), Crawled(frames.untold_bytes))
-            frames.untold_bytes, self._crawled_s = 0, now
+        self._tell_of_slow_frames(now := self._peers.loop.now)
         if self._rank != LEADER:
             return
         members = self._nodes.members
@@ -63,6 +62,17 @@ class SharedHealth:
         self._view = view
         self._peers.send(self._followers, view)
         self._nodes.see(view)
+
+    def _tell_of_slow_frames(self, now: float) -> None:
+        frames = self._nodes.slow_frames
+        if frames.moved_bytes > self._slow_bytes:
+            self._slow_bytes, self._slow_s = frames.moved_bytes, now
+        if now - self._slow_s < STILL_S and now - self._told_s >= HEARTBEAT_S:
+            heard = self._nodes.heard_since(max(self._told_s, now - OVERDUE_S))
+            if heard or frames.untold_bytes > 0:
+                news = Crawled(max(frames.untold_bytes, 0), heard)
+                self._peers.send(list(self._peers.links), news)
+            frames.untold_bytes, self._told_s = 0, now
 
 
 def _cause(standing: Standing | None) -> str:

@@ -7,7 +7,7 @@ from math import inf
 from kvpact.backends.base import GET, OFFER, PUT, Batch, NodeClient, Task
 from kvpact.health.contact import Contact
 from kvpact.health.pace import Pace
-from kvpact.timing import NODE_SILENCE_S, STILL_S
+from kvpact.timing import LONGEST_WAIT_S, NODE_SILENCE_S, STILL_S
 
 
 @dataclass(slots=True, eq=False)
@@ -73,6 +73,7 @@ class NodeState:
     sick_s: float = inf  # since when it has been, in the replica's view
     keep_until_s: float = 0.0  # its link may be closed after this
     heard_s: float = -inf  # the last sign of life
+    peer_heard_s: float = -inf  # when a peer last said that it had heard from the node
     awaited_s: float = 0.0  # since when it has owed an answer
     silent_s: float = 0.0  # for how long this rank has listened to it in vain
     looked_s: float = -inf  # when that was last counted
@@ -91,6 +92,14 @@ class NodeState:
         if self.questions.flying or self.reloads.flying or self.offloads.flying or self.probing:
             return True
         return self.linked and (bool(self.owed) or self.withdrawn_s > self.heard_s)
+
+    def alive_s(self, now: float) -> float:
+        """The last sign of life, to this rank or to a peer while frames are slow. On a link that is
+        so full, one connection may lose packet after packet. TCP then waits as long again
+        before its next try. But the connection may also be cut, so there is a limit."""
+        own_s = max(self.heard_s, self.awaited_s)
+        next_try_s = self.peer_heard_s + max(self.peer_heard_s - own_s - NODE_SILENCE_S, 0)
+        return max(self.heard_s, min(next_try_s, own_s + LONGEST_WAIT_S, now))
 
     def owes(self, line: Line) -> bool:
         """A withdrawn batch counts until the node has spoken, or short deadlines would keep its

@@ -3,6 +3,7 @@
 A node says itself when it is busy, so the only sickness is silence: it owes an answer, and nothing
 at all has come from it for NODE_SILENCE_S, not even for a ping. Only time in which this rank was
 listening counts. Its batches then fail at once. Slices that only trickle are as bad as silence.
+While the replica's frames are slow, what its peers hear from the node counts too, for a while.
 Nothing is retried but verdicts, and what was sent on a link that is replaced with no blame.
 
 A node that is not in use has no record, no link and no timer here, and is taken to be well.
@@ -20,7 +21,7 @@ from kvpact.backends.base import Backend, Batch, Context, Slots, Task
 from kvpact.backends.serials import Serials
 from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.health.contact import Contact
-from kvpact.health.pace import TRICKLE, Pace, SlowFrames
+from kvpact.health.pace import TRICKLE, Crawled, Pace, SlowFrames
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.timing import (
     FIRST_TERM_S,
@@ -178,7 +179,7 @@ class Nodes:
             return line.moved_s
         is_first = batch is next(iter(line.flying), None)
         until_s = inf if is_first else batch.moved_s + LONGEST_WAIT_S
-        return min(node.heard_s, until_s, node.client.oldest_turn_s)
+        return min(node.alive_s(self._loop.now), until_s, node.client.oldest_turn_s)
 
     def takes_offer(self, batch: Batch) -> bool:
         node = self.in_use.get(batch.node)
@@ -242,6 +243,14 @@ class Nodes:
                 if standing and not standing.share:  # so no operation waits for it any longer
                     batches = [b for line in node.lines for b in (*line.waiting, *line.flying)]
                     self._lose([batch for batch in batches if self.withdraw(batch, TICK_S)])
+
+    def heard_since(self, since_s: float) -> list[str]:
+        return [address for address, node in self.in_use.items() if node.heard_s > since_s]
+
+    def peer_crawled(self, news: Crawled) -> None:
+        self.slow_frames.moved_bytes += news.size_bytes
+        for address in self.in_use.keys() & news.nodes:
+            self.in_use[address].peer_heard_s = self._loop.now
 
     def tick(self, alone: bool, owes_unsent: bool) -> None:
         """While the rank is `alone`, it may never hear from its peers that a node has healed. So it
@@ -430,7 +439,7 @@ class Nodes:
                 if line.progress not in (None, progress):
                     node.heard_s = line.moved_s = now
                 line.progress = progress
-        quiet_s = now - max(node.heard_s, node.awaited_s, node.client.busy_s)
+        quiet_s = now - max(node.alive_s(now), node.awaited_s, node.client.busy_s)
         # Each look counts for one tick, however late it comes. A rank that waits for a core is
         # slow to ask and to hear, and a node that shares its cores is slower by as much.
         earlier_s = node.silent_s if quiet_s >= now - node.looked_s else 0.0

@@ -1,0 +1,67 @@
+"""A connection that loses packets is silent for a while, although its node is well."""
+
+import ctypes
+import socket
+import struct
+import time
+
+import pytest
+from cluster import agreed
+from proxy import Proxy
+
+from kvpact import Reason
+from kvpact.timing import LONGEST_WAIT_S, NODE_SILENCE_S, VERDICT_S
+from kvpact.wire.address import tune
+
+SO_ATTACH_FILTER, RETURN = 26, 6
+
+
+@pytest.fixture
+def slow_reload(cluster):
+    """Starts one of four ranks that takes about so long, and returns the proxy with it."""
+
+    def start(seconds, stall=False):
+        proxy = cluster.enter_context(Proxy(cluster.node("64MiB", "--fixed-address").address))
+        replica = cluster.replica(ranks=4, slice_bytes=100_000 * seconds, store=proxy.address)
+        assert replica.run("offload", [b"key"], [0]).ok[0]
+        proxy.piece_bytes, proxy.bytes_per_s = 2000, 100_000
+        if stall:
+            proxy.stall(max(proxy.sent_up, key=proxy.sent_up.get))
+        return proxy, replica.submit("reload", [b"key"], [0])
+
+    return start
+
+
+def test_a_silent_connection_on_a_slow_link_is_waited_for_while_peers_hear_the_node(slow_reload):
+    proxy, reload = slow_reload(3, stall=True)
+    time.sleep(2.5 * NODE_SILENCE_S)
+    proxy.release()
+    assert agreed(reload).ok[0]
+
+
+def test_but_not_for_ever(slow_reload):
+    _, reload = slow_reload(20, stall=True)
+    assert agreed(reload, LONGEST_WAIT_S + VERDICT_S).reasons == (Reason.NODE_UNHEALTHY,)
+
+
+def test_nor_if_no_rank_hears_the_node(slow_reload):
+    proxy, reload = slow_reload(20)
+    time.sleep(1)
+    proxy.bytes_per_s = 500  # so the next piece comes after 4 s
+    assert agreed(reload, VERDICT_S).reasons == (Reason.NODE_UNHEALTHY,)
+
+
+def test_a_lost_request_is_sent_again_at_equal_gaps():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as near,
+        listener.accept()[0] as far,
+    ):
+        tune(near)
+        drop_all = ctypes.create_string_buffer(struct.pack("HBBI", RETURN, 0, 0, 0))
+        program = struct.pack("HP", 1, ctypes.addressof(drop_all))
+        far.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+        near.send(b"request")
+        time.sleep(NODE_SILENCE_S)
+        _, _, tries, _, doublings = near.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 5)
+        assert tries and not doublings
