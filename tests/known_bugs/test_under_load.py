@@ -51,6 +51,7 @@ def case(bug, rule, options, faults=""):
             "8 pause node:0 for=5; 18 switch replica:* over=2",
         ),
         case("K36", "taken_for_sick", f"{NEARLY_FULL} --loss 0.02 --seconds 30"),
+        case("K36", "taken_for_sick", f"{NEARLY_FULL} --rate 300 --loss 0.1 --seconds 30"),
         case("K37", "failed", f"{SMALL} --node-mbit 80 --rate 380 --think 2 --seconds 30"),
     ],
 )

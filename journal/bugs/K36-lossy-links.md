@@ -1,0 +1,30 @@
+# K36: On lossy links, healthy nodes were taken for sick
+
+**Partly fixed.**
+
+**Found by** the runs at fleet scale. An independent test of the core then gave a case that repeats.
+
+**How it showed.** 8 ranks and 8 nodes share one link of 40 Mbit/s, whose queue overflows. With no fault, about half of the blocks failed as
+`node_unhealthy`, in release 0.4 too. With random loss, `kvpact bench` on 3 nodes and 3 replicas of 2 ranks, at 18% of their links for 40 s, was clean at 2%
+and 5%. At 10% the rule `taken_for_sick` failed 33 times.
+
+**Cause.** TCP doubles the gap between its tries, so three losses in a row make a connection silent for over 0.8 s.
+
+**Fix.**
+
+- While a replica has slow frames, its ranks tell each other which nodes they hear. A rank then bears its own connection's silence for up to 4.8 s.
+  A node that no rank hears is found as fast as before.
+- Sockets have `TCP_THIN_LINEAR_TIMEOUTS`, so a lost request or answer is sent again every 0.2 s.
+
+| | Before | After |
+|---|---|---|
+| 40 Mbit/s: runs in which all 16 blocks were stored and hit | 0 of 3 | 6 of 8 |
+| 10% loss: violations of `taken_for_sick` | 33 (one run) | 1, 4 and 5 |
+
+**Tried.** `TCP_RTO_MAX_MS` at 1 s gave 9 of 10, which is no clear gain. It also makes the kernel give a cut connection up far sooner.
+
+**Still open.** The two runs that failed each had a connection that was silent for the whole 4.8 s. A cut one looks the same, and must end.
+
+**Test.** `tests/faults/test_lost_packets.py`. `tests/known_bugs/test_under_load.py` has the run with 10% loss, which is expected to fail.
+
+**Cost.** While frames are slower than 3.2 MB/s, a cut between one rank and one node fails its operations after 4.8 s, not 0.8 s.
