@@ -32,7 +32,6 @@ class Replica:
         self.private = private
         self.weights = 0  # the latest, which its ranks switch to one by one
         self.unsettled = False  # a rank has restarted or switched since all opened
-        self.needs_vouching = False  # a rank has restarted, or switched before it was ready
         self.ids = count(1)
         self.used_names = set()  # under which a call was made while all held the same weights
         self.knowers = defaultdict(dict)  # for each offload, when each executor had its verdict
@@ -277,7 +276,6 @@ class Rank:
         self._calls_before_switch = 0
         if self.up and (self.replica.private or self._weights != self._latest_weights):
             self.replica.unsettled = True
-            self.replica.needs_vouching |= not (self._was_ready or self.api.stats().ready)
             self._block(self._switch)
 
     def _switch(self, system, api, vouching=False):
@@ -314,8 +312,7 @@ class Rank:
                 self._clock.after(down_s, self._boot)
 
     def _leave(self, silent_s):
-        self.up = False
-        self.replica.unsettled = self.replica.needs_vouching = True
+        self.up, self.replica.unsettled = False, True
         self.slots.check_untouched()
         for call in self.calls.values():
             call.ended_s = self._clock.now

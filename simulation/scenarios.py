@@ -215,12 +215,12 @@ def _disturb(world, traffic, until_s):
     for replica, source in zip(world.replicas, traffic, strict=True):
         if replica.unsettled if replica.private else replica.weights != weights:
             source.switch(weights)
-        for check in range(2, 8) if replica.private and replica.needs_vouching else ():
+        for check in range(2, 8) if replica.private else ():
             clock.after(check * AFTERSHOCK_S / 2, _vouch_if_asked, replica)
 
 
 def _vouch_if_asked(replica):
-    """After a restart the ranks cannot know that they hold the same weights, and ask the caller."""
+    """A restart, or updates that overlapped, leave the ranks in doubt, and they ask the caller."""
     if all(rank.up and not rank.scripted for rank in replica.ranks):
         for rank in replica.ranks:
             rank.vouch_if_asked()

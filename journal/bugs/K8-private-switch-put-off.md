@@ -10,7 +10,7 @@ reached rank 0 just after rank 1 had restarted.
 
 - A name needed all ranks to have switched equally often. One odd switch then left the counts apart for good, and it was undone.
 - Counting came back, with `same_weights=True` for a switch that is no update. A rank that got a call while it was behind was
-  never trusted again. That stopped healthy replicas ([K206](K206-call-inside-an-update.md)), and a restarted rank still joined on a plain switch.
+  never trusted again. That rule stays, at the cost of [K206](K206-call-inside-an-update.md). But a restarted rank still joined on a plain switch.
 
 **Why a restart needs the caller's word.** Rank 1 reopens. In one run rank 0 then switches to bring it in, and later updates reach rank 1
 first. In the other, every update reaches rank 0 first. Both runs are: reopen, 0, 1, 0, 1, and so on. The weights are equal in
@@ -18,9 +18,11 @@ one exactly when they differ in the other. So no rule can both keep weights apar
 
 **Fix.** Each rank counts its plain switches from a *base*, and a name needs the same base and count on all. A base is a given name,
 or one *pledge* of each rank, made by opening or by `same_weights=True`. A pledge goes into one base only, so a rank that restarts alone
-has no base until its peers pledge again. The obstacle and the log name that call. Two more miscounts of the kind are fixed:
+has no base until its peers pledge again. Nor do ranks that restart one after another: the simulation had those mix weights.
+The obstacle and the log name that call. Two more miscounts of the kind are fixed:
 
-- A switch that raised after it had taken effect was counted again when it was retried, as the manual says to.
+- A switch that raised after it had taken effect was counted again when it was retried, as the manual says to. An independent test
+  of the client showed that with a cancelled coroutine ([K238](K238-cancelled-switch-counted-twice.md)).
 - A rank that had returned to a name and left it again passed for level with one that had left it once.
 
 **Test.** `tests/client/test_private_switches.py`. `tests/simulated/test_private_updates.py` has ranks take updates at any pace, and restart.
@@ -30,6 +32,6 @@ as the contract said. The tokens between ranks have other fields. The adapters a
 
 **What is left.** Two things that only the caller knows, and that the manual asks of it.
 
-- A plain switch that stands for no update makes the very calls of an update. It is counted, so the replica refuses work, and the next
+- A plain switch that stands for no update, under a name that has been used, makes the very calls of an update. It is counted, so the replica refuses work, and the next
   update can mix weights. The test is expected to fail.
 - Ranks that open together, or just after their peers' word, are taken to hold the same weights.

@@ -1,5 +1,6 @@
 """A private name never forms between ranks whose switches leave their weights in doubt."""
 
+import asyncio
 import itertools
 from unittest.mock import patch
 
@@ -7,6 +8,7 @@ import pytest
 from cluster import eventually
 
 from kvpact import Pressure
+from kvpact.aio import AsyncExecutor
 
 
 def stores(replica):
@@ -44,30 +46,19 @@ def test_the_first_update_is_waited_for_even_if_no_call_came_before(cluster):
     assert not stores(replica)
 
 
-@pytest.mark.parametrize("unused_updates", [0, 1])
-@pytest.mark.parametrize(("quick", "slow"), [(0, 1), (1, 0)])
-def test_a_call_in_the_middle_of_an_update_costs_only_that_call(
-    cluster, quick, slow, unused_updates
-):
-    replica = cluster.replica(2, generation=None)
-    switch(replica, *[0, 1] * unused_updates)
-    for first in (quick, quick, slow):
-        switch(replica, first)
-        assert not stores(replica)
-        switch(replica, 1 - first)
-        assert stores(replica)
-
-
 @pytest.mark.parametrize(("repeater", "other"), [(0, 1), (1, 0)])
-def test_the_callers_word_mends_the_count_after_a_switch_that_stood_for_no_update(
+def test_a_repeated_switch_makes_no_name_at_later_updates_until_the_caller_vouches(
     cluster, repeater, other
 ):
     replica = cluster.replica(2, generation=None)
     assert stores(replica)
     switch(replica, repeater, 0, 1)
+    for rank in (other, repeater, repeater, other):  # the counts are level after the first
+        assert not stores(replica)
+        switch(replica, rank)
     assert not stores(replica)
-    all_say(replica, "same_weights=True on every rank")
-    switch(replica, 0, 1, same_weights=True)
+    all_say(replica, f"switch_generation(None, same_weights=True) on rank {other}")
+    switch(replica, other, same_weights=True)
     for first in (other, repeater):
         assert stores(replica)
         switch(replica, first)
@@ -76,7 +67,30 @@ def test_the_callers_word_mends_the_count_after_a_switch_that_stood_for_no_updat
     assert stores(replica)
 
 
-@pytest.mark.xfail(strict=True, reason="it makes the very calls of an update")
+@pytest.mark.parametrize(("quick", "slow"), [(0, 1), (1, 0)])
+def test_a_call_in_the_middle_of_an_update_costs_only_that_call(cluster, quick, slow):
+    replica = cluster.replica(2, generation=None)
+    assert stores(replica)
+    for first in (quick, quick, slow):
+        switch(replica, first)
+        assert not stores(replica)
+        switch(replica, 1 - first)
+        assert stores(replica)
+
+
+@pytest.mark.xfail(strict=True, reason="K206: it looks just like a repeated switch")
+@pytest.mark.parametrize("unused_updates", [0, 1])
+def test_a_call_in_the_middle_of_an_update_does_no_harm_after_a_name_that_was_never_used(
+    cluster, unused_updates
+):
+    replica = cluster.replica(2, generation=None)
+    switch(replica, *[0, 1] * unused_updates, 0)
+    stores(replica)
+    switch(replica, 1)
+    assert stores(replica)
+
+
+@pytest.mark.xfail(strict=True, reason="K8: it makes the very calls of an update")
 def test_a_plain_switch_that_stands_for_no_update_is_not_counted(cluster):
     replica = cluster.replica(2, generation=None)
     assert stores(replica)
@@ -93,6 +107,24 @@ def test_a_switch_that_raised_and_is_made_again_is_one_update(cluster, step):
     with interrupted, pytest.raises(KeyboardInterrupt):
         switch(replica, 0)
     switch(replica, 0, 1)
+    assert stores(replica)
+
+
+def test_a_cancelled_switch_that_is_made_again_is_one_update(cluster):
+    replica = cluster.replica(2, generation=None)
+    assert stores(replica)
+
+    async def cancel_and_repeat(executor):
+        cache = AsyncExecutor(executor)
+        cancelled = asyncio.create_task(cache.switch_generation(None))
+        await asyncio.sleep(0)
+        cancelled.cancel()
+        await asyncio.wait([cancelled])
+        eventually(lambda: executor._switched)  # it went on
+        await cache.switch_generation(None)
+
+    asyncio.run(cancel_and_repeat(replica.ranks[0]))
+    switch(replica, 1)
     assert stores(replica)
 
 
@@ -166,13 +198,23 @@ def test_the_restarted_rank_may_vouch_too_or_not(cluster, vouching):
     assert stores(replica.wait_ready())
 
 
-def test_ranks_that_all_restart_one_after_another_need_no_word(cluster):
+def test_ranks_that_all_restart_one_after_another_need_the_word_too(cluster):
     replica = cluster.replica(3, generation=None)
     assert stores(replica)
     for rank in range(3):
         replica.ranks[rank].close()
         replica.ranks[rank] = replica.open_rank(rank)
-        assert stores(replica.wait_ready()) == (rank == 2)
+        assert not stores(replica.wait_ready())
+    switch(replica, 0, 1, 2, same_weights=True)
+    assert stores(replica)
+
+
+def test_ranks_that_all_restart_together_need_no_word(cluster):
+    replica = cluster.replica(3, generation=None)
+    assert stores(replica)
+    replica.close()
+    replica.ranks = [replica.open_rank(rank) for rank in range(3)]
+    assert stores(replica.wait_ready())
 
 
 def test_ranks_may_switch_before_they_have_met(cluster):

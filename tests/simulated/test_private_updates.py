@@ -11,9 +11,8 @@ UPDATES = 4
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-@pytest.mark.parametrize("seed", range(24))
+@pytest.mark.parametrize("seed", [*range(24), 58, 352])
 def test_no_block_mixes_weights_however_far_ranks_are_apart(seed, restarts):
-    """The caller vouches only if a rank has restarted."""
     clock = Clock(seed)
     rng = clock.rng
     with running(clock, Setup(2 + seed % 2, private_replicas=1)) as world:
@@ -34,7 +33,7 @@ def test_no_block_mixes_weights_however_far_ranks_are_apart(seed, restarts):
                 keys = world.fresh_keys(1)
                 world.store_plain(replica, keys)
                 world.finish(world.start(replica, Kind.RELOAD, keys))
-        for rank in replica.ranks if restarts else ():
+        for rank in replica.ranks:
             rank.vouch_if_asked()
         world.wait_healthy()
         assert world.store_plain(replica, world.fresh_keys(1)).ok

@@ -12,6 +12,11 @@ pledges when it opens, and when `same_weights=True` gives the caller's word that
 weights. A pledge goes into one base only. So a rank that opens on its own has no base until its
 peers pledge again: nothing else says if its weights are from before their next switch, or after.
 
+A rank may be ahead only because it has repeated a switch, and the counts would then be level just
+when the weights differ. A caller shows that it takes the ranks to be level by making calls. So a
+rank that gets a call while all have switched, and it is behind, has gone *astray*: its count is not
+trusted until `same_weights=True` makes it level.
+
 The ranks of a new replica may switch before they have met. Their pledges then make a base once
 their counts are equal, unless a call shows that the caller took them to be level before.
 
@@ -130,6 +135,9 @@ class Generations:
         ):
             level = structs.replace(level, offered=False)
             self._enter(self.in_use, structs.replace(self._token, level=level))
+        elif not name and self._read_private().lapped and not self._token.level.astray:
+            level = structs.replace(self._level(), offered=False, astray=True)
+            self._enter(self.in_use, structs.replace(self._token, level=level))
         if (visit := self._peers_visit()) > self.visit:
             self._enter(self.in_use, structs.replace(self._token, visit=visit))
         return name
@@ -163,7 +171,12 @@ class Generations:
                 self._private_spells[self.in_use] += 1
             level = _updated(level, updates)
         self._retry_is_due &= not (name or same_weights)
-        self._enter(name, structs.replace(self._token, own=own, visit=visit, level=level))
+        token = structs.replace(self._token, own=own, visit=visit, level=level)
+        token.vouched = same_weights and not name
+        # The caller's word shows that the ranks were level, as a call under their name would.
+        if not token.vouched and (private := self._read_private()).vouched:
+            token.spent = private.tokens
+        self._enter(name, token)
 
     def _level(self) -> Level:
         self._read_private()
@@ -175,7 +188,8 @@ class Generations:
         self._private_spells.clear()
         if level.offered and not level.since_pledge:
             return level
-        return Level(level.base, level.updates, self._random_bytes(PLEDGE_BYTES), offered=True)
+        updates = max(level.updates, self._read_private().most_updates if level.astray else 0)
+        return Level(level.base, updates, self._random_bytes(PLEDGE_BYTES), offered=True)
 
     def _enter(self, name: str | None, token: Token) -> None:
         name_id = generation_id(name or "")
@@ -204,7 +218,8 @@ class Generations:
 def _updated(level: Level, updates: int) -> Level:
     offered = level.offered and not level.base
     since_pledge = level.since_pledge + updates
-    return Level(level.base, level.updates + updates, level.pledge, since_pledge, offered)
+    updates += level.updates
+    return structs.replace(level, updates=updates, since_pledge=since_pledge, offered=offered)
 
 
 def has_generation(channel: Channel) -> bool:

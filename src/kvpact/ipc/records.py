@@ -135,10 +135,11 @@ class Level(Struct, array_like=True, frozen=True):
     pledge: bytes = b""  # that it has not seen go into a base
     since_pledge: int = 0  # updates
     offered: bool = False  # the pledge may still make a new base
+    astray: bool = False  # `updates` no longer says which weights it has
 
     def joining(self, base: Pledges) -> "Level":
         """If its pledge has gone into that base."""
-        return Level(base, self.since_pledge) if base else self
+        return Level(base, self.since_pledge, astray=self.astray) if base else self
 
 
 class Token(Struct, array_like=True):
@@ -150,6 +151,7 @@ class Token(Struct, array_like=True):
     visit: int = 0  # see `client/generations.py`
     visited: bytes = b""  # the id of the name that the visit is to; empty for a private one
     level: Level = Level()
+    vouched: bool = False  # its last switch said that all ranks hold the same weights
 
 
 class PrivateName(Struct, array_like=True):
@@ -160,5 +162,8 @@ class PrivateName(Struct, array_like=True):
     tokens: tuple[bytes, ...] = ()  # every rank's, if they make a name
     awaited: tuple[int, ...] = ()  # or else the ranks that have yet to switch
     visits: dict[bytes, int] = {}  # by `Token.visited`, the highest of any peer, unless that is 0
+    vouched: bool = False  # for the name that `tokens` make, by some rank
+    lapped: bool = False  # every rank has switched, and this one less often than another
+    most_updates: int = 0  # of any rank, if all have one base
     unvouched: bool = False  # those of `awaited` must pass `same_weights=True`
     joined: Pledges = ()  # the last base that a pledge of this rank has gone into

@@ -23,6 +23,7 @@ class TokenNews(Struct, array_like=True, tag=31):
     token: Token
     seen: bytes | None  # the receiver's token, as far as the sender knows it
     joined: Pledges = ()  # as in `PrivateName`
+    late: bool = False  # its pledge has met a rank that had a base without it, or was late
 
 
 class PrivateNames:
@@ -40,10 +41,15 @@ class PrivateNames:
         self._publish = publish
         self._news: dict[int, TokenNews] = {}  # each linked peer's last
         self._joined: Pledges = ()
+        self._late_pledge: bytes | None = None
         self._warned = False
         self._published: PrivateName | None = None
         self._retell_s = 0.0
         self._named_s = 0.0  # when this rank last had a given name
+
+    @property
+    def _is_late(self) -> bool:
+        return self._late_pledge == self.token.level.pledge
 
     def own_changed(self, token: Token) -> None:
         if token != self.token:
@@ -67,7 +73,10 @@ class PrivateNames:
 
     def tell(self, peer: int) -> None:
         news = self._news.get(peer)
-        self._send((peer,), TokenNews(self.token, news.token.own if news else None, self._joined))
+        self._send(
+            (peer,),
+            TokenNews(self.token, news.token.own if news else None, self._joined, self._is_late),
+        )
 
     def receive(self, peer: int, news: TokenNews) -> None:
         last, self._news[peer] = self._news.get(peer), news
@@ -100,31 +109,42 @@ class PrivateNames:
         known = [self._joined, *(news.joined for news in self._news.values())]
         known += [token.level.base for token in ranks]
         levels = [token.level.joining(joined_by(token.level.pledge, known)) for token in ranks]
-        if len(ranks) == self._size and (base := new_base(levels)):
+        # Ranks that have restarted one after another did not open together.
+        own, peer_is_late = self.token.level, any(news.late for news in self._news.values())
+        has_base = own.base or joined_by(own.pledge, known)
+        if not has_base and (peer_is_late or any(level.base for level in levels)):
+            self._late_pledge = own.pledge
+        may_join = len(ranks) == self._size and (not self._is_late or any(x.vouched for x in ranks))
+        if may_join and (base := new_base(levels)):
             known, levels = [base], [level.joining(base) for level in levels]
-        self._joined = joined_by(self.token.level.pledge, known) or self._joined
+        self._joined = joined_by(own.pledge, known) or self._joined
         return levels
 
     def _add_up(self, name: PrivateName, ranks: list[Token], levels: list[Level]) -> None:
         tokens = tuple(token.own for token in ranks)
         spent = {t for token in ranks if token.spent != tokens for t in token.spent}
         named, lagging = {rank for rank, token in enumerate(tokens) if not token}, behind(levels)
-        if lagging or named:
-            awaited = named.union(lagging or ())
-        elif lagging is None:
+        stale = {rank for rank, token in enumerate(tokens) if token in spent}
+        astray = {rank for rank, level in enumerate(levels) if level.astray}
+        if lagging is None and not named:
             awaited = {r for r, x in enumerate(levels) if x.since_pledge or not x.offered}
+            awaited = awaited or set(range(self._size))
         else:
-            awaited = {rank for rank, token in enumerate(tokens) if token in spent}
+            awaited = astray or named.union(lagging or ()) or stale
         name.known, name.awaited = True, tuple(sorted(awaited))
-        name.tokens = () if awaited else tokens
-        name.unvouched = bool(awaited) and not (lagging or named)
-        self._warn(name.unvouched and lagging is None and self._rank in awaited)
+        name.unvouched = bool(astray or (awaited and not (lagging or named)))
+        if lagging is not None:
+            name.lapped = self._rank in lagging and not (stale or named)
+            name.most_updates = max(level.updates for level in levels)
+        if not awaited:
+            name.tokens, name.vouched = tokens, any(token.vouched for token in ranks)
+        self._warn(self._rank in awaited and name.unvouched and (lagging is None or bool(astray)))
 
     def _warn(self, must_vouch: bool) -> None:
         if must_vouch and not self._warned:
             log.warning(
-                "nothing says that all ranks hold the same weights, as after one has restarted. "
-                "Work is refused until they do, and this rank calls "
+                "a rank has restarted, or switched more often, so its weights may differ. "
+                "Work is refused until all hold the same, and this rank calls "
                 "switch_generation(None, same_weights=True)"
             )
         self._warned = must_vouch
