@@ -21,11 +21,21 @@ A second pass removed these:
   node's tenth, and counted a prefix's from the start of the run. It excused a placed key's other write after a
   move of any node, and set rare slow submits aside although a plain loop beside them was never slow.
 
+A third pass, by an independent review, narrowed these in `kvpact check`:
+
+- One block's lost verdict or node excused all blocks of its call, and for a match all of its request. Now it excuses that
+  block, and a match that reaches it.
+- Faults that added up to 10 s excused every offload among them, even in their last second. Now the 10 s count from the
+  offload, with 2 s for a link to come back.
+- A cut from etcd counted as keeping a verdict from its node.
+
+Eviction is still judged for a whole call, and for a match its whole request: by block it would take a pass over all blocks for each node.
+
 Two excuses stay, because promise 7 states them: it covers no call with a deadline, and no load above 90% of
 what the cores carry.
 
 **Test.** `tests/harness/test_excuses.py` and `tests/audit/test_rules.py` have a doctored record for each
-excuse that went. Those of the second pass were seen to fail without it, but for the killed node in the audit,
+excuse that went. Those of the later passes were seen to fail without it, but for the killed node in the audit,
 where the record's maker changed and not the rule.
 
 **Cost.** None.

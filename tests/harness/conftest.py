@@ -71,7 +71,7 @@ class Story:
     def _on_rank(
         self, who, kind, at, keys, verdict, took=0.01, generation=0, cause="", writes=(), **more
     ):
-        """`more` has `stamped`, `place`, `node`, `keys_digest`, `request` and `wanted`."""
+        """`more`: `stamped`, `place`, `node`, `keys_digest`, `request`, `position`, `wanted`."""
         op = t.op_number(kind, self._next_id)
         for key in keys:
             self.add(who, Table.KEYS, op, key, 1)
@@ -80,8 +80,8 @@ class Story:
         elif "place" in more:
             self.add(who, Table.PLACES, op, len(keys), more["place"])
         wanted = more.get("wanted", (0, 0 if kind == t.OFFLOAD else len(keys)))
-        request = more.get("request", self._next_id)
-        self.add(who, Table.SUBMITS, op, us(at), 0, generation, request, 0, *wanted)
+        in_request = more.get("request", self._next_id), more.get("position", 0)
+        self.add(who, Table.SUBMITS, op, us(at), 0, generation, *in_request, *wanted)
         if verdict is None:
             return
         for code in verdict if isinstance(verdict, list) else [verdict] * len(keys):

@@ -58,3 +58,48 @@ def test_a_lost_verdict_excuses_only_the_blocks_that_it_was_about(story, fault, 
     story.reload(50, [1], node=0)
     story.node(59)
     assert story.broken() == (set() if rewritten else {"unreadable"})
+
+
+@pytest.mark.parametrize(
+    ("faults", "rewritten_s", "excused"),
+    [
+        ("9 kill node:0 for=5; 14.5 partition node:0 for=6", 8.9, True),
+        ("9 kill node:0 for=5; 14.5 partition node:0 for=6", 14.2, False),
+        ("9 pause node:0 for=11", 19, False),
+        ("9 isolate replica:0 for=11", 8.9, False),
+    ],
+)
+def test_only_a_verdict_that_was_kept_from_its_node_for_10_s_excuses_a_miss(
+    story, faults, rewritten_s, excused
+):
+    story.change_plan(store_options=["--data-dir", "kept"], etcd_members=3 * ("isolate" in faults))
+    story.fault(faults)
+    story.offload(1, [1], node=0)
+    story.offload(rewritten_s, [1], t.FAILED, node=0)
+    story.reload(50, [1], node=0)
+    story.node(59)
+    assert story.broken() == (set() if excused else {"unreadable"})
+
+
+@pytest.mark.parametrize(("missed", "excused"), [(1, False), (2, True), (3, False)])
+def test_a_lost_verdict_excuses_no_other_block_of_the_same_call(story, missed, excused):
+    story.fault("9 pause node:0 for=11")
+    story.offload(1, [1, 2, 3], node=0)
+    story.offload(8.9, [2], t.FAILED, node=0)
+    story.reload(50, [missed], node=0)
+    story.node(59)
+    assert story.broken() == (set() if excused else {"unreadable"})
+
+
+@pytest.mark.parametrize(("hits", "excused"), [(0, False), (1, True), (2, True)])
+@pytest.mark.parametrize("lost", ["verdict", "node"])
+def test_a_loss_excuses_no_match_that_ends_before_the_lost_block(story, lost, hits, excused):
+    story.change_plan(store_nodes=2)
+    story.fault("9 pause node:1 for=11" if lost == "verdict" else "9 restart node:1")
+    for position, node in enumerate([0, 1, 1]):
+        story.offload(1, [1 + position], node=node, request=77, position=position)
+    story.offload(8.9, [2], t.FAILED, node=1)
+    story.match(50, [1, 2, 3], hits)
+    for node in range(2):
+        story.node(59, node=node)
+    assert story.broken() == (set() if excused else {"unmatched"})

@@ -33,12 +33,22 @@ class Footprints:
 
     def request_uses(self, node: int) -> Array:
         """The same for any operation of its request, and so for the whole of its chain."""
-        return self.in_request(self.uses(node))
+        using: Array = np.bincount(self._requests, self.uses(node))[self._requests] > 0
+        return using
 
-    def in_request(self, operations: Array) -> Array:
-        """For each operation, whether one of its request is in the mask."""
-        some: Array = np.bincount(self._requests, operations)[self._requests] > 0
-        return some
+    def on_node(self, node: int) -> Array:
+        """For each block, whether its key is of that node."""
+        return np.isin(self.outcomes.blocks["node"], (node, t.NO_NODE))
+
+    def or_after(self, blocks: Array) -> Array:
+        """For each block, whether it or an earlier one of its request's chain is in the mask."""
+        outcomes = self.outcomes
+        requests = self._requests[outcomes.blocks["operation"]]
+        positions = outcomes.of_blocks("position") + outcomes.positions()
+        firsts = np.full(len(self._requests), np.inf)
+        np.minimum.at(firsts, requests[blocks], positions[blocks])
+        after: Array = positions >= firsts[requests]
+        return after
 
     def offloaded_before(self, offloads: Array) -> Array:
         """For each block, whether all ranks had offloaded its key, as a block in the mask, when its
@@ -50,7 +60,7 @@ class Footprints:
         return before
 
     def shares_with(self, replica: int | None, span: Span) -> Array:
-        """For each operation, whether that replica, or any, was offloading a block of it then."""
+        """For each block, whether that replica, or any, was offloading its key then."""
         operations = self.outcomes.operations
         ended = operations["first_report_us"] < NEVER_US
         end_us = np.where(ended, operations["last_report_us"], NEVER_US)
@@ -58,7 +68,7 @@ class Footprints:
         if replica is not None:
             rivals &= operations["replica"] == replica
         own = self._offloaded & rivals[self.outcomes.blocks["operation"]]
-        return self.outcomes.count(np.isin(self.keys, self.keys[own])) > 0
+        return np.isin(self.keys, self.keys[own])
 
 
 def overlaps(spans_s: Iterable[Span], begin_us: Array, end_us: Array) -> Array:

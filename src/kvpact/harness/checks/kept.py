@@ -31,32 +31,38 @@ class _Loss(NamedTuple):
     end_s: float
     node: int | None = None
     replica: int | None = None
-    only_verdicts: bool = False
+    offloads: Span | None = None  # if only verdicts were lost: when their offloads were open
 
 
-def kept_until_us(
+def unlost_until_us(
     history: History,
     written_us: Array,
-    uses: Callable[[int], Array],
+    rests_on: Callable[[int], Array],
     shares: Callable[[int | None, Span], Array],
 ) -> Array:
-    """For writes that began at these times. One that began during a loss gets an earlier time.
+    """For blocks whose writes began at these times. One that began in a loss gets an earlier time.
 
-    `uses(node)` marks the writes that rest on a node, and `shares(replica, span)` those of blocks
-    that the replica was offloading then, so that its lost verdict could hide them.
+    `rests_on(node)` marks the blocks that need a node, and `shares(replica, span)` those that the
+    replica was offloading then, so that its lost verdict could hide them.
     """
     until_us = np.full(len(written_us), NEVER_US)
     for loss in _losses(history):
         lost = written_us <= loss.end_s * 1e6
         if loss.node is not None:
-            lost &= uses(loss.node)
-        if loss.only_verdicts:
-            lost &= shares(loss.replica, (loss.begin_s - SETTLE_S, loss.end_s))
+            lost &= rests_on(loss.node)
+        if loss.offloads:
+            lost &= shares(loss.replica, loss.offloads)
         until_us[lost] = until_us[lost].clip(None, round(loss.begin_s * 1e6))
+    return until_us
+
+
+def unevicted_until_us(history: History, written_us: Array, uses: Callable[[int], Array]) -> Array:
+    """For operations that began at these times. `uses(node)` marks those that need a node."""
+    until_us = np.full(len(written_us), NEVER_US)
     for node in range(history.plan.store_nodes):
         if node not in history.plan.late_nodes() or node in history.nodes["node"]:
             own = uses(node)
-            unevicted_us = _unevicted_until_us(history, node, written_us[own])
+            unevicted_us = _unevicted_on(history, node, written_us[own])
             until_us[own] = np.minimum(until_us[own], unevicted_us)
     return until_us
 
@@ -65,7 +71,7 @@ def may_have_lost_any(history: History) -> bool:
     return bool(history.nodes["evicted"].any()) or any(_losses(history))
 
 
-def _unevicted_until_us(history: History, node: int, written_us: Array) -> Array:
+def _unevicted_on(history: History, node: int, written_us: Array) -> Array:
     """The last sample at which the node had evicted nothing since, or was within its floor."""
     plan, rows = history.plan, history.nodes[history.nodes["node"] == node]
     if not len(rows):
@@ -99,17 +105,18 @@ def _losses(history: History) -> Iterator[_Loss]:
         ends_node = fault.target == "node" and ACTIONS[fault.action].fatal
         if ends_node and (fault.action == "drain" or not plan.has_data_dirs):
             yield _Loss(fault.at_s, fault.until_s + SETTLE_S, fault.index)
-        elif fault.target != "etcd":
+        elif not fault.needs_etcd and not ACTIONS[fault.action].gradual:
             group = on_nodes if fault.target == "node" else in_replicas
             group.setdefault(fault.index, []).append(fault)
     for replica, own in in_replicas.items():
-        for span in _without_majority(own, plan.ranks):
-            yield _Loss(*span, None, replica, only_verdicts=True)
+        for begin_s, end_s in _without_majority(own, plan.ranks):
+            yield _Loss(begin_s, end_s, None, replica, (begin_s - SETTLE_S, end_s))
         for node, of_node in on_nodes.items():
-            cuts = [f for f in own + of_node if not ACTIONS[f.action].gradual]
-            for begin_s, end_s in joined((fault.at_s, fault.until_s) for fault in cuts):
+            for begin_s, end_s in joined((f.at_s, f.until_s) for f in own + of_node):
                 if end_s - begin_s >= VERDICT_WAIT_S:
-                    yield _Loss(begin_s, end_s + SETTLE_S, node, replica, only_verdicts=True)
+                    # The verdict of an offload that begins later is held up for less.
+                    offloads = begin_s - SETTLE_S, end_s + SETTLE_S - VERDICT_WAIT_S
+                    yield _Loss(begin_s, end_s + SETTLE_S, node, replica, offloads)
 
 
 def _without_majority(faults: list[Fault], ranks: int) -> Iterator[Span]:

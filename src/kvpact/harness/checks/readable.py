@@ -5,14 +5,19 @@ Only a miss as `absent` is judged. Any other cause says that the node could not 
 
 import functools
 from collections import defaultdict
-from collections.abc import Callable
+from typing import Literal
 
 import numpy as np
 
 from kvpact.harness.checks.events import Blocks, Timeline, renumber
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.checks.footprints import Footprints, Span, overlaps
-from kvpact.harness.checks.kept import SETTLE_S, kept_until_us, may_have_lost_any
+from kvpact.harness.checks.kept import (
+    SETTLE_S,
+    may_have_lost_any,
+    unevicted_until_us,
+    unlost_until_us,
+)
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.outcomes import NEVER_US, Array
@@ -49,20 +54,32 @@ class _Rules:
         return asked["first_submit_us"] - self._skew_us, asked["last_report_us"] + self._skew_us
 
     def _promised(
-        self, stored: Blocks, asked: Blocks, uses: Callable[[int], Array], chain: bool = False
+        self, stored: Blocks, asked: Blocks, needs: Literal["its node", "any node", "its prefix"]
     ) -> Array:
         """Whether a write was reported before each was asked for, and must outlast the asking."""
-        begin_us, end_us = self._window_us(asked)
+        reach, operations = self._reach, stored.rows["operation"]
+
+        def of_stored(blocks: Array) -> Array:
+            chosen: Array = (reach.or_after(blocks) if needs == "its prefix" else blocks)[stored.at]
+            return chosen
+
+        def uses(node: int) -> Array:
+            using = reach.request_uses(node) if needs == "its prefix" else reach.uses(node)
+            return using | (needs == "any node")
+
         # From when it was due, since a write under placed keys rests on its request's match.
         due_us = self._outcomes.operations["due_us"] - self._skew_us
-        shares = self._request_shares if chain else self._shares
-        until_us = kept_until_us(self._history, due_us, uses, shares)
-        kept = Timeline(stored.key, stored["first_report_us"], until_us[stored.rows["operation"]])
+        until_us = unlost_until_us(
+            self._history,
+            due_us[operations],
+            functools.cache(lambda node: of_stored(reach.on_node(node)) | (needs == "any node")),
+            lambda replica, span: of_stored(self._shares(replica, span)),
+        )
+        until_us = until_us.clip(None, unevicted_until_us(self._history, due_us, uses)[operations])
+        begin_us, end_us = self._window_us(asked)
+        kept = Timeline(stored.key, stored["first_report_us"], until_us)
         promised: Array = kept.highest_before(asked.key, begin_us) >= end_us
         return promised
-
-    def _request_shares(self, replica: int | None, span: Span) -> Array:
-        return self._reach.in_request(self._shares(replica, span))
 
     def _unrivalled(self, asked: Blocks, among: Array) -> Array:
         """A miss is followed by its own request's offload of the block, which a quick rank submits
@@ -97,10 +114,10 @@ class _Rules:
         key, such as that of a copy, may need any."""
         stored = self._verdicts == t.STORED
         reads = np.isin(self._kinds, (t.RELOAD, t.LOOKUP)) & (self._verdicts > t.UNDECIDED)
-        asked, everywhere = self._blocks(reads), np.ones(len(self._outcomes.operations), bool)
-        cases = self._promised(self._blocks(stored), asked, lambda _: everywhere)
+        asked = self._blocks(reads)
+        cases = self._promised(self._blocks(stored), asked, "any node")
         own = self._under_own_keys(stored), self._under_own_keys(reads)
-        cases |= self._promised(*own, self._reach.uses)
+        cases |= self._promised(*own, "its node")
         cases &= self._unrivalled(asked, among=cases & self._absent[asked.at])
         self._findings.judge("unreadable", cases, self._absent[asked.at], asked.name)
 
@@ -108,7 +125,7 @@ class _Rules:
         placed = (self._kinds == t.OFFLOAD) & (self._outcomes.blocks["place"] != 0)
         stored = self._under_own_keys(placed & (self._verdicts == t.STORED))
         again = self._under_own_keys(placed & (self._verdicts >= t.STORED))
-        cases = self._promised(stored, again, self._reach.uses)
+        cases = self._promised(stored, again, "its node")
         self._findings.judge("rewritten", cases, again.rows["verdict"] == t.STORED, again.name)
 
     def _in_whole_prefix(self, mask: Array, and_next: bool = False) -> Array:
@@ -125,7 +142,7 @@ class _Rules:
         stored = self._blocks(positive & (self._verdicts == t.STORED))
         reached = self._in_whole_prefix(self._verdicts == t.HIT, and_next=True)
         asked = self._blocks(reached & (self._kinds == t.MATCH) & (self._verdicts > t.UNDECIDED))
-        owed = self._promised(stored, asked, self._reach.request_uses, chain=True)
+        owed = self._promised(stored, asked, "its prefix")
         missed = asked.rows["verdict"] != t.HIT
         owed &= self._unrivalled(asked, among=owed & missed)
         if (ends := np.flatnonzero(owed & missed)).size and may_have_lost_any(self._history):
@@ -142,11 +159,11 @@ class _Rules:
             if fault.for_s != 0 and not fault.changes_weights:
                 group = fault.target if fault.target in ("node", "etcd") else "replica"
                 spans[group, fault.index].append((fault.at_s, fault.until_s + SETTLE_S))
-        during, nodes = np.zeros(len(asked.at), bool), self._outcomes.blocks["node"]
+        during = np.zeros(len(asked.at), bool)
         for (group, index), own in spans.items():
             held = overlaps(own, *self._window_us(asked))
             if group == "node":
-                held &= self._reach.offloaded_before(np.isin(nodes, (index, t.NO_NODE)))[asked.at]
+                held &= self._reach.offloaded_before(self._reach.on_node(index))[asked.at]
             elif group == "replica":
                 own_blocks = self._outcomes.of_blocks("replica") == index
                 held &= self._reach.offloaded_before(own_blocks)[asked.at]
