@@ -117,7 +117,8 @@ def test_a_name_that_has_failed_is_not_stored_by_the_rank_that_skipped_it(cluste
     assert not any_hit(replica)
 
 
-def test_a_repeat_whose_cancel_comes_too_late_withdraws_the_block(cluster):
+def repeat_unheard(cluster):
+    """Its executor is frozen while the others make the second attempt."""
     replica = cluster.replica(3, peer_timeout_s=60)
     replica.fill(0, "first"), replica.fill(1, "second")
     *others, repeater = replica.ranks
@@ -130,6 +131,16 @@ def test_a_repeat_whose_cancel_comes_too_late_withdraws_the_block(cluster):
         agreed(calls := [executor.offload(7, [b"key"], [1]) for executor in others])
     finally:
         os.kill(pid, signal.SIGCONT)
-    agreed([first, *calls])
+    return replica, agreed([first, *calls])
+
+
+@pytest.mark.xfail(reason="K1", strict=True, raises=AssertionError)
+def test_a_repeat_that_has_raised_keeps_a_later_call_from_the_first_attempt(cluster):
+    _, done = repeat_unheard(cluster)
+    assert done.ok == (False,)
+
+
+def test_a_repeat_whose_cancel_comes_too_late_withdraws_the_block(cluster):
+    replica, _ = repeat_unheard(cluster)
     assert not any_hit(replica)
     eventually(lambda: not cluster.nodes[0].stats().blocks)
