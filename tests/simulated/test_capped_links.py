@@ -4,12 +4,14 @@ from types import SimpleNamespace
 
 import pytest
 
+from kvpact import Kind
 from simulation.busy import busy, flooded
 from simulation.clock import Clock
 from simulation.link import Link
 from simulation.network import Network
 from simulation.process import Process
 from simulation.scenarios import simulate
+from simulation.world import Setup, running
 
 RATE = 10e6
 BUFFER_S = 0.02
@@ -84,3 +86,21 @@ def test_chats_that_nearly_fill_the_links_succeed(ranks, buffer_s):
 @pytest.mark.parametrize("load", [3, 10])
 def test_a_flood_of_chats_keeps_the_links_full_of_useful_work(load):
     simulate(0, scenario=flooded, ranks=2, load=load)
+
+
+STILL_SHED = pytest.mark.xfail(reason="K37", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("ahead", [Kind.RELOAD, Kind.OFFLOAD])
+@pytest.mark.parametrize("kind", [Kind.OFFLOAD, pytest.param(Kind.LOOKUP, marks=STILL_SHED)])
+def test_a_question_outlasts_a_long_slice_on_its_connection(ahead, kind):
+    with running(Clock(0), Setup(ranks=2, slice_sizes=(128 << 10,))) as world:
+        world.wait_healthy()
+        [replica], keys = world.replicas, world.fresh_keys(2)
+        world.store_plain(replica, keys)
+        world.checks.throttled_until_s = 60
+        world.network.throttle([world.nodes[0].name], 140e3)
+        slow = world.start(replica, ahead, keys[:1])
+        world.clock.run(world.clock.now + 0.1)
+        behind = world.start(replica, kind, keys[1:], if_absent=kind is Kind.OFFLOAD)
+        assert world.finish(slow).ok and world.finish(behind).ok

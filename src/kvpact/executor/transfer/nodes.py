@@ -193,6 +193,14 @@ class Nodes:
         lines = (node.reloads, node.offloads)
         return batch.moved_s < lately_s and any(x.flying and x.moved_s > lately_s for x in lines)
 
+    def is_behind_a_slice(self, batch: Batch) -> bool:
+        """Whether its answer is late because single slices, which no turn can shorten, are moving
+        on its connection."""
+        node, lately_s = self.in_use.get(batch.node), self._loop.now - QUIET_S
+        if node is None or not self.backend.grants_turns or node.client.oldest_turn_s < lately_s:
+            return False
+        return batch.moved_s < lately_s < max(node.reloads.moved_s, node.offloads.moved_s)
+
     def is_busy(self, address: str) -> bool:
         """Whether the node has lately said that it is behind with its requests."""
         node = self.in_use.get(address)

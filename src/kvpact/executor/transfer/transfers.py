@@ -40,7 +40,15 @@ from kvpact.identity import ID_BYTES
 from kvpact.ipc.table import Table
 from kvpact.sizes import MAX_KEYS
 from kvpact.store_option.opener import open_backend
-from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S, QUIET_S, SHORT_WAIT_S, STILL_S, TICK_S
+from kvpact.timing import (
+    HEARTBEAT_S,
+    LONGEST_WAIT_S,
+    NODE_SILENCE_S,
+    QUIET_S,
+    SHORT_WAIT_S,
+    STILL_S,
+    TICK_S,
+)
 from kvpact.wire.links import Network
 from kvpact.wire.store_messages import (
     MAX_BATCH_BLOCKS,
@@ -226,7 +234,11 @@ class Transfers:
 
     def longest_still_s(self, task: Task | None) -> float:
         """For a task, or with None for a walk. A starved rank is slow to find a node silent, and
-        must not give up first: it would blame the node, and never get to those that are well."""
+        must not give up first: it would blame the node, and never get to those that are well.
+
+        A claim may queue for as long as its slices could, since no request waits for it."""
+        if task and task.claim and not task.troubled and self.nodes.is_behind_a_slice(task.claim):
+            return STILL_S + LONGEST_WAIT_S
         batches = task.batches if task else self._walks
         late_s = max([self.nodes.unwatched_s(batch.node) for batch in batches], default=0.0)
         if task:
