@@ -10,3 +10,12 @@ and ends at 1.79. A node that is short of cores should need under a quarter of t
 **Not fixed.** Both are targets for speed, and no promise rests on them.
 
 **Test.** `tests/store/test_turns.py` has the first bounds again, as expected to fail, beside the looser ones.
+
+## A third target
+
+Where both directions share one limit, reloads should move 1.2 times as much as offloads. Seeds 0 to 9 give 1.04 to 1.68, and seven miss it. The manual
+promises as much as offloads, which holds on all of them.
+
+A log of the windows shows the cause. Offloads have a window of one turn, but may take a second to cover the round trip, so both directions have two.
+Denying it would leave a slow link that has a limit for each direction idle for a round trip in every turn, which promise 7 does not allow. That was
+not tried. `tests/simulated/test_load.py` has both bounds over eight seeds.

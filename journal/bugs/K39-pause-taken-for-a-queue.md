@@ -1,6 +1,6 @@
 # K39: A recovering node gets more than its share
 
-**Partly fixed.** One cause is gone. Whether it is that of the recorded 1.9 times is not known.
+**Partly fixed.** Four causes are gone. Whether one is that of the recorded 1.9 times is not known.
 
 **Found by** the project's own notes, and by the simulated flapping node, which got 1.44 times its usual messages.
 
@@ -13,15 +13,17 @@ needed a turn, which costs two more messages, just when the node had a backlog.
 
 **Cost.** None.
 
-## Two more causes
+## Three more causes
 
 - One frame that took 31 ms, in the node's own backlog, was taken for a queue just the same. Now a short delay counts only if a later frame
   meets one too. Seed 1 of 24 replicas fell from 1.66 to 1.20 by that.
 - Each rank's read that waited for a verdict had an echo sent to each of the writer's ranks: 64 for one reload. They now share 8.
+- Seed 17 peaked at 1.83, nearly all of it requests for turns. One frame had waited 0.34 s in the node's backlog, and a single delay still counted if it
+  was that long. Now none counts by itself, and the seed peaks at 1.19. The cost is that a link that slows down is noticed one frame later.
 
 The tests are in `tests/store/test_turns.py` and `tests/simulated/test_verdict_delivery.py`.
 
-**Still open.** Seeds 0, 1 and 5 peak at 1.04, 1.19 and 1.14, against a limit of 1.1. No block is sent twice. The excess is holds and
+**Still open.** Of seeds 0 to 19, four others pass the limit of 1.1 or touch it: 1, 5, 9 and 11 peak at 1.19, 1.15, 1.15 and 1.10. No block is sent twice. The excess is holds and
 echoes, for the writes that wait in the node's backlog. Both keep promise 2, so neither was cut further.
 
 Since every rank sends the verdict (K10), a node gets eight where it got one. With the capacity that the simulated node had before, 1,980

@@ -38,6 +38,13 @@ def test_nor_does_one_that_has_time_for_only_one_verdict_an_offload():
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(600)
+@pytest.mark.xfail(reason="K39: holds and echoes", strict=False, raises=AssertionError)
+def test_nor_does_one_whose_backlog_keeps_reads_waiting_for_verdicts():
+    assert flap(replicas=24, seed=1).peak_load <= MAX_LOAD
+
+
+@pytest.mark.slow
 def test_naive_retries_storm_a_flapping_node():
     result = flap(replicas=12, seed=0, naive=True)
     assert result.peak_load > 3
@@ -73,6 +80,14 @@ def test_reloads_get_most_of_a_link_that_offloads_would_fill():
     with bugs.reloads_have_no_priority():
         # Equal shares. A single run is off by up to a fifth, either way.
         assert mean(map(reloads_behind_offloads, range(8))) < 1
+
+
+@pytest.mark.parametrize(
+    "least",
+    [1, pytest.param(1.2, marks=pytest.mark.xfail(reason="K183", raises=AssertionError))],
+)
+def test_reloads_get_their_share_of_such_a_link_whatever_the_seed(least):
+    assert all(reloads_behind_offloads(seed) > least for seed in range(8))
 
 
 def test_a_reload_beside_a_queue_of_offloads_has_the_whole_of_its_own_direction():

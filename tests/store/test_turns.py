@@ -369,10 +369,11 @@ def test_a_node_that_is_short_of_cores_moves_as_much_in_far_fewer_turns(times_fe
     assert fewer < turns / times_fewer and no_longer_s < 1.05 * took_s
 
 
-def test_one_hiccup_makes_no_transfer_need_a_turn_but_a_queue_does():
+@pytest.mark.parametrize("since_s", [1, 0.5])
+def test_one_hiccup_makes_no_transfer_need_a_turn_but_a_queue_does(since_s):
     turns = Turns(OFFLOAD_STRETCH)
     for _ in range(3):  # frames that were all half-way in
-        turns.crowded(1, 1.03)
+        turns.crowded(since_s, 1.03)
     assert turns.unasked_bytes
     turns.crowded(1.04, 1.07)
     assert not turns.unasked_bytes

@@ -24,7 +24,6 @@ from kvpact.health.pace import SlowFrames
 from kvpact.store.gauges import LEAST_TURN_BYTES, Demand, Path
 from kvpact.store.replica_links import ReplicaLink, ReplicaLinks
 from kvpact.timing import (
-    HEARTBEAT_S,
     LINK_MEMORY_S,
     LONGEST_QUEUE_S,
     LONGEST_WAIT_S,
@@ -149,9 +148,9 @@ class Turns:
 
     def crowded(self, since_s: float, now: float) -> None:
         """A frame has been slow to arrive. Slices that need no turn may have made a queue, and
-        nothing measures them, so for a while all need one. But a queue lasts. One short hiccup may
-        be the node's own, and turns would add to its work just when it is behind."""
-        lasts = now - since_s > HEARTBEAT_S or 0 <= since_s - self._slow_s < LINK_MEMORY_S
+        nothing measures them, so for a while all need one. But a queue lasts. One delay may
+        be the node's own, however long, and turns would add to its work just when it is behind."""
+        lasts = 0 <= since_s - self._slow_s < LINK_MEMORY_S
         if not 0 <= now - self._slow_s < LINK_MEMORY_S / 2:
             self._slow_s = now
         if lasts and not self.path.short_of_cores:  # or else the queue is for those
