@@ -1,0 +1,56 @@
+# Changed tests
+
+An independent review of the tests, checkers and simulations that changed from release 0.4 up to dbc1b08, and of the test names that
+are gone since 0.3. It leaves out `tests/valkey`. Where it says that an old form passes or fails, that was run on this code.
+Changes that only follow an interface, or only add cases, are not listed.
+
+## Looser, or possibly so
+
+| Test | Change | Verdict |
+|---|---|---|
+| A slow node, in `test_load.py` | Allowed to fail | **Restored:** all three cases pass. That is partly luck, and twelve seeds still fail as K29 |
+| `a_repeat_that_has_raised...` | An expected failure gave way to a test of the withdrawal | **Restored** as K1: it still fails, and the system is wrong |
+| `a_repeated_switch_makes_no_name...` | Dropped with the fix of K206 | It failed: weights could mix again. **Its author restored** the guard and the test |
+| The bench's own Valkey | Always has `?fixed-address` | The bench's five tests pass without. Sent back to its author |
+| `kvpact check`: a lost node or verdict | Excused the whole call, or a match's whole request | **Narrowed** to that block, and a match that reaches it ([K65](bugs/K65-checkers-excuse-lost-blocks.md)) |
+| `kvpact check`: 10 s of faults | A node's kill joins the cuts around it | It may, as a dead node hears nothing. **Narrowed:** the 10 s count from the offload, and a cut from etcd is no part of them |
+| The planted control for reloads | Seed 0 under 1.02, to a mean of eight under 1 | The old test was wrong: seeds give 0.81 to 1.11. As strict. The real system's bound of 1.2 holds on three of those seeds, which K183's test shows |
+| `a_repeated_switch_does_not_put...`, and `test_doubt.py` | No name forms after a repeated switch | The old forms fail, and were wrong: they demand a name in a run that can mix weights |
+| Four private tests, and the simulation's callers | They vouch with `same_weights=True` after a restart | Weaker than the contract, by [K8](bugs/K8-private-switch-put-off.md)'s argument, which holds. K22 and K206 have the strict forms |
+| `test_simulated_moves.py` | Two planted bugs went | So did the code that they broke. Two others took their place, and the faults grew |
+| Silent nodes | The set-up matches until its keys lie on all nodes | Kept, though the old form passed 20 of 20 under load. A match waits only one tick for such answers: a node held for 80 ms broke two old set-ups of four. Fault and limits are the same |
+| The overtaken write | Skips `Working` frames | The old form fails on a frame that the protocol allows. As strict |
+| A peer's nonsense | The fake speaks first | Stricter: it counts the rounds that reach the nonsense |
+| vLLM's count of steps | Waits for the match first | Without that it takes one step more. The old test needed a step to wait for the store, which the brief forbids. Another test now forbids it too |
+| A stand-in while etcd is away | It has its own `/dev/shm` | The old form still fails, but was wrong: with the same one, the first directory cannot resume |
+| A node restarted without its store | The listed rank must not become ready | Stricter |
+| A node that cannot save its memory | Its second place is blocked too | The old form fails as the node now keeps its blocks, which a new test demands. As strict |
+| `storm`, `succession`, `test_history.py` | An operator gives up on dead members | Looser, and the system is at fault. K211 has the strict form |
+| The simulation's knowers of a verdict | Not the successor of one killed before it saved that | Accepted: it needs that kill, an empty table and `undecided`. It applied in none of 537 seeds, so no test pins it |
+
+The audit, the model of epochs, the simulation's ending, and the tests of stalls, probes, turns, joins and drains became stricter.
+
+Still wider than they need be in `kvpact check`: eviction is judged for a whole call, one rank's fault of 10 s counts as its
+replica's, and a planned join or drain excuses its misses for good, though blocks now miss only until they are copied.
+
+## Names that are gone
+
+Those above are not repeated.
+
+| Test | Replacement | As strict? |
+|---|---|---|
+| `format_version_3`, `_4` | `format_version_5`, `test_earlier_formats.py` | Yes |
+| `plain_keys_from_before_terms...first_term_only` | `...only_on_the_operators_word` | Against wrong answers, stricter. The loss is K59's test |
+| `ranks_that_remember_different_writes...` | `test_sglang_stretches.py` | Yes: ranks no longer remember a write |
+| `a_burst_of_offloads_of_one_key...`, and the bench runs of K28 and K32 | Simulated tests, as those bugs' entries name | Yes. The old ones pass and could not fail CI. The burst is refused on full cores, as promise 7 allows |
+| `a_displaced_node_drops_only_what...` | `...only_the_plain_keys...` | Yes |
+| `a_node_that_dies_during_an_outage_of_etcd...` | `...during_a_restart_of_all_of_etcd...` | The same, and still fails |
+| `a_node_with_default_settings_turns...` | `test_other_users.py` | No: a caller of the same user is still let in, by design |
+| `an_address_that_returns_for_a_moment...`, `...cut_off_from_its_address_for_nine_seconds...` | The fault `glimpse`, and cuts of 10 s, in every seed | Yes. Both old ones pass |
+| `close_outlasts_a_broken_link`, `close_returns_its_completions...` | `a_verdict_outlasts_close...`, `test_last_verdicts.py` | Yes. Both old ones pass |
+| `...frozen_with_its_clock...` | `test_snapshots.py`, and K5's test | Yes. The old one fails, but has no caller, whose date is the fix |
+| `a_restarted_rank_is_waited_for...` | `no_plain_switch_brings_a_restarted_rank_in` | Stricter |
+| `a_stand_in_in_another_container...` | Three tests in `test_witness.py` | Yes. The old one fails: it demanded a loss though nothing was replaced |
+| `a_joining_node...misses`, `ranges_that_come_back...start_empty` | `...takes_only_its_share`, `...bring_their_latest_writes` | Stricter |
+| K3's lone server, K6's retirement, K151's full server | The parts that are left, and passing tests in `tests/valkey` | Not judged here |
+| `the_bug_is_gone`, with its scripts | The tests that each bug's entry names | Not compared one by one |
