@@ -144,3 +144,14 @@ def test_ranks_that_all_close_undecided_hide_no_stored_write(cluster, proxy, rea
     writer.close()
     assert calls[0].result().undecided
     assert reads_the_first_write(reader)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGHUP])
+def test_a_signal_to_every_process_of_a_unit_leaves_the_ranks_their_executors(cluster, number):
+    replica = cluster.replica(ranks=2, peer_timeout_s=60)
+    first = replica.ranks[0].offload(1, KEYS, [0])
+    eventually(lambda: cluster.nodes[0].stats().slices_in)
+    for executor in replica.ranks:
+        os.killpg(os.getpgid(executor.stats().executor_pid), number)
+    assert agreed([first, replica.ranks[1].offload(1, KEYS, [0])]).ok[0]
+    assert not any(executor.stats().executor_restarts for executor in replica.ranks)

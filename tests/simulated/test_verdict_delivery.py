@@ -273,3 +273,17 @@ def test_ranks_that_close_while_cut_off_at_any_step_leave_the_reported_write_rea
             assert served(world) is (offload if Verdict.STORED in verdicts else first), step
             outcomes.add(verdicts)
     assert {Verdict.STORED} in outcomes and {Verdict.UNDECIDED} in outcomes
+
+
+@pytest.mark.parametrize("ranks", [2, 3, 4])
+def test_ranks_that_close_together_with_no_fault_all_get_their_verdicts_at_once(ranks):
+    for seed in range(60):
+        with key_stored(seed, ranks=ranks) as (world, writer, _):
+            clock, rng = world.clock, world.clock.rng
+            offloads = [world.start(writer, Kind.OFFLOAD, world.fresh_keys(1)) for _ in range(3)]
+            for rank in writer.ranks:
+                rank.soon(clock.now + rng.uniform(0, 0.004), rank.restart, None)
+            clock.run(clock.now + 0.3)
+            assert not any(rank.up for rank in writer.ranks), seed
+            calls = [call for offload in offloads for call in offload.calls.values()]
+            assert not any(call.completion.undecided for call in calls), seed

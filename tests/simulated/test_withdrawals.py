@@ -54,3 +54,16 @@ def test_a_rank_that_dies_at_the_error_leaves_the_repeat_to_its_executor():
         rank = world.finish(offload).replica.ranks[0]
         rank.repeat(offload)
         rank.executor._service.rank_ended()
+
+
+@pytest.mark.parametrize("gaps_s", [(0, 0), (0, 0.1), (0.1, 0), (0.1, 0.1)])
+def test_repeats_that_every_rank_makes_twice_change_nothing(gaps_s):
+    with running(clock := Clock(0), Setup(ranks=2)) as world:
+        world.wait_healthy()
+        [replica] = world.replicas
+        offload = world.finish(world.start(replica, Kind.OFFLOAD, KEYS, with_id=False))
+        for rank, gap_s in zip(replica.ranks, gaps_s, strict=True):
+            rank.repeat(offload)
+            clock.after(gap_s, rank.repeat, offload)
+        clock.run(clock.now + 3)
+        assert world.finish(world.start(replica, Kind.RELOAD, KEYS)).ok

@@ -116,6 +116,7 @@ class Member:
         self._statuses: dict[int, tuple[Status, float]] = {}  # each peer's last, and when it came
         self._contacts: dict[int, Contact] = {}  # with the watched ranks, in this epoch
         self._called_s = inf  # when it took the first call that the leader has not been told of
+        self._leaving = False
         self._asked = False  # the leader waits to hear that this rank holds its entries
         self._report_due = False
         self.heartbeat_s = 0.0  # `flush` is due by then, or peers take this rank for a lagging one
@@ -134,6 +135,18 @@ class Member:
     def has_news(self) -> bool:
         """Whether acting on events has given `flush` more to say."""
         return self._calls.urgent or self.phase is not RUNNING
+
+    @property
+    def is_needed(self) -> bool:
+        """After `leave`: whether this rank or a linked peer has yet to learn how the epoch ends."""
+        statuses = [self._status(), *(status for status, _ in self._statuses.values())]
+        return self._leaving and any(map(self._is_unsettled, statuses))
+
+    def _is_unsettled(self, status: Status) -> bool:
+        """A rank sends none while it runs, so its last may be the one whose ticket it joined by."""
+        if status.roster == self.roster:
+            return status.phase is not SETTLED
+        return status.ticket in self.roster
 
     def open(self, handle: int, call: Operation | Offer, now: float) -> None:
         """Take a call. It gets one `Decided`, after `Started` if it is worth any I/O."""
@@ -164,6 +177,12 @@ class Member:
     def cancel(self, handle: int, code: int = codes.CANCELLED) -> None:
         if self.phase is RUNNING:
             self._calls.cancel(handle, code)
+
+    def leave(self, now: float) -> None:
+        """Seal the epoch while this rank can still help, and offer no ticket for another. Peers
+        that have voted yes might otherwise be left without a majority."""
+        self._leaving = True
+        self._freeze("this rank is closing", now)
 
     def last_id(self, kind: int) -> int:
         """That this rank has taken or refused."""
@@ -351,6 +370,8 @@ class Member:
     def _status(self) -> Status:
         promised = self._seal.promised if self._seal else NO_BALLOT
         ticket = (self.incarnation, self._serial)
+        if self._leaving and self._serial:  # one that has been used
+            ticket = (self.incarnation, self._serial - 1)
         return Status(self.phase, self.roster, ticket, sum(self._incarnations) % 2**63, promised)
 
     def _on_status(self, peer: int, status: Status, now: float) -> None:

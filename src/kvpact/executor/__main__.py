@@ -25,6 +25,9 @@ from kvpact.logs import log_to_stderr
 from kvpact.timing import HEARTBEAT_S, SUSPECT_S, SWEEP_S
 from kvpact.wire.loop import spare_the_collector
 
+# A supervisor sends these to every process of a unit, and the rank needs its executor to close.
+STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
+
 log = logging.getLogger(__name__)
 
 
@@ -78,6 +81,8 @@ def run_executor(
 
 
 def main() -> None:
+    for number in STOP_SIGNALS:
+        signal.signal(number, signal.SIG_IGN)
     rank_pid, rank_fd, memory, request_bell, result_bell, *fds = map(int, sys.argv[1:])
     channel = Channel(
         memoryview(mmap.mmap(memory, 0)), EventBell(request_bell), EventBell(result_bell)
@@ -92,6 +97,8 @@ def main() -> None:
     spare_the_collector()
     keep(channel, config, Inheritance(*fds), rank_pid, rank_fd)
     if channel.words[OWES_VERDICTS] and not rank_lives(rank_pid, rank_fd):
+        for number in STOP_SIGNALS:  # or it would inherit that they are ignored
+            signal.signal(number, signal.SIG_DFL)
         start_courier(memory)
     os._exit(0)
 

@@ -193,7 +193,9 @@ class Service:
         if self._stop_by_s is not None:
             # If all ranks end together, nobody else would decide the offloads that are open.
             in_doubt = any(operation.call.kind == OFFLOAD for operation in operations.open.values())
-            if now >= self._stop_by_s or not (in_doubt or self._nodes.owes):
+            if now >= self._stop_by_s or not (
+                in_doubt or self.member.is_needed or self._nodes.owes
+            ):
                 return None
         ticks = not self._spares_cores and (operations.open or not self._idle())
         return min(self._tick_s if ticks else self.member.heartbeat_s, operations.due_s) - now
@@ -364,6 +366,7 @@ class Service:
                 self.operations.repeats.stop_asking(inf)
                 self._stop_by_s = self._loop.now + NODE_SILENCE_S / 2
                 self._peers.send(list(self._peers.links), Leaving())
+                self.member.leave(self._loop.now)
                 self._advance()
             case _:
                 self._read_token()

@@ -30,7 +30,7 @@ _encode = msgpack.Encoder().encode
 
 class _Repeat(Struct):
     attempt: bytes
-    keys: set[bytes]
+    keys: set[bytes]  # that are in doubt
     asked_s: float
     number: int = -1  # of the first attempt's write, if it may have made one
     tag: bytes = b""  # likewise
@@ -67,9 +67,12 @@ class Repeats:
                 self._settle(repeat_handle)
 
     def add(self, handle: int, call: Submit, now: float) -> None:
-        repeat = self.open[handle] = _Repeat(_attempt(call), _keys(call), now)
-        if first := self._writes.latest(repeat.attempt):
-            repeat.number, (repeat.tag, scope) = first
+        attempt = _attempt(call)
+        if any(repeat.attempt == attempt for repeat in self.open.values()):
+            return  # the ranks are being asked already, and a name that is offered twice fails
+        repeat = self.open[handle] = _Repeat(attempt, set(), now)
+        if first := self._writes.latest(attempt):
+            repeat.keys, (repeat.number, (repeat.tag, scope)) = _keys(call), first
             ids = block_ids(scope, call.lengths, call.keys, call.pieces)
             self._verdicts.prepare_withdrawal(repeat.tag, ids, placed=bool(call.pieces))
         self._member.open(handle, Offer(LOOKUP, repeat.attempt), now)
@@ -106,11 +109,9 @@ class Repeats:
         if repeat is None or repeat.by_all is None or repeat.number in self._unended.values():
             return
         del self.open[handle]
-        if repeat.tag and not repeat.by_all:
-            self._verdicts.withdraw(repeat.tag)
-            self._writes.forget(repeat.number)
-        elif repeat.tag and all(other.tag != repeat.tag for other in self.open.values()):
-            self._verdicts.spare(repeat.tag)
+        if repeat.tag:
+            (self._verdicts.spare if repeat.by_all else self._verdicts.withdraw)(repeat.tag)
+            self._writes.forget(repeat.number)  # either way, a further repeat changes nothing
         held, self._held = self._held, {}
         for reload in held:
             self._resume(reload)

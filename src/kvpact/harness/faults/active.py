@@ -74,7 +74,7 @@ class ActiveFault:
 
     async def kill(self, number: signal.Signals = signal.SIGKILL) -> None:
         if self.fault.target == "executor":
-            send_signal(await self.processes(), number)
+            send_signal(await self.processes(), signal.SIGKILL)  # it ignores SIGTERM
         else:
             self.child.end_expected = True
             send_signal(self.child.itself(), number)
