@@ -8,15 +8,17 @@ from unittest.mock import patch
 import pytest
 from cluster import agreed, eventually
 
-from kvpact.ipc.records import Cancel
+from kvpact.ipc.records import LOOKUP, Cancel, Refused
 
 
 @contextmanager
 def full_ring(executor):
     os.kill(pid := executor.stats().executor_pid, signal.SIGSTOP)
     try:
-        while executor._calls.send(Cancel(0)):  # it cancels nothing
-            pass
+        # Neither does anything. With small ones alone, it takes so long that peers give up.
+        for filler in (Refused(LOOKUP, 0, bytes(4096), by_all=True), Cancel(0)):
+            while executor._calls.send(filler):
+                pass
         yield
     finally:
         os.kill(pid, signal.SIGCONT)

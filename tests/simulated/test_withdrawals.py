@@ -67,3 +67,17 @@ def test_repeats_that_every_rank_makes_twice_change_nothing(gaps_s):
             clock.after(gap_s, rank.repeat, offload)
         clock.run(clock.now + 3)
         assert world.finish(world.start(replica, Kind.RELOAD, KEYS)).ok
+
+
+@pytest.mark.xfail(strict=True, reason="K235: a copy has a place and a stamp of its own")
+def test_the_copies_of_a_shared_prompt_are_withdrawn_with_it():
+    with running(clock := Clock(0), Setup(ranks=2, replicas=2, nodes=8)) as world:
+        world.wait_healthy()
+        (writer, reader), prompt = world.replicas, world.fresh_keys(8)
+        offload = world.store_chain(writer, prompt)
+        for _ in range(100):
+            world.match(reader, prompt + world.fresh_keys(4))
+            clock.run(clock.now + 0.02)
+        writer.ranks[0].repeat(offload)
+        clock.run(clock.now + 5)
+        assert not world.match(reader, prompt).first.completion.leading_hits
