@@ -18,7 +18,7 @@ from typing import Any, Protocol, TypeVar
 from msgspec import DecodeError, Struct, json
 
 from kvpact.membership.location import Location, login, tls_files
-from kvpact.membership.timing import CALL_TIMEOUT_S, HURRIED_ROUND_S, LEASE_S
+from kvpact.membership.timing import CALL_TIMEOUT_S, HURRIED_ROUND_S, LEASE_S, SLOW_CALL_S
 from kvpact.wire.address import split_address
 
 MAX_REPLY_BYTES = 64 << 20
@@ -167,6 +167,7 @@ class Client:
         self._token_in_doubt = False  # a call has failed since it last worked
         self._turned_down = "", -inf  # why the last login was, and until when none is tried
         self._login_s = LEASE_S  # how long the next login may take
+        self._slow_calls, self._left_s = 0, -inf  # in a row; and when it last moved on for that
 
     def copy(self) -> "Client":
         """For another thread. It starts at the member that this one uses, and needs no login."""
@@ -175,9 +176,12 @@ class Client:
         return other
 
     def call(self, path: str, request: Request, reply: type[R]) -> R:
+        began_s = time.monotonic()
         with self._member():
             response = self._post_as_user(path, request)
-            return json.decode(response.read(MAX_REPLY_BYTES), type=reply, strict=False)
+            answer = json.decode(response.read(MAX_REPLY_BYTES), type=reply, strict=False)
+        self._leave_if_slow(began_s, time.monotonic())
+        return answer
 
     def metrics(self) -> str:
         """Of one member's process. They need no login."""
@@ -197,6 +201,13 @@ class Client:
         if self._connection:
             self._connection.close()
         self._connection = None
+
+    def _leave_if_slow(self, began_s: float, now: float) -> None:
+        """Another member may be well. If all are slow, new connections must not add to that."""
+        self._slow_calls = self._slow_calls + 1 if now - began_s > SLOW_CALL_S else 0
+        if self._slow_calls > 1 and now > self._left_s + LEASE_S:
+            self._slow_calls, self._left_s = 0, now
+            self.move_on()
 
     def _post_as_user(self, path: str, request: Request) -> http.client.HTTPResponse:
         """Logs in only when a member has just asked for it. A login is waited for long and costs

@@ -13,6 +13,8 @@ LONGEST_ROUND_S: Final = 2 * ROUND_S
 """In the largest stores, where etcd could not bear more."""
 CALL_TIMEOUT_S: Final = 1.0
 """A member of etcd, or a probed node, that has not answered by then is given up on."""
+SLOW_CALL_S: Final = CALL_TIMEOUT_S / 2
+"""A member that keeps taking longer leaves too little of a node's key for its round."""
 ALIVE_TTL_S: Final = 2
 """etcd keeps a silent node's key this long, the least that it grants by default. A node that has
 been out of touch for as long trusts nothing that it saw before."""
