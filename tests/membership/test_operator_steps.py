@@ -1,6 +1,8 @@
 """Ordinary steps of an operator, just after something else has happened."""
 
+import errno
 import json
+import os
 import threading
 import time
 from types import SimpleNamespace
@@ -11,15 +13,18 @@ from durable import witness_of
 from membership.blocks import KEYS, settled_hits, store_all
 from membership.test_standing import real, stop
 
-from kvpact import memory
+from kvpact import memory, notes
 from kvpact.harness.cluster import local_store
 from kvpact.membership.admin import Admin
 from kvpact.membership.agent import MEMORY_FILE
 from kvpact.membership.client import Client
 from kvpact.membership.finder import Finder
+from kvpact.membership.history import Memory
 from kvpact.membership.location import parse_location
+from kvpact.membership.memory_file import MemoryFile
 from kvpact.membership.registry import ALIVE, Change
 from kvpact.timing import RECOVERY_S
+from kvpact.wire.address import listen, resolve_secret
 from kvpact.wire.loop import Loop
 
 
@@ -159,3 +164,22 @@ def test_a_node_with_no_directory_announces_its_stop(store):
     (node,) = store.nodes(1)
     stop(node)
     assert store.admin.snapshot().records[node.address].away_s
+
+
+def test_a_memory_is_saved_although_its_disk_stays_full(tmp_path, monkeypatch):
+    """No file can be made or grow, as when another program takes each page that is freed."""
+
+    def full(*_, **__):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    def write(fd, data, offset):
+        return pwrite(fd, data, offset) if offset + len(data) <= os.fstat(fd).st_size else full()
+
+    with listen("127.0.0.1:0", resolve_secret(None)) as listener:
+        file, pwrite = MemoryFile(tmp_path / MEMORY_FILE, "s", listener, True), os.pwrite
+        file.save(Memory(("era",), 1))
+        monkeypatch.setattr(notes, "NamedTemporaryFile", full)
+        monkeypatch.setattr(os, "pwrite", write)
+        for version in range(2, 6):
+            file.save(saved := Memory(("era" * 100 * (version % 3 + 1),), version))
+            assert MemoryFile(tmp_path / MEMORY_FILE, "s", listener, True).memory == saved

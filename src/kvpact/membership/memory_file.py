@@ -1,6 +1,7 @@
 """Where a node keeps its `Memory` for the next process. Nothing is synced: after a reboot the
 blocks are gone, and the socket is another."""
 
+import errno
 import logging
 import os
 import socket
@@ -12,6 +13,8 @@ from msgspec import DecodeError, json
 from kvpact.membership.history import MAX_OTHER_STORES, Memory
 from kvpact.notes import write_note
 from kvpact.store.witness import revoke_witnesses, witness_path
+
+SPARE_BYTES = 16 << 10
 
 log = logging.getLogger(__name__)
 
@@ -63,10 +66,41 @@ class MemoryFile:
 
     def _write(self, path: Path) -> OSError | None:
         try:
-            write_note(path, self._stores)
+            if self._keeps_blocks and path == self._path:
+                _write_in_reserve(path, json.encode(self._stores))
+            else:
+                write_note(path, self._stores)
         except OSError as error:
             return error
         return None
+
+
+def _write_in_reserve(path: Path, content: bytes) -> None:
+    """Whole or not at all. Two files with room to spare take turns, so that a full disk costs
+    nothing. Raises OSError."""
+    draft, old = (path.with_name(f"{path.name}.{suffix}") for suffix in ("next", "old"))
+    _overwrite(draft, content)
+    with suppress(OSError):  # without it, a new draft is made
+        old.unlink(missing_ok=True)
+        os.link(path, old)
+    os.replace(draft, path)
+    with suppress(OSError):
+        os.replace(old, draft)
+    with suppress(OSError):
+        _overwrite(draft, content)
+
+
+def _overwrite(path: Path, content: bytes) -> None:
+    fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+    try:
+        padded = content.ljust(os.fstat(fd).st_size)
+        if os.pwrite(fd, padded, 0) < len(padded):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        if (missing := 2 * len(content) + SPARE_BYTES - len(padded)) > 0:
+            with suppress(OSError):
+                os.pwrite(fd, b" " * missing, len(padded))
+    finally:
+        os.close(fd)
 
 
 def _read(path: Path, own_only: bool = False) -> dict[str, Memory]:
