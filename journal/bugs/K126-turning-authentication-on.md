@@ -35,5 +35,21 @@ waits 60 s.
 **An independent test of the fix** found that a locked-out node was awaited even if it served nothing, and that it
 stalled a drain. Now only one that serves placed keys is awaited, and a drain passes it over.
 
-**What is left.** A node that is locked out cannot announce its restart. If it is down for over 5 s while the first
-node with the login starts, that one evicts it, as after a crash.
+## A slow restart
+
+**Cause.** A node that is locked out cannot announce its restart. If it was down while the first node with the login
+started, that one never heard it, and evicted it as after a crash.
+
+**Fix.** A node notes in its memory that it is locked out. Its next process takes it that all members were, and gives
+each that is silent 60 s.
+
+**Test.** `tests/membership/test_logins.py`.
+
+**Cost.** A node that is dead at that moment keeps its share for 60 s.
+
+## A test that saw half of the blocks
+
+The test with a real etcd twice saw 128 of 256 blocks just after the last restart. No block was lost. It had waited until
+a lookup found every node, but a lookup needs only one rank's links, and a reload needs all. In 1 of 16 runs the other
+rank had yet to dial the node again, 0.17 s after its start. The tests now count the first reload that every node
+answers, so a block that is absent still fails them at once.

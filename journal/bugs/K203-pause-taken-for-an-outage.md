@@ -1,4 +1,4 @@
-# A node's own pause was taken for an outage of etcd
+# K203: a node's own pause was taken for an outage of etcd
 
 **Found by** the membership simulation, in seed 19 of `breaks`.
 

@@ -33,10 +33,7 @@ found the store again.
 
 **Cost.** Up to 400 bytes in each question for the map, and a small file written at each change of the map.
 
-**A successor that is up, but late.** The story `succession` had always let it reach etcd 1.5 s before the backup's
-nodes. Without that lead they closed the roll call and served, in 17 of 40 seeds. A roll call that rests on memories
-alone now stays open for 2.4 s, which plain keys pay after a restart of all of etcd. Where a proxy hides etcd's
-processes, nodes that never stopped do not wait: there it made 5 of 300 seeds of `breaks` late.
+[K202](K202-late-successor.md) is about a successor that is up, but late.
 
 ## With no node and no rank that knows
 

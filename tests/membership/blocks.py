@@ -20,12 +20,22 @@ def store_all(replica, label, timeout_s=15):
 
 def hits(replica, label):
     """How many blocks come back. Each must be this label's."""
-    done = replica.run("reload", KEYS, SLOTS)
-    assert all(replica.holds(slot, (label, slot)) for slot in SLOTS if done.ok[slot])
-    return sum(done.ok)
+    return sum(_reload(replica, label).ok)
 
 
 def settled_hits(replica, label, timeout_s=15):
-    """The count once every node answers."""
-    eventually(lambda: set(replica.run("lookup", KEYS).reasons) <= {None, Reason.ABSENT}, timeout_s)
-    return hits(replica, label)
+    """The count once every node answers every rank. A lookup needs only one rank's links."""
+
+    def settled():
+        if set(replica.run("lookup", KEYS).reasons) <= {None, Reason.ABSENT}:
+            done = _reload(replica, label)
+            return Reason.NODE_UNHEALTHY not in done.reasons and [sum(done.ok)]
+        return None
+
+    return eventually(settled, timeout_s)[0]
+
+
+def _reload(replica, label):
+    done = replica.run("reload", KEYS, SLOTS)
+    assert all(replica.holds(slot, (label, slot)) for slot in SLOTS if done.ok[slot])
+    return done

@@ -7,7 +7,7 @@ import time
 
 import pytest
 from cluster import eventually
-from membership.blocks import KEYS, hits, store_all
+from membership.blocks import KEYS, settled_hits, store_all
 from membership.test_standing import real, stop
 
 from kvpact.membership import client
@@ -31,6 +31,7 @@ class Member(http.server.ThreadingHTTPServer):
     def __init__(self):
         super().__init__(("127.0.0.1", 0), Handler)
         self.logins, self.fates, self.swamped, self.login_s = 0, {}, False, 0
+        self.calls = self.call_s = 0
         self.location = parse_location(f"etcd://127.0.0.1:{self.server_port}/s")
 
     def handle_error(self, *_):
@@ -41,6 +42,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         member, token = self.server, self.headers["Authorization"]
         self.rfile.read(int(self.headers["Content-Length"]))
+        member.calls += 1
+        time.sleep(member.call_s)
         fate = member.fates.get(token, "") if token else "etcdserver: user name is empty"
         status, body = (400, {"message": fate}) if fate else (200, {"header": {"revision": 1}})
         if self.path.endswith("authenticate"):
@@ -182,7 +185,7 @@ def test_a_login_that_changes_before_the_nodes_have_it_costs_no_block(
         stop(node)
         node.env |= {"KVPACT_ETCD_USER": "root", "KVPACT_ETCD_PASSWORD": password}
         node.start()
-    eventually(lambda: hits(replica, "a") == len(KEYS), 30)
+    assert settled_hits(replica, "a", 30) == len(KEYS)
 
 
 @real
@@ -205,7 +208,6 @@ def test_ranks_that_start_together_on_one_machine_share_one_login(store_alone, u
     assert len(logins) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it could not announce its restart")
 def test_locked_out_nodes_that_are_restarted_together_wait_for_the_slower():
     world = World(0)
     try:
@@ -221,3 +223,35 @@ def test_locked_out_nodes_that_are_restarted_together_wait_for_the_slower():
     finally:
         for node in world.nodes:
             node.end()
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_locked_out_nodes_keep_their_plain_keys_across_a_restart_of_etcd(seed):
+    def story(world):
+        world.clock.run(3)
+        assert world.everywhere(world.write)
+        for node in (nodes := world.living()):
+            node.locked_out = True
+        world.clock.run(11)
+        world.restore(world.etcd.backup(), 1)
+        for node in nodes:
+            world.restart(node, 1, with_blocks=True)
+            world.clock.run(world.clock.now + 30)
+        assert world.everywhere(world.read)
+
+    simulate(seed, story=story)
+
+
+def test_a_client_leaves_a_member_that_is_slow_but_in_time(user, monkeypatch):
+    monkeypatch.setattr(client, "SLOW_CALL_S", 0.05)
+    monkeypatch.setattr(client.random, "shuffle", lambda _: None)
+    with Member() as slow, Member() as well:
+        for server in slow, well:
+            threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        slow.call_s, ports = 0.1, (slow.server_port, well.server_port)
+        caller = Client(parse_location("etcd://127.0.0.1:{},127.0.0.1:{}/s".format(*ports)))
+        for _ in range(4):
+            works(caller)
+        for server in slow, well:
+            server.shutdown()
+    assert well.calls

@@ -10,6 +10,7 @@ from planted import assert_caught
 from kvpact.membership import storemap
 from kvpact.membership.continuity import Continuity
 from kvpact.membership.lease import keep_while_loading
+from kvpact.membership.registry import PROCESSES, Change
 from kvpact.membership.timing import LEASE_S
 from simulation.checks import Violation
 from simulation.membership import World, simulate
@@ -164,12 +165,26 @@ def test_nodes_keep_their_plain_keys_whoever_is_missing_if_etcd_never_stopped(se
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="it equals their eviction and a restore of etcd"
 )
-def test_a_node_that_dies_during_a_restart_of_all_of_etcd_costs_only_its_own_plain_keys(world):
+@pytest.mark.parametrize("restarts", [True, False], ids=["restarted", "behind a proxy"])
+def test_a_node_that_dies_while_etcd_is_away_costs_only_its_own_plain_keys(world, restarts):
     before, dead = world.snapshot().map, world.nodes[0]
-    world.restore(world.etcd.backup(), 7)
+    world.etcd.down_until_s, world.etcd.shows_process = world.clock.now + 7, restarts
+    if restarts:
+        world.restore(world.etcd.backup(), 7)
     dead.alive = False
     world.clock.run(world.clock.now + 7 + 2 * FAILOVER_S)
     assert others_keep_their_blocks(world, before, dead)
+
+
+@pytest.mark.xfail(reason="K214", strict=True, raises=AssertionError)
+def test_a_node_that_is_empty_at_the_upgrade_costs_only_its_own_plain_keys(world):
+    before, empty = world.snapshot().map, world.nodes[0]
+    for node in world.living():
+        node.stop_for_restart()
+        world.restart(node, 2 * LEASE_S, with_blocks=node is not empty)
+    world.operator.commit(Change(delete=(PROCESSES,)))  # as up to release 0.4
+    world.clock.run(world.clock.now + 2 * LEASE_S + FAILOVER_S)
+    assert others_keep_their_blocks(world, before, empty)
 
 
 def test_a_store_keeps_older_releases_out_once_all_its_nodes_are_upgraded():

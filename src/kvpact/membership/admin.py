@@ -13,10 +13,10 @@ from kvpact.membership.client import Client, EtcdError
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.location import Location
 from kvpact.membership.registry import DRAIN, NODES, UNHEARD, Change, Snapshot
-from kvpact.membership.timing import LEASE_S, ROUND_S
+from kvpact.membership.timing import CALL_TIMEOUT_S, LEASE_OVER_S, LEASE_S, ROUND_S
 from kvpact.store.index import MAX_RETIRED
 from kvpact.wire.query import ask_nodes
-from kvpact.wire.store_messages import Retire
+from kvpact.wire.store_messages import AskStats, NodeStats, Retire
 
 T = TypeVar("T")
 
@@ -70,8 +70,25 @@ class Admin:
         # Up to release 0.4 a drain left no sign of whether it was heard. So the other drained nodes
         # are asked too, but need not confirm.
         drained = sorted(snapshot.unwanted.difference(nodes))
-        outcomes = ask_nodes([*nodes, *drained], Retire(1, retired), None, LEASE_S, greeting)
-        return [error for error in outcomes[: len(nodes)] if isinstance(error, ConnectionError)]
+        foreign = self._leased_elsewhere([*nodes, *drained], greeting)
+        asked = [node for node in (*nodes, *drained) if node not in foreign]
+        outcomes = ask_nodes(asked, Retire(1, retired), None, LEASE_S, greeting)
+        found = dict(zip(asked, outcomes, strict=True))
+        found |= {n: ConnectionError(f"{n}: it has a lease from another etcd") for n in foreign}
+        return [error for node in nodes if isinstance(error := found[node], ConnectionError)]
+
+    def _leased_elsewhere(self, nodes: list[str], greeting: bytes) -> list[str]:
+        """This etcd may be a copy of theirs. Its own leases end soon after their keys."""
+        deadline_s, is_late = time.monotonic() + LEASE_OVER_S, False
+        while True:
+            alive = self.snapshot().alive
+            if not (nodes := [node for node in nodes if node not in alive]) or is_late:
+                return nodes
+            is_late = time.monotonic() > deadline_s
+            stats = ask_nodes(nodes, AskStats(0), None, CALL_TIMEOUT_S, greeting)
+            answers = zip(nodes, stats, strict=True)
+            nodes = [n for n, own in answers if isinstance(own, NodeStats) and not own.obstacle]
+            time.sleep(ROUND_S / 4 * bool(nodes))
 
     def start_drain(self, address: str, gone: bool = False) -> None:
         """The node stays out until `end_drain`. One that was evicted is no longer missed. Only

@@ -24,7 +24,7 @@ from random import Random
 
 from msgspec import Struct, structs
 
-from kvpact.membership import storemap
+from kvpact.membership import storemap, succession
 from kvpact.membership.registry import (
     MAP,
     NODES,
@@ -75,6 +75,7 @@ class Memory(Struct, frozen=True):
     strayed: bool = False  # the node has since served in one of those, or has been drained
     host_name: str = ""  # that its socket's id was made with
     leased_until_s: float = 0  # if the process was stopped: by the clock of the machine's boot
+    locked_out: bool = False  # of etcd, since it last served
 
     def inherited(self, arena_id: str, resumed: bool) -> "Memory":
         """What a new process may believe. A memory that was saved with other blocks may be a
@@ -83,6 +84,7 @@ class Memory(Struct, frozen=True):
         if self.last and not origin:
             origin = storemap.unpack_map(self.last.packed_map).origin
         own = self if self.is_of(arena_id, resumed) else Memory(last=self.last)
+        own = structs.replace(own, locked_out=self.locked_out)
         return structs.replace(own, arena_id=arena_id, origin=origin, leased_until_s=0)
 
     def is_of(self, arena_id: str, resumed: bool) -> bool:
@@ -107,12 +109,16 @@ class Memory(Struct, frozen=True):
         if current is None or not current.era:
             return self
         who = record.socket_id, address, record.contents_id
+        last = LastServed(*who, snapshot.packed_map, snapshot.retired, record.arena_id, shm_id)
+        # It has had no plain keys. If this etcd is only a copy, it must not stop the original.
+        if not self.eras and _has_only_newcomers(snapshot, current):
+            return structs.replace(self, last=last, origin=current.origin, locked_out=False)
         return Memory(
             tuple(dict.fromkeys((*current.past_eras, *self.eras, current.era)))[-MAX_ERAS:],
             current.version,
             current.stamps[-1],
             len(snapshot.retired),
-            LastServed(*who, snapshot.packed_map, snapshot.retired, record.arena_id, shm_id),
+            last,
             self.arena_id,
             current.origin,
             tuple(structs.replace(other, strayed=True) for other in self.others),
@@ -143,6 +149,12 @@ class Memory(Struct, frozen=True):
         if current is None or current.kept_era is None:
             return False
         return not current.descends_from(self.version, self.stamp)
+
+
+def _has_only_newcomers(snapshot: Snapshot, current: StoreMap) -> bool:
+    """They have begun an era without the owners, and have yet to evict them or to succeed them."""
+    began = current.kept_era is not None and set(snapshot.editors).isdisjoint(current.owning)
+    return began or bool(succession.awaited(snapshot))
 
 
 def close_roll_call(
@@ -199,6 +211,8 @@ def _awaits(
 ) -> bool:
     """Whether the absent members get more time than a lease."""
     answers = snapshot.waiting.values()
+    if set(silences.locked_out()).intersection(absent) - snapshot.unwanted:
+        return True
     # Short breaks alone must lose no block. After more than those, plain keys are due back.
     only_breaks = waited_s <= ROLL_CALL_S and not any(answer.saw_outage for answer in answers)
     if only_breaks and silences.awaited().intersection(absent):

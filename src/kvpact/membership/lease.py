@@ -91,6 +91,7 @@ class LeaseKeeper:
         self.continuity = Continuity()
         self.copied: Callable[[], int] = lambda: 0  # see `Handover`
         self._served_unasked = False
+        self._follows_lock_out = memory.locked_out
         self._trails: dict[Trail, float] = {}  # from ranks, and when each came
         self._node, self._resumed, self.rng = node, resumed, rng
         self._silences = Silences()
@@ -113,6 +114,13 @@ class LeaseKeeper:
 
     def note_locked_out(self, nodes: Iterable[str], now: float) -> None:
         self._silences.note_locked_out(nodes, now)
+
+    def note_own_lock_out(self) -> Snapshot | None:
+        """Returns what to put into force, so that the next process knows."""
+        if self.memory.locked_out or not (last := self.memory.last):
+            return None
+        self.memory = structs.replace(self.memory, locked_out=True)
+        return last.snapshot()
 
     def hear(self, trail: Trail, now: float) -> None:
         """From any thread. A rank repeats its trail, so one that finds no room comes again."""
@@ -143,6 +151,9 @@ class LeaseKeeper:
     ) -> Change | None:
         """Put `lease` into force before making the change. `refusing` is what probes found."""
         address, record = self._node.address, snapshot.records.get(self._node.address)
+        if self._follows_lock_out and snapshot.map:  # the others could not announce their restarts
+            self._follows_lock_out = False
+            self._silences.note_locked_out(snapshot.map.nodes, now)
         self._silences.note(snapshot, refusing, now)
         self._served_unasked |= self.permit.tenure > 0 and now >= self.resumes_s
         self._follow_last_lease(snapshot.map, now)

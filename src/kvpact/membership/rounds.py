@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Callable
 from math import inf
 
-from kvpact.membership.client import EtcdError
+from kvpact.membership.client import LOCKED_OUT, EtcdError
 from kvpact.membership.continuity import Look
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.lease import LeaseKeeper
@@ -54,6 +54,8 @@ class Rounds:
             self.trouble = str(error)
             self.failing = True
             gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, ROUND_S)
+            if LOCKED_OUT in self.trouble and (last := self._keeper.note_own_lock_out()):
+                self._enforce(last)
             self._catch_up()
             lost_s = self._clock() - began_s  # time spent on a timeout counts as the gap
         at_risk = self.trouble and self._clock() < self._keeper.lease.until_s

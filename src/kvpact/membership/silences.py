@@ -11,7 +11,8 @@ That count starts only when the node's key ends, at least 1.2 s into the break. 
 a call to etcd that is lost at the very end of the break.
 
 A node that etcd has locked out is waiting for a restart with a new login. So it is awaited for as
-long as it says so, and then for as long as a restart may take.
+long as it says so, and then for as long as a restart may take. After a node's own lock-out, all
+members get that time.
 """
 
 from collections.abc import Collection, Container, Iterable
