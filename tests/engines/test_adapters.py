@@ -199,16 +199,21 @@ print(digest_code(acme.model.Layer() if sys.argv[1] == "layer" else torch.nn.Ide
 
 @pytest.mark.parametrize("brings", ["layer", "plugin"])
 def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, brings):
-    def digest_with(folder, scale=1, kernels="1.0", undeclared="1.0", loose=1, unused=1):
+    def digest_with(folder, scale=1, kernels="1.0", undeclared="1.0", loose=1, unused=1, **others):
         files = {
             "acme/__init__.py": "",
             "acme/model.py": "import torch\nclass Layer(torch.nn.Module): ...",
-            "acme/ops.py": f"SCALE = {scale}\ndef run(): import fast.rope, helper, absent",
+            "acme/ops.py": f"SCALE = {scale}",
+            "acme/late.py": "def run(): import fast.rope, helper, absent, logs, loose.table",
             "fast/__init__.py": "",
             "fast-1.dist-info/METADATA": f"Name: fast\nVersion: {undeclared}",
             "fast-1.dist-info/top_level.txt": "fast",
             "helper.py": "import importlib\nimportlib.import_module('deeper')",
             "deeper.py": f"SHIFT = {loose}",
+            "acme/kernel.cpp": others.get("kernel", ""),
+            "common/__init__.py": others.get("linked", ""),
+            "loose/table.py": others.get("table", ""),
+            "logs/run/train.py": others.get("logged", ""),
             "unused.py": f"SHIFT = {unused}",
             "acme-1.dist-info/METADATA": "Name: acme\nVersion: 1\nRequires-Dist: acme-kernels>0",
             "acme_kernels-1.dist-info/METADATA": f"Name: acme-kernels\nVersion: {kernels}",
@@ -218,6 +223,8 @@ def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, bri
         for name, text in files.items():
             (tmp_path / folder / name).parent.mkdir(parents=True, exist_ok=True)
             (tmp_path / folder / name).write_text(text)
+        (tmp_path / folder / "acme/common").symlink_to("../common")
+        (tmp_path / folder / "common/again").symlink_to(".")
         environment = os.environ | {"PYTHONPATH": str(tmp_path / folder)}
         command = [sys.executable, "-c", DIGEST_OF_ACME, brings]
         return subprocess.check_output(command, env=environment)
@@ -228,4 +235,6 @@ def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, bri
     assert digest_with("newer kernels", kernels="1.1") != first
     assert digest_with("newer undeclared library", undeclared="1.1") != first
     assert digest_with("edited module", loose=2) != first
-    assert digest_with("edited unused module", unused=2) == first
+    assert digest_with("edited unused files", unused=2, logged="EDITED = 1") == first
+    for edited in ("kernel", "linked", "table"):
+        assert digest_with(edited, **{edited: "EDITED = 1"}) != first, edited

@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 from engines.vllm_rig import BLOCK, MODEL, multi_config
 from huggingface_hub import hf_hub_download
+from vllm import SamplingParams
 from vllm.distributed.kv_transfer.kv_connector.v1 import base
 
 PREFIX = 20 * BLOCK
@@ -101,6 +102,23 @@ def test_nothing_that_rests_on_another_connectors_load_is_stored(
     engine.evict_local_blocks()
     engine.generate(PROMPT)
     assert start(cache=cache).generate(PROMPT) == PREFIX
+
+
+@pytest.mark.parametrize("order", ORDERS)
+def test_a_request_waits_for_the_clearing_although_another_connector_answers_first(start, order):
+    engine = start(wrap=ORDERS[order])
+    engine.generate(PROMPT)
+    engine.weights = "second"
+    engine.core().collective_rpc("reload_weights")
+    scoring = SamplingParams(max_tokens=1000, prompt_logprobs=1, ignore_eos=True)
+    with mock.patch.object(Elsewhere, "offer", (None, False)):  # its lookup is under way
+        first = engine.add(OTHER, sampling=scoring)
+        for _ in range(10):
+            engine.step()
+    engine.run(until=lambda: first.num_output_tokens)
+    later = engine.add(PROMPT)
+    engine.run(until=later.is_finished)
+    assert engine.reused[later.request_id] == 0
 
 
 @pytest.fixture

@@ -194,6 +194,26 @@ def test_a_pause_does_not_wait_for_all_that_is_left_to_offload(start):
     assert (engine.counts + engine.planner.counts)["dropped"] == 32
 
 
+def test_a_pause_that_waits_for_a_long_request_still_offloads_its_last_blocks(start):
+    engine = start()
+    request = engine.add(PROMPT, new_tokens=3 * BLOCK)
+    engine.run(until=lambda: request.num_output_tokens)
+    engine.scheduler.set_pause_state(PauseState.PAUSED_NEW)
+    engine.step()
+    time.sleep(2.1)
+    engine.run()
+    engine.step()
+    assert request.is_finished() and not (engine.counts + engine.planner.counts)["dropped"]
+
+
+@pytest.mark.xfail(reason="K306", strict=True, raises=RuntimeError)
+def test_running_requests_can_be_reset_under_asynchronous_scheduling(start):
+    engine = start(overlap=True)
+    request = engine.add(PROMPT, new_tokens=100)
+    engine.run(until=lambda: request.num_output_tokens > 2)
+    assert engine.scheduler.reset_prefix_cache(reset_running_requests=True)
+
+
 def test_a_deadline_follows_the_best_speed_that_the_engine_has_shown(monkeypatch):
     clock = iter([0.0, 0.5, 1.0, 1.1])
     monkeypatch.setattr("kvpact.adapters.vllm.pace.time.monotonic", clock.__next__)

@@ -84,6 +84,18 @@ def test_calls_that_come_in_every_step_keep_no_request_out(start, overlap):
     assert engine.generate(PROMPT) == PREFIX
 
 
+@pytest.mark.parametrize("overlap", [False, True])
+def test_nor_do_they_if_the_weights_cannot_be_read(start, overlap):
+    with mock.patch("kvpact.adapters.fingerprint._is_readable", return_value=False):
+        engine = start(overlap=overlap)
+        engine.generate([1, 2, 3])
+        request = engine.add(PROMPT)
+        for _ in range(30):
+            SIGNS["call of a worker extension"](engine)
+            engine.step()
+        assert request.is_finished()
+
+
 @pytest.mark.parametrize("changed_in", range(2, 8))
 def test_an_update_among_such_calls_spoils_no_stored_block(start, changed_in):
     engine = start()

@@ -5,12 +5,14 @@ An engine's version does not name it: it may come from a model's folder, a plugi
 
 import ast
 import functools
+import os
 import re
 import sys
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from importlib import metadata
+from importlib.machinery import PathFinder
 from importlib.util import find_spec
 from pathlib import Path
 
@@ -65,65 +67,91 @@ def _digest_module(name: str) -> bytes:
 
 @functools.cache
 def _digest_package(name: str) -> bytes:
-    files = _files_of(name)
+    files = _files_of(name, whole=True)
     releases: dict[str, str] = {}
     for distribution in _distributions().get(name, [name]):
         _note_releases(distribution, releases)
-    code = _digest_module(name), _digest_files(files), _digest_imports(files, {name})
+    code = _digest_module(name), _digest_files(files), _digest_imports(files, name)
     return digest(*code, *sorted(releases.values()))
 
 
 @functools.cache
 def _digest_own_imports(name: str) -> bytes:
-    return _digest_imports(_files_of(name), {_REMOTE.rstrip(".")})
+    return _digest_imports(_files_of(name), _REMOTE.rstrip("."))
 
 
-def _digest_imports(files: list[Path], counted: set[str]) -> bytes:
+def _digest_imports(files: list[Path], own: str) -> bytes:
     """Of what these files import, whether or not their package declares it: a library's release,
     or else its files. The text is read, since what is loaded by now differs between processes."""
-    unread, releases, contents = list(files), dict[str, str](), []
+    unread, counted, releases = list(files), set[Path](), dict[str, str]()
+    seen, skipped = set[str](), _LEFT_OUT | _RELEASED_WHOLE | {own, "", "__main__"}
     while unread:
-        for name in _imports_of(unread.pop()) - counted - _LEFT_OUT - _RELEASED_WHOLE:
-            counted.add(name)
-            for distribution in _distributions().get(name, ()):
+        for name in _imports_of(unread.pop()) - seen:
+            seen.add(name)
+            if (top := name.partition(".")[0]) in skipped:
+                continue
+            for distribution in _distributions().get(top, ()):
                 _note_releases(distribution, releases)
-            if name not in _distributions() and (found := _files_of(name)):
-                contents.append(_digest_files(found))
+            if top not in _distributions():
+                found = set(_files_of(name)) - counted
+                counted |= found
                 unread += found
-    return digest("imports", *sorted(contents), *sorted(releases.values()))
+    return digest("imports", _digest_files(counted), *sorted(releases.values()))
 
 
 def _imports_of(file: Path) -> set[str]:
-    """Top-level names. One that is computed at run time is not seen."""
+    """A name that is computed at run time is not seen."""
     names: set[str] = set()
-    with suppress(SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
+    with suppress(OSError, SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
         for node in ast.walk(ast.parse(file.read_bytes() if file.suffix == ".py" else "")):
             match node:
                 case ast.Import():
                     names.update(alias.name for alias in node.names)
                 case ast.ImportFrom(module=str(name), level=0):
-                    names.add(name)
+                    names.update(f"{name}.{alias.name}" for alias in node.names)
                 case ast.Call(
                     ast.Attribute(attr=function) | ast.Name(function), [ast.Constant(str(name)), *_]
                 ) if function in ("import_module", "__import__"):
                     names.add(name)
-    return {name.partition(".")[0] for name in names} - {"", "__main__"}
+    return names
 
 
-def _files_of(name: str) -> list[Path]:
-    """Of a package or a single module, which this does not import."""
-    if module := sys.modules.get(name):
-        file, folders = getattr(module, "__file__", None), getattr(module, "__path__", None)
-    elif spec := find_spec(name):
-        file, folders = spec.origin, spec.submodule_search_locations
-    else:
+def _files_of(name: str, whole: bool = False) -> list[Path]:
+    """All files of the module or package that a name lies in, which this does not import.
+
+    Any folder passes for a namespace package, such as one of logs in the working folder. So unless
+    it is wanted `whole`, only the part that is named counts.
+    """
+    top, *parts = name.split(".")
+    if top in sys.modules and not getattr(sys.modules[top], "__spec__", None):
+        return []  # it was made in memory
+    spec = find_spec(name if name in sys.modules and name.startswith(_REMOTE) else top)
+    while spec and not (spec.origin or whole):
+        folders = list(spec.submodule_search_locations or ())
+        spec = PathFinder.find_spec(parts.pop(0), folders) if parts else None
+    if not spec:
         return []
-    paths = [path for each in folders or () for path in Path(each).rglob("*")] or [Path(file or "")]
-    return [path for path in paths if path.suffix in (".py", ".so") and path.is_file()]
+    if spec.submodule_search_locations is None:
+        return [Path(spec.origin)] if spec.origin and spec.has_location else []
+    return [file for folder in spec.submodule_search_locations for file in _files_in(folder)]
+
+
+def _files_in(folder: str) -> Iterator[Path]:
+    """Of every kind, since a package may compile its kernels or read tables. Links are followed."""
+    entered: set[str] = set()
+    for parent, folders, names in os.walk(folder, followlinks=True):
+        if (real := os.path.realpath(parent)) in entered:
+            folders.clear()
+            continue
+        entered.add(real)
+        folders[:] = (each for each in folders if each != "__pycache__" and each[0] != ".")
+        yield from filter(os.path.isfile, (Path(parent, name) for name in names))
 
 
 def _digest_files(files: Iterable[Path]) -> bytes:
-    return digest("files", *sorted(digest(file.name, file.read_bytes()) for file in files))
+    """One that cannot be read cannot have been loaded either."""
+    readable = (file for file in files if os.access(file, os.R_OK))
+    return digest("files", *sorted(digest(file.name, file.read_bytes()) for file in readable))
 
 
 _distributions = functools.cache(metadata.packages_distributions)

@@ -174,16 +174,24 @@ class LocalCaches:
 class WaitingRequests:
     """vLLM's queues of requests that do not run yet."""
 
-    def __init__(self, scheduler: Scheduler, before_step: Callable[[], None]) -> None:
-        # It gets no blocks. The answer "not known yet" is not enough, since vLLM overrules it for
-        # a request that reads no cache, such as one for its prompt's log-probabilities.
-        self.held: Request | None = None
+    def __init__(
+        self,
+        scheduler: Scheduler,
+        before_step: Callable[[], None],
+        holds: Callable[[Request], bool],
+    ) -> None:
+        """A request that is about to start gets no blocks if `holds` says so.
+
+        The answer "not known yet" is not enough. vLLM overrules it for a request that reads no
+        cache, such as one for its prompt's log-probabilities, and a MultiConnector may not ask.
+        """
         self._scheduler = scheduler
         allocate = scheduler.kv_cache_manager.allocate_slots
 
         @functools.wraps(allocate)
         def allocate_unless_held(request: Request, *args: Any, **kwargs: Any) -> Any:
-            return None if request is self.held else allocate(request, *args, **kwargs)
+            starts = request.status != RequestStatus.RUNNING and not request.num_computed_tokens
+            return None if starts and holds(request) else allocate(request, *args, **kwargs)
 
         scheduler.kv_cache_manager.allocate_slots = allocate_unless_held
         _before(scheduler, "schedule", lambda *_, **__: before_step())

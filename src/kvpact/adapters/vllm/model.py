@@ -37,6 +37,7 @@ class LoadedModel:
         self._config = config
         self._vllm_worker = vllm_worker
         self._code = [digest_code(model) for model in self._models()]
+        logger.info("kvpact: the model's code has fingerprint %s", b"".join(self._code).hex())
         self._is_divided = has_divided_experts(config)
         self.shared_store: torch.distributed.Store | None = None
         self._at_launch: bytes | None = None

@@ -49,7 +49,7 @@ class Planner:
         self._layout = layout
         self._weights = weights
         self._provenance = Provenance(scheduler.kv_cache_manager, self.inputs.sound_tokens)
-        self._waiting = WaitingRequests(scheduler, before_step=self.take_back_reloads)
+        self._waiting = WaitingRequests(scheduler, self.take_back_reloads, self._holds)
         self._pace = Pace(settings.deadline_margin_s)
         self._operations = OpenOperations(weights.ranks, self.counts, weights.doubt)
         self._chains = Chains(layout, weights, self._operations, self._pace)
@@ -85,15 +85,17 @@ class Planner:
 
     def stored_tokens(self, request: Request, local_tokens: int) -> int | None:
         """How many tokens after `local_tokens` can be reloaded, or None if not known yet."""
-        self._asked = True
         self._provenance.note_question(request, local_tokens)
-        tokens = None
-        if not self._weights.holds_requests():
-            tokens = self._stored_tokens(request, local_tokens)
-        held = self._weights.holds_requests()  # a doubt may have come with the match
-        self._waiting.held = request if held else None
+        tokens = None if self._holds(request) else self._stored_tokens(request, local_tokens)
+        return None if self._holds(request) else tokens  # a doubt may have come with the match
+
+    def _holds(self, request: Request) -> bool:
+        """vLLM is about to start this request. Whether it must sit the step out."""
+        self._asked = True
+        self._provenance.note_start(request)
+        held = self._weights.holds_requests()
         self._held |= held
-        return None if held else tokens
+        return held
 
     def _stored_tokens(self, request: Request, local_tokens: int) -> int | None:
         if not self.inputs.is_cacheable(request):
@@ -139,7 +141,7 @@ class Planner:
         if self._writes and not self._weights.mixed:
             self._plan_offloads(scheduled_tokens)
         reads_free_blocks = self._offloads.plan_tails(
-            usable=not (self._weights.mixed or self._pause_is_overdue())
+            usable=not (self._weights.mixed or self._pause_is_overdue(bool(scheduled_tokens)))
         )
         plan.await_copies = reads_free_blocks and not self._alone
         self._operations.end_step(plan)
@@ -165,10 +167,11 @@ class Planner:
         if (chain := self._chains.pop(request_id)) is not None:
             self._offloads.note_finished(chain)
 
-    def _pause_is_overdue(self) -> bool:
-        """A pause ends only once the connector has no work, and tails may be the whole cache."""
-        now = time.monotonic()
-        self._paused_at = min(self._paused_at, now) if self._waiting.are_paused() else math.inf
+    def _pause_is_overdue(self, computing: bool) -> bool:
+        """A pause ends only once the connector has no work, and tails may be the whole cache. The
+        time does not count while the pause waits for running requests anyway."""
+        now, waits_for_us = time.monotonic(), self._waiting.are_paused() and not computing
+        self._paused_at = min(self._paused_at, now) if waits_for_us else math.inf
         return now - self._paused_at > PAUSE_S
 
     def _is_worth_waiting(self, chain: Chain, tokens: int) -> bool:

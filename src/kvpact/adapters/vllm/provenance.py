@@ -58,8 +58,11 @@ class Provenance:
         """How many of a request's tokens come before its first block that is not sound."""
         return self._sound_prefixes.get(request_id, 0)
 
+    def note_start(self, request: Request) -> None:
+        """It may have been preempted, and then starts from other blocks."""
+        self._sound_prefixes.pop(request.request_id, None)
+
     def note_question(self, request: Request, local_tokens: int) -> None:
-        self._sound_prefixes.pop(request.request_id, None)  # it starts afresh
         self._asked[request.request_id] = _Admission(request, local_tokens)
 
     def note_admission(self, request: Request, reload_tokens: int) -> None:

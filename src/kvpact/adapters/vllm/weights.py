@@ -15,7 +15,7 @@ from kvpact.adapters.fingerprint import fingerprint_replica
 from kvpact.adapters.vllm.messages import Fingerprint, Generation, StepPlan
 from kvpact.client.generations import MAX_NAME_CHARS
 
-MAX_VAIN_CHECKS = 3  # fingerprints that find no change, for which requests are held in a row
+MAX_AWAITED_CHECKS = 3  # fingerprints for which requests are held in a row
 
 logger = logging.getLogger("vllm.kvpact")  # a child of vLLM's logger, so it shares its output
 
@@ -41,7 +41,7 @@ class Weights:
         self._digests = [b""] * ranks
         self._changed_steps = [0] * ranks  # when each rank first reported its present digest
         self._checked_steps = [-1] * ranks  # and when it last did
-        self._vain_checks = 0
+        self._awaited_checks = 0
         self._first_used_step: int | None = None  # since the caches were last cleared
 
     @property
@@ -65,7 +65,7 @@ class Weights:
         return self.in_doubt
 
     def _is_starved(self) -> bool:
-        return self.in_doubt and self._vain_checks >= MAX_VAIN_CHECKS
+        return self.in_doubt and self._awaited_checks >= MAX_AWAITED_CHECKS
 
     def name(self, generation: str) -> None:
         """An earlier name may come back. Its blocks are found if the fingerprint is back too."""
@@ -95,7 +95,7 @@ class Weights:
 
     def begin_plan(self, step: int, *, awake: bool, fills_cache: bool, held: bool) -> StepPlan:
         if not held:
-            self._vain_checks = 0
+            self._awaited_checks = 0
         suspect = self.mixed or self._is_starved()
         clearing = suspect and not fills_cache and self._caches.are_idle()
         if clearing:
@@ -114,10 +114,9 @@ class Weights:
 
     def note_fingerprint(self, taken: Fingerprint) -> None:
         self._checked_steps[taken.rank] = taken.step
+        self._awaited_checks += taken.rank == 0
         if taken.digest == self._digests[taken.rank]:
-            self._vain_checks += taken.rank == 0
             return
-        self._vain_checks = 0
         as_launched = not self._digests[taken.rank] and not taken.updated
         self._digests[taken.rank], self._changed_steps[taken.rank] = taken.digest, taken.step
         self._rekey(salt=self._salt if as_launched else b"")
