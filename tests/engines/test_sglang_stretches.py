@@ -28,6 +28,21 @@ class Rank(rig.Rank):
         if rank == self.rank:
             executor.reload = freeze
 
+    def queue_backups(self, count):
+        """The tree counts each as open until the scheduler's thread has taken its answer."""
+        tree, answers = self.tree, self.controller.ack_backup_queue
+
+        def take_answers():
+            while not answers.empty():
+                del tree.ongoing_backup[answers.get().id]
+
+        tree.check_hicache_events = take_answers
+        self.updater.flush_cache = lambda **_: not tree.transfers_in_flight() and self.flush_cache()
+        for prompt in range(count):
+            page = self.host.alloc(rig.PAGE_TOKENS)
+            backup = self.controller.write_storage(page, [], self.keys(prompt, 1), [])
+            tree.ongoing_backup[backup] = None
+
 
 def test_stretches_are_found_in_whatever_order_they_were_stored():
     with store_node() as node, Replica(node.address, ranks=2) as replica:
@@ -94,3 +109,19 @@ def test_a_switch_that_waits_for_a_frozen_executor_holds_no_query():
         deadline = time.monotonic() + RECOVERY_S
         while replica.backup([1], 4, "b") != [[4]] * 3:
             assert time.monotonic() < deadline
+
+
+@pytest.mark.parametrize("frozen", [False, True])
+def test_open_backups_keep_no_update_from_flushing(frozen):
+    with store_node() as node, Replica(node.address, ranks=2, rank_class=Rank) as replica:
+        pid = replica.executor_pid()[1]
+        if frozen:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            replica.queue_backups(20)
+            time.sleep(0.2)
+            update = "update_weights_from_disk", "UpdateWeightFromDiskReqInput"
+            assert all(replica.update(*update, to="second", model_path="next"))
+        finally:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)

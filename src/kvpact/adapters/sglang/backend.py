@@ -87,7 +87,13 @@ class KvpactStorage(HiCacheStorage):
             ),
         )
         waits = Waits(self._executor, self._options.peer_timeout_s)
-        self._pages = StoredPages(self._executor, waits, self._deadlines, mem_pool_host.page_size)
+        self._pages = StoredPages(
+            self._executor,
+            waits,
+            self._deadlines,
+            mem_pool_host.page_size,
+            lambda: self._weights.current,
+        )
         await_store(self._executor, log)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:

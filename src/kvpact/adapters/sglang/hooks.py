@@ -10,6 +10,7 @@ import functools
 import importlib
 import logging
 import os
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -42,6 +43,7 @@ UPDATE_METHODS = (
     "update_weights_from_tensor",
 )
 READ_ONLY_CHECKS = ("checksum", "compare", "raw_checksum", "snapshot")
+DRAIN_S = 10.0  # enough to replace a frozen executor, unless `peer_timeout_s` is long
 
 log = logging.getLogger(__name__)
 
@@ -132,6 +134,19 @@ def _wrap(owner: object, name: str, around: Callable[..., Any]) -> None:
     setattr(owner, name, wrapper)
 
 
+def _drain_backups(cache: Any) -> None:
+    """SGLang flushes after an update only if no backup is open, and else goes on serving the old
+    weights' pages. The backend is off by now, so each soon ends. This thread must see it."""
+    until = time.monotonic() + DRAIN_S
+    while True:
+        is_open = bool(cache.queued_backups or cache.ongoing_write_through or cache.ongoing_backup)
+        opened, overdue = zip(*gather((is_open, time.monotonic() > until)), strict=True)
+        if any(overdue) or not any(opened):
+            return
+        cache.check_hicache_events()
+        time.sleep(0.001)
+
+
 class Watcher:
     def __init__(self, weights: WeightVersions) -> None:
         self.weights = weights
@@ -153,6 +168,7 @@ class Watcher:
         if getattr(request, "action", None) in READ_ONLY_CHECKS:
             return method(updater, request)
         self.weights.suspend()
+        _drain_backups(updater.scheduler.tree_cache)
         self._updating = True
         try:
             reply = method(updater, request)

@@ -10,11 +10,11 @@ differ in one later call, which fails.
 """
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import groupby
 from typing import NamedTuple
 
-from kvpact import Executor
+from kvpact import Completion, Executor, Submission
 from kvpact.adapters.deadlines import Deadlines
 from kvpact.adapters.fingerprint import keys_under
 from kvpact.adapters.sglang.waits import Waits, left_s
@@ -42,8 +42,14 @@ class StoredPages:
     """`count`, `read` and `write` are each called by one thread."""
 
     def __init__(
-        self, executor: Executor, waits: Waits, deadlines: Deadlines, page_tokens: int
+        self,
+        executor: Executor,
+        waits: Waits,
+        deadlines: Deadlines,
+        page_tokens: int,
+        current: Callable[[], Version | None],
     ) -> None:
+        self._current = current
         self._deadlines = deadlines
         self._page_tokens = page_tokens
         self._executor = executor
@@ -93,7 +99,10 @@ class StoredPages:
         offload = self._executor.offload(
             None, keys[hits:], slots[hits:], if_absent=True, generation=generation, label=label
         )
-        return [True] * hits + list(offload.result().ok)
+        return [True] * hits + list(self._await_write(offload, stretch).ok)
+
+    def _await_write(self, call: Submission, stretch: Stretch) -> Completion:
+        return self._waits.for_write(call, lambda: self._current() == stretch.version)
 
     def _find(self, stretch: Stretch, label: str, due_at: float) -> list[bytes]:
         """The keys of the leading pages that are stored."""
@@ -119,7 +128,11 @@ class StoredPages:
         for start in range(0, len(hashes), MAX_KEYS):
             part, deadline_s = hashes[start : start + MAX_KEYS], left_s(due_at)
             match = self._executor.match(None, part, after=end, label=label, deadline_s=deadline_s)
-            done = self._waits.for_query(match, due_at)
+            done = (
+                self._await_write(match, stretch)
+                if due_at is None
+                else self._waits.for_query(match, due_at)
+            )
             if done is None or not done.end.placed:
                 return None
             end = done.end

@@ -5,12 +5,14 @@ import os
 import signal
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from kvpact import Completion, Executor, GenerationError, Submission
 from kvpact.adapters.deadlines import ANSWER_S
 
 FAULT_S = 2.0  # a fault among the ranks delays a verdict by this much at most
+LOOK_S = 0.1  # how often a wait without a deadline asks whether it is still wanted
 
 log = logging.getLogger(__name__)
 
@@ -26,12 +28,11 @@ class Waits:
         self._lock = threading.Lock()
         self._given_up: list[Submission] = []
 
-    def for_query(self, query: Submission, due_at: float | None) -> Completion | None:
+    def for_query(self, query: Submission, due_at: float) -> Completion | None:
         """None if there is no verdict in time. A query touches no page, so it can be left open."""
         self._drop_late_verdicts()
-        wait_s = left_s(due_at)
         try:
-            return query.result(None if wait_s is None else wait_s + ANSWER_S)
+            return query.result(max(due_at - time.monotonic(), 0) + ANSWER_S)
         except TimeoutError:
             with self._lock:
                 self._given_up.append(query)
@@ -43,11 +44,19 @@ class Waits:
         try:
             return read.result(max(due_at - time.monotonic(), 0) + self._frozen_s)
         except TimeoutError:
-            log.warning("kvpact replaces its executor, which holds a read past its deadline")
+            log.warning("kvpact replaces its executor, which holds a call past its end")
         if pid := self._executor.stats().executor_pid:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
         return read.result()
+
+    def for_write(self, call: Submission, is_wanted: Callable[[], bool]) -> Completion:
+        """It has no deadline, but must not hold up an update of the weights."""
+        while is_wanted():
+            with suppress(TimeoutError):
+                return call.result(LOOK_S)
+        call.cancel()
+        return self.for_read(call, time.monotonic())
 
     def _drop_late_verdicts(self) -> None:
         with self._lock:
