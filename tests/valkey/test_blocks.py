@@ -399,3 +399,13 @@ def test_if_absent_overtakes_a_claim_whose_writer_never_finishes(cluster, start)
     server, key = absent_block(store, replica)
     server.ask("SET", key + b"?", f"{1:016x}")  # a claim that never expires
     assert offload(replica, "mine", [b"a"], if_absent=True).verdicts == (Verdict.STORED,)
+
+
+def test_a_write_that_is_evicted_before_the_vote_fails_alone_and_blames_no_server(cluster, start):
+    store = (server,) = start()
+    keys = [b"%d" % n for n in range(16)]
+    with slow_offload(cluster, store, keys) as (_, offloads):
+        eventually(lambda: server.calls("hlen") >= 4)
+        writes = [key for key in server.ask("KEYS", "*") if server.ask("HGET", key, "generation")]
+        server.ask("DEL", min(writes, key=lambda key: key[-16:]))
+        assert agreed(offloads).reasons == (Reason.INCOMPLETE_WRITE, *[None] * 15)

@@ -113,14 +113,16 @@ class ValkeyClient:
             done()
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
-        calls = []
-        for task in tasks:
-            staged = [at for at in task.nodes[self.node] if task.codes[at] <= codes.STORED]
-            calls.append((b"hold", keys_at(task, staged), own_stamps(task, staged)))
-        job = WriteSteps(calls)
-        self.links[0].add(
-            job, lambda: done([max(answer, default=0) <= codes.STAGED for answer in job.codes])
-        )
+        staged = [
+            (task, [at for at in task.nodes[self.node] if task.codes[at] <= codes.STORED])
+            for task in tasks
+        ]
+        job = WriteSteps([(b"hold", keys_at(*each), own_stamps(*each)) for each in staged])
+
+        def answered() -> None:
+            done([_is_held(*each, answer) for each, answer in zip(staged, job.codes, strict=True)])
+
+        self.links[0].add(job, answered)
 
     def progress(self, writes: bool) -> int:
         return self.links[-1 if writes else 0].moved // PROGRESS_BYTES
@@ -165,3 +167,12 @@ class ValkeyClient:
 
     def broke(self, cause: str, final: bool) -> None:
         self._listener.failed(self.node, cause, final)
+
+
+def _is_held(task: Task, positions: list[int], answer: bytes) -> bool:
+    """Valkey evicts staged writes one by one, as it does any key. That is no sickness, and the
+    offload's other writes stand. Once the task has no batches left, its rank has voted."""
+    for at, code in zip(positions, answer, strict=True):
+        if code == codes.ABSENT and task.batches and task.codes[at] <= codes.STORED:
+            task.fail([at], codes.INCOMPLETE_WRITE)
+    return MOVED not in answer
