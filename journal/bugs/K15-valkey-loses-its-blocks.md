@@ -23,15 +23,16 @@ hits on another server than took the write. `test_upkeep.py` has the orders that
 under 17 migrations and reshards had no wrong answer in 273,453 verdicts, and no loss at its end (*once*).
 
 **Cost.** An ACL user needs `cluster|getkeysinslot`. The first write in each slot after any `MIGRATE`, `DUMP`, reset
-or upgrade touches all of that slot's keys. A call does that for about 5,000, so offloads wait, and may fail as
-`rival_write`. Every step in a cluster works out its block's slot. Replicas of earlier
+or upgrade touches all of that slot's keys. A call does that for about 5,000, so offloads wait. Every step in a cluster works out its block's slot. Replicas of earlier
 releases cannot hand slots over.
 
 **What is left.**
 
 - A restart, even from the latest file. A server that is given the file of time T cannot tell whether it took writes
   after T, and must hit in one case and miss in the other. A mark in the data does not help, since an old file has its
-  mark too. Placed keys are never replaced, but the file may be older than a `retire`, and would bring the retired
-  generation's blocks back. So they miss too.
+  mark too. Placed keys are never replaced, but the file may be older than a `retire` or a write's withdrawal, and would
+  bring those blocks back. So they miss too. A count of writes that replicas remember does not help: the last writer may be gone.
 - Valkey's sampled LRU may evict a new block. Nothing that a client sends chooses the victim.
 - Keys that an abandoned migration leaves on the wrong server miss.
+- Two losses are the cost of [K3](K3-valkey-serves-a-replaced-write.md), and only on a server that stands alone. Behind a name or a
+  proxy, plain keys go when no replica has dialled for 10.8 s. And `CONFIG RESETSTAT` empties a server that may have an outdated backup.

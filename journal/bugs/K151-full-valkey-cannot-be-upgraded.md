@@ -1,4 +1,4 @@
-# K151: a full Valkey server with `noeviction` cannot be upgraded
+# K151: a full Valkey server with `noeviction` could not be upgraded
 
 **Found by** an independent test of Valkey as the store.
 
@@ -6,8 +6,12 @@
 
 **Cause.** Valkey refuses `FUNCTION LOAD` while it is over `maxmemory`.
 
-**Fix.** None. The error now names the two ways out, and `retire` works on such a server. Three ways were considered,
-and none was built. Deleting blocks is the loss that `noeviction` forbids. Raising `maxmemory` overrides the
-operator's limit. Calling the old library would bring back the wrong answers that the new one ends.
+**Fix.** One send raises the limit to 64 MiB over the memory in use, makes the swap, and puts the limit back. The manual
+used to ask the operator for the same. Deleting blocks is the loss that `noeviction` forbids, and calling the old
+library would bring its wrong answers back. `retire` writes its mark in the same way.
 
-**Test.** `tests/known_bugs/test_valkey.py`, expected to fail.
+**Test.** `tests/valkey/test_upgrade.py`.
+
+**Cost.** Other clients can write in that moment. If the link breaks in the middle of the send, the limit stays raised.
+
+**What is left.** A user that may not run `CONFIG SET` gets an error that names the ways out.

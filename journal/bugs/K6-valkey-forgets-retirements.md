@@ -12,11 +12,13 @@ it, and Valkey loads none while it is over `maxmemory`.
 disk. An executor exchanges lists with a server when it connects, and with some server every 1 to 3 s. A server hears
 from all members before it takes its hash slots. On a full server, `retire` first deletes the generation's blocks.
 
+Executors and `retire` also note the list on their machine, by the store's addresses. A server that has lost its files, or
+has only older ones, learns it from there. A new store at the same addresses looks the same, and so refuses those names too.
+
 **Test.** `tests/valkey/test_retirements.py`. After 10,000 retirements, 1,600 of 1,600 offloads were stored (*once*).
 
 **Cost.** Each executor keeps the list, and fetches it whole after each retirement. A retirement by the command of an
 earlier release takes some seconds to be refused by this release's replicas.
 
-**What is left.** If every server has lost its files and no executor that knew is running, the store equals a new
-one, which must accept the generation. And if deleting the generation leaves a server over `maxmemory`, `retire` fails,
-as it cannot write its mark; a server that has kvpact's library refuses the generation all the same.
+**What is left.** Every server has lost the retirement, and no machine that noted it runs a replica before the straggler
+does. That equals a first use of a new store. To miss there, kvpact would have to refuse every generation.

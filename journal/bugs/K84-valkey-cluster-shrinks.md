@@ -1,22 +1,26 @@
-# K84, K155, K164: a Valkey cluster that loses a server
+# K84, K155: a Valkey cluster that loses a server
 
 **Found by** independent tests of Valkey as the store.
 
 **How it showed.** After a scale-in, the server that took the slots was refused for an hour (K84). After `CLUSTER FORGET`
-of a dead server, no new replica became ready (K155). In a cluster of two, one dead server stopped the other (K164).
+of a dead server, no new replica became ready (K155).
 
 **Cause.** Valkey makes a server that loses its last slot a replica of the taker, and the taker's backlog outlasts
-that. Executors turned down a topology with an unassigned slot. Valkey serves nothing without a majority of its primaries.
+that. Executors turned down a topology with an unassigned slot.
 
 **Fix.** In a cluster, a replica is gone once the cluster no longer lists it, and its primary keeps its blocks. An
 unassigned slot's blocks go to a neighbour, which turns them away.
 
-The new test found another loss: an executor took the removed server for one that had stood in for the taker, and had
-the taker emptied. A visit now names its cluster.
+A replica's first synchronisation wipes its labels, so the moved blocks were still lost. So an executor now turns
+`cluster-allow-replica-migration` off on each server. See also [K205](K205-scale-in-empties-the-taker.md) and
+[K222](K222-removed-server-takes-its-labels.md).
 
-**Test.** `tests/valkey/test_upkeep.py`.
+**Test.** `tests/valkey/test_upkeep.py` and `test_departures.py`.
 
-**Cost.** None was seen.
+**Cost.** kvpact changes one setting of the server.
 
-**What is left.** Until the emptied server is removed the taker is refused, and the blocks that moved are lost, since a
-replica cannot yield their labels. K164 is Valkey's own rule: it refuses every command on a key, so no client can store there.
+**What is left.** Both have tests in `tests/known_bugs/test_valkey.py`.
+
+- An ACL user sends no `CONFIG`, so there the operator must change the setting.
+- A source that is stopped before a replica has asked it takes its labels with it. A label could travel in a key. But the
+  target sees the same if the source cancelled too late, went on writing while cut off, and then died. There it must miss.

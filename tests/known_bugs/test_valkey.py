@@ -1,5 +1,6 @@
 """Open bugs with Valkey as the store. The README describes each."""
 
+import json
 import time
 
 import pytest
@@ -8,6 +9,7 @@ from proxy import Proxy
 
 from kvpact import Reason
 from kvpact.timing import RECOVERY_S, TERM_S
+from tests.known_bugs.test_under_load import kvpact
 from tests.valkey.conftest import binary, start  # noqa: F401
 from tests.valkey.test_departures import migrate, remove
 from tests.valkey.test_moves import Address
@@ -135,6 +137,25 @@ def test_a_server_that_is_stopped_as_soon_as_its_slots_have_moved_costs_no_block
     remove(leaving, others)
     leaving.kill()
     assert finds(cluster.replica(ranks=1, store=store.url))
+
+
+@open_bug("K84")
+def test_under_an_acl_user_a_server_that_takes_anothers_last_slots_stays_in_use(cluster, start):
+    taker, _, leaving = store = start(3, "--repl-diskless-sync-delay", 0)
+    for server in store:
+        server.ask("ACL", "SETUSER", "ranks", "on", ">word", "~*", "+@all", "-config")
+    replica = stored(cluster, f"valkey://ranks:word@{taker.address}")
+    slots = "SLOTSRANGE", 10922, 16383
+    leaving.ask("CLUSTER", "MIGRATESLOTS", *slots, "NODE", taker.ask("CLUSTER", "MYID"))
+    eventually(lambda: b"master_link_status:up" in leaving.ask("INFO", "replication"))
+    eventually(lambda: finds(replica), 10)
+
+
+@open_bug("K208", strict=False)
+def test_under_overload_completions_come_within_2_s_of_a_fault(binary):
+    options = "--store-nodes 3 --ranks 2 --slice-bytes 64KiB --node-mbit 40 --rate 300 --seconds 8"
+    done = kvpact(f"bench --json {options}", "--valkey", binary, "--faults", "4 kill node:2")
+    assert json.loads(done.stdout)["checks"]["late"]["violations"] == 0
 
 
 @open_bug("K164")

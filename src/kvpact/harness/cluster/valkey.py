@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from kvpact.backends.valkey.keys import HASH_SLOTS
-from kvpact.backends.valkey.location import FIXED_ADDRESS, SCHEME, ValkeyLocation, parse_location
+from kvpact.backends.valkey.location import SCHEME, ValkeyLocation, parse_location
 from kvpact.harness.cluster.node import Node
 from kvpact.harness.cluster.process import Context, reserve_port
 from kvpact.harness.errors import HarnessError
@@ -22,7 +22,7 @@ class Servers:
     """How to start each server. A cluster's state is written out, so it needs no forming."""
 
     def __init__(self, binary: str, addresses: Sequence[str], stack: contextlib.ExitStack) -> None:
-        self.url = parse_location(SCHEME + ",".join(addresses) + FIXED_ADDRESS).url()
+        self.url = parse_location(SCHEME + ",".join(addresses)).url()
         if not shutil.which(binary):
             raise HarnessError(f"--valkey names the valkey-server program; {binary!r} is not one")
         self._binary, self._addresses = binary, addresses
