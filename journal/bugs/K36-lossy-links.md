@@ -12,19 +12,22 @@ and 5%. At 10% the rule `taken_for_sick` failed 33 times.
 
 **Fix.**
 
-- While a replica has slow frames, its ranks tell each other which nodes they hear. A rank then bears its own connection's silence for up to 4.8 s.
+- While a replica has slow frames, its ranks tell each other which nodes they hear. A rank then bears its own connection's silence for 1.5 s.
   A node that no rank hears is found as fast as before.
 - Sockets have `TCP_THIN_LINEAR_TIMEOUTS`, so a lost request or answer is sent again every 0.2 s.
 
 | | Before | After |
 |---|---|---|
-| 40 Mbit/s: runs in which all 16 blocks were stored and hit | 0 of 3 | 6 of 8 |
-| 10% loss: violations of `taken_for_sick` | 33 (one run) | 1, 4 and 5 |
+| 40 Mbit/s: runs in which all 16 blocks were stored and hit | 0 of 3 | 0 of 3 |
+| 100 Mbit/s, 8 slices of 2 MiB: the same | 0 of 2 | 2 of 3 |
+| 10% loss: violations of `taken_for_sick` | 33 (one run) | 0, 2 and 15 |
 
-**Tried.** `TCP_RTO_MAX_MS` at 1 s gave 9 of 10, which is no clear gain. It also makes the kernel give a cut connection up far sooner.
+**Tried.** Bearing it for 4.8 s made 6 of 8 runs at 40 Mbit/s whole. But an independent test then cut one rank off from a node, and its completions took
+as long, against promise 3. With that wait, `TCP_RTO_MAX_MS` at 1 s gave 9 of 10, which is no clear gain. It also makes the kernel give a cut connection up far sooner.
 
-**Still open.** The two runs that failed each had a connection that was silent for the whole 4.8 s. A cut one looks the same, and must end.
+**Still open.** An overflowing queue can leave a connection silent for over 5 s. A cut one looks the same, and must end within 2 s. A second connection
+could tell them apart, if a transfer could go on there. That has not been tried.
 
 **Test.** `tests/faults/test_lost_packets.py`. `tests/known_bugs/test_under_load.py` has the run with 10% loss, which is expected to fail.
 
-**Cost.** While frames are slower than 3.2 MB/s, a cut between one rank and one node fails its operations after 4.8 s, not 0.8 s.
+**Cost.** While frames are slower than 3.2 MB/s, a cut between one rank and one node fails its operations after 1.5 s, not 0.8 s.

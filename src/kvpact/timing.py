@@ -54,6 +54,8 @@ BRIEF_WAIT_S: Final = 0.1
 """After a fault, `stored` waits only this long for the nodes to acknowledge the verdict."""
 NODE_SILENCE_S: Final = 0.8
 """A node that owes an answer and says nothing for this long is away. TCP resends twice in it."""
+PEERS_WORD_S: Final = 0.7
+"""On a slow link a rank bears that silence this much longer, if its peers hear the node."""
 PROBE_GAP_S: Final = 0.6
 """The longest gap between attempts to reach a node that is away. It never grows."""
 RAMP_S: Final = 3.0
@@ -110,6 +112,7 @@ assert 10 * HEARTBEAT_S < VERDICT_S, "a named offload's ten hops fit, over links
 assert PEER_TIMEOUT_S + 3 * OVERDUE_S < VERDICT_S, "so do the three that tell of a late rank"
 assert 4 * HEARTBEAT_S < NODE_SILENCE_S < STILL_S, "a silent node is named before operations end"
 assert STILL_S + 2 * OVERDUE_S < VERDICT_S, "there is time left for the slots and the verdict"
+assert NODE_SILENCE_S + PEERS_WORD_S + OVERDUE_S < VERDICT_S, "also on a slow link that is cut"
 assert OVERDUE_S + 2 * HEARTBEAT_S < QUIET_S < PEER_TIMEOUT_S, "an offload that moves is not quiet"
 assert PEER_TIMEOUT_S + HEARTBEAT_S < STILL_S, "a rival's late rank is waited for"
 assert VERDICT_WAIT_S + QUIET_S + OVERDUE_S < STILL_S, "a read outlasts its wait for a verdict"

@@ -10,7 +10,7 @@ from cluster import agreed
 from proxy import Proxy
 
 from kvpact import Reason
-from kvpact.timing import LONGEST_WAIT_S, NODE_SILENCE_S, VERDICT_S
+from kvpact.timing import NODE_SILENCE_S, PEERS_WORD_S, VERDICT_S
 from kvpact.wire.address import tune
 
 SO_ATTACH_FILTER, RETURN = 26, 6
@@ -34,14 +34,14 @@ def slow_reload(cluster):
 
 def test_a_silent_connection_on_a_slow_link_is_waited_for_while_peers_hear_the_node(slow_reload):
     proxy, reload = slow_reload(3, stall=True)
-    time.sleep(2.5 * NODE_SILENCE_S)
+    time.sleep(NODE_SILENCE_S + PEERS_WORD_S / 3)
     proxy.release()
     assert agreed(reload).ok[0]
 
 
-def test_but_not_for_ever(slow_reload):
+def test_but_one_that_is_cut_ends_in_time(slow_reload):
     _, reload = slow_reload(20, stall=True)
-    assert agreed(reload, LONGEST_WAIT_S + VERDICT_S).reasons == (Reason.NODE_UNHEALTHY,)
+    assert agreed(reload, VERDICT_S).reasons == (Reason.NODE_UNHEALTHY,)
 
 
 def test_nor_if_no_rank_hears_the_node(slow_reload):

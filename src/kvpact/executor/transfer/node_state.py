@@ -7,7 +7,7 @@ from math import inf
 from kvpact.backends.base import GET, OFFER, PUT, Batch, NodeClient, Task
 from kvpact.health.contact import Contact
 from kvpact.health.pace import Pace
-from kvpact.timing import LONGEST_WAIT_S, NODE_SILENCE_S, STILL_S
+from kvpact.timing import NODE_SILENCE_S, PEERS_WORD_S, STILL_S
 
 
 @dataclass(slots=True, eq=False)
@@ -93,13 +93,13 @@ class NodeState:
             return True
         return self.linked and (bool(self.owed) or self.withdrawn_s > self.heard_s)
 
-    def alive_s(self, now: float) -> float:
+    @property
+    def alive_s(self) -> float:
         """The last sign of life, to this rank or to a peer while frames are slow. On a link that is
-        so full, one connection may lose packet after packet. TCP then waits as long again
-        before its next try. But the connection may also be cut, so there is a limit."""
-        own_s = max(self.heard_s, self.awaited_s)
-        next_try_s = self.peer_heard_s + max(self.peer_heard_s - own_s - NODE_SILENCE_S, 0)
-        return max(self.heard_s, min(next_try_s, own_s + LONGEST_WAIT_S, now))
+        so full, one connection may lose packet after packet. But it may also be cut, so a
+        peer's word counts for no longer than promise 3 allows."""
+        until_s = max(self.heard_s, self.awaited_s) + PEERS_WORD_S
+        return max(self.heard_s, min(self.peer_heard_s, until_s))
 
     def owes(self, line: Line) -> bool:
         """A withdrawn batch counts until the node has spoken, or short deadlines would keep its

@@ -179,7 +179,7 @@ class Nodes:
             return line.moved_s
         is_first = batch is next(iter(line.flying), None)
         until_s = inf if is_first else batch.moved_s + LONGEST_WAIT_S
-        return min(node.alive_s(self._loop.now), until_s, node.client.oldest_turn_s)
+        return min(node.alive_s, until_s, node.client.oldest_turn_s)
 
     def takes_offer(self, batch: Batch) -> bool:
         node = self.in_use.get(batch.node)
@@ -447,7 +447,7 @@ class Nodes:
                 if line.progress not in (None, progress):
                     node.heard_s = line.moved_s = now
                 line.progress = progress
-        quiet_s = now - max(node.alive_s(now), node.awaited_s, node.client.busy_s)
+        quiet_s = now - max(node.alive_s, node.awaited_s, node.client.busy_s)
         # Each look counts for one tick, however late it comes. A rank that waits for a core is
         # slow to ask and to hear, and a node that shares its cores is slower by as much.
         earlier_s = node.silent_s if quiet_s >= now - node.looked_s else 0.0
