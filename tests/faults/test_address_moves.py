@@ -312,3 +312,16 @@ def float_an_ip(folder):
                 float_away_and_back() if moved else ip("address replace 192.0.2.1/32 dev lo")
                 come_back()
                 assert visit(cluster, address) == found
+
+
+@pytest.mark.slow
+def test_a_node_that_is_given_a_fixed_address_inherits_no_term(cluster):
+    proxy = cluster.enter_context(Proxy((node := cluster.node()).address))
+    assert visit(cluster, proxy.address, "old") == "old"
+    node.command.append("--fixed-address")
+    restart(node)
+    assert visit(cluster, proxy.address, "new") == "new"
+    node.pause()
+    time.sleep(TERM_S)
+    node.resume()
+    assert visit(cluster, proxy.address) == "new"

@@ -11,9 +11,10 @@ from cluster import eventually
 from durable import durable_node, files_of, remove_files_of, restart
 from losing_time import losing_time
 from proxy import Proxy
-from raw import RawClient
+from raw import RawClient, block_id
 
 from kvpact import Reason
+from kvpact.store.rewinds import Leads, Rewinds
 from kvpact.timing import REWIND_S, SUSPECT_S
 from kvpact.wire.store_messages import AskState
 
@@ -67,15 +68,48 @@ def test_a_freeze_of_three_seconds_loses_no_block(scene):
     assert finds(replica, KEY)
 
 
-def test_a_caller_whose_clock_is_far_ahead_costs_the_others_no_block(scene):
+def call_from_ahead(node, ahead_s):
+    with RawClient(node.address) as client:
+        client.ask(AskState(1, time.time() + ahead_s))
+        return client.get(block_id("raw"), 3)
+
+
+def test_callers_whose_clocks_are_wrong_cost_the_others_no_block(scene):
     node, replica, _, _ = scene
-    for _ in range(2):
-        with RawClient(node.address) as client:
-            client.ask(AskState(1, time.time() + 3600))
-        time.sleep(1.1 * SUSPECT_S)
-        assert finds(replica, KEY)
+    for ahead_s in (3, 3600, -60, 60, -20, 3600):
+        call_from_ahead(node, ahead_s)
+        eventually(lambda: finds(replica, KEY))
         restart(node)
     assert finds(replica, OTHER)
+
+
+def test_what_misses_during_a_suspicion_is_there_after_it(cluster):
+    node = cluster.node()
+    with RawClient(node.address) as client:
+        client.ask(AskState(1, time.time()))
+        client.store(block_id("raw"), b"old")
+    assert call_from_ahead(node, 60) is None
+    assert call_from_ahead(node, 0) == b"old"
+
+
+@pytest.mark.slow
+def test_a_clock_that_was_once_far_ahead_hides_no_snapshot(scene):
+    node, replica, _, lose = scene
+    call_from_ahead(node, 60)
+    eventually(lambda: finds(replica, KEY))
+    away(node, lose, REWIND_S + 1, node.pause, node.resume)
+    assert not finds(replica, KEY)
+
+
+def test_a_date_that_was_held_up_ends_no_suspicion():
+    rewinds = Rewinds(Leads())
+    assert not rewinds.note(1000, 1) and rewinds.note(1006, 10)
+    rewinds.confirm(1000, dated_after_s=11, now=17)
+    rewinds.confirm(1000, dated_after_s=9.9, now=10.1)  # it may be from before the snapshot
+    rewinds.confirm(1006, dated_after_s=20, now=20)
+    assert rewinds.suspected_s == 10
+    rewinds.confirm(1000, dated_after_s=20, now=20)
+    assert not rewinds.suspected_s
 
 
 def test_a_node_whose_own_date_is_wrong_keeps_its_blocks_at_an_upgrade_and_after(cluster, tmp_path):
@@ -84,8 +118,9 @@ def test_a_node_whose_own_date_is_wrong_keeps_its_blocks_at_an_upgrade_and_after
     cluster.callback(remove_files_of, node.address)
     replica = cluster.replica(ranks=1, slots=1)
     assert all(replica.run("offload", KEY, [0]).ok)
-    (note,) = (path for path in files_of(node.address) if "dates" in path.name)
-    note.unlink()  # earlier releases kept none
+    for path in files_of(node.address):
+        if path.name.split("-")[1] in ("leads", "freezes"):
+            path.unlink()  # earlier releases kept none
     for _ in range(2):
         restart(node)
         assert finds(replica, KEY)
@@ -95,14 +130,9 @@ def test_a_node_whose_own_date_is_wrong_keeps_its_blocks_at_an_upgrade_and_after
 def test_a_callers_steady_lead_is_no_pause_at_a_restart(cluster, tmp_path):
     node = durable_node(cluster, tmp_path)
     proxy = cluster.enter_context(Proxy(node.address))
-
-    def call_from_ahead():
-        with RawClient(node.address) as client:
-            client.ask(AskState(1, time.time() + 60))
-
-    call_from_ahead()
+    call_from_ahead(node, 60)
     replica = cluster.replica(ranks=1, slots=1, store=proxy.address)
     assert all(replica.run("offload", KEY, [0]).ok)
     restart(node)
-    call_from_ahead()
+    call_from_ahead(node, 60)
     assert finds(replica, KEY)

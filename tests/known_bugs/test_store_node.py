@@ -17,6 +17,7 @@ from store.test_reboots import OLD, is_retired, retire
 from store.test_witness import in_a_container, needs_root, run_beside
 
 from kvpact.timing import RECOVERY_S, REWIND_S, TERM_S
+from kvpact.wire.store_messages import AskState
 from simulation.clock import Clock
 from simulation.membership import addresses
 
@@ -129,3 +130,12 @@ def test_a_node_that_keeps_its_address_takes_no_retirement_to_another_list(clust
     other = cluster.node()
     cluster.replica(ranks=1, store=f"{spare.address},{other.address}").close()
     assert not is_retired(other, OLD)
+
+
+@known("K240")
+def test_a_step_of_every_clocks_date_loses_no_plain_key(cluster):
+    with RawClient(cluster.node().address) as client:
+        client.ask(AskState(1, time.time()))
+        client.store(block_id("a"), b"old")
+        client.ask(AskState(1, time.time() + REWIND_S + 1))
+        assert client.get(block_id("a"), 3) == b"old"

@@ -16,6 +16,7 @@ from kvpact.harness.errors import HarnessError
 from kvpact.identity import digest
 from kvpact.store.directory import RENAME_NS
 from kvpact.store.ledger import ledger_bytes
+from kvpact.wire.store_messages import FIXED_LIST, Lookup
 
 CELLS, SIZE = 1 << 14, 512
 BLOCKS = [block_id(name) for name in "abc"]
@@ -60,6 +61,26 @@ def test_it_opens_whole_and_then_keeps_writes_in_doubt(cluster, tmp_path, versio
         client.settle(failed, codes.CANCELLED)
         assert [client.get(block, SIZE) for block in BLOCKS] == [bytes(SIZE), None, contents[2]]
     assert json.loads((data / "kvpact.json").read_text())["kvpact_data_version"] == 5
+
+
+def test_a_full_ledger_of_format_1_opens_whole(cluster, tmp_path):
+    node = durable_node(cluster, tmp_path, "64MiB")
+    node.kill()
+    header = json.loads((tmp_path / "kvpact.json").read_text()) | {"kvpact_data_version": 1}
+    put_header(tmp_path, text := json.dumps(header).encode())
+    blocks, cells, ledger_digest = [block_id(n) for n in range(CELLS)], [], 0
+    for at, block in enumerate(blocks):
+        numbers = ((1 << 62) + at, SIZE, at, 0, 1, 1, 1, 0, at * SIZE, SIZE)
+        record = (block + GENERATION + struct.pack("<QQQHHHIQQQ", *numbers)).ljust(124, b"\0")
+        cells.append(b"\xff" * 4 + record)
+        ledger_digest ^= xxh3_64_intdigest(record, at << 8 | 1)
+    (tmp_path / "kvpact.ledger").write_bytes(b"\1" * CELLS + b"".join(cells))
+    witness_of(node.address).write_bytes(digest(text) + struct.pack("<Q", ledger_digest) * 2)
+    node.start()
+    with RawClient(node.address) as client:
+        for at in [*range(0, CELLS, 256)] * 2:  # the first round has it read them all
+            found = client.ask(Lookup(1, FIXED_LIST, b"".join(blocks[at : at + 256]), False))
+            assert found.codes == bytes([codes.HIT]) * 256
 
 
 # Runs a node that dies before its Nth change of a file. Python tells audit hooks of each.

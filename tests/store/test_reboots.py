@@ -76,3 +76,15 @@ def test_a_directory_from_another_address_spreads_only_later_ones(cluster, tmp_p
         cluster.replica(ranks=1, store=f"{moved.address},{other.address}").close()
         assert is_retired(moved, OLDER) and not is_retired(other, OLDER)
     assert is_retired(other, OLD)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_one_that_is_retired_again_at_the_new_address_spreads(cluster, tmp_path, restarts):
+    retire(spare := durable_node(cluster, tmp_path), OLD)
+    spare.kill()
+    moved, other = durable_node(cluster, tmp_path), cluster.node()
+    retire(moved, OLD)
+    if restarts:
+        restart(moved)
+    cluster.replica(ranks=1, store=f"{moved.address},{other.address}").close()
+    assert is_retired(other, OLD)

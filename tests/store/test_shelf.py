@@ -10,6 +10,7 @@ from msgspec import structs
 
 from kvpact import codes
 from kvpact.store import shelf
+from kvpact.store.rewinds import Leads, Rewinds
 from kvpact.store.shelf import Shelf
 from kvpact.timing import EXPIRY_S
 from kvpact.wire._pump import gather, scatter
@@ -26,6 +27,7 @@ class Side:
         self.index = self.disk.open(CAPACITY_BYTES)
         self.region = SimpleNamespace(view=memoryview(bytearray(CAPACITY_BYTES)))
         self.loop, self.clock = SimpleNamespace(now=0.0), lambda: 0.0
+        self.rewinds = Rewinds(Leads())
         self.shelf = Shelf(self, Random(next(_seeds)))
         self.shelf.watch(True)
 
@@ -146,3 +148,12 @@ def test_a_piece_that_does_not_add_up_is_refused(field):
     _, piece = giver.shelf.read(blocks, 0)
     with pytest.raises(ProtocolError):
         Side().shelf.write(blocks, structs.replace(piece, **{field: getattr(piece, field)[1:]}))
+
+
+def test_blocks_that_may_be_from_a_snapshot_are_not_given():
+    giver, taker, rng = Side(), Side(), Random(0)
+    giver.store(earlier := run_of(rng, 2), 100)
+    giver.index.clock_s = giver.rewinds.suspected_s = 1e9
+    giver.store(later := run_of(rng, 2), 100)
+    list(copying(giver, taker))
+    assert all(held(taker.index, later)) and not any(held(taker.index, earlier))

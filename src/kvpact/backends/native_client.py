@@ -376,7 +376,7 @@ class NativeClient:
         if isinstance(answer, Echo):
             assert self._link
             self._unprompted = True
-            self.tell(answer)
+            self.tell(Echo(self._network.date()))
             self._link.flush()
         elif isinstance(answer, Busy):
             self._unprompted, self.busy_s = True, self._network.loop.now

@@ -84,7 +84,6 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.memory import Region, available_bytes
     from kvpact.store.arena import GRAIN_BYTES
     from kvpact.store.directory import WORKING_BYTES, DataDirectory
-    from kvpact.store.freezes import Dates, Freezes
     from kvpact.store.index import Index
     from kvpact.store.listed_retirements import ListedRetirements
     from kvpact.store.node import Node
@@ -160,22 +159,21 @@ def run(arguments: argparse.Namespace) -> None:
     # loss after a pause. It is off because only the operator can know that the address never
     # moves. See journal/address-moves.md.
     own = (lambda _: NO_SALT) if arguments.fixed_address else OwnAddresses(listener, stamps).salt
-    notes, freezes = SeatNotes(seat, directory), None
+    notes = SeatNotes(seat, directory)
+    keeper = None if arguments.fixed_address else notes
+    node = Node(network, listener, region, index, network.clock, addresses, server, own, keeper)
     if directory:
-        dates = (resumed and notes.dates) or Dates(network.date() - network.clock())
-        notes.save_dates(dates)
-        freezes = Freezes(dates, notes.save_dates)
-    node = Node(
-        network, listener, region, index, network.clock, addresses, server, own, notes, freezes
-    )
+        node.freezes = notes.freezes(network.date() - network.clock(), resumed)
+        node.rewinds = notes.rewinds(resumed)
     index.stats.started_s = time.time()
     if agent:
         agent.start(node, network, server or os.urandom(ID_BYTES), resumed)
     else:
-        copy = None if directory else RetiredCopy(listener, seat=seat.number)
+        copy = directory.retired_copy if directory else RetiredCopy(listener, seat=seat.number)
         foreign = directory.foreign_retired if directory else {}
-        node.note_retired = ListedRetirements(index, seat.name, copy, foreign).add
-        node.keep_to_itself(foreign)
+        retirements = ListedRetirements(index, seat.name, copy, foreign)
+        node.note_retired = retirements.add
+        node.keep_to_itself(retirements.foreign)
         if not arguments.fixed_address and (rivals := Rivals(seat)):
             node.outdate_rivals = rivals.outdate
     print(f"listening on {name}", flush=True)

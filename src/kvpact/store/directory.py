@@ -124,6 +124,7 @@ class DataDirectory(ExitStack):
     index: Index
     resumed: bool
     seat: Seat
+    retired_copy: RetiredCopy
     server: bytes  # a random name for these blocks, which is new whenever the node starts empty
     first_stamps: list[int]
     foreign_retired: dict[bytes, None]  # as in `Header`; they may be another store's
@@ -171,7 +172,7 @@ class DataDirectory(ExitStack):
         self.seat = take_seat(self._listener, self._read_last_header())
         self.callback(self.seat.close)
         self._witness = Witness(self._listener, self.seat)
-        self._retired_copy = RetiredCopy(self._listener, seat=self.seat.number)
+        self.retired_copy = RetiredCopy(self._listener, seat=self.seat.number)
         try:
             ledger, saved = self._resume()
             self.resumed = True
@@ -181,7 +182,7 @@ class DataDirectory(ExitStack):
             saved = Saved(array("I"), 0, inf, self._retired)
             log.warning("starting empty in %s: %s", self._path, why)
         self.save_terms(self.terms)
-        self._retired_copy.add(self._retired[len(self.foreign_retired) :])
+        self.retired_copy.add(self._retired[len(self.foreign_retired) :])
         if self.foreign_retired and not self._in_etcd:
             log.warning(
                 "refusing %d generations that were retired while %s served another address; if "
@@ -307,10 +308,10 @@ class DataDirectory(ExitStack):
         revoke_witnesses(self._listener, self.seat)
         note_rivals(self._listener, self.seat, resumes=False)
         if self._is_new():  # it begins another store, which owes nothing to the last one here
-            self._retired_copy.clear()
+            self.retired_copy.clear()
         if len(checks := self._read(CHECKS, CHECKS_BYTES)) == CHECKS_BYTES:
             self._retired = undamaged(self._retired, checks)
-        own = self._retired_copy.generations
+        own = self.retired_copy.generations
         foreign = [
             name for name in self._retired if name in self.foreign_retired and name not in own
         ]
@@ -405,7 +406,7 @@ class DataDirectory(ExitStack):
         os.pwrite(self._retired_fd, generation, len(self._retired) * ID_BYTES)
         self._retired.append(generation)
         os.fdatasync(self._retired_fd)
-        self._retired_copy.add([generation])
+        self.retired_copy.add([generation])
 
     def _is_new(self) -> bool:
         return not any(map(self._status, FILES))

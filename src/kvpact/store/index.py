@@ -509,7 +509,7 @@ class Index:
 
     def drop_displaced(self, blocks: list[bytes], suspected_s: float = 0.0) -> None:
         """Call before each use of plain keys. Only a request says which keys are plain.
-        Those from before `suspected_s` go too (see freezes.py)."""
+        Those from before `suspected_s` go too (see rewinds.py)."""
         if (before_s := max(self._displaced_s, suspected_s)) > self._oldest_s:
             self.published.drop_written_before(before_s, blocks)
 

@@ -52,7 +52,7 @@ import struct
 from array import array
 from collections.abc import Callable, Iterable, Iterator
 from itertools import count as counter
-from itertools import groupby
+from itertools import groupby, takewhile
 from math import ceil
 from mmap import mmap
 from typing import NamedTuple
@@ -222,7 +222,9 @@ class Ledger:
             raise Unproven("the directory was damaged, or restored from an earlier copy")
         self._ledger_digest[0] = self._ledger_digest[1] = digest
         displaced_s = self._displaced_ms[0] / 1000
-        return Saved(array("I", records), blocks, oldest_s, retired, doubts, displaced_s)
+        cells = array("I", records)
+        undated = takewhile(lambda cell: self._marks[cell] == _VERSION_1, cells)  # so the oldest
+        return Saved(cells, blocks, oldest_s, retired, doubts, displaced_s, len(list(undated)))
 
     def list_blocks(self, saved: Saved, hints: mmap, arena: Arena) -> None:
         list_records(self._memory, saved.records, hints, arena.space)

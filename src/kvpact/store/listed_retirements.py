@@ -28,20 +28,21 @@ def lasting_path(seat_name: str) -> Path:
 
 class ListedRetirements:
     def __init__(
-        self, index: Index, seat_name: str, copy: RetiredCopy | None, foreign: Collection[bytes]
+        self, index: Index, seat_name: str, copy: RetiredCopy, foreign: Collection[bytes]
     ) -> None:
-        """Gives `index` those that it lacks. A data directory looks after the `copy` itself, and
-        may hold `foreign` ones, which are not the list's."""
+        """Gives `index` those that it lacks. It may hold `foreign` ones from a data directory,
+        which are not the list's unless they have been retired again."""
         self._copy, self._path, self._boot = copy, lasting_path(seat_name), BOOT_ID.read_bytes()
-        known = list(copy.generations) if copy else []
+        known = dict(copy.generations)
         with suppress(OSError), self._path.open("rb") as file:
             if file.read(len(self._boot)) != self._boot:
-                known += parse_retired(file.read(RETIRED_BYTES))
+                known |= dict.fromkeys(parse_retired(file.read(RETIRED_BYTES)))
         for generation in known:
             index.retire(generation)
+        self.foreign = {name for name in foreign if name not in known}
         self._kept: dict[bytes, None] = {}
         self._is_current = False
-        if own := [name for name in index.published.retired if name not in foreign]:
+        if own := [name for name in index.published.retired if name not in self.foreign]:
             self.add(own)
         else:
             with suppress(OSError):
@@ -51,8 +52,7 @@ class ListedRetirements:
         if not (new := dict.fromkeys(name for name in generations if name not in self._kept)):
             return
         self._kept |= new
-        if self._copy:
-            self._copy.add(new)
+        self._copy.add(new)
         try:
             if self._is_current and self._path.exists():
                 _write(self._path, os.O_APPEND, b"".join(new))

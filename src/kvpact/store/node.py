@@ -4,7 +4,7 @@ It takes its links, time and randomness from what it is given, so the simulation
 """
 
 import logging
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from functools import reduce
 from itertools import filterfalse, islice
 from operator import xor
@@ -17,10 +17,11 @@ from kvpact.linux import own_network
 from kvpact.memory import Region
 from kvpact.store.clients import Clients
 from kvpact.store.followers import Followers, Source
-from kvpact.store.freezes import Dates, Freezes
+from kvpact.store.freezes import Freezes
 from kvpact.store.identities import Uses
 from kvpact.store.index import Index
 from kvpact.store.offloads import Offloads
+from kvpact.store.rewinds import Leads, Rewinds
 from kvpact.store.session import Session, Waiter
 from kvpact.store.sightings import SightingLog
 from kvpact.store.stalls import Stalls
@@ -110,7 +111,6 @@ class Node:
         server: bytes | None = None,
         own_salt: OwnSalt = lambda _: NO_SALT,
         keeper: Keeper | None = None,
-        freezes: Freezes | None = None,
     ) -> None:
         """`clock` goes on through pauses and restarts of the process, unlike the loop's.
         `server` names blocks that outlive the process, and is the same at each start if they do."""
@@ -135,7 +135,7 @@ class Node:
         self.outbound = Turns(RELOAD_STRETCH, leads=self.inbound)
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
         self._sightings = SightingLog()
-        self.keep_to_itself(())
+        self.keep_to_itself(set())
         self._obstacle: Callable[[], str] = lambda: ""
         self._closing = False
         self._inbound_busy_s = 0.0  # as last seen
@@ -145,7 +145,7 @@ class Node:
         index.start(self.loop.now)
         self._started_s = clock()
         self._date = network.date
-        self.freezes = freezes or Freezes(Dates(network.date() - clock()))
+        self.freezes, self.rewinds = Freezes(network.date() - clock()), Rewinds(Leads())
         process = network.rng.randbytes(ID_BYTES)
         self._greeting = msgpack.encode(NodeGreeting(server or process, process))
         self.terms = Terms(network, self._greeting, own_salt, keeper)
@@ -191,7 +191,7 @@ class Node:
         if tick:
             self._tick_s = now + TICK_S
             self._report_progress(now)
-            self.hear_date(self._date(), is_own=True)
+            self.hear_date(self._date())
             self.terms.tick()
             if now - self._swept_s >= SWEEP_S:
                 self._sweep(now)
@@ -257,7 +257,6 @@ class Node:
             )
 
     def state(self, request: AskState) -> State:
-        self.hear_date(request.unix_s)
         published, page, retired_sum = self.index.published, b"", self._foreign_sum
         retired_sum ^= published.retired_sum
         if retired_sum.to_bytes(ID_BYTES) != request.retired_sum:
@@ -265,7 +264,7 @@ class Node:
             page = b"".join(islice(own, request.skip, request.skip + RETIRED_A_PAGE))
         return State(self.clock(), retired_sum.to_bytes(ID_BYTES), page)
 
-    def keep_to_itself(self, retired: Collection[bytes]) -> None:
+    def keep_to_itself(self, retired: set[bytes]) -> None:
         """These may be another store's, so they must not spread to the list's other nodes."""
         self._foreign, self._foreign_sum = retired, reduce(xor, map(int.from_bytes, retired), 0)
 
@@ -273,19 +272,13 @@ class Node:
         """False if it cannot retire them all."""
         retired = list(filter(self.index.retire, generations))
         self.note_retired(retired)
+        if not self._foreign.isdisjoint(retired):
+            self.keep_to_itself(self._foreign.difference(retired))
         return len(retired) == len(generations)
 
-    def hear_date(self, unix_s: float, is_own: bool = False) -> None:
-        suspected_s, now = self.freezes.suspected_s, self.clock()
-        if lost_s := self.freezes.note(unix_s, now, is_own):
+    def hear_date(self, unix_s: float) -> None:
+        if lost_s := self.freezes.note(unix_s, self.clock()):
             self.terms.stood_still(lost_s)
-        if self.freezes.suspected_s > suspected_s:
-            self.index.clock_s = now  # or the write that brought this date would be suspected
-            log.warning(
-                "a date is %.0f s further ahead than any before, as after a return to a snapshot; "
-                "earlier plain keys miss, unless a caller's date shows that only a clock is wrong",
-                lost_s,
-            )
 
     def _why_closed(self) -> str:
         return "" if self.fence and self.fence.has_tenure else self._obstacle()

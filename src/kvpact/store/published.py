@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import compress
 
-from kvpact.identity import ID_BYTES
+from kvpact.identity import ID_BYTES, digest
 from kvpact.store._native import IdTable, locate, untrack
 from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.eviction import Policy
@@ -116,6 +116,8 @@ class Published:
         for generation in saved.retired:
             self._note_retired(generation)
         self._unread_blocks = saved.blocks
+        lone_bytes = saved.lone_blocks * (SEGMENT_COST_BYTES + BLOCK_COST_BYTES)
+        self._limit_listing(self._listing_limit_bytes + lone_bytes)  # or an upgrade evicts them
         self._unread_bytes = free_bytes - self._arena.free_bytes
         self.policy.resume(self._unread_bytes)
         self._tidy_for(TURN_WORK)
@@ -242,6 +244,15 @@ class Published:
         if any(key[0] == generation for key in self.holdings):
             self._sweep_cursor = 0
             self._tidy_for(TURN_WORK)
+
+    def hide_written_before(self, clock_s: float, blocks: list[bytes]) -> list[bytes]:
+        """Gives each of those a name that no block has."""
+        names = list(blocks)
+        for at, segment, start, stop in self.stretches(blocks):
+            if segment.origin.written_s < clock_s:
+                hidden = slice(at, at + stop - start)
+                names[hidden] = [digest("hidden", name) for name in names[hidden]]
+        return names
 
     def drop_written_before(self, clock_s: float, blocks: list[bytes]) -> None:
         for _, segment, start, stop in self.stretches(blocks):

@@ -147,7 +147,7 @@ class Reloads:
         return now - oldest.checked_s > RECOVERY_S
 
     def _names(self, blocks: bytes, tenure: Tenure) -> list[bytes]:
-        return self._session.names(unpack_ids(blocks), tenure)
+        return self._session.names(unpack_ids(blocks), tenure, to_read=True)
 
     def _await_verdicts(self, read: Walk | Lookup | Get, order: int, attempt: "Attempt") -> None:
         def writers() -> "list[Session]":

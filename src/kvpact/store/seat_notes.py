@@ -6,13 +6,15 @@ only a wait, or plain keys.
 
 import os
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from kvpact.notes import write_note
-from kvpact.store.freezes import Dates
+from kvpact.store.freezes import Freezes
+from kvpact.store.rewinds import Leads, Rewinds
 from kvpact.store.seats import Seat, open_own
 from kvpact.store.terms import Keeper, SavedTerm
 
@@ -25,24 +27,28 @@ class SeatNotes:
     """It keeps terms too, so that a successor which starts empty need not wait them out."""
 
     def __init__(self, seat: Seat, directory: Keeper | None) -> None:
-        self._terms, self._dates, self._directory = (
-            seat.path("terms"),
-            seat.path("dates"),
-            directory,
-        )
+        self._seat, self._directory = seat, directory
         own_terms = directory.terms if directory else {}
-        self.terms = own_terms or _read(self._terms, dict[str, SavedTerm]) or {}
-        self.dates = _read(self._dates, Dates)
+        self.terms = own_terms or _read(seat.path("terms"), dict[str, SavedTerm]) or {}
 
     def save_terms(self, terms: dict[str, SavedTerm]) -> None:
         if self._directory:
             self._directory.save_terms(terms)
-        with suppress(OSError):
-            write_note(self._terms, terms)
+        self._save("terms", terms)
 
-    def save_dates(self, dates: Dates) -> None:
+    def freezes(self, own_lead_s: float, resumed: bool) -> Freezes:
+        saved_s = _read(self._seat.path("freezes"), float) if resumed else None
+        self._save("freezes", lead_s := own_lead_s if saved_s is None else saved_s)
+        return Freezes(lead_s, partial(self._save, "freezes"))
+
+    def rewinds(self, resumed: bool) -> Rewinds:
+        leads = (_read(self._seat.path("leads"), Leads) if resumed else None) or Leads()
+        self._save("leads", leads)
+        return Rewinds(leads, partial(self._save, "leads"))
+
+    def _save(self, kind: str, content: object) -> None:
         with suppress(OSError):
-            write_note(self._dates, dates)
+            write_note(self._seat.path(kind), content)
 
 
 def _read(path: Path, kind: type[Content]) -> Content | None:

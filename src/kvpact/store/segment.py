@@ -187,6 +187,7 @@ class Saved(NamedTuple):
     retired: list[bytes]
     doubts: Sequence[int] = ()  # the records of writes that had no verdict
     displaced_s: float = 0.0  # as in `Index.displace`
+    lone_blocks: int = 0  # of format 1, which kept no segments, so each is one
 
 
 def common_length(one: Sequence[object], other: Sequence[object]) -> int:

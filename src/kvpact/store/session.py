@@ -11,6 +11,7 @@ from msgspec import Struct, msgpack
 from kvpact import crashpoints
 from kvpact.store.arena import Numbers
 from kvpact.store.batches import unpack_ids
+from kvpact.store.caller_dates import CallerDates
 from kvpact.store.identities import Use
 from kvpact.store.offloads import Offloads
 from kvpact.store.reloads import Reloads
@@ -66,6 +67,7 @@ MAX_UNCOUNTED_BYTES = 256 << 10  # copies count as backlog only once they are fl
 _decode = msgpack.Decoder(Request).decode
 _encode = msgpack.Encoder().encode
 
+Echoed = Callable[[float | None], None]  # is given the caller's date
 Attempt = Callable[[bool], bool]
 """Answers a request and returns True, unless a rival's write is in the way and it may wait."""
 
@@ -95,11 +97,12 @@ class Session:
         self.watched: set[str] = set()  # addresses whose new servers it wants to hear of
         self.offloads = Offloads(self)
         self.reloads = Reloads(self)
+        self.dates = CallerDates(self)
         self._address = address
         self._uses_plain_keys = False
         self._opened_s = node.clock()
         self._index = node.index
-        self._echoes: deque[tuple[float, Callable[[], None]]] = deque()  # that are out, since when
+        self._echoes: deque[tuple[float, Echoed]] = deque()  # that are out, since when
         self._uncounted_bytes = 0
         self._charged_s = -inf
         self._progress = -1
@@ -157,7 +160,7 @@ class Session:
             case Echo():
                 if self._echoes:
                     self.echo_back_s, came_back = self._echoes.popleft()
-                    came_back()
+                    came_back(request.unix_s)
             case Withdraw():
                 self._withdraw(request.id)
             case Drop():
@@ -178,15 +181,19 @@ class Session:
 
     # For its two halves.
 
-    def names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes]:
+    def names(self, blocks: list[bytes], tenure: Tenure, to_read: bool = False) -> list[bytes]:
         """What the index calls each block, or NOT_SERVED."""
         if self.node.fence:
             blocks = self.node.fence.names(blocks, tenure)
         elif self._address and _is_plain(tenure):
             self._uses_plain_keys = True
             blocks = self.node.terms.names(self._address, blocks)
-        if _is_plain(tenure):
-            self._index.drop_displaced(blocks, self.node.freezes.suspected_s)
+        if not _is_plain(tenure):
+            return blocks
+        suspected_s = self.node.rewinds.suspected_s  # that may end, so a read drops nothing for it
+        self._index.drop_displaced(blocks, 0.0 if to_read else suspected_s)
+        if suspected_s and to_read:
+            return self._index.published.hide_written_before(suspected_s, blocks)
         return blocks
 
     def held_names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes] | None:
@@ -219,9 +226,9 @@ class Session:
         loop = self.node.loop
         if not self._echoes:
             sent_s = loop.now
-            self.echo(lambda: turns.echoed(loop.now - sent_s, loop.now))
+            self.echo(lambda _: turns.echoed(loop.now - sent_s, loop.now))
 
-    def echo(self, came_back: Callable[[], None]) -> None:
+    def echo(self, came_back: Echoed) -> None:
         self.echo_sent_s = self.node.loop.now
         self._echoes.append((self.node.loop.now, came_back))
         self.send(Echo())
@@ -289,7 +296,7 @@ class Session:
         if has_list != (self.node.fence is None):
             raise ProtocolError("one side uses a map in etcd, and the other a fixed list")
         if is_dated:
-            self.node.hear_date(date_of(request.tenure))
+            self.dates.hear(date_of(request.tenure))
         if self.use:
             self.use.used_s = self._index.clock_s
 
@@ -298,6 +305,7 @@ class Session:
             raise ProtocolError("one side uses a map in etcd, and the other a fixed list")
         match request:
             case AskState():
+                self.dates.hear(request.unix_s)
                 self.answer(Answer(request.id, state=node.state(request)))
             case Retired():
                 node.retire(unpack_ids(request.generations))

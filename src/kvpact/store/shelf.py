@@ -102,8 +102,10 @@ class Shelf:
         return None
 
     def _held(self, names: list[bytes]) -> Iterator[tuple[int, Segment, int]]:
+        """A name does not say whether its key is plain, so no suspected block is given."""
         for at, segment, start, stop in self._published.stretches(names):
-            yield from ((at + n, segment, start + n) for n in range(stop - start))
+            if segment.origin.written_s >= self._node.rewinds.suspected_s:
+                yield from ((at + n, segment, start + n) for n in range(stop - start))
 
     def _is_wanted(self, name: bytes) -> bool:
         was_here = name in self._lost or self._published.holds_any([name])

@@ -170,7 +170,9 @@ class Shed(Tagged, tag=24):
 
 class Echo(Tagged, tag=27):
     """From a node, to time a round trip or to learn that it has read all that was sent before.
-    The executor sends it back at once."""
+    The executor sends it back at once, with its date."""
+
+    unix_s: Time | None = None
 
 
 class Withdraw(Tagged, tag=25):

@@ -1,0 +1,71 @@
+"""Notices that the node's machine may have been put back from a snapshot. Pure.
+
+Its clock has then lost the snapshot's age, so each caller's date has a greater *lead* over it than
+before. The node remembers the leads that it has met. A new one that is REWIND_S above the nearest
+below makes it *suspect* the plain keys that it has so far, and those miss.
+
+A new caller whose date is wrong looks the same. So the suspicion ends if a lead from before it is
+still there. Only a date that is known to be fresh shows that, since a delay lowers a lead.
+"""
+
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from kvpact.timing import REWIND_S, SUSPECT_S
+
+MAX_LEADS = 64
+
+
+class Lead(Struct, array_like=True):
+    lead_s: float
+    since_s: float  # when it was first met
+    is_suspect: bool
+
+
+class Leads(Struct):
+    met: list[Lead] = []  # the one met last is last
+    condemned_s: float = 0.0  # when the last suspect one that has been forgotten was first met
+
+
+class Rewinds:
+    def __init__(self, leads: Leads, save: Callable[[Leads], None] = lambda _: None) -> None:
+        self._leads, self._save = leads, save
+        self.suspected_s = self._latest_suspicion()  # plain keys from before this are; or 0
+
+    def note(self, lead_s: float, now: float) -> bool:
+        """True if it raises a suspicion."""
+        leads, met = self._leads, self._leads.met
+        if alike := self._alike(lead_s):
+            met.remove(alike[0])
+            met.append(alike[0])
+            return False
+        lower_s = max([lead.lead_s for lead in met if lead.lead_s < lead_s], default=lead_s)
+        met.append(new := Lead(lead_s, now, lead_s - lower_s >= REWIND_S))
+        if len(met) > MAX_LEADS and (forgotten := met.pop(0)).is_suspect:
+            leads.condemned_s = max(leads.condemned_s, forgotten.since_s)
+        self._changed()
+        return new.is_suspect
+
+    def would_clear(self, lead_s: float, dated_after_s: float) -> list[Lead]:
+        """The suspicions that this lead would end, if its date was surely read after that time."""
+        since_s = min([lead.since_s for lead in self._alike(lead_s)], default=dated_after_s)
+        suspects = [lead for lead in self._leads.met if lead.is_suspect]
+        return [lead for lead in suspects if since_s < lead.since_s <= dated_after_s]
+
+    def confirm(self, lead_s: float, dated_after_s: float, now: float) -> None:
+        if now - dated_after_s < SUSPECT_S and (cleared := self.would_clear(lead_s, dated_after_s)):
+            for lead in cleared:
+                lead.is_suspect = False
+            self._changed()
+
+    def _alike(self, lead_s: float) -> list[Lead]:
+        return [lead for lead in self._leads.met if abs(lead.lead_s - lead_s) < SUSPECT_S]
+
+    def _latest_suspicion(self) -> float:
+        suspects_s = [lead.since_s for lead in self._leads.met if lead.is_suspect]
+        return max([self._leads.condemned_s, *suspects_s])
+
+    def _changed(self) -> None:
+        self.suspected_s = self._latest_suspicion()
+        self._save(self._leads)
