@@ -8,7 +8,7 @@
 
 **Fix.** The term is 10.8 s, so it outlasts every break that promise 2 covers. A loss ranks above a late start. The rule that
 kept a term through dials that found nobody has gone. A node leaves its terms in `/dev/shm`, so that a successor at its
-socket need not wait, even if it starts empty.
+socket need not wait, even if it starts empty. One with `--fixed-address` ignores them.
 
 The new test found a second cause. A term was saved up to 0.2 s after it began, so a kill in that time lost what had been stored
 under it. It is now saved first.

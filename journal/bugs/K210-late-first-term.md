@@ -6,6 +6,8 @@
 after it first finds itself there. Promise 6 allows 10 s. Placed keys, a node's own IP address, `--fixed-address` and etcd
 are not affected.
 
+`python -m audit moves` shows it as work that fails.
+
 **Cause.** It waits out any other node's term, 5% for clock rates, and a gap of 0.8 s.
 
 **Why both promises cannot hold.** Take two runs in which A is cut off for 9.9 s. In the first nothing else happens. In the second

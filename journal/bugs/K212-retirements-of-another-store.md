@@ -8,10 +8,11 @@ their live generation, and refused it for good.
 **Cause.** A node that starts empty keeps its directory's retirements, and executors pass any node's on ([K6](K6-retirements-missed-or-forgotten.md)).
 
 **Fix.** Those from before a directory came to its address are *foreign*, and the header counts them. The node refuses them, since a pod that has
-a new address may be in the same store. But it tells nobody of them, and logs how to be rid of them.
+a new address may be in the same store. But it tells nobody of them, and logs how to be rid of them. One that is retired again is foreign no more;
+the first fix lacked that, as an independent test found.
 
 **Test.** `tests/store/test_reboots.py`.
 
 **Cost.** If all nodes change their addresses, a node that joins later does not hear of the earlier retirements.
 
-**What is left.** A node that keeps its `--listen` and is put into another list. That is just how a list grows, and then its retirements must spread.
+**What is left.** A node that keeps its `--listen`, as one on 0.0.0.0 does, and is put into another list. That is just how a list grows, and then its retirements must spread.

@@ -12,9 +12,13 @@ counted back on a clock that had stood still, it seemed older than the last writ
 - A lease must last by that date as well. The node notes how far ahead the furthest clock is, and believes that only from its next lease.
 - A date that is further ahead than any before counts as a pause of a term. News that concerns any block is moved forward by as much.
 - This page used to argue that a snapshot is a true earlier state to the node and its readers. But their dates differ: its clock has lost
-  the snapshot's age. So after a jump of 5 s, earlier plain keys go when they are asked for.
-- One wrong clock must not empty a store. So that stops once any caller's date is seen to run as before.
+  the snapshot's age. So after a jump of 5 s, earlier plain keys miss, and no handover gives them away.
+- One wrong clock must not empty a store. So that ends once a fresh date shows that an earlier caller's lead is still there.
 - A node with a directory keeps all this in `/dev/shm`, since a snapshot is often taken while it is stopped.
+
+**What failed.** The first form kept one greatest lead, dropped what it suspected, and believed any date. An independent test showed that a clock
+which was once ahead then masked a snapshot, or made the next wrong clock cost all plain keys, and that a request held up by a pause ended a true
+suspicion. The node now keeps each lead, only hides the keys, and asks for a date by an echo.
 
 **Not built: a lease on the rank's map.** The node that confirms a map may do so a moment before it evicts another,
 so heirs would have to wait one more lease, and a dead node's share would take over 10 s.
@@ -22,11 +26,9 @@ so heirs would have to wait one more lease, and a dead node's share would take o
 **Test.** `tests/faults/test_snapshots.py` and `tests/membership/test_frozen_clocks.py`, on real nodes whose clocks lose time, and
 the story `freezes`. `tests/faults/test_news_of_nodes.py` gives a node such dates. No machine was frozen.
 
-**Cost.** Eight more bytes in a request for plain keys. A freeze of 5 s, or a step of all dates by as much, loses the plain keys. A rank
-whose date is 5 s ahead of all before loses those that are asked for until a second later, or all that it asks for if it is alone. With
-etcd its own fail for one round. Behind a name, a lead of over 10 s ends the term.
+**Cost.** Eight more bytes in a request for plain keys, and in an echo. [K240](K240-step-of-all-clocks.md). A new caller whose date is 5 s ahead
+makes earlier plain keys miss for a round trip, or until another calls. With etcd its own fail for one round. Behind a name, a lead of over 10 s ends the term.
 
 **What is left.** A snapshot that is under 5 s old: a caller's clock that is as far ahead gives the same dates, and must lose nothing. A
-hypervisor that sets the clock forward: that equals a pause. A caller that was put back too, or whose date is behind by about the time
-lost. And once a clock was far ahead, a shorter loss goes unseen. A count of writes that each rank remembers would help only while that
-rank lives, and reads first.
+hypervisor that sets the clock forward: that equals a pause. A caller that was put back too, or a clock that is wrong by about the time
+lost. A handover before any request for plain keys. A count of writes that each rank remembers would help only while that rank lives, and reads first.
