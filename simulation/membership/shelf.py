@@ -40,6 +40,9 @@ class Shelf:
         piece = Piece(b"", b"", 1, 1, 0, b"".join(held), b"", b"", b"", 0, writes)
         return count, piece if held else None
 
+    def note_map(self):
+        """No simulated machine is put back from a snapshot."""
+
     def watch(self, watching):
         self._lost = set()
         self._directory.blocks.on_loss = self._lost.add if watching else None

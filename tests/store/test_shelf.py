@@ -1,5 +1,6 @@
 """Copies from one real index to another, while the taker writes, evicts and is killed."""
 
+import time
 from itertools import count
 from random import Random
 from types import SimpleNamespace
@@ -7,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 from indexes import Disk, complete, held, run_of, served, store, walk
 from msgspec import structs
+from raw import RawClient, block_id
 
 from kvpact import codes
 from kvpact.store import shelf
@@ -15,7 +17,7 @@ from kvpact.store.shelf import Shelf
 from kvpact.timing import EXPIRY_S
 from kvpact.wire._pump import gather, scatter
 from kvpact.wire.links import ProtocolError
-from kvpact.wire.store_messages import PIECE_BYTES, first_stamp
+from kvpact.wire.store_messages import PIECE_BYTES, AskCopies, AskState, Copies, first_stamp
 
 CAPACITY_BYTES = 4 << 20
 _seeds = count()
@@ -129,6 +131,31 @@ def test_a_taker_that_cannot_note_all_that_it_lost_takes_no_copy(monkeypatch):
         taker.index.withdraw([block])
     list(copying(giver, taker))
     assert not any(held(taker.index, blocks))
+
+
+@pytest.mark.parametrize(("noticed_s", "taken"), [(5, True), (15, False)])
+def test_a_taker_that_may_be_back_from_a_snapshot_since_its_last_map_takes_no_copy(
+    noticed_s, taken
+):
+    giver, taker, blocks = Side(), Side(), run_of(Random(0), 2)
+    giver.store(blocks, 10)
+    taker.clock = lambda: 10.0
+    taker.shelf.note_map()
+    assert not taker.rewinds.note(1000, 1) and taker.rewinds.note(1060, noticed_s)
+    taker.shelf.watch(True)
+    list(copying(giver, taker))
+    assert held(taker.index, blocks) == [taken] * 2
+
+
+def test_a_takers_date_shows_a_giver_that_it_may_be_back_from_a_snapshot(cluster):
+    address, block = cluster.node().address, block_id("a")
+    with RawClient(address) as client:
+        client.ask(AskState(1, time.time()))
+        client.store(block, b"old")
+    with RawClient(address) as taker:
+        taker.send(AskCopies(b"", "taker:1", unix_s=time.time() + 60))
+        taker.receive(Copies)
+        assert taker.get(block, 3) is None
 
 
 def test_a_long_block_that_the_giver_loses_half_way_leaves_nothing():

@@ -3,16 +3,16 @@
 from array import array
 from collections.abc import Callable
 
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
 from kvpact.membership.timing import PIECE_S
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
-from kvpact.wire.store_messages import PIECE_BYTES, PURPOSE, AskCopies, Copies
+from kvpact.wire.store_messages import PIECE_BYTES, PURPOSE, AskCopies, Copies, Echo
 from kvpact.wire.tcp import TcpNetwork
 
 Done = Callable[[Copies | Refusal], None]
 
-_decode = msgpack.Decoder(Copies).decode
+_decode = msgpack.Decoder(Copies | Echo).decode
 
 
 class TcpCouriers:
@@ -38,7 +38,7 @@ class TcpCouriers:
 class _Call:
     def __init__(self, network: TcpNetwork, giver: str, store_id: bytes) -> None:
         self.giver, self.is_open = giver, True
-        self._loop = network.loop
+        self._loop, self._date = network.loop, network.date
         self._link: Link | None = None
         self._attempt: Attempt | None = None
         self._question, self._due_s = b"", 0.0
@@ -51,7 +51,7 @@ class _Call:
         self._loop.call_later(PIECE_S, self._check)
 
     def ask(self, ask: AskCopies, done: Done) -> None:
-        self._question, self._done = msgpack.encode(ask), done
+        self._question, self._done = msgpack.encode(structs.replace(ask, unix_s=self._date())), done
         self._due_s = self._loop.now + PIECE_S
         if self._link:
             self._link.send(self._question)
@@ -62,9 +62,11 @@ class _Call:
             self._attempt.abandon()
 
     def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
+        if isinstance(answer := _decode(message), Echo):
+            return self._link.send(msgpack.encode(Echo(self._date()))) if self._link else None
         if (done := self._done) is None:
             raise ProtocolError("copies that were not asked for")
-        done(_decode(message))  # if that raises, the link closes and `done` hears of it
+        done(answer)  # if that raises, the link closes and `done` hears of it
         self._done = None
 
     def on_close(self, cause: str) -> None:

@@ -53,6 +53,9 @@ class Shelf(Protocol):
     def read(self, names: list[bytes], offset: int) -> tuple[int, Piece | None]:
         """How many of the names it has dealt with, and a piece of those of them that it holds."""
 
+    def note_map(self) -> None:
+        """The node has just followed etcd's map, so it has had no range of a later one."""
+
     def watch(self, watching: bool) -> None:
         """Begin afresh to note which blocks it loses, or stop and drop what is half-way in."""
 
@@ -61,7 +64,7 @@ class Shelf(Protocol):
 
     @property
     def has_lost_track(self) -> bool:
-        """It has lost more blocks than it can note, and so takes no more copies."""
+        """It may have lost blocks that it has not noted, and so takes no more copies."""
 
 
 class Couriers(Protocol):
@@ -113,6 +116,8 @@ class Handover:
             self._seen = max(self._seen, current.version)
         elif snapshot.is_from_etcd:
             self._seen = current.version
+        if snapshot.is_from_etcd:
+            self._shelf.note_map()
         if serves and not self._serves:
             self._serves = True
             self._serve(current, snapshot.records[self._address].contents_id)

@@ -154,6 +154,7 @@ class Session:
                     raise ProtocolError("a node of a fixed list has no map")
                 node.followers.ask(self, request.known_map_id, request.trail)
             case AskCopies():
+                self.dates.hear(request.unix_s)
                 self.send(node.copies(request))
             case Ping():
                 self.answer(Answer(request.id))

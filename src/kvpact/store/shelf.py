@@ -26,12 +26,20 @@ SCANNED_BLOCKS = 2048  # at a time
 
 class Shelf:
     def __init__(self, node: "Node", rng: Random) -> None:
-        self.has_lost_track = False
         self._node, self._index, self._rng = node, node.index, rng
         self._published = node.index.published
         self._lost: set[bytes] = set()
+        self._map_s = self._watched_from_s = 0.0  # the last `note_map`, and that before `watch`
         self._arrival: Arrival | None = None  # of a block that is longer than a piece
         self._expected: tuple[list[bytes], bytes, int] = [], b"", 0  # its name, stamp and offset
+
+    @property
+    def has_lost_track(self) -> bool:
+        """A machine that was put back from a snapshot has forgotten the writes that it took."""
+        return len(self._lost) > MAX_LOST or self._node.rewinds.suspected_s > self._watched_from_s
+
+    def note_map(self) -> None:
+        self._map_s = self._node.clock()
 
     def scan(self) -> Iterator[list[bytes]]:
         names: list[bytes] = []
@@ -78,7 +86,7 @@ class Shelf:
 
     def watch(self, watching: bool) -> None:
         self._give_up()
-        self._lost, self.has_lost_track = set(), False
+        self._lost, self._watched_from_s = set(), self._map_s
         self._published.on_loss = self._note_lost if watching else None
 
     def write(self, names: list[bytes], piece: Piece) -> int | None:
@@ -112,9 +120,8 @@ class Shelf:
         return not (was_here or self.has_lost_track)
 
     def _note_lost(self, names: list[bytes]) -> None:
-        if not self.has_lost_track:
+        if len(self._lost) <= MAX_LOST:
             self._lost.update(names)
-            self.has_lost_track = len(self._lost) > MAX_LOST
 
     def _stage(self, names: list[bytes], piece: Piece) -> Arrival | None:
         """As an offload whose positions give its blocks their stamps."""
