@@ -46,7 +46,8 @@ tells the nodes that it has ended without the verdict, and a node aborts the wri
 `tests/simulated/test_verdict_delivery.py`, at every step of an offload, and `tests/faults/test_last_verdicts.py`.
 
 It costs one more message in the protocol, and a courier for a rank that ends with an offload in doubt. The write stays in doubt on Valkey, where this is
-not built, and if the node restarts between two ranks' words, since it keeps them only in memory.
+not built, and if the node restarts between two ranks' words, since it keeps them only in memory. So it does while one of the ranks lives on
+after others have ended, since only couriers tell the node. All three could be fixed, and none has been tried. The last two have tests that are expected to fail.
 
 ## A successor that does not know the node
 

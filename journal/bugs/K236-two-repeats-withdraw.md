@@ -4,7 +4,10 @@
 
 **Cause.** Each repeat asked the peers under one name, and a name that a rank offers twice fails. That was taken for a rank that had skipped the call.
 
-**Fix.** A rank asks once at a time about an attempt. Once all have repeated it, it is known to be sound, and no later repeat withdraws it.
+**Fix.** A rank numbers its repeats of an attempt, and each number is a question of its own. So the blocks stay only if all ranks repeat equally often.
+
+A first fix asked only once. An independent test showed that a rank which had skipped the first of three uses then passed for one that had repeated, and
+the mixed block stayed.
 
 **Test.** `tests/simulated/test_withdrawals.py`.
 

@@ -19,8 +19,10 @@ one exactly when they differ in the other. So no rule can both keep weights apar
 **Fix.** Each rank counts its plain switches from a *base*, and a name needs the same base and count on all. A base is a given name,
 or one *pledge* of each rank, made by opening or by `same_weights=True`. A pledge goes into one base only, so a rank that restarts alone
 has no base until its peers pledge again. Nor do ranks that restart one after another: the simulation had those mix weights.
-The obstacle and the log name that call. Two more miscounts of the kind are fixed:
+The obstacle and the log name that call. More miscounts of the kind are fixed:
 
+- A rank that restarted under a given name which its peers had left counted from that name, as if it had missed no update. An independent test
+  of the first fix showed it. Its peers' executors now notice the new opening, so it needs the word too, unless they have all been replaced meanwhile.
 - A switch that raised after it had taken effect was counted again when it was retried, as the manual says to. An independent test
   of the client showed that with a cancelled coroutine ([K238](K238-cancelled-switch-counted-twice.md)).
 - A rank that had returned to a name and left it again passed for level with one that had left it once.

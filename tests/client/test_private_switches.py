@@ -217,6 +217,31 @@ def test_ranks_that_all_restart_together_need_no_word(cluster):
     assert stores(replica.wait_ready())
 
 
+@pytest.mark.parametrize("used", [False, True])
+def test_a_rank_that_restarts_under_a_name_which_its_peers_have_left_needs_the_word(cluster, used):
+    replica = cluster.replica(2, generation="g1")
+    switch(replica, 0, 1)
+    assert not used or stores(replica)
+    replica.ranks[1].close()
+    replica.ranks[1] = replica.open_rank(1)
+    replica.wait_ready()
+    for rank in (1, 0, 1):
+        switch(replica, rank)
+        assert not stores(replica)
+    all_say(replica, "switch_generation(None, same_weights=True) on rank 0, 1")
+    switch(replica, 0, 1, same_weights=True)
+    assert stores(replica)
+
+
+def test_a_rank_that_restarts_under_the_current_name_needs_no_word_later(cluster):
+    replica = cluster.replica(2, generation="g1")
+    replica.ranks[1].close()
+    replica.ranks[1] = replica.open_rank(1)
+    assert stores(replica.wait_ready())
+    switch(replica, 0, 1)
+    assert stores(replica)
+
+
 def test_ranks_may_switch_before_they_have_met(cluster):
     replica = cluster.replica(2, generation=None, ready=False)
     switch(replica, 0, 1)

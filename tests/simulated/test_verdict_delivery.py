@@ -1,7 +1,7 @@
 """An offload's verdict reaches its nodes, whatever becomes of the ranks and the links."""
 
 from contextlib import contextmanager, nullcontext
-from itertools import count
+from itertools import count, permutations
 
 import pytest
 
@@ -287,3 +287,24 @@ def test_ranks_that_close_together_with_no_fault_all_get_their_verdicts_at_once(
             assert not any(rank.up for rank in writer.ranks), seed
             calls = [call for offload in offloads for call in offload.calls.values()]
             assert not any(call.completion.undecided for call in calls), seed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K181: the node lacks a rank's word")
+@pytest.mark.parametrize("lacking", ["a rank lives on", "the node restarts"])
+def test_a_rewrite_that_all_ranks_end_undecided_always_leaves_the_stored_write(lacking):
+    with key_stored(ranks=3, durable=True) as (world, writer, first):
+        clock, [node], (*others, last) = world.clock, world.nodes, writer.ranks
+        offload = world.start(writer, Kind.OFFLOAD, KEYS)
+        until(world, lambda: world.history.deliveries.hosts_of(offload))
+        for rank, other in permutations(writer.ranks, 2):
+            world.network.cut(rank.name, other.name, 5)
+            world.checks.impaired_until_s[rank] = clock.now + 60
+        for rank in others:
+            rank.soon(clock.now + 0.1, rank.restart, 3 if lacking == "a rank lives on" else None)
+        clock.run(clock.now + 4)
+        if lacking == "the node restarts":
+            node.crash(), node.start(), last.restart(None)
+        clock.run(clock.now + 20)
+        if not all(call.completion.undecided for call in offload.calls.values()):
+            pytest.fail("the scene could not be set")
+        assert served(world) is first

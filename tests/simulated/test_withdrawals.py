@@ -69,6 +69,14 @@ def test_repeats_that_every_rank_makes_twice_change_nothing(gaps_s):
         assert world.finish(world.start(replica, Kind.RELOAD, KEYS)).ok
 
 
+@pytest.mark.parametrize("order", [(0, 0, 1), (0, 1, 0)])
+def test_a_rank_that_repeats_less_often_than_its_peer_has_skipped_an_attempt(order):
+    with withdrawn_in_the_end() as (world, offload):
+        for index in order:
+            world.finish(offload).replica.ranks[index].repeat(offload)
+            world.clock.run(world.clock.now + 0.2)
+
+
 @pytest.mark.xfail(strict=True, reason="K235: a copy has a place and a stamp of its own")
 def test_the_copies_of_a_shared_prompt_are_withdrawn_with_it():
     with running(clock := Clock(0), Setup(ranks=2, replicas=2, nodes=8)) as world:

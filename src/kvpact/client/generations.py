@@ -72,7 +72,8 @@ class Generations:
         self._channel = channel
         self._random_bytes = random_bytes
         self._changed = changed
-        self._token = Token(level=Level(pledge=opening.to_bytes(PLEDGE_BYTES), offered=True))
+        level = Level(pledge=opening.to_bytes(PLEDGE_BYTES), offered=True)
+        self._token = Token(level=level, opening=opening)
         self._updates = 0  # that have been asked for, and that the next switch is to count
         self._retry_is_due = False
         self._private_spells = Counter[str]()  # that have followed each given name

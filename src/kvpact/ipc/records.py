@@ -151,6 +151,7 @@ class Token(Struct, array_like=True):
     visit: int = 0  # see `client/generations.py`
     visited: bytes = b""  # the id of the name that the visit is to; empty for a private one
     level: Level = Level()
+    opening: int = 0  # its `Config.scheduler`
     vouched: bool = False  # its last switch said that all ranks hold the same weights
 
 

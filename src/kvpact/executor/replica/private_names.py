@@ -7,7 +7,7 @@ nothing else, since a verdict needs the same generation in every vote.
 import logging
 from collections.abc import Callable, Sequence
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, msgpack, structs
 
 from kvpact.executor.replica.levels import behind, joined_by, new_base
 from kvpact.ipc.records import Level, Pledges, PrivateName, Token
@@ -24,6 +24,7 @@ class TokenNews(Struct, array_like=True, tag=31):
     seen: bytes | None  # the receiver's token, as far as the sender knows it
     joined: Pledges = ()  # as in `PrivateName`
     late: bool = False  # its pledge has met a rank that had a base without it, or was late
+    newcomers: tuple[int, ...] = ()  # the openings that have come since it left a given name
 
 
 class PrivateNames:
@@ -42,6 +43,7 @@ class PrivateNames:
         self._news: dict[int, TokenNews] = {}  # each linked peer's last
         self._joined: Pledges = ()
         self._late_pledge: bytes | None = None
+        self._openings: dict[int, int] = {}  # each peer's, when this rank last had a given name
         self._warned = False
         self._published: PrivateName | None = None
         self._retell_s = 0.0
@@ -51,7 +53,14 @@ class PrivateNames:
     def _is_late(self) -> bool:
         return self._late_pledge == self.token.level.pledge
 
+    @property
+    def _newcomers(self) -> tuple[int, ...]:
+        openings = {peer: news.token.opening for peer, news in self._news.items()}
+        return tuple(new for peer, new in openings.items() if new != self._openings.get(peer, new))
+
     def own_changed(self, token: Token) -> None:
+        if token.level.base != self.token.level.base:  # a name may have come and gone unseen
+            self._openings.clear()
         if token != self.token:
             self.token = token
             self._update()
@@ -75,7 +84,13 @@ class PrivateNames:
         news = self._news.get(peer)
         self._send(
             (peer,),
-            TokenNews(self.token, news.token.own if news else None, self._joined, self._is_late),
+            TokenNews(
+                self.token,
+                news.token.own if news else None,
+                self._joined,
+                self._is_late,
+                self._newcomers,
+            ),
         )
 
     def receive(self, peer: int, news: TokenNews) -> None:
@@ -90,7 +105,9 @@ class PrivateNames:
 
     def _update(self) -> None:
         own, name = self.token.own, PrivateName(self.token.own)
-        for token in [news.token for news in self._news.values()]:
+        for peer, token in [(peer, news.token) for peer, news in self._news.items()]:
+            if token.opening and not (own and peer in self._openings):
+                self._openings[peer] = token.opening
             if token.visit > name.visits.get(token.visited, 0):
                 name.visits[token.visited] = token.visit
         news = [self._news.get(rank) for rank in range(self._size) if rank != self._rank]
@@ -109,6 +126,11 @@ class PrivateNames:
         known = [self._joined, *(news.joined for news in self._news.values())]
         known += [token.level.base for token in ranks]
         levels = [token.level.joining(joined_by(token.level.pledge, known)) for token in ranks]
+        # A rank that opens under a name which its peers have left may have missed their updates.
+        newcomers = {*self._newcomers}.union(*(news.newcomers for news in self._news.values()))
+        for at, token in enumerate(ranks):
+            if token.opening in newcomers and len(levels[at].base) == 1:
+                levels[at] = structs.replace(levels[at], base=())
         # Ranks that have restarted one after another did not open together.
         own, peer_is_late = self.token.level, any(news.late for news in self._news.values())
         has_base = own.base or joined_by(own.pledge, known)

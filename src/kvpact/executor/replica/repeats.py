@@ -8,6 +8,7 @@ two attempts, and are withdrawn. Until that is settled this rank reloads none of
 The withdrawal is prepared before the ranks are asked, so it takes place if this executor dies.
 """
 
+from collections import OrderedDict
 from collections.abc import Callable
 from itertools import accumulate, pairwise
 
@@ -23,13 +24,14 @@ from kvpact.ipc.records import LOOKUP, RELOAD, Submit
 from kvpact.ipc.writes import Write, Writes
 from kvpact.timing import PEER_TIMEOUT_S
 
+MAX_COUNTED = 16384  # attempts; counts that ranks forget at different times cost a miss
 MAX_OPEN = 256  # beyond that, blocks are withdrawn without asking
 
 _encode = msgpack.Encoder().encode
 
 
 class _Repeat(Struct):
-    attempt: bytes
+    question: bytes
     keys: set[bytes]  # that are in doubt
     asked_s: float
     number: int = -1  # of the first attempt's write, if it may have made one
@@ -48,6 +50,7 @@ class Repeats:
         self._verdicts = verdicts
         self._resume = resume
         self._unended: dict[int, int] = {}  # the numbers of open offloads' writes, by handle
+        self._counts: OrderedDict[bytes, int] = OrderedDict()  # of repeats, by attempt
         self._held: dict[int, None] = {}  # reloads
 
     def begun(self, handle: int, offload: Submit, write: Write) -> None:
@@ -68,14 +71,16 @@ class Repeats:
 
     def add(self, handle: int, call: Submit, now: float) -> None:
         attempt = _attempt(call)
-        if any(repeat.attempt == attempt for repeat in self.open.values()):
-            return  # the ranks are being asked already, and a name that is offered twice fails
-        repeat = self.open[handle] = _Repeat(attempt, set(), now)
+        count = self._counts[attempt] = self._counts.pop(attempt, 0) + 1
+        if len(self._counts) > MAX_COUNTED:
+            self._counts.popitem(last=False)
+        # All ranks must repeat it equally often, so each repeat is a question of its own.
+        repeat = self.open[handle] = _Repeat(xxh3_128_digest(attempt, count), set(), now)
         if first := self._writes.latest(attempt):
             repeat.keys, (repeat.number, (repeat.tag, scope)) = _keys(call), first
             ids = block_ids(scope, call.lengths, call.keys, call.pieces)
             self._verdicts.prepare_withdrawal(repeat.tag, ids, placed=bool(call.pieces))
-        self._member.open(handle, Offer(LOOKUP, repeat.attempt), now)
+        self._member.open(handle, Offer(LOOKUP, repeat.question), now)
         if len(self.open) > MAX_OPEN:
             self._member.cancel(handle)
 
@@ -85,8 +90,8 @@ class Repeats:
         return handle in self._held
 
     def started(self, started: Started) -> None:
-        attempt = self.open[started.handle].attempt
-        self._member.vote(started.handle, Vote(started.operation, attempt, codes.whole(codes.HIT)))
+        name = self.open[started.handle].question
+        self._member.vote(started.handle, Vote(started.operation, name, codes.whole(codes.HIT)))
 
     def decided(self, verdict: Decided) -> None:
         self.open[verdict.handle].by_all = codes.any_yes(verdict.codes)
@@ -109,9 +114,11 @@ class Repeats:
         if repeat is None or repeat.by_all is None or repeat.number in self._unended.values():
             return
         del self.open[handle]
-        if repeat.tag:
-            (self._verdicts.spare if repeat.by_all else self._verdicts.withdraw)(repeat.tag)
-            self._writes.forget(repeat.number)  # either way, a further repeat changes nothing
+        if repeat.tag and not repeat.by_all:
+            self._verdicts.withdraw(repeat.tag)
+            self._writes.forget(repeat.number)
+        elif repeat.tag and all(other.tag != repeat.tag for other in self.open.values()):
+            self._verdicts.spare(repeat.tag)
         held, self._held = self._held, {}
         for reload in held:
             self._resume(reload)
