@@ -89,3 +89,17 @@ def test_the_copies_of_a_shared_prompt_are_withdrawn_with_it():
         writer.ranks[0].repeat(offload)
         clock.run(clock.now + 5)
         assert not world.match(reader, prompt).first.completion.leading_hits
+
+
+@pytest.mark.xfail(strict=True, reason="K280: a rank that closes does not wait for its peers")
+def test_a_repeat_on_every_rank_changes_nothing_though_each_closes_at_the_error():
+    with running(clock := Clock(0), Setup(ranks=2, replicas=2)) as world:
+        world.wait_healthy()
+        writer, reader = world.replicas
+        offload = world.store_plain(writer, KEYS)
+        for rank in writer.ranks:
+            rank.repeat(offload)
+            rank.restart(None)
+            clock.run(clock.now + 0.02)
+        clock.run(clock.now + 3)
+        assert world.finish(world.start(reader, Kind.RELOAD, KEYS)).ok
