@@ -10,7 +10,7 @@ Release 0.4 stored them in 7 s.
 **Fix** (`health/pace.py`). All slow frames of a replica are judged together. Its ranks tell each other what theirs have moved, and a frame
 trickles only if the total is under 100 kB/s. Frames that end within 0.15 s, or move at over 3.2 MB/s, add nothing, so work on healthy nodes
 does not hide one that trickles. The rank judges both directions, since a node cannot see the replica's other connections. A node no longer
-closes such a link. It only stops keeping rivals waiting for it, in case the sender is paused.
+closes such a link. It only stops keeping rivals waiting for it ([K319](K319-trickling-ranks-hold-a-rival.md)).
 
 **Weighed.** A floor divided by the number of ranks needs no message, but lets one rank's link trickle for a minute.
 

@@ -67,6 +67,19 @@ def test_slow_connections_that_share_a_faster_link_are_waited_for(cluster, ranks
     assert all(replica.run(kind, list(keys.values()), range(nodes)).ok)
 
 
+@pytest.mark.slow
+def test_ranks_that_each_trickle_are_overtaken_though_they_go_on(cluster, proxy):
+    shape = {"ranks": 4, "slice_bytes": SLICE_BYTES, "store": proxy.address}
+    slow = cluster.replica(**shape)
+    slow_links = set(proxy.sent_up)
+    healthy = cluster.replica(**shape)
+    proxy.piece_bytes, proxy.bytes_per_s, proxy.slowed = 2000, 55_000, slow_links
+    overtaken = slow.submit("offload", [b"key"], [0], if_absent=True)
+    time.sleep(0.5)
+    assert agreed(healthy.submit("offload", [b"key"], [0], if_absent=True), RECOVERY_S).ok[0]
+    assert agreed(overtaken, 60).ok[0]  # later than a silent write expires
+
+
 def test_a_sender_that_never_gives_its_trickle_up_is_overtaken(cluster):
     """As when it is paused, and its kernel goes on sending."""
     address, block = cluster.node().address, block_id("a")

@@ -5,7 +5,7 @@ from math import inf
 from typing import TYPE_CHECKING
 
 from kvpact import codes, crashpoints
-from kvpact.health.pace import Pace
+from kvpact.health.pace import Pace, SlowFrames
 from kvpact.store.arena import Numbers
 from kvpact.store.batches import unpack_batch, unpack_ids
 from kvpact.store.extents import slice_extents
@@ -45,7 +45,8 @@ class Offloads:
         self._clock_lead_s = 0.0  # of the node's clock over its loop's, then
         self._reported_bytes = 0  # as received, in the last `Working`
         self._working_s = 0.0  # when one was last sent for a put that waits
-        self._pace: Pace | None = None  # of a frame that is slow to arrive
+        # Of a frame that is slow to arrive: by itself, and with the node's other slow ones.
+        self._paces: tuple[Pace, Pace] | None = None
 
     @property
     def owes_slices(self) -> bool:
@@ -87,12 +88,18 @@ class Offloads:
         hear so, since it cannot tell a slow path from a paused node.
 
         Only the sender can tell a trickle from its share of a link, so it is for the sender to give
-        up. But it may be paused, and its rivals must not wait for what its kernel still sends."""
+        up. Either way a rival would do better, and need not wait for it. And a sender that is paused
+        cannot give up, so its writes are kept only while the slow frames together move."""
         received, now = self._session.link.received, self._node.loop.now
-        self._pace = self._pace or Pace(self._node.inbound.slow_frames, received, self._arriving_s)
+        alone, together = self._paces = self._paces or (
+            Pace(SlowFrames(), received, self._arriving_s),
+            Pace(self._node.inbound.slow_frames, received, self._arriving_s),
+        )
         if received != self._reported_bytes:
             self._reported_bytes = received
-            if not self._pace.trickles(received, now):
+            if not together.trickles(received, now):
+                self._index.hold(self._arriving_tag, now)
+            if not alone.trickles(received, now):
                 self._index.on_link(self._arriving_tag, now, HEARTBEAT_S)
             self._node.slow_puts[self] = self._arriving_s
             if self._session.use:
@@ -127,7 +134,7 @@ class Offloads:
             arrival.staging.senders[part.rank] = self._session
         node.receiving[self] = self._arriving_s = now
         self._clock_lead_s = index.clock_s - now
-        self._arriving_tag, self._pace = put.offload.tag, None
+        self._arriving_tag, self._paces = put.offload.tag, None
         arrived = partial(self._arrived, answer, arrival, sums, slice_bytes)
         return Payload(node.region, extents, slice_bytes, sums, False, arrived)
 
