@@ -2,11 +2,13 @@
 
 **Not shown again.** Found in a bench of the chat trace. K69 or K70 may have been the cause, but nothing proves that.
 
-| Run, on three cores | Result |
+| Run, on three or four cores | Result |
 |---|---|
 | `kvpact bench --trace CHAT --split 10 --speed 40 --ranks 1 --slice-bytes 4KiB`, to its end: 36,000 operations | The rule `growth` holds |
 | The same with 2 ranks for 60 s, with one node paused for 20 s and the other for 3 s | It holds |
 | 2 ranks that each make 1.5 million matches, offloads and lookups in 90 s, as fast as they can, with a node paused from 40 to 65 s | Private memory of the larger executor: 14 MB at first, 38 MB at 40 s, and 52 MB from 50 s to the end |
+| The original command, with its slices of 2 MiB, for 90 s. The load generator fell behind, and made 8% of the calls | The executor: 14 MB at first, 22 MB from 8 s on, 25 MB at the end |
+| The same with `--slice-bytes 4KiB --replicas 8`, at the full rate. One node is paused for 20 s and later cut off for 5 s, and another is restarted | All eight: 14 MB at first, and 17 MB at the end |
 | `--rate 200000 --plain-keys --request-blocks 2` | No evidence: the load generator fell behind, and made almost no calls |
 
 **Test.** `tests/known_bugs/test_under_load.py` has the case, which passes.

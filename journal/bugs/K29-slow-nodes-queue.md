@@ -11,6 +11,10 @@ have a reload p99 of 0.6-1.2 s, and two pass. Seed 0, which the test used, is on
 It cannot tell that from a link that a fault has slowed. And one reload of that test takes 0.5 s on the slow link, against a target of 50 ms more than a miss.
 So a seed can pass only if next to no reload hits on that node.
 
+**Why it cannot be fixed as promised.** In the real run, the late offloads began after a node was paused, and queued on the two healthy nodes, whose load had
+risen by half. Take one offload that needs 3 s of an idle, healthy node's link, and pause another node meanwhile. The contract's promise 3 wants its completion
+within 2 s, and promise 7 wants it to succeed. No system does both. The manual's promise 3 excepts such operations, and `deadline_s` chooses the other way.
+
 **Test.** `tests/simulated/test_load.py`, over twelve seeds, is expected to fail. The test beside it, which lets that node's own transfers take 4.5 s,
 passes on seed 0. Two of its seeds 0 to 7 take 4.53 s and 4.99 s.
-On real processes, one run of `tests/known_bugs/test_under_load.py` had 8 late completions among 1,534.
+On real processes, one run of `tests/known_bugs/test_under_load.py` had 8 late completions among 1,534, and a later one 4 among 1,538.
