@@ -88,7 +88,7 @@ class Offloads:
         hear so, since it cannot tell a slow path from a paused node.
 
         Only the sender can tell a trickle from its share of a link, so it is for the sender to give
-        up. Either way a rival would do better, and need not wait for it. And a sender that is paused
+        up. Either way a rival would do better, and need not wait for it. And a paused sender
         cannot give up, so its writes are kept only while the slow frames together move."""
         received, now = self._session.link.received, self._node.loop.now
         alone, together = self._paces = self._paces or (
