@@ -1,9 +1,11 @@
 # K320: On a shared link of 4 or 10 Mbit/s, healthy nodes fail
 
-**Open.** It appears to be what is left of [K36](K36-lossy-links.md), whose file has the attempts and the test.
+**Open.** It appears to be what is left of [K36](K36-lossy-links.md), whose file has the attempts.
 
 **Found by** an independent test of the fix of K207.
 
 **How it shows.** With 8 ranks and 4 nodes, 5 or 6 of the first offload's 8 blocks fail as `node_unhealthy`. Release 0.5 is worse.
 
 **Cause.** The link's queue overflows, and a connection then stays silent for longer than a cut one may be waited for.
+
+**Test.** `tests/known_bugs/test_under_load.py`, expected to fail.

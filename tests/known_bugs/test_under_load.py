@@ -52,6 +52,12 @@ def case(bug, rule, options, faults=""):
         ),
         case("K36", "taken_for_sick", f"{NEARLY_FULL} --loss 0.02 --seconds 30"),
         case("K36", "taken_for_sick", f"{NEARLY_FULL} --rate 300 --loss 0.1 --seconds 30"),
+        case(
+            "K320",
+            "taken_for_sick",
+            "--slice-bytes 256KiB --slots 64 --replica-mbit 10 --buffer-ms 50 --mtu 1500 "
+            "--rate 0.3 --request-blocks 8 --mix 1:0 --plain-keys --warmup 1 --seconds 40",
+        ),
         case("K37", "failed", f"{SMALL} --node-mbit 80 --rate 380 --think 2 --seconds 30"),
     ],
 )

@@ -1,0 +1,10 @@
+# K270: A starved node is taken for sick in one simulated seed
+
+**Open.** Not traced, and no fix has been tried.
+
+**Found by** the simulation: `python -m simulation --seed 801114`, a run of `starved`. It was the only failure among 1,500 seeds. Release 0.5 fails it too.
+
+**How it shows.** The node waits for a core, and reads its input about every 0.3 to 0.5 s. One rank is opening a new link to it, and takes it for sick,
+although it answers.
+
+**Test.** `tests/simulated/test_starved.py`, expected to fail.
