@@ -11,3 +11,7 @@ Placed keys do not.
 `?fixed-address`, avoids it.
 
 **Test.** `tests/known_bugs/test_valkey.py`, expected to fail.
+
+A rank that starts in that time waits too, and its replica with it, even for placed keys. So the bench, whose relays lead nowhere
+else, gives `?fixed-address`. Tried and dropped: letting a rank in at once if others are at work. A new replica was then ready
+while its plain offloads still failed.

@@ -98,6 +98,16 @@ def test_a_server_that_restarts_behind_a_proxy_takes_plain_keys_in_time(cluster,
     eventually(lambda: all(replica.run("offload", KEYS, [0] * len(KEYS)).ok), RECOVERY_S)
 
 
+@open_bug("K260", raises=TimeoutError)
+def test_a_rank_that_starts_just_after_that_restart_is_ready_in_time(cluster, start):
+    (server,) = start()
+    url = f"valkey://{cluster.enter_context(Proxy(server.address)).address}"
+    stored(cluster, url)
+    server.kill()
+    server.start()
+    cluster.replica(ranks=1, store=url, ready=False).ranks[0].wait_ready(RECOVERY_S)
+
+
 @open_bug("K6")
 def test_a_retirement_outlasts_every_server_and_machine_that_knew_it(cluster, start):
     store = (server,) = start()
