@@ -18,7 +18,7 @@ meanwhile, with their stamps, checksums and fork points. A leaver stays until it
 | Refuse the copy of any block that the taker was sent | A rival write that fails would lose the stored one |
 | **Refuse the copy of a block that the taker holds, or has lost** | Chosen. It notes losses only while it copies |
 
-Four things went wrong on the way:
+These went wrong on the way:
 
 - A leaver behind a short break was evicted early, since it used to have nothing worth waiting for. That lost blocks
   in 8 of 60 seeds.
@@ -26,12 +26,18 @@ Four things went wrong on the way:
   no write within 10 s. Now a step waits only if it would move those ranges on, and never when such a node needs it.
 - A walk did not ask a run's earlier second home once its range had moved, since that used to be empty.
 - A withdrawal could be acknowledged by a giver that had let go. It now follows the range.
+- A salt hid a block's range, so givers tried every salt, and offered blocks that nobody could ask for. An independent test
+  saw those multiply and evict 13% of a half-full node's blocks. New nodes now have salts that leave the range visible,
+  and drop what they have handed over. Older releases cannot name those blocks, so a node that one has served starts empty.
+- The same test saw a newcomer behind a firewall wait 14 s for each giver and step in turn, and hold up its own drain for
+  255 s. It now gives up on all givers once none has answered for 14 s.
 
 **Test.** `tests/membership/test_handover.py` has real nodes, the stories `planned` and `handovers`, and a planted bug
 for each rule. `tests/store/test_shelf.py` copies between real indexes, with a kill at every change of the ledger.
 
 **Cost.** Two messages. A drain lasts as long as its copies, which pass through Python 256 KiB at a time, with as much
-rest. A name does not show its salt, so a giver also offers a few blocks that nobody can ask for. After a change from 12
+rest. A node whose blocks date from release 0.5 or earlier keeps its salts, and so still offers blocks that nobody
+can ask for: in a drain, up to its share of the ranges times as many. After a change from 12
 nodes to 13, a match asks 2.15 homes of a run in place of 2.13.
 
 **What is left.**

@@ -40,6 +40,10 @@ class Shelf:
         piece = Piece(b"", b"", 1, 1, 0, b"".join(held), b"", b"", b"", 0, writes)
         return count, piece if held else None
 
+    def drop(self, names):
+        for name in names:
+            self._directory.blocks.pop(name)
+
     def note_map(self):
         """No simulated machine is put back from a snapshot."""
 

@@ -8,12 +8,16 @@ import pytest
 from membership.blocks import KEYS, settled_hits, store_all
 from membership.test_simulated import around
 from membership.test_standing import real, stop
+from msgspec import json, structs
 from planted import assert_caught
 
 from kvpact.cli import main
+from kvpact.membership import storemap
 from kvpact.membership.handover import Handover
-from kvpact.membership.registry import Snapshot
+from kvpact.membership.registry import MAP, NODES, Change, Snapshot
 from kvpact.membership.storemap import is_even
+from kvpact.membership.timing import PIECE_S, SILENT_GIVER_S
+from kvpact.wire.links import Refusal
 from kvpact.wire.store_messages import PIECE_BYTES
 from simulation.membership import simulate
 from simulation.membership.node import NAME
@@ -62,6 +66,62 @@ def test_a_block_hits_while_its_copy_is_on_its_way():
         world.join()
         world.clock.run(FORMED_S + 2.5)
         assert world.everywhere(world.read)
+
+    simulate(0, story=story)
+
+
+@pytest.mark.parametrize("new_era", [False, True])
+def test_handovers_leave_one_copy_of_each_block(new_era):
+    def story(world):
+        world.clock.run(FORMED_S)
+        if new_era:  # in which placed keys have other salts than plain ones
+            new = storemap.forget_plain_keys(world.snapshot().map, world.rng)
+            world.operator.commit(Change(put={MAP: storemap.encode_map(new)}))
+            world.clock.run(2 * FORMED_S)
+        current = world.snapshot().map
+        assert world.everywhere(world.write) and world.placed.everywhere(current, current, True)
+        for number in range(6):
+            world.join()
+            world.clock.run(world.clock.now + 5)
+            world.drain(world.living()[-(number % 2)], gone=False)
+            world.clock.run(world.clock.now + 5)
+        current = world.snapshot().map
+        assert world.everywhere(world.read) and world.placed.everywhere(current, current, False)
+        held = sum(len(node.directory.blocks) for node in world.living())
+        assert held == len(world.blocks) + len(world.placed.blocks)
+
+    simulate(0, story=story)
+
+
+def test_a_node_starts_empty_after_an_earlier_release_has_served_its_blocks():
+    """That release has other names for them, so it replaces none."""
+
+    def story(world):
+        world.clock.run(FORMED_S)
+        node, key = world.nodes[0], NODES + world.nodes[0].address
+        node.stop_for_restart()
+        before = world.snapshot()
+        record = structs.replace(before.records[node.address], copied=None)
+        world.operator.commit(Change(put={key: json.encode(record)}))
+        world.start(node, with_blocks=True)
+        world.clock.run(2 * FORMED_S)
+        assert world.snapshot().records[node.address].contents_id != record.contents_id
+
+    simulate(0, story=story)
+
+
+def test_a_newcomer_that_reaches_no_other_node_gives_up_on_all_of_them_together():
+    def story(world):
+        for _ in range(6):
+            world.join()
+        world.clock.run(FORMED_S)
+        world.join()
+        newcomer = world.nodes[-1]
+        newcomer.ask = lambda *args: newcomer.soon(PIECE_S, args[-1], Refusal("no answer", False))
+        world.clock.run(2 * FORMED_S)
+        world.drain(newcomer, gone=False)
+        world.clock.run(world.clock.now + SILENT_GIVER_S + 5)
+        assert not world.snapshot().map.shares().get(newcomer.address)
 
     simulate(0, story=story)
 

@@ -28,6 +28,7 @@ from kvpact.store.segment import salted
 from kvpact.wire.store_messages import NEEDS_LEASE, MapNews, date_of
 
 CLOSED = bytes(ID_BYTES)  # the salt of a range that the node may not serve
+SHOWS_RANGES = "r-"  # begins a `contents_id` that was made since release 0.6: see `salt_of`
 
 
 class Lease(NamedTuple):
@@ -70,8 +71,16 @@ def salts_of(
 
 
 def salt_of(contents_id: str, since: int, era: Era) -> bytes:
-    """Data directories hold blocks under these, so the recipe must not change."""
+    """Data directories hold blocks under these, so the recipe must not change.
+
+    The later recipe leaves a block's range as it is, so a handover finds exactly its blocks. And
+    the era has a part of its own, so a copy keeps its era without anybody knowing which that is.
+    """
     era_name = () if era.named_before_eras else (era.name,)
+    if contents_id.startswith(SHOWS_RANGES):
+        own, of_era = digest("tenure", contents_id, since), digest("era", *era_name)
+        number = (int.from_bytes(own) ^ int.from_bytes(of_era)) | 1
+        return bytes(4) + number.to_bytes(ID_BYTES)[4:]
     number = int.from_bytes(digest("tenure", contents_id, since, *era_name)) | 1
     return number.to_bytes(ID_BYTES, "little")
 

@@ -22,7 +22,9 @@ from math import inf
 from random import Random
 from typing import NamedTuple, Protocol
 
-from kvpact.membership.fence import salt_of
+from msgspec import structs
+
+from kvpact.membership.fence import SHOWS_RANGES, salt_of
 from kvpact.membership.registry import Snapshot
 from kvpact.membership.storemap import Era, Move, StoreMap
 from kvpact.membership.timing import (
@@ -52,6 +54,8 @@ class Shelf(Protocol):
 
     def read(self, names: list[bytes], offset: int) -> tuple[int, Piece | None]:
         """How many of the names it has dealt with, and a piece of those of them that it holds."""
+
+    def drop(self, names: list[bytes]) -> None: ...
 
     def note_map(self) -> None:
         """The node has just followed etcd's map, so it has had no range of a later one."""
@@ -150,7 +154,7 @@ class Handover:
         for by, moves in given.items():
             listing = self._rng.getrandbits(62)
             self._givings[by] = _Giving(moves, eras, contents_id, self._shelf, listing)
-        self._taking.start(self._store_id, lambda v: [salt_of(contents_id, v, era) for era in eras])
+        self._taking.start(self._store_id, contents_id, eras)
 
 
 def _eras(current: StoreMap) -> list[Era]:
@@ -166,8 +170,8 @@ class _Source(NamedTuple):
 
 
 class _Giving:
-    """A name does not say which salt it was made with, so a few blocks of other ranges are offered
-    too. They get ids that nobody asks for, and are evicted."""
+    """Where names do not show their ranges, other blocks are offered too, and none is dropped.
+    Those copies get ids that nobody asks for, and are evicted."""
 
     def __init__(
         self, moves: list[Move], eras: list[Era], contents_id: str, shelf: Shelf, listing: int
@@ -185,6 +189,8 @@ class _Giving:
         self._unsettled: set[bytes] = set()  # when the list was begun
         self._making = self._make_lists()
         self._settle_by_s = inf
+        self._is_exact, self._last_era = contents_id.startswith(SHOWS_RANGES), len(eras) - 1
+        self._dropped = defaultdict[str, int](int)  # up to where in each list
 
     def answer(self, ask: AskCopies, now: float) -> Copies:
         start, offset = (ask.start, ask.offset) if ask.listing == self._listing else (0, 0)
@@ -193,14 +199,23 @@ class _Giving:
         if next(self._making, False):
             return answer
         listed = self._lists.get(ask.taker, [])
+        if self._is_exact:  # or they would go along again, if the range returned and moved on
+            taken, self._dropped[ask.taker] = listed[self._dropped[ask.taker] : start], start
+            self._shelf.drop([name for name, source in taken if source.era == self._last_era])
         answer.done = start >= len(listed)
         if batch := listed[start : start + MAX_BATCH_BLOCKS]:
-            self._offer(answer, batch, offset, now)
+            self._offer(answer, batch, offset, now, self._is_exact and ask.shows_ranges)
         return answer
 
     def _offer(
-        self, answer: Copies, batch: list[tuple[bytes, _Source]], offset: int, now: float
+        self,
+        answer: Copies,
+        batch: list[tuple[bytes, _Source]],
+        offset: int,
+        now: float,
+        one_era: bool,
     ) -> None:
+        """With `one_era`, a copy that is made for the first era does for both."""
         names = [name for name, _ in batch]
         if not self._unsettled.isdisjoint(names):
             self._unsettled &= self._shelf.unsettled()
@@ -213,7 +228,9 @@ class _Giving:
         while at < len(names) and len(answer.pieces) < MAX_PIECES:
             source = batch[at][1]
             stop = next((n for n in range(at, len(names)) if batch[n][1] is not source), len(names))
-            finished, piece = self._shelf.read(names[at:stop], offset)
+            finished, piece = stop - at, None
+            if not (one_era and source.era):
+                finished, piece = self._shelf.read(names[at:stop], offset)
             if piece:
                 size_bytes += piece.block_bytes * len(unpack_ids(piece.ids))
                 if answer.pieces and size_bytes > PIECE_BYTES:
@@ -250,7 +267,6 @@ class _Errand:
     move: Move  # any of them
     ask: AskCopies
     salts: Sequence[bytes] = ()  # by era, once the node has served by that map
-    silent_s: float = 0.0  # a pause of this node counts for little
 
 
 class _Taking:
@@ -261,6 +277,8 @@ class _Taking:
         self._is_asking = False  # or resting before it does
         self._gap_s = 0.0  # after an answer that got no further
         self._owed_s = 0.0  # of rest
+        # Spent in vain since each giver last answered, and since any did. A pause hardly counts.
+        self._silent_s, self._all_silent_s = defaultdict[str, float](float), 0.0
 
     @property
     def moves(self) -> list[Move]:
@@ -269,14 +287,17 @@ class _Taking:
     def add(self, moves: list[Move]) -> None:
         if moves and not self._errands:
             self._shelf.watch(True)
+            self._silent_s, self._all_silent_s = defaultdict(float), 0.0
         distinct = {(move.by, move.giver): move for move in moves}.values()
         new = [_Errand(move, AskCopies(move.by, move.taker)) for move in distinct]
         self._errands = self._errands + new
 
-    def start(self, store_id: bytes, salts: Callable[[int], list[bytes]]) -> None:
+    def start(self, store_id: bytes, contents_id: str, eras: list[Era]) -> None:
         self._store_id = store_id
         for errand in self._errands:
-            errand.salts = errand.salts or salts(errand.move.version)
+            if not errand.salts:
+                errand.salts = [salt_of(contents_id, errand.move.version, era) for era in eras]
+                errand.ask.shows_ranges = contents_id.startswith(SHOWS_RANGES)
         if not self._is_asking:
             self._ask()
 
@@ -302,8 +323,9 @@ class _Taking:
         rest_s = min(self._clock() - asked_s, PIECE_S)
         if errand not in self._errands:
             return self._couriers.later(0, self._ask)
+        giver, took_s = errand.move.giver, rest_s
         if isinstance(answer, Copies) and answer.ready and not answer.wait:
-            self._gap_s = errand.silent_s = 0.0
+            self._gap_s = 0.0
             self._take(errand, answer)
             self._owed_s += rest_s
             rest_s = self._owed_s if self._owed_s > SHORTEST_REST_S else 0
@@ -311,13 +333,18 @@ class _Taking:
         else:
             self._gap_s = min(max(2 * self._gap_s, HURRIED_ROUND_S / 2), LONGEST_ROUND_S)
             self._errands = sorted(self._errands, key=lambda other: other is errand)
-            is_silent = not (isinstance(answer, Copies) and answer.ready)
-            errand.silent_s = errand.silent_s + rest_s + self._gap_s if is_silent else 0.0
             rest_s = self._gap_s
+        if isinstance(answer, Copies) and answer.ready:
+            self._silent_s[giver] = self._all_silent_s = 0.0
+        else:
+            self._silent_s[giver] += took_s + rest_s
+            self._all_silent_s += took_s + rest_s
         is_last = answer.done if isinstance(answer, Copies) else answer.final
-        if self._shelf.has_lost_track:
+        if self._shelf.has_lost_track or self._all_silent_s > SILENT_GIVER_S:
             self._drop(self._errands)
-        elif is_last or errand.silent_s > SILENT_GIVER_S:
+        elif self._silent_s[giver] > SILENT_GIVER_S:
+            self._drop([other for other in self._errands if other.move.giver == giver])
+        elif is_last:
             self._drop([errand])
         self._couriers.later(rest_s, self._ask)
 
@@ -327,7 +354,7 @@ class _Taking:
             if era < len(errand.salts):
                 offset = self._shelf.write(_with(errand.salts[era], piece.ids), piece)
         start = answer.next if offset is None else answer.first
-        errand.ask = AskCopies(ask.moved_by, ask.taker, answer.listing, start, offset or 0)
+        errand.ask = structs.replace(ask, listing=answer.listing, start=start, offset=offset or 0)
 
 
 def _with(salt: bytes, packed: bytes) -> list[bytes]:

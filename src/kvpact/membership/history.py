@@ -25,6 +25,7 @@ from random import Random
 from msgspec import Struct, structs
 
 from kvpact.membership import storemap, succession
+from kvpact.membership.fence import SHOWS_RANGES
 from kvpact.membership.registry import (
     MAP,
     NODES,
@@ -54,6 +55,7 @@ class LastServed(Struct, frozen=True):
     retired: frozenset[bytes]
     arena_id: str = ""  # that the node's record named
     shm_id: str = ""  # see `Applicant`; empty up to release 0.4
+    shows_ranges: bool = False  # its names did, which they never do up to release 0.5
 
     def snapshot(self) -> Snapshot:
         """It has only the map and the retired generations. Raises ValueError."""
@@ -110,6 +112,7 @@ class Memory(Struct, frozen=True):
             return self
         who = record.socket_id, address, record.contents_id
         last = LastServed(*who, snapshot.packed_map, snapshot.retired, record.arena_id, shm_id)
+        last = structs.replace(last, shows_ranges=record.contents_id.startswith(SHOWS_RANGES))
         # It has had no plain keys. If this etcd is only a copy, it must not stop the original.
         if not self.eras and _has_only_newcomers(snapshot, current):
             return structs.replace(self, last=last, origin=current.origin, locked_out=False)

@@ -21,7 +21,7 @@ from msgspec import json, structs
 from kvpact.membership import storemap, succession
 from kvpact.membership.continuity import Continuity
 from kvpact.membership.editor import MapEditor
-from kvpact.membership.fence import Lease, PlacedPermit, permit_of, salts_of
+from kvpact.membership.fence import SHOWS_RANGES, Lease, PlacedPermit, permit_of, salts_of
 from kvpact.membership.history import LastServed, Memory, close_roll_call
 from kvpact.membership.registry import (
     ALIVE,
@@ -248,7 +248,9 @@ class LeaseKeeper:
             record = old  # etcd dropped the key too soon; the node serves on meanwhile
         else:
             self._incarnation, self.lease = self.rng.randbytes(12).hex(), Lease()
-            contents_id = old.contents_id if old and not why_anew else self._incarnation
+            contents_id = (
+                old.contents_id if old and not why_anew else SHOWS_RANGES + self._incarnation
+            )
             version = snapshot.map.version if snapshot.map else 0
             record = NodeRecord(
                 self._incarnation,
@@ -293,6 +295,9 @@ class LeaseKeeper:
         """Why the node may not go on in the tenure of this record; empty if it may."""
         if old.socket_id != self._node.socket_id:
             return "is another machine"
+        if old.contents_id.startswith(SHOWS_RANGES) and old.copied is None:
+            self._give_up_tenure()
+            return "was served by an earlier release meanwhile"
         # A node that started empty and has had no lease yet still finds its predecessor's record.
         known = ("", self._node.arena_id, self.memory.last.arena_id if self.memory.last else "")
         if self._resumed and old.arena_id not in known:
@@ -396,6 +401,8 @@ def _may_go_on(node: Applicant, last: LastServed, has_its_blocks: bool) -> bool:
     were in no directory, or it has revoked that directory's witness.
     """
     if (last.socket_id, last.address) != (node.socket_id, node.address):
+        return False
+    if last.contents_id.startswith(SHOWS_RANGES) != last.shows_ranges:  # it had other names
         return False
     # Up to release 0.4, a directory could go on in the tenure of a node that had none.
     never_kept = not node.keeps_blocks and last.shm_id != ""

@@ -84,6 +84,9 @@ class Shelf:
             gather(self._node.region.view, extents, size * len(found)),
         )
 
+    def drop(self, names: list[bytes]) -> None:
+        self._published.drop(names)
+
     def watch(self, watching: bool) -> None:
         self._give_up()
         self._lost, self._watched_from_s = set(), self._map_s

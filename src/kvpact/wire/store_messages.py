@@ -423,6 +423,7 @@ class AskCopies(Tagged, tag=42):
     listing: int = 0  # as last answered. With any other, the giver begins its list again
     start: Annotated[int, Meta(ge=0, le=1 << 48)] = 0  # in that list
     offset: Annotated[int, Meta(ge=0)] = 0  # in that block
+    shows_ranges: bool = False  # the taker's names do: see `fence.salt_of`
     unix_s: Time = 0.0  # the taker's date, since no rank may have told the giver of a snapshot yet
 
 
