@@ -41,7 +41,7 @@ class Shelf:
         return count, piece if held else None
 
     def drop(self, names):
-        for name in names:
+        for name in names if self._world.drops_given else ():
             self._directory.blocks.pop(name)
 
     def note_map(self):

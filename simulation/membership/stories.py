@@ -198,7 +198,7 @@ def restore(world):
 def undone(world):
     """One node lends ranges out and regains them while the others sleep. A restore undoes that,
     and the node returns only after the others have begun a new era."""
-    clock = world.clock
+    clock, world.drops_given = world.clock, False
     clock.run(FORMED_S)
     world.traffic(STORM_S + CALM_S, writes=True)
     clock.run(FORMED_S + 3)

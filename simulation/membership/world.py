@@ -47,6 +47,7 @@ class World:
         self.notes, self.notes_are_current = defaultdict(list), False  # memories, by address
         self._note_rng = Random(f"notes {seed}")
         self.copy_rng, self.piece_s = Random(f"copies {seed}"), 0.001  # each way, at most
+        self.drops_given = True  # a node whose blocks date from release 0.5 does not
         self.write_chance, self.eviction_chance, self.verdict_s = 0.4, 0.0, 0.0
         self.placed = PlacedKeys(self, seed)
         for _ in range(self.rng.randint(2, 5)):
