@@ -47,7 +47,9 @@ nodes to 13, a match asks 2.15 homes of a run in place of 2.13.
 - If a store grows so much that writers try fewer candidates for a second home, walks no longer ask the deeper ones
   once those have moved. That is 0.3% of second homes from 4 nodes to 5, and 14% from 2 to 12. To ask them would cost
   every store that began small up to six walks a run, for ever.
+- A leaver that is restarted is evicted after about 8 s, since a drain is also how an operator ends the wait for a
+  stopped node.
 - A taker that loses 262,144 blocks while it copies, or restarts, takes no more copies.
 
-The first two have tests that are marked as expected to fail, in `tests/membership/test_handover.py` and
+The first three have tests that are marked as expected to fail, in `tests/membership/test_handover.py` and
 `tests/client/test_whole_prefix.py`.

@@ -126,6 +126,20 @@ def test_a_newcomer_that_reaches_no_other_node_gives_up_on_all_of_them_together(
     simulate(0, story=story)
 
 
+@pytest.mark.xfail(reason="K187", strict=True, raises=AssertionError)
+def test_a_leaver_that_restarts_slowly_hands_over_the_rest():
+    def story(world):
+        world.clock.run(FORMED_S)
+        world.everywhere(world.write)
+        world.drain(leaver := world.nodes[0], gone=False)
+        leaver.stop_for_restart()
+        world.restart(leaver, 9, with_blocks=True)
+        world.clock.run(60)
+        assert world.everywhere(world.read)
+
+    simulate(0, story=story)
+
+
 def copy_outlives_a_lost_write():
     return patch.object(Shelf, "watch", lambda *_: None)
 
