@@ -30,7 +30,7 @@ default now misses. The others overlooked state that can be kept.
 
 | Case | Fix | Cost |
 |---|---|---|
-| A lone server's address returns with no witness | Terms, as for a node (`term.lua`). Executors' dials stand in for the server's own. Plain keys end with a term, and the next takes none until any other server's has ended | Behind a name, a proxy or a NAT, plain keys are lost if no replica dials for `TERM_S`. A first replica waits `NEWCOMER_S`, and so do plain offloads after a restart. A small fleet dials about three times a second. An ACL user needs `client\|info` |
+| A lone server's address returns with no witness | Terms, as for a node (`term.lua`). Executors' dials stand in for the server's own. Plain keys end with a term, and the next takes none until any other server's has ended | Behind a name, a proxy or a NAT, plain keys are lost if no replica dials for `TERM_S`. A first replica waits `NEWCOMER_S`, and so do plain offloads after a restart. A small fleet dials about three times a second. Without `client\|info`, a NAT that keeps the port passes for the server's own address |
 | Old links lead to A, and new ones to B | The same: A's term ends before B takes a plain key | The same |
 | A slot is taken from a failed server that still runs, and handed back | Whoever takes slots with no label tells all members whom it has passed over, a forgotten member too. That is testimony like any other, and empties the server. Followers listen for it, and a link that has been unused for 10 s asks before it works | A member that was failed while another restarted is emptied on its return. Two dials before such a link's first job, which fails if no other member answers |
 | `RESETSTAT` hides a `RESTORE` | A harmful backup is older than a write, and that write's call sees its signs. So a reset ends the era only if there is such a write (`restores.lua`). A cluster relabels instead | A reset empties a lone server that has had plain writes and a backup, a snapshot, an upgrade or an earlier reset |

@@ -7,13 +7,16 @@ import pytest
 from cluster import eventually
 from proxy import Proxy
 
-from kvpact import Reason
+from kvpact import Reason, codes
 from kvpact.timing import RECOVERY_S, TERM_S
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey.conftest import binary, start  # noqa: F401
 from tests.valkey.test_departures import migrate, remove
 from tests.valkey.test_moves import Address
+from tests.valkey.test_resharding import Move
 from tests.valkey.test_retirements import retire_old
+from tests.valkey.test_upgrade import KEYS as OLD_KEYS
+from tests.valkey.test_upgrade import load, write
 
 # ruff: noqa: F811
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
@@ -166,6 +169,17 @@ def test_under_overload_completions_come_within_2_s_of_a_fault(binary):
     options = "--store-nodes 3 --ranks 2 --slice-bytes 64KiB --node-mbit 40 --rate 300 --seconds 8"
     done = kvpact(f"bench --json {options}", "--valkey", binary, "--faults", "4 kill node:2")
     assert json.loads(done.stdout)["checks"]["late"]["violations"] == 0
+
+
+@open_bug("K262")
+def test_an_upgrade_keeps_the_blocks_of_slots_that_moved_while_no_replica_ran(start):
+    source, target = store = start(2)
+    old, _ = (load(server, "0.5") for server in store)
+    write(source, old, OLD_KEYS[0], 1)
+    Move(store, source, OLD_KEYS[0]).atomic()
+    for server in store:
+        server.connect()
+    assert target.ask("FCALL", old, 0, "get", OLD_KEYS[0], "")[0] == codes.HIT
 
 
 @open_bug("K164")

@@ -9,6 +9,9 @@ from proxy import Proxy
 from kvpact import codes
 from kvpact.backends.valkey.keys import block_keys
 from kvpact.backends.valkey.library import FUNCTION
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.server import Server
+from kvpact.backends.valkey.term import address_may_move
 from kvpact.timing import NEWCOMER_S, TERM_S
 from tests.valkey.test_moves import KEYS, found, write
 from tests.valkey.test_upgrade import load
@@ -111,3 +114,22 @@ def test_what_an_earlier_release_stored_opens_long_after_it_has_stopped(cluster,
     time.sleep(TERM_S + 0.5)
     cluster.replica(store=f"valkey://{cluster.enter_context(Proxy(server.address)).address}")
     assert server.ask("FCALL", FUNCTION, 0, "get", key, "")[0] == codes.HIT
+
+
+def test_a_fleet_that_has_rolled_over_to_a_fixed_address_needs_no_term(proxy, join):
+    old, new = join(proxy.address), join(f"{proxy.address}?fixed-address")
+    write(new, "kept")
+    old.close()
+    time.sleep(TERM_S + 4)
+    new.close()
+    time.sleep(TERM_S + 0.5)
+    assert found(join(f"{proxy.address}?fixed-address"), "kept") == {"kept"}
+
+
+def test_a_user_that_may_not_ask_for_its_links_ends_goes_by_the_port(start, proxy):
+    (server,) = start()
+    server.ask("ACL", "SETUSER", "ranks", "on", ">word", "~*", "+@all", "-client")
+    assert not server.connect("ranks:word@").may_move
+    proxy.target = server.address
+    with Server(parse_location(f"valkey://ranks:word@{proxy.address}"), proxy.address) as client:
+        assert address_may_move(client)

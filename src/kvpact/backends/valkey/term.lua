@@ -10,7 +10,8 @@
 local term_ms, newcomer_ms = math.huge, 0 -- executors give those of timing.py
 local dialled_ms -- the latest dial, or nil between terms
 local writes_from_ms = 0
-local may_move = false -- the address of any dial in the latest term
+local movable_ms -- the latest dial of an address that may move
+local may_move = false -- whether that came within a term of the latest of all
 local plain_label -- nil while that is the label of placed keys too
 
 local function is_plain(block)
@@ -23,9 +24,11 @@ end
 
 local function note_dial(at_ms, is_movable)
   if not dialled_ms then
-    may_move, writes_from_ms = false, is_movable and now_ms + newcomer_ms or 0
+    movable_ms, writes_from_ms = nil, is_movable and now_ms + newcomer_ms or 0
   end
-  dialled_ms, may_move = math.max(math.min(at_ms, now_ms), dialled_ms or 0), may_move or is_movable
+  dialled_ms = math.max(math.min(at_ms, now_ms), dialled_ms or 0)
+  if is_movable then movable_ms = dialled_ms end
+  may_move = movable_ms ~= nil and dialled_ms - movable_ms <= term_ms
 end
 
 function follow_term()

@@ -32,8 +32,10 @@ def address_may_move(server: Server) -> bool:
     try:
         address = ip_address(server.sock.getpeername()[0] if host == "localhost" else host)
         seen = server.ask("CLIENT", "INFO").decode(errors="replace").split()
-    except (ValueError, ServerError):  # it is a name, or the user may not ask
+    except ValueError:  # it is a name
         return True
+    except ServerError:  # the rules of earlier releases do not allow it
+        return server.info("server")["tcp_port"] != str(port)
     ends = {f"laddr={join_address(str(address), port)}"}
     if address.is_loopback:  # the far end of a tunnel can have the same
         ends.add(f"addr={join_address(*server.sock.getsockname()[:2])}")

@@ -6,7 +6,7 @@ local members = {} -- by name
 local addresses = {} -- by name, of each primary that has been listed and not passed over since
 
 local function note_addresses(nodes)
-  for name, address in string.gmatch(nodes, '(%x+) (%S+:%d+)@%S* master ') do
+  for name, address in string.gmatch('\n' .. nodes, '\n(%x+) (%S+:%d+)@%S* master ') do
     addresses[name] = address
   end
 end
