@@ -24,3 +24,28 @@ about 15% slower.
 | Offload p50, ms | 11.4, 11.4, 13.2 | 13.8, 14.1, 14.0 |
 | Offload p99, ms | 73, 90, 111 | 169, 124, 218 |
 | CPU, s a GB | 2.58, 2.66, 3.04 | 3.13, 3.17, 3.24 |
+
+## The replicas' links
+
+`kvpact bench` with the options of [the small rig](../docs/bench.md), `--capacity 2GiB`, `--seconds 20`, and
+`--replica-mbit` in place of `--node-mbit`. These runs had no warm-up run before them, and no secret.
+
+| Links used; `--replica-mbit` | Commit | Stored, % | Prefix hits, % | Violations | Reload p50, ms | Reload p99, ms | Match p99, ms |
+|---|---|---|---|---|---|---|---|
+| 54%; 900 | 0.3 | 99.1, 100, 100 | 92, 96, 95 | 0, 0, 0 | 236, 282, 251 | 1,533, 1,908, 1,645 | 183, 176, 153 |
+| | 59bf349 | 100, 100, 100 | 99, 99, 98 | 0, 0, 0 | 260, 261, 252 | 1,356, 1,297, 1,355 | 39, 34, 50 |
+| 65%; 750 | 0.3 | 90.9, 95.0, 79.8 | 76, 83, 71 | 21, 16, 57 | 300, 308, 242 | 1,675, 1,855, 1,532 | 360, 446, 335 |
+| | 59bf349 | 100, 100, 100 | 93, 94, 94 | 0, 0, 0 | 304, 316, 309 | 1,690, 1,939, 1,900 | 47, 38, 59 |
+| 81%; 600 | 0.3 | 53.1, 51.9, 44.9 | 49, 50, 49 | 50, 60, 62 | 257, 260, 238 | 1,904, 1,197, 1,705 | 467, 234, 321 |
+| | 59bf349 | 100, 99.5, 99.6 | 75, 76, 77 | 0, 0, 0 | 336, 382, 380 | 3,412, 2,082, 2,260 | 82, 78, 74 |
+
+Release 0.3 took a node for sick once, and 59bf349 never.
+
+## Seeds
+
+`python -m simulation --seeds 100000 --part N/5` runs 20,000 seeds.
+
+| Commit | Part | Failed |
+|---|---|---|
+| 80f26a1 | 0 | Seed 32115, a cause of [K37](bugs/K37-failures-with-no-fault.md) that has since been fixed |
+| 59bf349 | 1 | None |
