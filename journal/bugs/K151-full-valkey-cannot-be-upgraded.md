@@ -12,6 +12,7 @@ library would bring its wrong answers back. `retire` writes its mark in the same
 
 **Test.** `tests/valkey/test_upgrade.py`.
 
-**Cost.** Other clients can write in that moment. If the link breaks in the middle of the send, the limit stays raised.
+**Cost.** Other clients can write in that moment. If the link breaks in the middle of the send, the executor tries for a minute to put
+the limit back. It stays raised if that fails too.
 
 **What is left.** A user that may not run `CONFIG SET` gets an error that names the ways out.

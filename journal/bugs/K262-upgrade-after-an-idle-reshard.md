@@ -10,3 +10,5 @@
 between and write there, and the label would then be stale. Making the handover with the old library first should be safe.
 
 **Test.** `tests/known_bugs/test_valkey.py`, expected to fail.
+
+The slots of a `MIGRATESLOTS` that is running during the swap are lost in the same way.

@@ -202,9 +202,12 @@ class TestOnServers:
         os.kill(executor, signal.SIGCONT)
         assert found(replica, "replaced", "newer") == {None}
 
+    @pytest.mark.parametrize("servers", [1, 2])
     @pytest.mark.parametrize("backup", ["SAVE", "BGSAVE", "append-only file"])
-    def test_a_backup_that_is_migrated_in_brings_nothing_back(self, cluster, start, backup):
-        store = start(2, "--appendonly", "no" if backup.isupper() else "yes")
+    def test_a_backup_that_is_migrated_in_brings_nothing_back(
+        self, cluster, start, backup, servers
+    ):
+        store = start(servers, "--appendonly", "no" if backup.isupper() else "yes")
         replica = cluster.replica(ranks=1, store=store.url, slots=32)
         write(replica, "replaced")
         (spare,), copies = start(), []

@@ -69,7 +69,7 @@ def server(request, start, release):
 def test_the_library_is_the_one_that_was_released():
     """If this fails after a release, put the old name first in EARLIER_FUNCTIONS, and its library
     in LIBRARIES."""
-    assert FUNCTION == b"kvpact_8716718fb832"
+    assert FUNCTION == b"kvpact_b8d3f3e519a8"
     names = [library.split(b"\n")[0].partition(b"=")[2] for library in LIBRARIES.values()]
     assert tuple(reversed(names)) == EARLIER_FUNCTIONS
 
@@ -358,3 +358,19 @@ def test_the_documented_permissions_suffice_for_the_swap_on_every_member(start, 
     for server in store:
         assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION)
         assert server.ask("ACL", "LOG") == []
+
+
+@pytest.mark.parametrize("release", ["0.5"])
+def test_a_link_that_breaks_in_the_swap_leaves_the_limit_as_it_was(full, monkeypatch):
+    ask_all = Server.ask_all
+
+    def break_off(server, commands):
+        if commands[0][:2] == ("CONFIG", "SET") and commands[1:]:
+            ask_all(server, commands[:1])
+            raise ServerError("Timeout writing to socket")
+        return ask_all(server, commands)
+
+    monkeypatch.setattr(Server, "ask_all", break_off)
+    with pytest.raises(ServerError, match="Timeout"):
+        full.connect()
+    assert int(full.ask("CONFIG", "GET", "maxmemory")[1]) == 12 << 20

@@ -45,8 +45,14 @@ local function may_have_outdated_backup()
   return outdating.after_reset or is_writing or last_saved_s ~= saved_s or has_run(BACKUPS)
 end
 
+local function count_successes(used, command)
+  return count_calls(used, command) - count_calls(used, command, 'failed')
+end
+
 function check_restores(used, was_reset)
-  local restores = count_calls(used, 'restore') - count_calls(used, 'restore', 'failed')
+  local restores = count_successes(used, 'restore')
+  -- In a cluster, this is how any reshard's keys arrive.
+  if not clustered then restores = restores + count_successes(used, 'restore-asking') end
   if restores ~= (was_reset and 0 or seen_restores) then era = nil end
   if was_reset and may_have_outdated_backup() then era = nil end
   seen_restores, seen_counts, has_been_reset = restores, used, has_been_reset or was_reset

@@ -18,6 +18,7 @@ from kvpact.wire.address import split_address
 
 PASSWORD_VARIABLE = "KVPACT_VALKEY_PASSWORD"
 TIMEOUT_S = 2.0
+PUT_BACK_S = 60.0
 ROOM_BYTES = 64 << 20  # for a swap of libraries, and what others write in that moment
 
 
@@ -114,7 +115,20 @@ class Server:
             try:
                 self.ask_all([(*setting, used + ROOM_BYTES), *commands, (*setting, limit)])
             except ServerError as again:
+                if not again.final:
+                    self._put_limit_back(used + ROOM_BYTES, limit)
                 raise (error if again.final else again) from None
+
+    def _put_limit_back(self, raised: int, limit: int) -> None:
+        """The link may have broken in the middle of the send."""
+        until_s = time.monotonic() + PUT_BACK_S
+        while time.monotonic() < until_s:
+            time.sleep(0.2)
+            with suppress(ServerError), Server(self.location, self.address) as again:
+                again.info("memory")  # by when a server that was paused has read the old link
+                if int(again.info("memory")["maxmemory"]) == raised:
+                    again.ask("CONFIG", "SET", "maxmemory", limit)
+                return
 
     def info(self, *sections: str) -> dict[str, str]:
         lines = self.ask("INFO", *sections).decode(errors="replace").splitlines()
