@@ -26,30 +26,17 @@ These went wrong on the way:
   no write within 10 s. Now a step waits only if it would move those ranges on, and never when such a node needs it.
 - A walk did not ask a run's earlier second home once its range had moved, since that used to be empty.
 - A withdrawal could be acknowledged by a giver that had let go. It now follows the range.
-- A salt hid a block's range, so givers tried every salt, and offered blocks that nobody could ask for. An independent test
-  saw those multiply and evict 13% of a half-full node's blocks. New nodes now have salts that leave the range visible,
-  and drop what they have handed over. Older releases cannot name those blocks, so a node that one has served starts empty.
-- The same test saw a newcomer behind a firewall wait 14 s for each giver and step in turn, and hold up its own drain for
-  255 s. It now gives up on all givers once none has answered for 14 s.
 
 **Test.** `tests/membership/test_handover.py` has real nodes, the stories `planned` and `handovers`, and a planted bug
 for each rule. `tests/store/test_shelf.py` copies between real indexes, with a kill at every change of the ledger.
 
 **Cost.** Two messages. A drain lasts as long as its copies, which pass through Python 256 KiB at a time, with as much
-rest. A node whose blocks date from release 0.5 or earlier keeps its salts, and so still offers blocks that nobody
-can ask for: in a drain, up to its share of the ranges times as many. After a change from 12
+rest. After a change from 12
 nodes to 13, a match asks 2.15 homes of a run in place of 2.13.
 
-**What is left.**
-
-- A block misses until its copy has come, and keys that were matched before the move stay refused. To hit at once, the
-  taker would have to pass reads on to the giver, or the copies would have to precede the move.
-- If a store grows so much that writers try fewer candidates for a second home, walks no longer ask the deeper ones
-  once those have moved. That is 0.3% of second homes from 4 nodes to 5, and 14% from 2 to 12. To ask them would cost
-  every store that began small up to six walks a run, for ever.
-- A leaver that is restarted is evicted after about 8 s, since a drain is also how an operator ends the wait for a
-  stopped node.
-- A taker that loses 262,144 blocks while it copies, or restarts, takes no more copies.
-
-The first three have tests that are marked as expected to fail, in `tests/membership/test_handover.py` and
-`tests/client/test_whole_prefix.py`.
+**What is left.** A block misses until its copy has come, and keys that were matched before the move stay refused. To hit
+at once, the taker would have to pass reads on to the giver, or the copies would have to precede the move. That has a test
+in `tests/membership/test_handover.py`, marked as expected to fail. A taker that restarts, or loses 262,144 blocks while it
+copies, takes no more copies. An independent test found [K321](K321-copies-that-nobody-can-ask-for.md),
+[K322](K322-drain-waits-for-hopeless-copies.md), [K323](K323-deep-homes-after-growth.md) and
+[K324](K324-leaver-restarts.md).

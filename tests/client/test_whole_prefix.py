@@ -96,7 +96,7 @@ def test_a_home_is_asked_for_as_long_as_any_of_its_lanes_has_not_moved(seed):
     [
         *((2, 3), (3, 2), (12, 13), (13, 12)),
         pytest.param(
-            2, 12, marks=pytest.mark.xfail(reason="K187", strict=True, raises=AssertionError)
+            2, 12, marks=pytest.mark.xfail(reason="K323", strict=True, raises=AssertionError)
         ),
     ],
 )

@@ -12,7 +12,7 @@ from msgspec import json, structs
 from planted import assert_caught
 
 from kvpact.cli import main
-from kvpact.membership import storemap
+from kvpact.membership import lease, storemap
 from kvpact.membership.handover import Handover
 from kvpact.membership.registry import MAP, NODES, Change, Snapshot
 from kvpact.membership.storemap import is_even
@@ -126,7 +126,7 @@ def test_a_newcomer_that_reaches_no_other_node_gives_up_on_all_of_them_together(
     simulate(0, story=story)
 
 
-@pytest.mark.xfail(reason="K187", strict=True, raises=AssertionError)
+@pytest.mark.xfail(reason="K324", strict=True, raises=AssertionError)
 def test_a_leaver_that_restarts_slowly_hands_over_the_rest():
     def story(world):
         world.clock.run(FORMED_S)
@@ -136,6 +136,22 @@ def test_a_leaver_that_restarts_slowly_hands_over_the_rest():
         world.restart(leaver, 9, with_blocks=True)
         world.clock.run(60)
         assert world.everywhere(world.read)
+
+    simulate(0, story=story)
+
+
+@pytest.mark.xfail(reason="K321", strict=True, raises=AssertionError)
+def test_a_node_with_the_names_of_an_earlier_release_hands_over_no_other_block():
+    def story(world):
+        with patch.object(lease, "SHOWS_RANGES", "earlier-"):
+            world.clock.run(FORMED_S)
+            world.join()
+            world.clock.run(3 * FORMED_S)
+        world.blocks = [world.rng.randbytes(16) for _ in range(400)]
+        world.everywhere(world.write)
+        world.drain(world.nodes[-1], gone=False)
+        world.clock.run(30)
+        assert sum(len(node.directory.blocks) for node in world.living()) == len(world.blocks)
 
     simulate(0, story=story)
 

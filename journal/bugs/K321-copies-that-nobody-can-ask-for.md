@@ -1,0 +1,17 @@
+# K321: handovers bred useless copies, which evicted stored blocks
+
+**Found by** an independent test of the fix of [K187](K187-ranges-move-empty.md).
+
+**How it showed.** A node that was 55% full was replaced three times, and lost 13% of its blocks.
+
+**Cause.** A salt hid a block's range, so a giver tried each of its salts, and also offered blocks under ids that nobody
+can ask for. Those, and blocks that it had handed over before, were copied on at each change.
+
+**Fix.** A node that starts empty gets salts that leave the range visible, and drops what it has handed over.
+
+**Test.** `tests/membership/test_handover.py`.
+
+**Cost.** Earlier releases cannot name those blocks, so such a node starts empty after a return to one.
+
+**What is left.** A node whose blocks date from release 0.5 or earlier must keep its salts, and so still offers such
+copies, until it is replaced or starts empty. That test is marked as expected to fail.
