@@ -15,5 +15,3 @@ releases end at the upgrade.
 
 **Cost.** One more `INFO` in each call that completes a plain write. After each snapshot, the first such write in a slot
 touches all its keys. With an append-only file, every one does. Not measured.
-
-A server that stands alone had the same gap, and now counts `RESTORE-ASKING` as a `RESTORE`.

@@ -8,14 +8,13 @@ from cluster import eventually
 from proxy import Proxy
 
 from kvpact import Reason, codes
+from kvpact.backends.valkey.keys import block_keys
 from kvpact.timing import RECOVERY_S, TERM_S
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey.conftest import binary, start  # noqa: F401
 from tests.valkey.test_departures import migrate, remove
 from tests.valkey.test_moves import Address
-from tests.valkey.test_resharding import Move
 from tests.valkey.test_retirements import retire_old
-from tests.valkey.test_upgrade import KEYS as OLD_KEYS
 from tests.valkey.test_upgrade import load, write
 
 # ruff: noqa: F811
@@ -171,15 +170,29 @@ def test_under_overload_completions_come_within_2_s_of_a_fault(binary):
     assert json.loads(done.stdout)["checks"]["late"]["violations"] == 0
 
 
-@open_bug("K262")
-def test_an_upgrade_keeps_the_blocks_of_slots_that_moved_while_no_replica_ran(start):
-    source, target = store = start(2)
-    old, _ = (load(server, "0.5") for server in store)
-    write(source, old, OLD_KEYS[0], 1)
-    Move(store, source, OLD_KEYS[0]).atomic()
-    for server in store:
-        server.connect()
-    assert target.ask("FCALL", old, 0, "get", OLD_KEYS[0], "")[0] == codes.HIT
+@open_bug("K334")
+def test_a_server_that_is_upgraded_only_on_its_return_serves_no_replaced_write(cluster, start):
+    (first,), (second,) = start(), start()
+    old, (key,) = load(first, "0.5"), block_keys([b"plain"], placed=False)
+    write(first, old, key, 1)
+    proxy = cluster.enter_context(Proxy(second.address))
+    cluster.replica(ranks=1, store=f"valkey://{proxy.address}").close()
+    write(second, old, key, 2)
+    proxy.target = first.address
+    cluster.replica(ranks=1, store=f"valkey://{proxy.address}")
+    assert first.ask("FCALL", old, 0, "get", key, "")[0] != codes.HIT
+
+
+@open_bug("K336")
+def test_a_removed_server_that_is_silent_for_a_moment_hands_its_blocks_on(cluster, start):
+    *others, leaving = store = start(3)
+    stored(cluster, store.url).close()
+    migrate(leaving, others[0], store)
+    remove(leaving, others)
+    leaving.pause()
+    others[0].connect()
+    leaving.resume()
+    assert finds(cluster.replica(ranks=1, store=store.url))
 
 
 @open_bug("K164")

@@ -20,6 +20,7 @@ from kvpact.backends.valkey.preparation import ask_witnesses
 from kvpact.backends.valkey.retire import idle_times, retire
 from kvpact.backends.valkey.server import Server
 from kvpact.identity import generation_id
+from tests.valkey.test_resharding import Move
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 LIBRARIES = {
@@ -69,7 +70,7 @@ def server(request, start, release):
 def test_the_library_is_the_one_that_was_released():
     """If this fails after a release, put the old name first in EARLIER_FUNCTIONS, and its library
     in LIBRARIES."""
-    assert FUNCTION == b"kvpact_b8d3f3e519a8"
+    assert FUNCTION == b"kvpact_af3fe30dc030"
     names = [library.split(b"\n")[0].partition(b"=")[2] for library in LIBRARIES.values()]
     assert tuple(reversed(names)) == EARLIER_FUNCTIONS
 
@@ -374,3 +375,19 @@ def test_a_link_that_breaks_in_the_swap_leaves_the_limit_as_it_was(full, monkeyp
     with pytest.raises(ServerError, match="Timeout"):
         full.connect()
     assert int(full.ask("CONFIG", "GET", "maxmemory")[1]) == 12 << 20
+
+
+@pytest.mark.parametrize("end", ["before", "after", "cancelled"])
+def test_slots_that_have_moved_or_are_moving_keep_their_blocks(start, end):
+    source, target = store = start(2)
+    old, _ = (load(server, "0.5") for server in store)
+    write(source, old, KEYS[0], 1)
+    move = Move(store, source, KEYS[0])
+    move.atomic() if end == "before" else move.begin()
+    for server in store:
+        server.connect()
+    if end != "before":
+        move.finish() if end == "after" else move.abandon()
+    owner = source if end == "cancelled" else target
+    owner.connect()
+    assert owner.ask("FCALL", FUNCTION, 0, "get", KEYS[0], "")[0] == codes.HIT

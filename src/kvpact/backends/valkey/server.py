@@ -99,12 +99,12 @@ class Server:
                 raise errors[0]
             return replies
 
-    def ask_with_room(self, commands: list[tuple[bytes | str | int, ...]]) -> None:
+    def ask_with_room(self, commands: list[tuple[bytes | str | int, ...]]) -> list[Any]:
         """For one command or one transaction. Valkey loads no function while over `maxmemory`, and
         with `noeviction` it stays so. The limit is then raised, and put back by the same send.
         """
         try:
-            self.ask_all(commands)
+            return self.ask_all(commands)
         except ServerError as error:
             if str(error) != FULL:
                 raise
@@ -113,7 +113,8 @@ class Server:
             if not 0 < limit < used + ROOM_BYTES // 2:  # another executor has raised it just now
                 raise
             try:
-                self.ask_all([(*setting, used + ROOM_BYTES), *commands, (*setting, limit)])
+                raised = (*setting, used + ROOM_BYTES)
+                return self.ask_all([raised, *commands, (*setting, limit)])[1:-1]
             except ServerError as again:
                 if not again.final:
                     self._put_limit_back(used + ROOM_BYTES, limit)

@@ -17,6 +17,8 @@ local function has_begun_any(keys)
   end
 end
 
+local inheriting_era
+
 -- The arguments are that stamp, and the keys that show the latest library's labels. If an older one
 -- stood beside it, two more lists show its labels before and after it was told to end any era but a
 -- brand new one. Where those differ it was in use, and may have known of a write that the other
@@ -38,10 +40,33 @@ function requests.inherit(arguments)
   end
   if is_first then -- those blocks may be as old as the process
     era_began_ms = now_ms - 1000 * (match(call('INFO', 'server'), 'uptime_in_seconds:(%d+)') + 1)
+    inheriting_era = era
     assume_outdated_backups()
     note_dial(now_ms, false) -- so that the earlier release's replicas go on writing
   end
   return 0
+end
+
+-- 0.5 may hold slots that are leaving or have left, which no write shows. The swap's transaction has
+-- it yield those, and `arguments[2]` gives them back, a line for each as in `take`. This server has
+-- been their holder all along, unless it has been asked to yield them since.
+function requests.hold_on(arguments)
+  check_setup()
+  for word, label, verdicts in string.gmatch(arguments[2], '(%d+) (%x+)([^\n]*)') do
+    local slot = tonumber(word)
+    if era == inheriting_era and not turns[slot] and not labels[slot] then
+      labels[slot], unconfirmed[slot] = label, true
+      for step, block, stamp in string.gmatch(verdicts, '(%S+) (%S+) (%S+)') do
+        defer(slot, step, block, stamp)
+      end
+    end
+  end
+  return 0
+end
+
+-- A swap that comes second must take nothing from this library.
+requests['kvpact_2915002dbdd1 yield'] = function(arguments)
+  return arguments[3] == 'upgrade' and {{}, {}} or requests.yield(arguments)
 end
 
 -- Replicas of every earlier release ask this. No export needs their help any more.

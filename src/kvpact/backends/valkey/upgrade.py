@@ -25,6 +25,7 @@ TURN_S = 5  # for one executor to make the swap
 TURN_POLL_S = 0.02
 MEMBER_TIMEOUT_S = 0.5
 UNKNOWN_PROCESS = "?"
+FIRST_WITH_HANDOVER = b"kvpact_2915002dbdd1"  # 0.5
 SLOTS_A_TRIAL = 256
 GENERATIONS_A_CALL = 1000
 
@@ -36,7 +37,7 @@ class Server(Protocol):
 
     def ask_all(self, commands: list[Command]) -> list[Any]: ...
 
-    def ask_with_room(self, commands: list[Command]) -> None: ...
+    def ask_with_room(self, commands: list[Command]) -> list[Any]: ...
 
     def info(self, *sections: str) -> dict[str, str]: ...
 
@@ -83,10 +84,15 @@ def replace_earlier_libraries(server: Server) -> bool:
         for older in earlier[1:2]:  # only 0.2's and 0.3's can stand side by side
             ending = "FCALL", older, 0, "check", 0  # the clock stands still in a transaction
             showing += [show(older, lists[1]), ending, show(older, lists[2])]
-        server.ask_with_room(
+        yielding: list[Command] = []
+        if topology.clustered and earlier[0] == FIRST_WITH_HANDOVER:
+            every_slot = " ".join(map(str, range(HASH_SLOTS)))
+            yielding = [("FCALL", earlier[0], 0, "yield", -1, "upgrade", every_slot)]
+        *_, results = server.ask_with_room(
             [
                 ("MULTI",),
                 *showing,
+                *yielding,
                 *[("FUNCTION", "DELETE", name) for name in earlier],
                 ("FUNCTION", "LOAD", LIBRARY),
                 ("FCALL", FUNCTION, 0, "inherit", stamp, *lists[: 3 if earlier[1:] else 1]),
@@ -99,6 +105,9 @@ def replace_earlier_libraries(server: Server) -> bool:
                 ("EXEC",),
             ]
         )
+        if yielding and isinstance(yielded := results[len(showing)], list):
+            lines = b"\n".join(b"%d %b" % (slot, legacy) for slot, legacy in yielded[1])
+            server.ask("FCALL", FUNCTION, 0, "hold_on", lines)
     with suppress(ConnectionError):
         server.ask("DEL", turn)
     return True
