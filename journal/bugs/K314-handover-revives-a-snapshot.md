@@ -1,6 +1,6 @@
 # K314: a handover brought back the replaced writes of a snapshot
 
-**Found by** an independent test of the fixes for [K5](K5-frozen-clock-with-etcd.md) and [K187](K187-ranges-move-empty.md).
+**Found by** an independent test of the fixes for [K5](K5-clock-lost-time.md) and [K187](K187-ranges-move-empty.md).
 
 **How it showed.** A node was put back from a snapshot, noticed it, and its plain keys missed. After a join, the new
 node served 74 of 180 with their replaced values.

@@ -42,3 +42,5 @@ a reboot, so emptying a node still begins a new store.
 
 **What is left.** All nodes in an executor's reach have lost their disks too, or `/dev/shm` and their directories with no reboot, and
 it has met no other since the retirement. That is how a new store begins, which must take the generation. [Valkey](K6-valkey-forgets-retirements.md) has its own part.
+
+Valkey's half of this bug has [its own page](K6-valkey-forgets-retirements.md).

@@ -1,4 +1,4 @@
-# K6, K152, K85: retirements on Valkey were forgotten, slow, or refused
+# K152, K85: retirements on Valkey were forgotten, slow, or refused
 
 **Found by** a review of the manual's stated limits (K6), and independent tests of Valkey as the store.
 

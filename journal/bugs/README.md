@@ -2,30 +2,27 @@
 
 One file for each bug that has been worked on: who found it, how it showed, its cause, its fix, its test and what
 the fix cost. *Open* means that some or all of it is among the [known issues](../../README.md#known-issues).
-[Another page](unattempted.md) has the others.
+The ids have gaps, and 338 is the next free one.
 
 | Id | State | Bug |
 |---|---|---|
 | [K1](K1-reused-name.md) | Open | A label or id that is used again stores slices of two attempts |
 | [K2](K2-address-returns-for-a-moment.md) | Open | Two nodes served one listed address |
 | [K3](K3-valkey-serves-a-replaced-write.md) | Open | Valkey serves a replaced write, in seven ways |
-| [K4](K4-restore-unnoticed.md) | Open | A restored etcd went unnoticed, and replaced writes were served |
-| [K5](K5-frozen-clock-with-etcd.md) | Open | A machine that was frozen with its clock served replaced writes |
-| [K5](K5-frozen-listed-node.md) | Open | A node that was frozen with its clock served replaced writes |
-| [K6](K6-listed-node-without-its-files.md) | Open | A node that had lost its files took a retired generation again |
+| [K4](K4-restore-unnoticed.md) | Fixed | A restored etcd went unnoticed, and replaced writes were served |
+| [K5](K5-clock-lost-time.md) | Open | A machine that was frozen with its clock, or put back from a snapshot, served replaced writes |
 | [K6](K6-retirements-missed-or-forgotten.md) | Open | A retirement missed a node, or a listed node forgot it |
-| [K6](K6-valkey-forgets-retirements.md) | Open | Retirements on Valkey were forgotten, slow, or refused |
 | [K7](K7-stored-twice.md) | Open | Two `if_absent` offloads of one key are both `stored` |
 | [K8](K8-private-switch-put-off.md) | Open | Ranks with different weights share a private name |
 | [K9](K9-killed-node-loses-stored-writes.md) | Fixed | A killed node lost writes that were reported stored |
 | [K10](K10-read-after-stored.md) | Fixed | A reload right after `stored` misses |
 | [K11](K11-late-news.md) | Fixed | Late news of an address made a restarted node drop good blocks |
 | [K12](K12-death-during-an-outage.md) | Open | A node that dies while etcd is away costs all nodes their plain keys |
-| [K13](K13-pause-behind-a-name.md) | Open | A node behind a name or a proxy forgot its plain keys after 3 s away |
+| [K13](K13-pause-behind-a-name.md) | Fixed | A node behind a name or a proxy forgot its plain keys after 3 s away |
 | [K14](K14-spoiled-witness.md) | Fixed | A node restarted empty though nothing had happened to its blocks |
 | [K15](K15-valkey-loses-its-blocks.md) | Open | Valkey loses its blocks at a reshard, a reset, or an order that moves nothing |
 | [K16](K16-lost-fork-point.md) | Open | A match stops short after a node has lost a fork point |
-| [K17](K17-replicas-own-links.md) | Open | Offloads were shed where the replicas' own links were the limit |
+| [K17](K17-replicas-own-links.md) | Fixed | Offloads were shed where the replicas' own links were the limit |
 | [K18](K18-crowd-of-callers.md) | Open | A node that a thousand ranks dialled at once was silent for up to 34 s |
 | [K19](K19-starved-cores.md) | Fixed | On starved cores, blocks fail as `node_unhealthy`, and far less is stored |
 | [K20](K20-slow-seal.md) | Fixed | On slow links, ranks kept each other from sealing an epoch |
@@ -38,13 +35,13 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K27](K27-floods.md) | Open | In simulated floods goodput falls under 90% |
 | [K28](K28-cut-link-found-dead-late.md) | Fixed | A cut link is found dead seconds after it has healed |
 | [K29](K29-slow-nodes-queue.md) | Open | Completions take over 2 s behind a node's queue |
-| [K30](K35-flood-outlasts-its-load.md) | Open | Floods that linger, late deadlines, and lossy links |
+| [K30](K30-deadline-overrun.md) | Open | `deadline_s` has been overrun by up to 67 ms |
 | [K31](K31-slow-submits.md) | Open | A submit can take over 1 ms |
 | [K32](K32-slow-recovery-with-etcd.md) | Open | Recovery took over 10 s when etcd and a node failed together |
 | [K33](K33-heir-missed-the-last-map.md) | Fixed | Placed keys failed while etcd was away, if it went just after an eviction |
-| [K34](K34-long-line.md) | Open | Healthy `if_absent` offloads fail as `rival_write` after 1.6 s in line |
-| [K35](K35-flood-outlasts-its-load.md) | Open | Floods that linger, late deadlines, and lossy links |
-| [K36](K35-flood-outlasts-its-load.md) | Open | Floods that linger, late deadlines, and lossy links |
+| [K34](K34-long-line.md) | Fixed | Healthy `if_absent` offloads failed as `rival_write` after 1.6 s in line |
+| [K35](K35-flood-outlasts-its-load.md) | Open | A flood outlasts its load |
+| [K36](K36-lossy-links.md) | Open | On lossy links, healthy nodes were taken for sick |
 | [K37](K37-failures-with-no-fault.md) | Open | Single operations have failed with no fault |
 | [K38](K38-burst-loses-its-tail.md) | Fixed | A burst of offloads that share plain keys loses its tail |
 | [K39](K39-pause-taken-for-a-queue.md) | Open | A recovering node gets more than its share |
@@ -67,7 +64,7 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K56](K56-lone-executor-killed.md) | Fixed | With one rank, a killed executor's `failed` offload destroys the stored write |
 | [K57](K57-pages-before-their-prefix.md) | Fixed | Pages stored before their prefix were never found |
 | [K58](K58-fillers.md) | Fixed | A filler took a block's key for good |
-| [K59](K13-pause-behind-a-name.md) | Open | A node behind a name or a proxy forgot its plain keys after 3 s away |
+| [K59](K59-plain-keys-of-0.2.md) | Open | Behind a name or a proxy, plain keys start empty at the upgrade from 0.2 |
 | [K60](K60-one-empty-node-at-a-joint-restart.md) | Fixed | One empty node at a joint restart cost all nodes their plain keys |
 | [K61](K61-frozen-member-with-login.md) | Fixed | One frozen member of etcd turned restarts into evictions |
 | [K62](K62-keys-of-two-maps.md) | Fixed | One placed key from before a join makes newer blocks of the same call miss |
@@ -132,9 +129,9 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K121](K121-one-lost-dns-query.md) | Fixed | One lost DNS query made a node forget its plain keys |
 | [K122](K122-full-disk-lost-terms.md) | Fixed | A full file system made a short restart lose the plain keys behind a name |
 | [K123](K123-failed-start-emptied-the-directory.md) | Fixed | A start that failed had already emptied the directory |
-| [K124](K124-containers-share-files.md) | Fixed | Containers that shared /dev/shm and an inner address emptied each other |
+| [K124](K124-containers-share-files.md) | Open | Containers that shared /dev/shm and an inner address emptied each other |
 | [K125](K125-return-from-another-etcd.md) | Fixed | A node that had served under another etcd emptied the whole store |
-| [K126](K126-turning-authentication-on.md) | Open | etcd's authentication could not be turned on without a loss |
+| [K126](K126-turning-authentication-on.md) | Fixed | etcd's authentication could not be turned on without a loss |
 | [K127](K127-new-host-name.md) | Fixed | A new host name emptied a node that had resumed |
 | [K128](K128-unused-layers.md) | Fixed | Layers that vLLM leaves out stopped all sharing |
 | [K129](K129-stale-continuation.md) | Fixed | Pages after a full batch were not found |
@@ -159,7 +156,7 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K148](K148-server-at-a-new-address.md) | Fixed | A Valkey server that restarted at a new address was never used again |
 | [K149](K149-valkey-jobs-keep-their-slots.md) | Fixed | Ended work on Valkey kept its slots, and a failed migration its hash slots |
 | [K150](K150-old-library-needs-dropped-rules.md) | Fixed | Dropping two ACL rules, as the changelog said, later put Valkey servers out of use |
-| [K151](K151-full-valkey-cannot-be-upgraded.md) | Open | A full Valkey server with `noeviction` cannot be upgraded |
+| [K151](K151-full-valkey-cannot-be-upgraded.md) | Fixed | A full Valkey server with `noeviction` could not be upgraded |
 | [K152](K6-valkey-forgets-retirements.md) | Fixed | Retirements on Valkey were forgotten, slow, or refused |
 | [K153](K153-migration-log-read-at-each-call.md) | Fixed | A Valkey server stayed 30 times slower after many migrations |
 | [K154](K154-staged-keys-without-a-life.md) | Fixed | Killed replicas left keys on Valkey that nothing removed |
@@ -172,7 +169,7 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K161](K161-drain-after-a-pause.md) | Fixed | `kvpact drain` failed with a false cause after etcd had paused |
 | [K162](K162-outlives-its-parent.md) | Open | A node outlived a parent that ended while it started |
 | [K163](K163-slow-scrapers.md) | Fixed | Four slow callers kept every scrape from a node |
-| [K164](K84-valkey-cluster-shrinks.md) | Open | A Valkey cluster that loses a server |
+| [K164](K164-cluster-of-two.md) | Open | In a Valkey cluster of two, one dead server stops the other |
 | [K165](K165-stand-in-during-the-upgrade.md) | Fixed | A node that was away across the upgrade from 0.2 served replaced writes |
 | [K166](K166-memory-lost-on-a-full-disk.md) | Fixed | A moment of a full disk made a later joint restart lose all plain keys |
 | [K167](K167-dead-prober.md) | Fixed | A rank that dies during a node's pause makes the others withhold their verdicts |
@@ -207,5 +204,72 @@ the fix cost. *Open* means that some or all of it is among the [known issues](..
 | [K196](K196-pause-waits-for-offloads.md) | Fixed | A pause of vLLM waited until its whole cache had been offloaded |
 | [K197](K197-healthy-executors-killed.md) | Fixed | SGLang killed healthy executors that waited for a late peer |
 | [K198](K198-switch-holds-queries.md) | Fixed | After a new weight version, a frozen executor held each of SGLang's queries for 2 s |
-| [K199](K199-restart-with-many-retirements.md) | Open | With very many retirements, nodes were evicted while they read the list |
+| [K199](K199-restart-with-many-retirements.md) | Fixed | With very many retirements, nodes were evicted while they read the list |
 | [K200](K200-polled-calls-keep-requests-out.md) | Fixed | Calls on vLLM's workers that came faster than the weights were hashed kept every request out |
+| [K201](K201-silent-address-turns-a-rank-away.md) | Fixed | A rightful rank is turned away for good while its address is silent |
+| [K202](K202-late-successor.md) | Fixed | A successor that reached etcd 1 s late let a backup's nodes serve |
+| [K203](K203-pause-taken-for-an-outage.md) | Fixed | A node's own pause was taken for an outage of etcd |
+| [K204](K204-up-announces-too-soon.md) | Fixed | `kvpact up --etcd` could announce a store whose nodes had no leases |
+| [K205](K205-scale-in-empties-the-taker.md) | Fixed | A scale-in could empty the Valkey server that took the slots |
+| [K206](K206-call-inside-an-update.md) | Open | A call in the middle of an update leaves a private replica refusing for good |
+| [K207](K207-shared-links-pass-for-trickles.md) | Fixed | Connections that share a link passed for trickles |
+| [K208](K208-default-bench-on-valkey.md) | Open | On Valkey and few cores, the default bench broke promises 3 and 7 |
+| [K209](K209-empty-after-an-upgrade.md) | Fixed | A node started empty at an upgrade |
+| [K210](K210-late-first-term.md) | Open | Plain keys behind a name or a proxy begin after 12 s |
+| [K211](K211-successors-wait.md) | Open | Plain keys wait for the operator after all nodes were replaced at once |
+| [K212](K212-retirements-of-another-store.md) | Open | A spare spread another store's retirements through a fixed list |
+| [K213](K213-full-ext4.md) | Fixed | A full ext4 disk killed the node, and again after each restart |
+| [K214](K214-empty-node-at-the-upgrade.md) | Open | One node that is empty or dead at the upgrade from 0.4 costs all nodes their plain keys |
+| [K215](K215-copy-of-etcd.md) | Fixed | A copy of a store's etcd could empty the store |
+| [K216](K216-full-disk-loses-the-memory.md) | Fixed | On a disk that stayed full, a planned restart emptied a node |
+| [K217](K217-locked-out-across-a-restart-of-etcd.md) | Fixed | Locked-out nodes lost all plain keys if etcd restarted before they did |
+| [K218](K218-stop-during-the-upgrade.md) | Fixed | A stop during the upgrade emptied the directory |
+| [K219](K219-full-disk-at-the-upgrade.md) | Fixed | A full disk at the upgrade from 0.1 or 0.2 emptied the directory |
+| [K220](K220-steady-lead-at-a-restart.md) | Fixed | A caller's steady lead counted as a pause at each restart |
+| [K221](K221-slow-member-of-etcd.md) | Fixed | Nodes stayed with one slow member of etcd, and served no plain keys |
+| [K222](K222-removed-server-takes-its-labels.md) | Fixed | A scale-in lost the moved blocks if the emptied server was removed at once |
+| [K223](K223-upgrade-empties-a-slow-member.md) | Fixed | An upgrade emptied a Valkey server that was silent for 0.25 s |
+| [K224](K224-returned-server-keeps-labels.md) | Fixed | A Valkey server that came back kept the labels of slots that it had lost |
+| [K225](K225-old-replicas-on-a-full-server.md) | Fixed | An upgrade locked older replicas out of a full Valkey server |
+| [K226](K226-backup-migrated-in.md) | Fixed | Keys that were migrated in from a Valkey cluster's backup were served |
+| [K227](K227-other-witnesses.md) | Fixed | An upgrade asked other witnesses than the old release had told |
+| [K228](K228-failed-members-delay-a-restart.md) | Fixed | Each failed member held a restarted Valkey server up for 2 s |
+| [K229](K229-retire-swaps-the-library.md) | Fixed | `retire` swapped Valkey's library under an older fleet |
+| [K230](K230-retire-and-a-half-moved-slot.md) | Fixed | `retire` failed on a Valkey server that was importing a slot |
+| [K231](K231-slot-moved-twice.md) | Fixed | A Valkey slot that moved on before it was taken lost its blocks |
+| [K232](K232-upgrade-after-old-replication.md) | Fixed | An upgrade emptied and refused a Valkey server that once had a replica |
+| [K233](K233-relabelling-fails-offloads.md) | Fixed | Relabelling Valkey's slots failed offloads as `rival_write` |
+| [K234](K234-stopped-unit-loses-blocks.md) | Fixed | A graceful stop of a replica's unit loses blocks that others stored |
+| [K235](K235-copy-outlives-withdrawal.md) | Open | A copy of mixed blocks outlives their withdrawal |
+| [K236](K236-two-repeats-withdraw.md) | Fixed | Blocks are withdrawn although every rank repeats the call |
+| [K237](K237-label-waits-for-an-old-id.md) | Fixed | After a restart, a labelled offload waited for an id from before it |
+| [K238](K238-cancelled-switch-counted-twice.md) | Fixed | A cancelled private switch that is made again lets two sets of weights share a name |
+| [K239](K239-joint-close.md) | Fixed | Ranks that close together can wait 3 s, and report `undecided` |
+| [K240](K240-step-of-all-clocks.md) | Open | Plain keys miss after every caller's date has stepped forward by 5 s |
+| [K241](K241-full-ledger-of-0.1.md) | Fixed | A full ledger of 0.1 opened with a fifth of its blocks gone |
+| [K260](K260-late-first-term-on-valkey.md) | Open | Plain keys on a lone Valkey server behind a name or a proxy begin after 12 s |
+| [K261](K261-swap-of-0-5.md) | Fixed | A swap of 0.5's library would have lost blocks and retirements |
+| [K270](K270-starved-node-taken-for-sick.md) | Open | A starved node is taken for sick in one simulated seed |
+| [K280](K280-repeat-then-close.md) | Open | Blocks are withdrawn although every rank repeats, if the ranks then close |
+| [K300](K300-another-connector-answers-first.md) | Fixed | In a MultiConnector, a request could still defeat the clearing |
+| [K301](K301-plugin-files-not-counted.md) | Fixed | A plugin's kernels and linked folders were not in the fingerprint |
+| [K302](K302-polled-calls-and-unreadable-weights.md) | Fixed | Polled calls kept requests out if a weight could not be read |
+| [K303](K303-working-folder-in-the-fingerprint.md) | Fixed | A folder of logs split equal servers, or ended the launch |
+| [K304](K304-backups-keep-sglang-from-flushing.md) | Fixed | Open backups kept SGLang from flushing after an update |
+| [K305](K305-long-pause-drops-last-blocks.md) | Fixed | A pause that waited for running requests dropped their last blocks |
+| [K306](K306-reset-with-steps-in-flight.md) | Open | With asynchronous scheduling, a reset of running requests fails |
+| [K314](K314-handover-revives-a-snapshot.md) | Fixed | A handover brought back the replaced writes of a snapshot |
+| [K317](K317-cut-rank-on-a-slow-link.md) | Fixed | On a slow link, a rank that was cut off from a node held completions up for 5 s |
+| [K319](K319-trickling-ranks-hold-a-rival.md) | Fixed | Ranks that each trickled kept a healthy rival waiting |
+| [K320](K320-overflowing-slow-links.md) | Open | On a shared link of 4 or 10 Mbit/s, healthy nodes fail |
+| [K321](K321-copies-that-nobody-can-ask-for.md) | Open | Handovers bred useless copies, which evicted stored blocks |
+| [K322](K322-drain-waits-for-hopeless-copies.md) | Fixed | A drain waited minutes for copies that could never come |
+| [K323](K323-deep-homes-after-growth.md) | Open | After a small store has grown, matches miss some chains |
+| [K324](K324-leaver-restarts.md) | Open | A draining node that restarts slowly loses the rest of its blocks |
+| [K330](K330-fixed-address-ignored.md) | Fixed | `?fixed-address` was ignored after a rolling change |
+| [K331](K331-old-acl-gets-terms.md) | Fixed | Under 0.5's ACL rules, a server at its own IP address got terms |
+| [K332](K332-upgrade-loses-moved-slots.md) | Fixed | An upgrade from 0.5 lost the slots that were moving, or had moved while no replica ran |
+| [K333](K333-lone-restore-asking.md) | Fixed | A lone Valkey server served replaced writes that came back by `RESTORE-ASKING` |
+| [K334](K334-upgraded-on-its-return.md) | Open | A lone Valkey server that is upgraded only when its address returns serves replaced writes |
+| [K336](K336-removed-server-is-silent.md) | Open | A removed Valkey server that is silent for a moment loses its moved blocks |
+| [K337](K337-limit-left-raised.md) | Open | A pause in the swap of a full Valkey server left `maxmemory` raised |

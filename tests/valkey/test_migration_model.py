@@ -632,6 +632,7 @@ class Scenario:
         self.rng.choice(self.rig.servers).ask("CONFIG", "RESETSTAT")
 
 
+@pytest.mark.timeout(600)  # it runs a fixed number of steps, and judges no time
 def test_no_sequence_of_migrations_brings_a_replaced_write_back(rig):
     inherited_hits = 0
     for seed in range(SEEDS):

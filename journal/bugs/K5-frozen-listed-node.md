@@ -1,1 +1,0 @@
-See [K5](K5-clock-lost-time.md).

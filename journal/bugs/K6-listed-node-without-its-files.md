@@ -1,1 +1,0 @@
-See [K6](K6-retirements-missed-or-forgotten.md).
