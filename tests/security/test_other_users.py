@@ -39,6 +39,19 @@ def as_another_user():
         libc.setfsuid(0)
 
 
+def answer_as_a_stranger(listener):
+    """The caller must hang up without asking anything."""
+    with as_another_user():
+        sock = listener.accept()[0]
+    with RawLink(sock) as link:
+        hello = link.receive(Hello)
+        link.send(challenge := Challenge(bytes(16)))
+        link.receive(Proof)
+        link.send(prove([b""], "listener", hello, challenge, b""))
+        with pytest.raises(ConnectionError):
+            link.read(1)
+
+
 def strangers_link(address):
     target = split_address(address)
     with as_another_user():
@@ -64,15 +77,7 @@ def test_a_listener_turns_another_user_away(cluster, purpose):
 def test_a_caller_asks_nothing_of_another_users_listener():
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as threads:
         call = threads.submit(node_stats, f"127.0.0.1:{listener.getsockname()[1]}", None, 10)
-        with as_another_user():
-            sock = listener.accept()[0]
-        with RawLink(sock) as link:
-            hello = link.receive(Hello)
-            link.send(challenge := Challenge(bytes(16)))
-            link.receive(Proof)
-            link.send(prove([b""], "listener", hello, challenge, b""))
-            with pytest.raises(ConnectionError):
-                link.read(1)
+        answer_as_a_stranger(listener)
         assert "wrong user" in str(call.exception())
 
 
@@ -89,15 +94,7 @@ def test_with_no_secret_nobody_links_where_all_users_look_alike():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         command.append(f"127.0.0.1:{listener.getsockname()[1]}")
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as caller:
-            with as_another_user():
-                sock = listener.accept()[0]
-            with RawLink(sock) as link:
-                hello = link.receive(Hello)
-                link.send(challenge := Challenge(bytes(16)))
-                link.receive(Proof)
-                link.send(prove([b""], "listener", hello, challenge, b""))
-                with pytest.raises(ConnectionError):
-                    link.read(1)
+            answer_as_a_stranger(listener)
             assert "cannot tell users apart" in caller.stderr.read()
 
 

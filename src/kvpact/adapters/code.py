@@ -71,7 +71,8 @@ def _digest_package(name: str) -> bytes:
     releases: dict[str, str] = {}
     for distribution in _distributions().get(name, [name]):
         _note_releases(distribution, releases)
-    code = _digest_module(name), _digest_files(files), _digest_imports(files, name)
+    named = files if hasattr(sys.modules[name], "__path__") else []  # a lone module's name is free
+    code = _digest_module(name), _digest_files(named), _digest_imports(files, name)
     return digest(*code, *sorted(releases.values()))
 
 
