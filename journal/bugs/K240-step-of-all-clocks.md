@@ -1,10 +1,17 @@
-# K240: plain keys miss after every caller's date has stepped forward by 5 s
+# K240: plain keys missed after every caller's date had stepped forward by 5 s
 
 **Found by.** An independent test of the fix of [K5](K5-clock-lost-time.md), whose cost it is.
 
-**How it shows.** On one machine, or in a fleet that follows one time server, the date is set 6 s forward. All earlier plain keys miss. So they do
-on a node that was frozen with its clock for as long.
+**How it showed.** On one machine the date was set 6 s forward, and all earlier plain keys missed.
 
-**Cause.** That is all that a node sees of a snapshot which is 6 s old, once its own date has been set. That run must miss.
+**Cause.** By dates alone, that is what a node sees of a snapshot which is 6 s old.
 
-**Test.** `tests/known_bugs/test_store_node.py`.
+**Fix.** A step moves no machine's clock since its boot, and a snapshot moves the node's against all others. An executor tells that clock when a link
+opens, and when its date is set. If it runs as before, the new date raises no suspicion.
+
+**Test.** `tests/faults/test_snapshots.py`.
+
+**Cost.** One more message on each new link.
+
+**What is left.** A node that was frozen with its clock for 5 s, or whose only callers are new machines with dates so far ahead. Both equal a
+snapshot, which must miss (`tests/known_bugs/test_store_node.py`).

@@ -4,6 +4,7 @@ The tests make a node's clocks lose it. The writes that it then lacks need not h
 know of them, so it must miss either way.
 """
 
+import subprocess
 import time
 
 import pytest
@@ -16,7 +17,7 @@ from raw import RawClient, block_id
 from kvpact import Reason
 from kvpact.store.rewinds import Leads, Rewinds
 from kvpact.timing import REWIND_S, SUSPECT_S
-from kvpact.wire.store_messages import AskState
+from kvpact.wire.store_messages import AskState, Clocks
 
 KEY, OTHER = [b"key"], [b"other"]
 
@@ -104,11 +105,12 @@ def test_a_clock_that_was_once_far_ahead_hides_no_snapshot(scene):
 def test_a_date_that_was_held_up_ends_no_suspicion():
     rewinds = Rewinds(Leads())
     assert not rewinds.note(1000, 1) and rewinds.note(1006, 10)
-    rewinds.confirm(1000, dated_after_s=11, now=17)
-    rewinds.confirm(1000, dated_after_s=9.9, now=10.1)  # it may be from before the snapshot
-    rewinds.confirm(1006, dated_after_s=20, now=20)
+    old_s, new_s = rewinds.since_s(1000), rewinds.since_s(1006)
+    rewinds.confirm(old_s, read_after_s=11, now=17)
+    rewinds.confirm(old_s, read_after_s=9.9, now=10.1)  # it may be from before the snapshot
+    rewinds.confirm(new_s, read_after_s=20, now=20)
     assert rewinds.suspected_s == 10
-    rewinds.confirm(1000, dated_after_s=20, now=20)
+    rewinds.confirm(old_s, read_after_s=20, now=20)
     assert not rewinds.suspected_s
 
 
@@ -136,3 +138,41 @@ def test_a_callers_steady_lead_is_no_pause_at_a_restart(cluster, tmp_path):
     restart(node)
     call_from_ahead(node, 60)
     assert finds(replica, KEY)
+
+
+@pytest.mark.parametrize("link", ["stays open", "is new"])
+def test_a_step_of_all_dates_loses_no_block(cluster, tmp_path, link):
+    def clocks(step_s):
+        return Clocks(time.time() + step_s, time.clock_gettime(time.CLOCK_BOOTTIME), bytes(16))
+
+    node = durable_node(cluster, tmp_path)
+    client = cluster.enter_context(RawClient(node.address))
+    client.send(clocks(0))
+    client.store(block_id("raw"), b"old")
+    if link == "is new":
+        restart(node)
+        client = cluster.enter_context(RawClient(node.address))
+    client.send(clocks(60))
+    client.ask(AskState(1, time.time() + 60))
+    assert client.get(block_id("raw"), 3) == b"old"
+
+
+def test_an_executor_tells_its_clocks_when_its_date_is_set(cluster, tmp_path, monkeypatch):
+    stepping = "import os, time; date = time.time; "
+    stepping += f"time.time = lambda: date() + 60 * os.path.exists({str(tmp_path / 'step')!r}); "
+    popen = subprocess.Popen.__init__
+
+    def start_stepping(process, command, **options):
+        command[command.index("-c") + 1] = stepping + command[command.index("-c") + 1]
+        popen(process, command, **options)
+
+    node = cluster.node()
+    with monkeypatch.context() as patches:
+        patches.setattr(subprocess.Popen, "__init__", start_stepping)
+        replica = cluster.replica(ranks=1, slots=1)
+    assert all(replica.run("offload", KEY, [0]).ok)
+    with RawClient(node.address) as client:
+        client.store(block_id("raw"), b"old")
+    (tmp_path / "step").touch()
+    assert finds(replica, KEY)
+    assert call_from_ahead(node, 60) == b"old"  # so the node has met that date

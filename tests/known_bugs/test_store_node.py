@@ -133,9 +133,21 @@ def test_a_node_that_keeps_its_address_takes_no_retirement_to_another_list(clust
 
 
 @known("K240")
-def test_a_step_of_every_clocks_date_loses_no_plain_key(cluster):
+def test_a_date_far_ahead_loses_no_plain_key_though_no_earlier_machine_calls(cluster):
     with RawClient(cluster.node().address) as client:
         client.ask(AskState(1, time.time()))
         client.store(block_id("a"), b"old")
         client.ask(AskState(1, time.time() + REWIND_S + 1))
         assert client.get(block_id("a"), 3) == b"old"
+
+
+@known("K240")
+def test_a_freeze_of_six_seconds_loses_no_plain_key(cluster, tmp_path):
+    environment, lose = losing_time(tmp_path)
+    node = cluster.node(env=environment)
+    visit(cluster, node.address, "old")
+    node.pause()
+    time.sleep(REWIND_S + 1)
+    lose(REWIND_S + 1)
+    node.resume()
+    assert visit(cluster, node.address) == "old"

@@ -25,9 +25,10 @@ from kvpact.backends.base import (
 )
 from kvpact.backends.native_answers import answer_fits, reach_fits
 from kvpact.chains import PLACES
-from kvpact.identity import ID_BYTES
+from kvpact.identity import ID_BYTES, digest
+from kvpact.linux import own_network
 from kvpact.sizes import MAX_KEYS
-from kvpact.timing import HEARTBEAT_S, OVERDUE_S
+from kvpact.timing import HEARTBEAT_S, OVERDUE_S, SUSPECT_S
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
     MAX_BATCH_BLOCKS,
@@ -41,6 +42,7 @@ from kvpact.wire.store_messages import (
     Ask,
     Busy,
     Claim,
+    Clocks,
     Drop,
     Echo,
     Get,
@@ -76,6 +78,7 @@ MAX_IGNORED = 64  # they count towards the node's limit on open requests
 
 # A stretch of these is copied in one step, where a range would make an object for each number.
 _NUMBERS, _SHORT_NUMBERS = array("Q", range(MAX_KEYS)), array("H", range(MAX_KEYS))
+_MACHINE = digest(own_network().split()[0])
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Answer | Grant | Echo | Shed | Reach | Working | Busy | Sightings).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
@@ -112,6 +115,7 @@ class NativeClient:
         self._introduction = introduction
         self._guard = guard
         self._approved = False
+        self._booted_s = inf  # the date of the machine's boot, as last told
         self._probing = False  # a probe has no answer yet
         self._pool, size = context.slots, context.slots.slice_bytes
         frame_bytes = COPIED_FRAME_BYTES if size < ZERO_COPY_BYTES else FRAME_BYTES
@@ -216,7 +220,9 @@ class NativeClient:
     def send(self, batch: Batch) -> None:
         task, step, positions, request_id = batch.task, batch.step, batch.positions, next(self._ids)
         self._batches[request_id], self._requests[batch] = batch, request_id
-        self.used = True
+        self.used, network = True, self._network
+        if not task.placed and network.date() - network.clock() > self._booted_s + SUSPECT_S:
+            self._tell_clocks()
         if task.identity is not self._identity and task.identity:
             self._identity = task.identity
             self.tell(task.identity)
@@ -307,6 +313,12 @@ class NativeClient:
         assert self._link
         self._link.send(_encode(request))
 
+    def _tell_clocks(self) -> None:
+        """So that the node can tell a date that was set from time that it has lost."""
+        clocks = Clocks(self._network.date(), self._network.clock(), _MACHINE)
+        self._booted_s = clocks.unix_s - clocks.clock_s
+        self.tell(clocks)
+
     def _tenure(self, task: Task) -> int:
         if self.node in task.tenures:
             return task.tenures[self.node]
@@ -376,7 +388,9 @@ class NativeClient:
         if isinstance(answer, Echo):
             assert self._link
             self._unprompted = True
-            self.tell(Echo(self._network.date()))
+            if answer.wants_clocks:
+                self._tell_clocks()
+            self.tell(Echo())
             self._link.flush()
         elif isinstance(answer, Busy):
             self._unprompted, self.busy_s = True, self._network.loop.now
@@ -420,6 +434,7 @@ class NativeClient:
         for attempt in self._attempts:
             attempt.abandon()
         self._attempts, self._link = [winner], link
+        self._tell_clocks()
         if self._guard:
             self._guard.opened(self, self.greeting.server)
         else:

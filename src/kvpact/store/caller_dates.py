@@ -5,6 +5,7 @@ from math import inf
 from typing import TYPE_CHECKING
 
 from kvpact.timing import SUSPECT_S
+from kvpact.wire.store_messages import Clocks
 
 if TYPE_CHECKING:
     from kvpact.store.session import Session
@@ -19,37 +20,60 @@ class CallerDates:
         self._session, self._node = session, session.node
         self._opened_s = self._noted_s = self._node.clock()
         self._lead_s = -inf
+        self._clocks: Clocks | None = None  # the latest
+        self._clock_lead_s = -inf  # by those
         self._is_asking = False
 
-    def hear(self, unix_s: float, dated_after_s: float | None = None) -> None:
-        """Any date was read about after the link opened."""
+    def hear(self, unix_s: float, is_vouched: bool = False) -> None:
         node, now = self._node, self._node.clock()
         node.hear_date(unix_s)
-        lead_s, rewinds = unix_s - now, node.rewinds
+        lead_s = unix_s - now
         if lead_s > self._lead_s + SUSPECT_S / 2 or now > self._noted_s + LEAD_KEPT_S:
             self._lead_s, self._noted_s = lead_s, now
-            if rewinds.note(lead_s, now):
+            if node.rewinds.note(lead_s, now, is_vouched):
                 self._suspect(now)
-        if rewinds.suspected_s:
-            rewinds.confirm(lead_s, dated_after_s or self._opened_s, now)
-            if not rewinds.suspected_s:
-                log.info("a caller's date runs as before, so earlier plain keys hit again")
-            elif dated_after_s is None:
-                self.ask()
+        if node.rewinds.suspected_s:
+            self._confirm(node.rewinds.since_s(lead_s), self._opened_s)
+            self.ask()
+
+    def hear_clocks(self, clocks: Clocks) -> None:
+        self._clocks, self._clock_lead_s = clocks, clocks.clock_s - self._node.clock()
+        self._noted_s = -inf  # its date may have been set back
+        self._take_clocks(self._opened_s)
 
     def ask(self) -> None:
-        """For a fresh date, if that may end a suspicion."""
-        now = self._node.clock()
-        if self._is_asking or not self._node.rewinds.would_clear(self._lead_s, now):
+        """For fresh clocks, if they may end a suspicion."""
+        rewinds, now = self._node.rewinds, self._node.clock()
+        since_s = min(rewinds.since_s(self._lead_s), self._machine_since_s())
+        if self._is_asking or not (self._clocks and rewinds.would_clear(since_s, now)):
             return
 
-        def answered(unix_s: float | None) -> None:
+        def answered() -> None:
+            self._take_clocks(now)
             self._is_asking = False
-            if unix_s is not None:
-                self.hear(unix_s, now)
 
         self._is_asking = True
-        self._session.echo(answered)
+        self._session.echo(answered, wants_clocks=True)
+
+    def _take_clocks(self, read_after_s: float) -> None:
+        assert self._clocks
+        rewinds, since_s = self._node.rewinds, self._machine_since_s()
+        self._confirm(since_s, read_after_s)
+        self.hear(self._clocks.unix_s, is_vouched=since_s < inf)
+        now = self._node.clock()
+        self._confirm(rewinds.since_s(self._clocks.unix_s - now), read_after_s)
+        if now - read_after_s < SUSPECT_S:
+            rewinds.note_machine(self._clocks.machine.hex(), self._clock_lead_s, now)
+
+    def _machine_since_s(self) -> float:
+        machine = self._clocks.machine.hex() if self._clocks else ""
+        return self._node.rewinds.machine_since_s(machine, self._clock_lead_s)
+
+    def _confirm(self, since_s: float, read_after_s: float) -> None:
+        if (rewinds := self._node.rewinds).suspected_s:
+            rewinds.confirm(since_s, read_after_s, self._node.clock())
+            if not rewinds.suspected_s:
+                log.info("a caller's clock runs as before, so earlier plain keys hit again")
 
     def _suspect(self, now: float) -> None:
         self._node.index.clock_s = now  # or the write that brought this date would be suspected

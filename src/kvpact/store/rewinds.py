@@ -6,25 +6,32 @@ below makes it *suspect* the plain keys that it has so far, and those miss.
 
 A new caller whose date is wrong looks the same. So the suspicion ends if a lead from before it is
 still there. Only a date that is known to be fresh shows that, since a delay lowers a lead.
+
+All dates may also have been set forward. That moves no machine's own clock, so the node remembers
+the leads of those too. One that is still there vouches for its date, and ends a suspicion.
 """
 
 from collections.abc import Callable
+from math import inf
 
 from msgspec import Struct
 
 from kvpact.timing import REWIND_S, SUSPECT_S
 
 MAX_LEADS = 64
+MAX_MACHINES = 4096
+PROMPT_MACHINES = 32  # a later one is not worth a save of its own, as one may be enough
 
 
 class Lead(Struct, array_like=True):
     lead_s: float
     since_s: float  # when it was first met
-    is_suspect: bool
+    is_suspect: bool = False
 
 
 class Leads(Struct):
     met: list[Lead] = []  # the one met last is last
+    machines: dict[str, Lead] = {}  # of their own clocks
     condemned_s: float = 0.0  # when the last suspect one that has been forgotten was first met
 
 
@@ -33,7 +40,7 @@ class Rewinds:
         self._leads, self._save = leads, save
         self.suspected_s = self._latest_suspicion()  # plain keys from before this are; or 0
 
-    def note(self, lead_s: float, now: float) -> bool:
+    def note(self, lead_s: float, now: float, is_vouched: bool = False) -> bool:
         """True if it raises a suspicion."""
         leads, met = self._leads, self._leads.met
         if alike := self._alike(lead_s):
@@ -41,20 +48,37 @@ class Rewinds:
             met.append(alike[0])
             return False
         lower_s = max([lead.lead_s for lead in met if lead.lead_s < lead_s], default=lead_s)
-        met.append(new := Lead(lead_s, now, lead_s - lower_s >= REWIND_S))
+        met.append(new := Lead(lead_s, now, lead_s - lower_s >= REWIND_S and not is_vouched))
         if len(met) > MAX_LEADS and (forgotten := met.pop(0)).is_suspect:
             leads.condemned_s = max(leads.condemned_s, forgotten.since_s)
         self._changed()
         return new.is_suspect
 
-    def would_clear(self, lead_s: float, dated_after_s: float) -> list[Lead]:
-        """The suspicions that this lead would end, if its date was surely read after that time."""
-        since_s = min([lead.since_s for lead in self._alike(lead_s)], default=dated_after_s)
-        suspects = [lead for lead in self._leads.met if lead.is_suspect]
-        return [lead for lead in suspects if since_s < lead.since_s <= dated_after_s]
+    def note_machine(self, machine: str, lead_s: float, now: float) -> None:
+        """Its lead must be fresh."""
+        if self.machine_since_s(machine, lead_s) == inf:
+            machines = self._leads.machines
+            machines[machine] = Lead(lead_s, now)
+            if len(machines) > MAX_MACHINES:
+                del machines[next(iter(machines))]
+            if len(machines) <= PROMPT_MACHINES:
+                self._changed()
 
-    def confirm(self, lead_s: float, dated_after_s: float, now: float) -> None:
-        if now - dated_after_s < SUSPECT_S and (cleared := self.would_clear(lead_s, dated_after_s)):
+    def since_s(self, lead_s: float) -> float:
+        """Since when a date has had that lead; or `inf`."""
+        return min([lead.since_s for lead in self._alike(lead_s)], default=inf)
+
+    def machine_since_s(self, machine: str, lead_s: float) -> float:
+        known = self._leads.machines.get(machine)
+        return known.since_s if known and abs(known.lead_s - lead_s) < REWIND_S / 2 else inf
+
+    def would_clear(self, since_s: float, read_after_s: float) -> list[Lead]:
+        """The suspicions that a lead of that age would end, if it was surely read after then."""
+        suspects = [lead for lead in self._leads.met if lead.is_suspect]
+        return [lead for lead in suspects if since_s < lead.since_s <= read_after_s]
+
+    def confirm(self, since_s: float, read_after_s: float, now: float) -> None:
+        if now - read_after_s < SUSPECT_S and (cleared := self.would_clear(since_s, read_after_s)):
             for lead in cleared:
                 lead.is_suspect = False
             self._changed()

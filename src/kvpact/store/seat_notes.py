@@ -18,7 +18,7 @@ from kvpact.store.rewinds import Leads, Rewinds
 from kvpact.store.seats import Seat, open_own
 from kvpact.store.terms import Keeper, SavedTerm
 
-MAX_NOTE_BYTES = 8192
+MAX_NOTE_BYTES = 1 << 20
 
 Content = TypeVar("Content")
 

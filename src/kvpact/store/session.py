@@ -32,6 +32,7 @@ from kvpact.wire.store_messages import (
     AskState,
     AskStats,
     Claim,
+    Clocks,
     Displaced,
     Drop,
     Echo,
@@ -67,7 +68,6 @@ MAX_UNCOUNTED_BYTES = 256 << 10  # copies count as backlog only once they are fl
 _decode = msgpack.Decoder(Request).decode
 _encode = msgpack.Encoder().encode
 
-Echoed = Callable[[float | None], None]  # is given the caller's date
 Attempt = Callable[[bool], bool]
 """Answers a request and returns True, unless a rival's write is in the way and it may wait."""
 
@@ -102,7 +102,7 @@ class Session:
         self._uses_plain_keys = False
         self._opened_s = node.clock()
         self._index = node.index
-        self._echoes: deque[tuple[float, Echoed]] = deque()  # that are out, since when
+        self._echoes: deque[tuple[float, Callable[[], None]]] = deque()  # that are out, since when
         self._uncounted_bytes = 0
         self._charged_s = -inf
         self._progress = -1
@@ -161,7 +161,9 @@ class Session:
             case Echo():
                 if self._echoes:
                     self.echo_back_s, came_back = self._echoes.popleft()
-                    came_back(request.unix_s)
+                    came_back()
+            case Clocks():
+                self.dates.hear_clocks(request)
             case Withdraw():
                 self._withdraw(request.id)
             case Drop():
@@ -227,12 +229,12 @@ class Session:
         loop = self.node.loop
         if not self._echoes:
             sent_s = loop.now
-            self.echo(lambda _: turns.echoed(loop.now - sent_s, loop.now))
+            self.echo(lambda: turns.echoed(loop.now - sent_s, loop.now))
 
-    def echo(self, came_back: Echoed) -> None:
+    def echo(self, came_back: Callable[[], None], wants_clocks: bool = False) -> None:
         self.echo_sent_s = self.node.loop.now
         self._echoes.append((self.node.loop.now, came_back))
-        self.send(Echo())
+        self.send(Echo(wants_clocks))
         self.link.flush()  # or it would share a packet with slices, and wait for them
 
     @property

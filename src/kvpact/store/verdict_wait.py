@@ -31,7 +31,7 @@ class VerdictWait:
             self._unheard = list(dict.fromkeys(filter(self._is_awaited, self._writers())))
             for writer in self._unheard:
                 if writer.echo_sent_s <= self._began_s:  # or else one serves several reads
-                    writer.echo(lambda _: None)
+                    writer.echo(lambda: None)
         if self._unheard is not None:
             may_wait = any(map(self._is_awaited, self._unheard))
             if may_wait and now - self._told_s >= HEARTBEAT_S:  # or the node would seem silent

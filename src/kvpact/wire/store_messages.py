@@ -170,9 +170,17 @@ class Shed(Tagged, tag=24):
 
 class Echo(Tagged, tag=27):
     """From a node, to time a round trip or to learn that it has read all that was sent before.
-    The executor sends it back at once, with its date."""
+    The executor sends it back at once."""
 
-    unix_s: Time | None = None
+    wants_clocks: bool = False  # then `Clocks` come first
+
+
+class Clocks(Tagged, tag=50):
+    """Opens an executor's link, and comes again if its date is set. Not answered."""
+
+    unix_s: Time
+    clock_s: Time  # since its machine booted
+    machine: Id  # names that boot
 
 
 class Withdraw(Tagged, tag=25):
@@ -520,5 +528,7 @@ HIT_RATIOS = {
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
 BlockRequest = WriteRequest | Get | Lookup | Walk | Release | Withdraw | Drop
 ListRequest = AskState | Retired | Seen | Displaced
-NodeRequest = Ping | Echo | Identify | Retire | AskStats | AskIdentities | AskMap | AskCopies
+NodeRequest = (
+    Ping | Echo | Clocks | Identify | Retire | AskStats | AskIdentities | AskMap | AskCopies
+)
 Request = BlockRequest | ListRequest | NodeRequest
