@@ -148,6 +148,7 @@ def test_a_step_of_all_dates_loses_no_block(cluster, tmp_path, link):
     node = durable_node(cluster, tmp_path)
     client = cluster.enter_context(RawClient(node.address))
     client.send(clocks(0))
+    client.ask(AskState(1, time.time()))
     client.store(block_id("raw"), b"old")
     if link == "is new":
         restart(node)
@@ -159,7 +160,7 @@ def test_a_step_of_all_dates_loses_no_block(cluster, tmp_path, link):
 
 def test_an_executor_tells_its_clocks_when_its_date_is_set(cluster, tmp_path, monkeypatch):
     stepping = "import os, time; date = time.time; "
-    stepping += f"time.time = lambda: date() + 60 * os.path.exists({str(tmp_path / 'step')!r}); "
+    stepping += f"time.time = lambda: date() + 60 * os.path.exists({str(tmp_path / 'step')!r})\n"
     popen = subprocess.Popen.__init__
 
     def start_stepping(process, command, **options):
