@@ -6,12 +6,12 @@
 
 **Cause.** By dates alone, that is what a node sees of a snapshot which is 6 s old.
 
-**Fix.** A step moves no machine's clock since its boot, and a snapshot moves the node's against all others. An executor tells that clock when a link
-opens, and when its date is set. If it runs as before, the new date raises no suspicion.
+**Fix.** A step moves no machine's clock since its boot, and a snapshot moves the node's against all others. An executor tells that clock when it first
+meets a server, and when its date is set. If it runs as before, the new date raises no suspicion.
 
 **Test.** `tests/faults/test_snapshots.py`.
 
-**Cost.** One more message on each new link.
+**Cost.** One more message from each executor to each server. On every new link, as first tried, it took a flapping node's load to 1.12 times its share.
 
 **What is left.** A node that was frozen with its clock for 5 s, or whose only callers are new machines with dates so far ahead. Both equal a
 snapshot, which must miss (`tests/known_bugs/test_store_node.py`).

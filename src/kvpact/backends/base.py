@@ -219,6 +219,8 @@ class Context:
     listener: Listener
     notes: memoryview  # NOTES_BYTES that start as zeroes and outlive the executor's process
     serials: Serials
+    # For each node: which server was last told this machine's clocks, and the date of its boot.
+    told_clocks: dict[str, tuple[bytes, float]] = field(default_factory=dict)
 
 
 class NodeClient(Protocol):

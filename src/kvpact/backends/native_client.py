@@ -115,7 +115,7 @@ class NativeClient:
         self._introduction = introduction
         self._guard = guard
         self._approved = False
-        self._booted_s = inf  # the date of the machine's boot, as last told
+        self._told_clocks = context.told_clocks
         self._probing = False  # a probe has no answer yet
         self._pool, size = context.slots, context.slots.slice_bytes
         frame_bytes = COPIED_FRAME_BYTES if size < ZERO_COPY_BYTES else FRAME_BYTES
@@ -220,9 +220,9 @@ class NativeClient:
     def send(self, batch: Batch) -> None:
         task, step, positions, request_id = batch.task, batch.step, batch.positions, next(self._ids)
         self._batches[request_id], self._requests[batch] = batch, request_id
-        self.used, network = True, self._network
-        if not task.placed and network.date() - network.clock() > self._booted_s + SUSPECT_S:
-            self._tell_clocks()
+        self.used = True
+        if not task.placed:
+            self._keep_clocks_told()
         if task.identity is not self._identity and task.identity:
             self._identity = task.identity
             self.tell(task.identity)
@@ -313,10 +313,19 @@ class NativeClient:
         assert self._link
         self._link.send(_encode(request))
 
+    def _keep_clocks_told(self) -> None:
+        """So that the node can tell a date that was set from time that it has lost. Telling each
+        new link would add to the load of a node that recovers."""
+        assert self.greeting
+        server, booted_s = self._told_clocks.get(self.node, (b"", 0.0))
+        step_s = self._network.date() - self._network.clock() - booted_s
+        if server != self.greeting.server or abs(step_s) > SUSPECT_S:
+            self._tell_clocks()
+
     def _tell_clocks(self) -> None:
-        """So that the node can tell a date that was set from time that it has lost."""
+        assert self.greeting
         clocks = Clocks(self._network.date(), self._network.clock(), _MACHINE)
-        self._booted_s = clocks.unix_s - clocks.clock_s
+        self._told_clocks[self.node] = self.greeting.server, clocks.unix_s - clocks.clock_s
         self.tell(clocks)
 
     def _tenure(self, task: Task) -> int:
@@ -434,7 +443,7 @@ class NativeClient:
         for attempt in self._attempts:
             attempt.abandon()
         self._attempts, self._link = [winner], link
-        self._tell_clocks()
+        self._keep_clocks_told()
         if self._guard:
             self._guard.opened(self, self.greeting.server)
         else:

@@ -45,12 +45,14 @@ class CallerDates:
         """For fresh clocks, if they may end a suspicion."""
         rewinds, now = self._node.rewinds, self._node.clock()
         since_s = min(rewinds.since_s(self._lead_s), self._machine_since_s())
-        if self._is_asking or not (self._clocks and rewinds.would_clear(since_s, now)):
+        may_clear = rewinds.would_clear(since_s, now) if self._clocks else self._session.use
+        if self._is_asking or not may_clear:
             return
 
         def answered() -> None:
-            self._take_clocks(now)
-            self._is_asking = False
+            if self._clocks:
+                self._take_clocks(now)
+                self._is_asking = False
 
         self._is_asking = True
         self._session.echo(answered, wants_clocks=True)

@@ -176,7 +176,7 @@ class Echo(Tagged, tag=27):
 
 
 class Clocks(Tagged, tag=50):
-    """Opens an executor's link, and comes again if its date is set. Not answered."""
+    """Opens an executor's first link to a server, and comes again if its date is set. Not answered."""
 
     unix_s: Time
     clock_s: Time  # since its machine booted
