@@ -31,4 +31,4 @@ makes earlier plain keys miss for a round trip, or until another calls. With etc
 
 **What is left.** A snapshot that is under 5 s old: a caller's clock that is as far ahead gives the same dates, and must lose nothing. A
 hypervisor that sets the clock forward: that equals a pause. A caller that was put back too, or a clock that is wrong by about the time
-lost. A handover before any request for plain keys. A count of writes that each rank remembers would help only while that rank lives, and reads first.
+lost. A count of writes that each rank remembers would help only while that rank lives, and reads first.

@@ -5,6 +5,7 @@ node owns a place, and gives a `NodeClient` for each, which moves batches and pa
 Everything is called on the loop's thread, and the listener is never called back from inside a call.
 """
 
+import dataclasses
 from array import array
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -220,7 +221,7 @@ class Context:
     notes: memoryview  # NOTES_BYTES that start as zeroes and outlive the executor's process
     serials: Serials
     # For each node: which server was last told this machine's clocks, and the date of its boot.
-    told_clocks: dict[str, tuple[bytes, float]] = field(default_factory=dict)
+    told_clocks: dict[str, tuple[bytes, float]] = dataclasses.field(default_factory=dict)
 
 
 class NodeClient(Protocol):

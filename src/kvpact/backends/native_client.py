@@ -25,8 +25,7 @@ from kvpact.backends.base import (
 )
 from kvpact.backends.native_answers import answer_fits, reach_fits
 from kvpact.chains import PLACES
-from kvpact.identity import ID_BYTES, digest
-from kvpact.linux import own_network
+from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEYS
 from kvpact.timing import HEARTBEAT_S, OVERDUE_S, SUSPECT_S
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
@@ -78,7 +77,6 @@ MAX_IGNORED = 64  # they count towards the node's limit on open requests
 
 # A stretch of these is copied in one step, where a range would make an object for each number.
 _NUMBERS, _SHORT_NUMBERS = array("Q", range(MAX_KEYS)), array("H", range(MAX_KEYS))
-_MACHINE = digest(own_network().split()[0])
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Answer | Grant | Echo | Shed | Reach | Working | Busy | Sightings).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
@@ -324,7 +322,7 @@ class NativeClient:
 
     def _tell_clocks(self) -> None:
         assert self.greeting
-        clocks = Clocks(self._network.date(), self._network.clock(), _MACHINE)
+        clocks = Clocks.read(self._network)
         self._told_clocks[self.node] = self.greeting.server, clocks.unix_s - clocks.clock_s
         self.tell(clocks)
 

@@ -7,7 +7,7 @@ from msgspec import msgpack, structs
 
 from kvpact.membership.timing import PIECE_S
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
-from kvpact.wire.store_messages import PIECE_BYTES, PURPOSE, AskCopies, Copies, Echo
+from kvpact.wire.store_messages import PIECE_BYTES, PURPOSE, AskCopies, Clocks, Copies, Echo
 from kvpact.wire.tcp import TcpNetwork
 
 Done = Callable[[Copies | Refusal], None]
@@ -38,7 +38,7 @@ class TcpCouriers:
 class _Call:
     def __init__(self, network: TcpNetwork, giver: str, store_id: bytes) -> None:
         self.giver, self.is_open = giver, True
-        self._loop, self._date = network.loop, network.date
+        self._network, self._loop = network, network.loop
         self._link: Link | None = None
         self._attempt: Attempt | None = None
         self._question, self._due_s = b"", 0.0
@@ -51,7 +51,8 @@ class _Call:
         self._loop.call_later(PIECE_S, self._check)
 
     def ask(self, ask: AskCopies, done: Done) -> None:
-        self._question, self._done = msgpack.encode(structs.replace(ask, unix_s=self._date())), done
+        dated = structs.replace(ask, unix_s=self._network.date())
+        self._question, self._done = msgpack.encode(dated), done
         self._due_s = self._loop.now + PIECE_S
         if self._link:
             self._link.send(self._question)
@@ -63,7 +64,10 @@ class _Call:
 
     def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
         if isinstance(answer := _decode(message), Echo):
-            return self._link.send(msgpack.encode(Echo(self._date()))) if self._link else None
+            if self._link:  # a giver sends one only for the clocks
+                self._link.send(msgpack.encode(Clocks.read(self._network)))
+                self._link.send(msgpack.encode(Echo()))
+            return
         if (done := self._done) is None:
             raise ProtocolError("copies that were not asked for")
         done(answer)  # if that raises, the link closes and `done` hears of it

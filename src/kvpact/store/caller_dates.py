@@ -45,7 +45,7 @@ class CallerDates:
         """For fresh clocks, if they may end a suspicion."""
         rewinds, now = self._node.rewinds, self._node.clock()
         since_s = min(rewinds.since_s(self._lead_s), self._machine_since_s())
-        may_clear = rewinds.would_clear(since_s, now) if self._clocks else self._session.use
+        may_clear = rewinds.would_clear(since_s, now) or (self._session.use and not self._clocks)
         if self._is_asking or not may_clear:
             return
 

@@ -4,9 +4,11 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, msgpack
 
-from kvpact.identity import ID_BYTES
+from kvpact.identity import ID_BYTES, digest
 from kvpact.layout_parts import MAX_PACKED_BYTES
+from kvpact.linux import own_network
 from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
+from kvpact.wire.links import Network
 
 PURPOSE = "store node"
 OF_ANOTHER_STORE = "it belongs to another store"
@@ -176,11 +178,15 @@ class Echo(Tagged, tag=27):
 
 
 class Clocks(Tagged, tag=50):
-    """Opens an executor's first link to a server, and comes again if its date is set. Not answered."""
+    """Opens an executor's first link to a server, and follows a step of its date. Not answered."""
 
     unix_s: Time
     clock_s: Time  # since its machine booted
     machine: Id  # names that boot
+
+    @classmethod
+    def read(cls, network: Network) -> "Clocks":
+        return cls(network.date(), network.clock(), digest(own_network().split()[0]))
 
 
 class Withdraw(Tagged, tag=25):
