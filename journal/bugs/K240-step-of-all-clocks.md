@@ -11,7 +11,7 @@ meets a server, and when its date is set. If it runs as before, the new date rai
 
 **Test.** `tests/faults/test_snapshots.py`.
 
-**Cost.** One more message from each executor to each server. On every new link, as first tried, it took a flapping node's load to 1.12 times its share.
+**Cost.** With etcd, one more message from each executor to each server. In a fixed list they go with a link's first question. As a message of their own, they took a flapping node's load to 1.12 times its share.
 
 **What is left.** A node that was frozen with its clock for 5 s, or whose only callers are new machines with dates so far ahead. Both equal a
 snapshot, which must miss (`tests/known_bugs/test_store_node.py`).

@@ -318,13 +318,13 @@ class NativeClient:
         server, booted_s = self._told_clocks.get(self.node, (b"", 0.0))
         step_s = self._network.date() - self._network.clock() - booted_s
         if server != self.greeting.server or abs(step_s) > SUSPECT_S:
-            self._tell_clocks()
+            self.tell(self.clocks_to_tell())
 
-    def _tell_clocks(self) -> None:
+    def clocks_to_tell(self) -> Clocks:
         assert self.greeting
         clocks = Clocks.read(self._network)
         self._told_clocks[self.node] = self.greeting.server, clocks.unix_s - clocks.clock_s
-        self.tell(clocks)
+        return clocks
 
     def _tenure(self, task: Task) -> int:
         if self.node in task.tenures:
@@ -396,7 +396,7 @@ class NativeClient:
             assert self._link
             self._unprompted = True
             if answer.wants_clocks:
-                self._tell_clocks()
+                self.tell(self.clocks_to_tell())
             self.tell(Echo())
             self._link.flush()
         elif isinstance(answer, Busy):
@@ -441,10 +441,10 @@ class NativeClient:
         for attempt in self._attempts:
             attempt.abandon()
         self._attempts, self._link = [winner], link
-        self._keep_clocks_told()
         if self._guard:
             self._guard.opened(self, self.greeting.server)
         else:
+            self._keep_clocks_told()  # a guard's first question has them
             self.approve()
 
     def _pinged(self) -> None:

@@ -72,7 +72,8 @@ class NodeStates:
             then(answer.state)
 
         date, known = self._network.date(), self._retired_sum.to_bytes(ID_BYTES)
-        client.ask(lambda request_id: AskState(request_id, date, known, skip), answered)
+        clocks = client.clocks_to_tell()
+        client.ask(lambda request_id: AskState(request_id, date, known, skip, clocks), answered)
 
     def _read(self, client: NativeClient, asked_s: float, tries: int, state: State) -> None:
         reading = Reading(asked_s, state.clock_s, self._network.clock())

@@ -308,6 +308,8 @@ class Session:
             raise ProtocolError("one side uses a map in etcd, and the other a fixed list")
         match request:
             case AskState():
+                if request.clocks:
+                    self.dates.hear_clocks(request.clocks)
                 self.dates.hear(request.unix_s)
                 self.answer(Answer(request.id, state=node.state(request)))
             case Retired():

@@ -341,6 +341,7 @@ class AskState(Tagged, tag=30):
     unix_s: Time  # the executor's date
     retired_sum: Id = bytes(ID_BYTES)  # as in `State`, of the generations that it knows
     skip: Annotated[int, Meta(ge=0, le=1 << 32)] = 0
+    clocks: Clocks | None = None  # in place of a message of their own
 
 
 class State(Plain):
