@@ -28,6 +28,7 @@ from kvpact.chains import PLACES
 from kvpact.identity import ID_BYTES
 from kvpact.sizes import MAX_KEYS
 from kvpact.timing import HEARTBEAT_S, OVERDUE_S, SUSPECT_S
+from kvpact.wire.clocks import read_clocks
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
     MAX_BATCH_BLOCKS,
@@ -322,7 +323,7 @@ class NativeClient:
 
     def clocks_to_tell(self) -> Clocks:
         assert self.greeting
-        clocks = Clocks.read(self._network)
+        clocks = read_clocks(self._network)
         self._told_clocks[self.node] = self.greeting.server, clocks.unix_s - clocks.clock_s
         return clocks
 

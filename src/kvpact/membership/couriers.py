@@ -6,8 +6,9 @@ from collections.abc import Callable
 from msgspec import msgpack, structs
 
 from kvpact.membership.timing import PIECE_S
+from kvpact.wire.clocks import read_clocks
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
-from kvpact.wire.store_messages import PIECE_BYTES, PURPOSE, AskCopies, Clocks, Copies, Echo
+from kvpact.wire.store_messages import PIECE_BYTES, PURPOSE, AskCopies, Copies, Echo
 from kvpact.wire.tcp import TcpNetwork
 
 Done = Callable[[Copies | Refusal], None]
@@ -65,7 +66,7 @@ class _Call:
     def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
         if isinstance(answer := _decode(message), Echo):
             if self._link:  # a giver sends one only for the clocks
-                self._link.send(msgpack.encode(Clocks.read(self._network)))
+                self._link.send(msgpack.encode(read_clocks(self._network)))
                 self._link.send(msgpack.encode(Echo()))
             return
         if (done := self._done) is None:

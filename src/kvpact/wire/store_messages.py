@@ -4,11 +4,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, msgpack
 
-from kvpact.identity import ID_BYTES, digest
+from kvpact.identity import ID_BYTES
 from kvpact.layout_parts import MAX_PACKED_BYTES
-from kvpact.linux import own_network
 from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
-from kvpact.wire.links import Network
 
 PURPOSE = "store node"
 OF_ANOTHER_STORE = "it belongs to another store"
@@ -183,10 +181,6 @@ class Clocks(Tagged, tag=50):
     unix_s: Time
     clock_s: Time  # since its machine booted
     machine: Id  # names that boot
-
-    @classmethod
-    def read(cls, network: Network) -> "Clocks":
-        return cls(network.date(), network.clock(), digest(own_network().split()[0]))
 
 
 class Withdraw(Tagged, tag=25):
