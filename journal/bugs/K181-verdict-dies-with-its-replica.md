@@ -47,7 +47,9 @@ tells the nodes that it has ended without the verdict, and a node aborts the wri
 
 It costs one more message in the protocol, and a courier for a rank that ends with an offload in doubt. The write stays in doubt on Valkey, where this is
 not built, and if the node restarts between two ranks' words, since it keeps them only in memory. So it does while one of the ranks lives on
-after others have ended, since only couriers tell the node. All three could be fixed, and none has been tried. The last two have tests that are expected to fail.
+after others have ended, since only couriers tell the node. All three could be fixed, and none has been tried. An independent test showed the last two on real processes.
+A living rank could abstain as soon as it reports `undecided`, and the node could keep `Staging.abstained` in its directory. Each has a test that is expected to fail,
+in `tests/simulated/test_verdict_delivery.py` and `tests/valkey/test_last_verdicts_on_valkey.py`.
 
 ## A successor that does not know the node
 

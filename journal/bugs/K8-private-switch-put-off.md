@@ -32,7 +32,15 @@ The obstacle and the log name that call. More miscounts of the kind are fixed:
 **Cost.** After a rank restarts, a private replica has no cache until its caller passes `same_weights=True`. A plain switch used to do,
 as the contract said. The tokens between ranks have other fields. The adapters and the load generator name their weights, and are not affected.
 
-**What is left.** Two things that only the caller knows, and that the manual asks of it.
+**Still open, and fixable.** An independent test of the fixes mixed weights in three more ways. No fix has been tried. Each has a test in
+`tests/client/test_private_switches.py` that is expected to fail.
+
+- After a restart, the peers' word makes a base with the new rank's opening pledge. If that rank then gives the word too, it makes a fresh pledge, which stays
+  open until it has a call or an update. On an idle replica it brings in the next rank that restarts, whatever its weights.
+- A rank leaves a given name, and restarts under it before its peers have left it. `PrivateNames._openings` follows the new opening, so it is no newcomer.
+- It restarts after they have left it, and their executors are replaced. `_openings` dies with them, and would have to be kept by the rank.
+
+**What is left beyond that.** Two things that only the caller knows, and that the manual asks of it.
 
 - A plain switch that stands for no update, under a name that has been used, makes the very calls of an update. It is counted, so the replica refuses work, and the next
   update can mix weights. The test is expected to fail.

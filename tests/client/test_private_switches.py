@@ -2,6 +2,11 @@
 
 import asyncio
 import itertools
+import os
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import patch
 
 import pytest
@@ -259,3 +264,77 @@ def test_a_restarted_rank_that_was_vouched_for_is_waited_for_at_the_next_update(
     assert not stores(replica)
     switch(replica, 1 - first)
     assert stores(replica)
+
+
+def restart(replica, rank):
+    replica.ranks[rank].close()
+    replica.ranks[rank] = replica.open_rank(rank)
+    replica.wait_ready()
+
+
+def vouch_with_a_call_in_between(replica):
+    *quick, slow = range(len(replica.ranks))
+    switch(replica, *quick, same_weights=True)
+    replica.ranks[0].lookup(next(replica.ids), [b"key"])
+    switch(replica, slow, same_weights=True)
+
+
+@pytest.mark.parametrize("before", ["opening", "a restart", "a call between the words"])
+@pytest.mark.parametrize("slow", [0, -1])
+@pytest.mark.parametrize("ranks", [2, 4])
+def test_the_word_on_every_rank_and_a_barrier_make_a_name_though_a_rank_lags(
+    cluster, ranks, slow, before
+):
+    replica, barrier = cluster.replica(ranks, generation=None), threading.Barrier(ranks)
+    if before != "opening":
+        assert stores(replica)
+        restart(replica, ranks - 1)
+    if before == "a call between the words":
+        vouch_with_a_call_in_between(replica)
+
+    def as_in_the_manual(executor, op_id):
+        barrier.wait(30)
+        time.sleep(0.05 * (executor is replica.ranks[slow]))
+        executor.switch_generation(None, same_weights=True)
+        barrier.wait(30)
+        return executor.offload(op_id, [b"key"], [0]).result(10).ok[0]
+
+    with ThreadPoolExecutor(ranks) as threads:
+        for _ in range(2):
+            assert all(threads.map(as_in_the_manual, replica.ranks, [next(replica.ids)] * ranks))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: the call spends the tokens")
+def test_the_word_on_every_rank_needs_no_barrier(cluster):
+    replica = cluster.replica(2, generation=None)
+    restart(replica, 1)
+    vouch_with_a_call_in_between(replica)
+    assert stores(replica)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K8: the last pledge stays open")
+def test_the_word_for_one_restart_does_not_bring_in_the_next(cluster):
+    replica = cluster.replica(2, generation=None)
+    stores(replica)
+    restart(replica, 1)
+    switch(replica, 0, 1, same_weights=True)
+    switch(replica, 0)  # to new weights, with which it restarts
+    restart(replica, 0)
+    assert not stores(replica)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K8: no executor sees a newcomer")
+@pytest.mark.parametrize("peer", ["has yet to leave the name", "loses its executor"])
+def test_a_rank_that_restarts_under_a_name_which_it_has_left_always_needs_the_word(cluster, peer):
+    replica = cluster.replica(2, generation="g1")
+    if peer == "loses its executor":
+        switch(replica, 1, 0)
+        restart(replica, 1)
+        os.kill(replica.ranks[0].stats().executor_pid, signal.SIGKILL)
+        eventually(lambda: replica.ranks[0].stats().executor_restarts)
+    else:
+        switch(replica, 1)
+        restart(replica, 1)
+        switch(replica, 0)
+    switch(replica.wait_ready(), 1)  # the second update, which rank 0 has yet to load
+    assert not stores(replica.wait_ready())

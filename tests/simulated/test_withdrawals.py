@@ -103,3 +103,36 @@ def test_a_repeat_on_every_rank_changes_nothing_though_each_closes_at_the_error(
             clock.run(clock.now + 0.02)
         clock.run(clock.now + 3)
         assert world.finish(world.start(reader, Kind.RELOAD, KEYS)).ok
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K280: it cannot ask its peers")
+def test_a_repeat_on_every_rank_changes_nothing_though_an_executor_has_just_died():
+    with running(clock := Clock(0), Setup(ranks=2, replicas=2)) as world:
+        world.wait_healthy()
+        writer, reader = world.replicas
+        offload = world.store_plain(writer, KEYS)
+        Faults(world).crash_executor_now(writer.ranks[1], 0)
+        clock.run(clock.now + 0.005)
+        for rank in writer.ranks:
+            rank.repeat(offload)
+        clock.run(clock.now + 3)
+        assert world.finish(world.start(reader, Kind.RELOAD, KEYS)).ok
+
+
+@pytest.mark.parametrize(
+    "replaced",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="K282: counts die"))],
+)
+def test_repeats_on_every_rank_change_nothing_whatever_executor_counts_them(replaced):
+    with running(clock := Clock(0), Setup(ranks=2, replicas=2)) as world:
+        world.wait_healthy()
+        writer, reader = world.replicas
+        offload = world.store_plain(writer, KEYS)
+        for kill in (replaced, False):
+            for rank in writer.ranks:
+                rank.repeat(offload)
+            clock.run(clock.now + 2)
+            if kill:
+                Faults(world).crash_executor_now(writer.ranks[1], 0)
+            clock.run(clock.now + 3)
+        assert world.finish(world.start(reader, Kind.RELOAD, KEYS)).ok

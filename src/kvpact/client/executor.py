@@ -518,11 +518,13 @@ class Executor:
             if self._generations.unvouched:
                 return (
                     "once all ranks hold the same weights, a new private generation waits for "
-                    f"switch_generation(None, same_weights=True) on rank {ranks}"
+                    f"switch_generation(None, same_weights=True) on rank {ranks}. If every rank "
+                    "makes that call, submit nothing until all have returned from it"
                 )
             return (
                 f"a new private generation waits for switch_generation(None) on rank {ranks}. If "
-                "all hold the same weights already, pass same_weights=True on every rank instead"
+                "all hold the same weights already, pass same_weights=True on every rank instead, "
+                "and submit nothing until all have returned"
             )
         return (self._readiness().obstacle or pressure) if pressure else ""
 

@@ -1,0 +1,37 @@
+"""What a replica that ends without a verdict leaves on the server."""
+
+import os
+import re
+import signal
+
+import pytest
+from cluster import eventually
+
+pytestmark = [pytest.mark.valkey, pytest.mark.slow]
+
+KEYS, SLICE_BYTES = [b"key"], 1 << 18
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K181: no rank can abstain on Valkey")
+def test_ranks_that_all_close_undecided_hide_no_stored_write(cluster, start):
+    store = start()
+    options = {"store": store.url, "slice_bytes": SLICE_BYTES, "peer_timeout_s": 60}
+    writer, reader = cluster.replica(2, **options), cluster.replica(2, **options)
+    reader.run("offload", KEYS, [0])
+
+    def received():
+        return int(re.search(rb"total_net_input_bytes:(\d+)", store[0].ask("INFO", "stats"))[1])
+
+    def send_slice(executor):
+        before, call = received(), executor.offload(1, KEYS, [0])
+        eventually(lambda: received() > before + SLICE_BYTES)
+        return call
+
+    leader, follower = writer.ranks
+    call = send_slice(leader)
+    os.kill(leader.stats().executor_pid, signal.SIGSTOP)  # `close` ends it
+    send_slice(follower)
+    writer.close()
+    if not call.result().undecided:
+        pytest.fail("the scene could not be set")
+    assert eventually(lambda: reader.run("reload", KEYS, [1]).ok[0])
