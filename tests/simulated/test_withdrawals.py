@@ -119,10 +119,7 @@ def test_a_repeat_on_every_rank_changes_nothing_though_an_executor_has_just_died
         assert world.finish(world.start(reader, Kind.RELOAD, KEYS)).ok
 
 
-@pytest.mark.parametrize(
-    "replaced",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="K282: counts die"))],
-)
+@pytest.mark.parametrize("replaced", [False, True])
 def test_repeats_on_every_rank_change_nothing_whatever_executor_counts_them(replaced):
     with running(clock := Clock(0), Setup(ranks=2, replicas=2)) as world:
         world.wait_healthy()

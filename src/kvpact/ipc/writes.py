@@ -1,5 +1,5 @@
-"""Which write each of a rank's latest offloads made. It is in shared memory, and outlives any
-executor process. It has one user at a time."""
+"""Which write each of a rank's latest offloads made, and how often the call was repeated. It is in
+shared memory, and outlives any executor process. It has one user at a time."""
 
 from typing import NamedTuple
 
@@ -8,7 +8,8 @@ from kvpact.identity import ID_BYTES
 MAX_WRITES = 1 << 15  # twice the names that a scheduler remembers
 _WORD_BYTES = 8
 _ATTEMPTS_BYTES = MAX_WRITES * ID_BYTES
-WRITES_BYTES = _WORD_BYTES + 3 * _ATTEMPTS_BYTES
+_REPEATS_AT = _WORD_BYTES + 3 * _ATTEMPTS_BYTES
+WRITES_BYTES = _REPEATS_AT + MAX_WRITES * _WORD_BYTES
 _NONE = bytes(ID_BYTES)
 
 
@@ -22,7 +23,8 @@ class Writes:
         """`memory` is all zeroes, or as an earlier user left it."""
         self._count = memory[:_WORD_BYTES].cast("Q")
         self._attempts = memory[_WORD_BYTES:][:_ATTEMPTS_BYTES]
-        self._writes = memory[_WORD_BYTES + _ATTEMPTS_BYTES :]
+        self._writes = memory[_WORD_BYTES + _ATTEMPTS_BYTES : _REPEATS_AT]
+        self._repeats = memory[_REPEATS_AT:WRITES_BYTES].cast("Q")
 
     def add(self, attempt: bytes, write: Write) -> int:
         """In place of the oldest. Returns a number for `forget`."""
@@ -30,8 +32,14 @@ class Writes:
         at = number % MAX_WRITES * ID_BYTES
         self._attempts[at : at + ID_BYTES] = attempt
         self._writes[2 * at : 2 * (at + ID_BYTES)] = write.tag + write.scope
+        self._repeats[number % MAX_WRITES] = 0
         self._count[0] = number + 1
         return number
+
+    def count_repeat(self, number: int) -> int:
+        """Returns how many there have been. `number` is fresh from `latest`."""
+        self._repeats[number % MAX_WRITES] += 1
+        return self._repeats[number % MAX_WRITES]
 
     def forget(self, number: int) -> None:
         if self._count[0] - number <= MAX_WRITES:

@@ -8,7 +8,6 @@ two attempts, and are withdrawn. Until that is settled this rank reloads none of
 The withdrawal is prepared before the ranks are asked, so it takes place if this executor dies.
 """
 
-from collections import OrderedDict
 from collections.abc import Callable
 from itertools import accumulate, pairwise
 
@@ -24,7 +23,6 @@ from kvpact.ipc.records import LOOKUP, RELOAD, Submit
 from kvpact.ipc.writes import Write, Writes
 from kvpact.timing import PEER_TIMEOUT_S
 
-MAX_COUNTED = 16384  # attempts; counts that ranks forget at different times cost a miss
 MAX_OPEN = 256  # beyond that, blocks are withdrawn without asking
 
 _encode = msgpack.Encoder().encode
@@ -50,7 +48,6 @@ class Repeats:
         self._verdicts = verdicts
         self._resume = resume
         self._unended: dict[int, int] = {}  # the numbers of open offloads' writes, by handle
-        self._counts: OrderedDict[bytes, int] = OrderedDict()  # of repeats, by attempt
         self._held: dict[int, None] = {}  # reloads
 
     def begun(self, handle: int, offload: Submit, write: Write) -> None:
@@ -71,12 +68,12 @@ class Repeats:
 
     def add(self, handle: int, call: Submit, now: float) -> None:
         attempt = _attempt(call)
-        count = self._counts[attempt] = self._counts.pop(attempt, 0) + 1
-        if len(self._counts) > MAX_COUNTED:
-            self._counts.popitem(last=False)
+        first = self._writes.latest(attempt)
+        # A rank that has made no write cannot vouch for one, so it asks what no writer does.
+        count = self._writes.count_repeat(first[0]) if first else 0
         # All ranks must repeat it equally often, so each repeat is a question of its own.
         repeat = self.open[handle] = _Repeat(xxh3_128_digest(attempt, count), set(), now)
-        if first := self._writes.latest(attempt):
+        if first:
             repeat.keys, (repeat.number, (repeat.tag, scope)) = _keys(call), first
             ids = block_ids(scope, call.lengths, call.keys, call.pieces)
             self._verdicts.prepare_withdrawal(repeat.tag, ids, placed=bool(call.pieces))
