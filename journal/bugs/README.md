@@ -2,7 +2,7 @@
 
 One file for each bug that has been worked on: who found it, how it showed, its cause, its fix, its test and what
 the fix cost. *Open* means that some or all of it is among the [known issues](../../README.md#known-issues).
-The ids have gaps, and 338 is the next free one.
+The ids have gaps.
 
 | Id | State | Bug |
 |---|---|---|
@@ -238,19 +238,21 @@ The ids have gaps, and 338 is the next free one.
 | [K230](K230-retire-and-a-half-moved-slot.md) | Fixed | `retire` failed on a Valkey server that was importing a slot |
 | [K231](K231-slot-moved-twice.md) | Fixed | A Valkey slot that moved on before it was taken lost its blocks |
 | [K232](K232-upgrade-after-old-replication.md) | Fixed | An upgrade emptied and refused a Valkey server that once had a replica |
-| [K233](K233-relabelling-fails-offloads.md) | Fixed | Relabelling Valkey's slots failed offloads as `rival_write` |
+| [K233](K233-relabelling-fails-offloads.md) | Open | Relabelling Valkey's slots failed offloads as `rival_write` |
 | [K234](K234-stopped-unit-loses-blocks.md) | Fixed | A graceful stop of a replica's unit loses blocks that others stored |
 | [K235](K235-copy-outlives-withdrawal.md) | Open | A copy of mixed blocks outlives their withdrawal |
 | [K236](K236-two-repeats-withdraw.md) | Fixed | Blocks are withdrawn although every rank repeats the call |
 | [K237](K237-label-waits-for-an-old-id.md) | Fixed | After a restart, a labelled offload waited for an id from before it |
 | [K238](K238-cancelled-switch-counted-twice.md) | Fixed | A cancelled private switch that is made again lets two sets of weights share a name |
 | [K239](K239-joint-close.md) | Fixed | Ranks that close together can wait 3 s, and report `undecided` |
-| [K240](K240-step-of-all-clocks.md) | Open | Plain keys miss after every caller's date has stepped forward by 5 s |
+| [K240](K240-step-of-all-clocks.md) | Open | Plain keys missed after every caller's date had stepped forward by 5 s |
 | [K241](K241-full-ledger-of-0.1.md) | Fixed | A full ledger of 0.1 opened with a fifth of its blocks gone |
 | [K260](K260-late-first-term-on-valkey.md) | Open | Plain keys on a lone Valkey server behind a name or a proxy begin after 12 s |
 | [K261](K261-swap-of-0-5.md) | Fixed | A swap of 0.5's library would have lost blocks and retirements |
 | [K270](K270-starved-node-taken-for-sick.md) | Open | A starved node is taken for sick in one simulated seed |
 | [K280](K280-repeat-then-close.md) | Open | Blocks are withdrawn although every rank repeats, if the ranks then close |
+| [K281](K281-word-without-a-barrier.md) | Open | `same_weights=True` on every rank leaves work refused if one rank lags |
+| [K282](K282-repeat-counts-die.md) | Fixed | After an executor's restart, a repeat on every rank withdraws a sound block |
 | [K300](K300-another-connector-answers-first.md) | Fixed | In a MultiConnector, a request could still defeat the clearing |
 | [K301](K301-plugin-files-not-counted.md) | Fixed | A plugin's kernels and linked folders were not in the fingerprint |
 | [K302](K302-polled-calls-and-unreadable-weights.md) | Fixed | Polled calls kept requests out if a weight could not be read |
