@@ -19,4 +19,8 @@ copies on four cores, all 120 runs of five passed, and the slowest took 784 us.
 **Cost.** None.
 
 **What is left cannot be fixed.** On a shared core the kernel may take the core away in the middle of any call. That
-test is expected to fail. A call of 4,096 keys that are not `bytes` has little margin: the worst of five took about 0.9 ms.
+test is expected to fail.
+
+**What is left could be fixed.** A call of 4,096 keys that are not `bytes` has no margin. On the same VM an hour later, such
+calls took 0.85 to 1.8 ms, with release 0.5 too, and the least of five was over 1 ms in two runs of four. So that test is
+expected to fail now and then, and the least of 200 stands beside it. Each such key is copied to a new object.
