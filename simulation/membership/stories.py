@@ -195,10 +195,10 @@ def restore(world):
     _require_service(world, "the store did not come back after a restore")
 
 
-def undone(world):
+def undone(world, drops_given=False):
     """One node lends ranges out and regains them while the others sleep. A restore undoes that,
     and the node returns only after the others have begun a new era."""
-    clock, world.drops_given = world.clock, False
+    clock, world.drops_given = world.clock, drops_given
     clock.run(FORMED_S)
     world.traffic(STORM_S + CALM_S, writes=True)
     clock.run(FORMED_S + 3)

@@ -79,7 +79,8 @@ def test_callers_whose_clocks_are_wrong_cost_the_others_no_block(scene):
     node, replica, _, _ = scene
     for ahead_s in (3, 3600, -60, 60, -20, 3600):
         call_from_ahead(node, ahead_s)
-        eventually(lambda: finds(replica, KEY))
+        time.sleep(1.1 * SUSPECT_S)
+        assert finds(replica, KEY)
         restart(node)
     assert finds(replica, OTHER)
 

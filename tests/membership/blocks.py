@@ -24,15 +24,20 @@ def hits(replica, label):
 
 
 def settled_hits(replica, label, timeout_s=15):
-    """The count once every node answers every rank. A lookup needs only one rank's links."""
+    """The count once every node answers every rank. A lookup needs only one rank's links.
+    Only a block whose node was unhealthy gets another try."""
+    answers = {}
 
     def settled():
         if set(replica.run("lookup", KEYS).reasons) <= {None, Reason.ABSENT}:
             done = _reload(replica, label)
-            return Reason.NODE_UNHEALTHY not in done.reasons and [sum(done.ok)]
-        return None
+            for slot in SLOTS:
+                if done.reasons[slot] != Reason.NODE_UNHEALTHY:
+                    answers.setdefault(slot, done.ok[slot])
+        return len(answers) == len(SLOTS)
 
-    return eventually(settled, timeout_s)[0]
+    eventually(settled, timeout_s)
+    return sum(answers.values())
 
 
 def _reload(replica, label):

@@ -83,8 +83,12 @@ def test_an_empty_node_begins_a_new_tenure_if_etcd_has_lost_the_map_that_it_inhe
             node.end()
 
 
-def test_a_node_whose_last_map_was_undone_brings_back_no_replaced_write():
-    assert all(simulate(seed, story=undone)["placed hit"] for seed in range(4))
+@pytest.mark.parametrize("drops_given", [False, True])
+def test_a_node_whose_last_map_was_undone_brings_back_no_replaced_write(drops_given):
+    def story(world):
+        undone(world, drops_given)
+
+    assert all(simulate(seed, story=story)["placed hit"] for seed in range(4))
 
 
 def test_a_drain_does_not_wait_for_a_node_whose_probation_never_ends():
