@@ -11,7 +11,7 @@ Changes that only follow an interface, or only add cases, are not listed.
 | A slow node, in `test_load.py` | Allowed to fail | **Restored:** all three cases pass. That is partly luck, and twelve seeds still fail as K29 |
 | `a_repeat_that_has_raised...` | An expected failure gave way to a test of the withdrawal | **Restored** as K1: it still fails, and the system is wrong |
 | `a_repeated_switch_makes_no_name...` | Dropped with the fix of K206 | It failed: weights could mix again. **Its author restored** the guard and the test |
-| The bench's own Valkey | Always has `?fixed-address` | The bench's five tests pass without. Sent back to its author |
+| The bench's own Valkey | Always has `?fixed-address` | The bench's five tests passed without. It was taken out, and came back: see below |
 | `kvpact check`: a lost node or verdict | Excused the whole call, or a match's whole request | **Narrowed** to that block, and a match that reaches it ([K65](bugs/K65-checkers-excuse-lost-blocks.md)) |
 | `kvpact check`: 10 s of faults | A node's kill joins the cuts around it | It may, as a dead node hears nothing. **Narrowed:** the 10 s count from the offload, and a cut from etcd is no part of them |
 | The planted control for reloads | Seed 0 under 1.02, to a mean of eight under 1 | The old test was wrong: seeds give 0.81 to 1.11. As strict. The real system's bound of 1.2 holds on three of those seeds, which K183's test shows |
@@ -52,5 +52,39 @@ Those above are not repeated.
 | `a_restarted_rank_is_waited_for...` | `no_plain_switch_brings_a_restarted_rank_in` | Stricter |
 | `a_stand_in_in_another_container...` | Three tests in `test_witness.py` | Yes. The old one fails: it demanded a loss though nothing was replaced |
 | `a_joining_node...misses`, `ranges_that_come_back...start_empty` | `...takes_only_its_share`, `...bring_their_latest_writes` | Stricter |
-| K3's lone server, K6's retirement, K151's full server | The parts that are left, and passing tests in `tests/valkey` | Not judged here |
-| `the_bug_is_gone`, with its scripts | The tests that each bug's entry names | Not compared one by one |
+| K3's lone server, K6's retirement, K151's full server | The parts that are left, and passing tests in `tests/valkey` | See below |
+| `the_bug_is_gone`, with its scripts | The tests that each bug's entry names | Not compared one by one. For 0.5's last script, see below |
+
+## Later changes, and Valkey
+
+A second review covers dbc1b08 to ce9a9ba, and `tests/valkey` since 0.5. Old forms were run on 87ac202. Later changes were only read.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_submit_of_the_most_keys...` | The least of 5 tries may fail (K31), and the least of 200 must pass | **Looser.** The old form was not tried |
+| `relabelling_many_full_slots...` | Allowed to fail (K233) | **Looser:** it cannot fail CI by an assertion. The old form was not tried |
+| The bench's own Valkey | Its ranks have `?fixed-address` again | **Looser.** Without it the fault test of one server fails (one run), as [K260](bugs/K260-late-first-term-on-valkey.md) foretells. Not restored |
+| `a_silent_connection_on_a_slow_link...` | A stall of 1.03 s, not 2 s | **Looser.** The old form fails, since [K317](bugs/K317-cut-rank-on-a-slow-link.md) ends the wait at 1.5 s. Not restored |
+| `callers_whose_clocks_are_wrong...` | The block had 15 s to come back, not 1.1 s | **Restored:** 9 runs of 9 pass |
+| `settled_hits` | Threw a whole reload away if a node was unhealthy, with any wrong hit or miss in it | **Narrowed:** each block's first answer counts. The tests that call it pass. The form with no retry, which failed 1 run in 16 for its author, was not tried |
+| The story `undone` | Givers keep their blocks | Needed: otherwise 20 seeds do not catch its planted bug. The old form passes 16 seeds, and is **restored** beside it |
+| `test_full_ring.py` | Large records fill the ring first | As strict: the ring is as full. The old form passed 3 runs of 3 |
+| The bench's `stop` of an executor | SIGKILL, as it now ignores SIGTERM | As strict: it still ends |
+| A plugin's files, a changed login, resharding, retirements, backups | More cases or assertions | As strict, or stricter |
+| The pin of Valkey's library | A new name | As strict: 0.5's library joined the earlier ones |
+| The model of migrations | May run for 600 s | Its steps and checks are the same |
+| K84's open test | Now under a user without `CONFIG` | The old form fails in its set-up, as the leaver no longer becomes a replica. `test_departures.py` demands the same hits |
+
+`test_simulation.py` does not run the scenario `repeats`. `tests/simulated/test_withdrawals.py` does, on 120 seeds.
+
+| Name that is gone | Replacement | As strict? |
+|---|---|---|
+| `a_full_server_that_evicts_nothing_can_be_upgraded` | `...is_upgraded_and_keeps_its_limit` | Stricter. The old one passes |
+| `a_lone_server_whose_address_returns_unseen...` | `a_server_whose_address_returns_unseen_keeps_only_its_placed_keys`, and K3's three open tests | Yes. The old one passes |
+| `a_retirement_outlasts_every_server_and_replica...` | `a_machine_remembers_a_retirement...`, and `...every_server_and_machine...` for K6 | Yes. The old one passes |
+| `a_node_that_dies_during_a_restart_of_all_of_etcd...` | `a_node_that_dies_while_etcd_is_away...` | Yes, with one more case. Still expected to fail |
+| `the_bug_is_gone`, whose last script was K24's | `test_unmapping.py` | The script could not fail CI. Not run |
+| `but_not_for_ever` | `but_one_that_is_cut_ends_in_time` | Stricter: 2 s, not 6 s |
+| `a_caller_whose_clock_is_far_ahead...` | `callers_whose_clocks_are_wrong...` | Yes, as restored. The old one passes |
+| `a_step_of_every_clocks_date...` | `a_date_far_ahead_loses_no_plain_key...` | Only renamed |
+| `an_upgrade_keeps_the_blocks_of_slots_that_moved...` | `slots_that_have_moved_or_are_moving_keep_their_blocks` | It must pass now, in three cases. It reads through the new library, not the old |
