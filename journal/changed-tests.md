@@ -88,3 +88,7 @@ A second review covers dbc1b08 to ce9a9ba, and `tests/valkey` since 0.5. Old for
 | `a_caller_whose_clock_is_far_ahead...` | `callers_whose_clocks_are_wrong...` | Yes, as restored. The old one passes |
 | `a_step_of_every_clocks_date...` | `a_date_far_ahead_loses_no_plain_key...` | Only renamed |
 | `an_upgrade_keeps_the_blocks_of_slots_that_moved...` | `slots_that_have_moved_or_are_moving_keep_their_blocks` | It must pass now, in three cases. It reads through the new library, not the old |
+
+That later review left out changes that only add lines to a test. One of those was read afterwards:
+`test_a_server_is_used_again_once_the_one_that_it_emptied_is_removed` turns replica migration back on, which keeps the
+fault that it is about.

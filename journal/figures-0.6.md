@@ -25,6 +25,28 @@ about 15% slower.
 | Offload p99, ms | 73, 90, 111 | 169, 124, 218 |
 | CPU, s a GB | 2.58, 2.66, 3.04 | 3.13, 3.17, 3.24 |
 
+A second set of runs has release 0.6's code (ce9a9ba), on another such VM.
+
+| Blocks a second; slices, and `--depth` | 0.3 | ce9a9ba |
+|---|---|---|
+| 2 MiB, 2 | 989, 1,062, 1,338 | 1,045, 1,076, 1,140 |
+| 64 KiB, 20 | 20,839, 21,235, 24,040 | 18,718, 18,755, 22,077 |
+| 4 KiB, 24 | 37,447, 36,526, 36,656 | 33,094, 32,521, 32,464 |
+| 4 KiB, 24, `--keys plain` | 24,786, 28,509, 29,762 | 14,386, 16,721, 17,866 |
+
+Small plain keys are about 40% slower. Which fix costs that was not traced.
+
+## Valkey
+
+`kvpact bench --valkey PROGRAM --store-nodes 3 --replicas 2 --slice-bytes 64KiB --rate 1000 --seconds 6`, with no warm-up
+run. The first run of 0.3 was the machine's first, and stored 95% with 7 violations. All others stored every block.
+
+| | 0.3 | ce9a9ba |
+|---|---|---|
+| Offload p50, ms | 674, 41, 44 | 57, 47, 50 |
+| Reload p99, ms | 1,561, 81, 112 | 433, 256, 104 |
+| CPU, s a GB | 10.8, 6.3, 6.4 | 7.6, 7.2, 7.3 |
+
 ## The replicas' links
 
 `kvpact bench` with the options of [the small rig](../docs/bench.md), `--capacity 2GiB`, `--seconds 20`, and

@@ -32,3 +32,7 @@ makes earlier plain keys miss for a round trip, or until another calls. With etc
 **What is left.** A snapshot that is under 5 s old: a caller's clock that is as far ahead gives the same dates, and must lose nothing. A
 hypervisor that sets the clock forward: that equals a pause. A caller that was put back too, or a clock that is wrong by about the time
 lost. A count of writes that each rank remembers would help only while that rank lives, and reads first.
+
+An independent test showed one more form, in three runs of three. After the restore, the first caller's date is 60 s
+behind and is then corrected. Its machine vouches for the new date, so the node suspects nothing, and serves all its
+replaced writes. That form has no test of its own.

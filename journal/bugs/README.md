@@ -275,3 +275,4 @@ The ids have gaps.
 | [K334](K334-upgraded-on-its-return.md) | Open | A lone Valkey server that is upgraded only when its address returns serves replaced writes |
 | [K336](K336-removed-server-is-silent.md) | Open | A removed Valkey server that is silent for a moment loses its moved blocks |
 | [K337](K337-limit-left-raised.md) | Open | A pause in the swap of a full Valkey server left `maxmemory` raised |
+| [K338](K338-move-during-a-suspicion.md) | Open | A join or drain just after all dates have stepped forward loses moved blocks |

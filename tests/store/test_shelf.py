@@ -184,3 +184,16 @@ def test_blocks_that_may_be_from_a_snapshot_are_not_given():
     giver.store(later := run_of(rng, 2), 100)
     list(copying(giver, taker))
     assert all(held(taker.index, later)) and not any(held(taker.index, earlier))
+
+
+@pytest.mark.xfail(reason="K338", strict=True, raises=AssertionError)
+def test_a_giver_calls_no_block_finished_while_its_suspicion_may_still_end():
+    giver, taker = Side(), Side()
+    giver.store(blocks := run_of(Random(0), 2), 100)
+    names = [name for some in giver.shelf.scan() for name in some]
+    giver.index.clock_s = giver.rewinds.suspected_s = 1e9
+    finished, _ = giver.shelf.read(names, 0)
+    giver.rewinds.suspected_s = 0
+    if piece := giver.shelf.read(names[finished:], 0)[1]:
+        taker.shelf.write(names[finished:], piece)
+    assert all(held(taker.index, blocks))
