@@ -28,6 +28,10 @@ as long, against promise 3. With that wait, `TCP_RTO_MAX_MS` at 1 s gave 9 of 10
 **Still open.** An overflowing queue can leave a connection silent for over 5 s. A cut one looks the same, and must end within 2 s. A second connection
 could tell them apart, if a transfer could go on there. That has not been tried.
 
+**A test was weakened, and is back.** When the wait was cut to 1.5 s, the test's stall was cut from 2 s to 1.03 s. The form with 2 s stands beside it
+again. It failed 3 runs of 3, and is expected to fail. For those 2 s it differs from the test of a cut only in the size of its slices, and that
+one must have failed by then.
+
 **Test.** `tests/faults/test_lost_packets.py`. `tests/known_bugs/test_under_load.py` has the run with 10% loss, which is expected to fail.
 
 **Cost.** While frames are slower than 3.2 MB/s, a cut between one rank and one node fails its operations after 1.5 s, not 0.8 s.

@@ -39,6 +39,14 @@ def test_a_silent_connection_on_a_slow_link_is_waited_for_while_peers_hear_the_n
     assert agreed(reload).ok[0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K36: it looks like a cut")
+def test_so_is_one_that_is_silent_for_two_seconds(slow_reload):
+    proxy, reload = slow_reload(3, stall=True)
+    time.sleep(2.5 * NODE_SILENCE_S)
+    proxy.release()
+    assert agreed(reload).ok[0]
+
+
 def test_but_one_that_is_cut_ends_in_time(slow_reload):
     _, reload = slow_reload(20, stall=True)
     assert agreed(reload, VERDICT_S).reasons == (Reason.NODE_UNHEALTHY,)
