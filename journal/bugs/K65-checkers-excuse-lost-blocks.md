@@ -29,7 +29,9 @@ A third pass, by an independent review, narrowed these in `kvpact check`:
   offload, with 2 s for a link to come back.
 - A cut from etcd counted as keeping a verdict from its node.
 
-Eviction is still judged for a whole call, and for a match its whole request: by block it would take a pass over all blocks for each node.
+A fourth pass narrowed two more. An eviction excused every block of a call that had one on that node, and now only that block.
+One rank's fault of 10 s counted as its replica's, though every rank tells the node; now it takes half of them.
+A join or drain still excuses too much: [K339](K339-a-move-excuses-misses-for-good.md).
 
 Two excuses stay, because promise 7 states them: it covers no call with a deadline, and no load above 90% of
 what the cores carry.

@@ -76,7 +76,9 @@ class Story:
         for key in keys:
             self.add(who, Table.KEYS, op, key, 1)
         if "node" in more:
-            self.add(who, Table.PLACES, op, len(keys), 3 + 2 * more["node"], more["node"] + 1)
+            nodes = more["node"] if isinstance(more["node"], list) else [more["node"]]
+            for node in nodes:
+                self.add(who, Table.PLACES, op, len(keys) // len(nodes), 3 + 2 * node, node + 1)
         elif "place" in more:
             self.add(who, Table.PLACES, op, len(keys), more["place"])
         wanted = more.get("wanted", (0, 0 if kind == t.OFFLOAD else len(keys)))

@@ -48,7 +48,11 @@ def test_only_a_node_without_a_data_directory_may_lose_blocks_as_it_ends(story, 
 
 @pytest.mark.parametrize(
     "fault",
-    ["9 pause node:0 for=11", "9 pause rank:0.1 for=11", "9 restart rank:0.0; 9 restart rank:0.1"],
+    [
+        "9 pause node:0 for=11",
+        "9 pause rank:0.1 for=11; 9 pause rank:0.2 for=11",
+        "9 restart rank:0.0; 9 restart rank:0.1",
+    ],
 )
 @pytest.mark.parametrize("rewritten", [True, False])
 def test_a_lost_verdict_excuses_only_the_blocks_that_it_was_about(story, fault, rewritten):
@@ -67,6 +71,10 @@ def test_a_lost_verdict_excuses_only_the_blocks_that_it_was_about(story, fault, 
         ("9 kill node:0 for=5; 14.5 partition node:0 for=6", 14.2, False),
         ("9 pause node:0 for=11", 19, False),
         ("9 isolate replica:0 for=11", 8.9, False),
+        ("9 pause rank:0.1 for=11", 8.9, False),
+        ("9 pause scheduler:0.1 for=11; 9 pause executor:0.1 for=11", 8.9, False),
+        ("9 pause rank:0.1 for=6; 15 pause rank:0.2 for=6", 8.9, False),
+        ("9 pause rank:0.0 for=11; 11 partition node:0 for=9", 8.9, True),
     ],
 )
 def test_only_a_verdict_that_was_kept_from_its_node_for_10_s_excuses_a_miss(
@@ -103,3 +111,37 @@ def test_a_loss_excuses_no_match_that_ends_before_the_lost_block(story, lost, hi
     for node in range(2):
         story.node(59, node=node)
     assert story.broken() == (set() if excused else {"unmatched"})
+
+
+@pytest.mark.parametrize(("missed", "excused"), [(1, False), (2, True)])
+def test_an_eviction_excuses_no_block_of_the_same_call_on_another_node(story, missed, excused):
+    two_blocks_with_the_second_on_a_node_that_evicts(story)
+    story.reload(50, [missed], node=missed - 1)
+    assert story.broken() == (set() if excused else {"unreadable"})
+
+
+@pytest.mark.parametrize(("hits", "excused"), [(0, False), (1, True)])
+def test_an_eviction_excuses_no_match_that_ends_before_that_nodes_block(story, hits, excused):
+    two_blocks_with_the_second_on_a_node_that_evicts(story)
+    story.match(50, [1, 2], hits)
+    assert story.broken() == (set() if excused else {"unmatched"})
+
+
+def two_blocks_with_the_second_on_a_node_that_evicts(story):
+    story.change_plan(store_nodes=2)
+    story.offload(1, [1, 2], node=[0, 1])
+    for node in range(2):
+        story.node(0, node=node)
+        story.node(40, node=node, evicted=100 * node, slices_in=3000)
+        story.node(59, node=node, evicted=100 * node, slices_in=3000)
+
+
+@pytest.mark.xfail(reason="K339", strict=True)
+def test_a_join_excuses_no_miss_once_its_copies_must_have_come(story):
+    story.change_plan(store_nodes=2, etcd_members=3)
+    story.fault("5 join node:1")
+    story.offload(1, [1])
+    story.reload(55, [1])
+    for node in range(2):
+        story.node(59, node=node)
+    assert story.broken() == {"unreadable"}

@@ -56,12 +56,14 @@ def unlost_until_us(
     return until_us
 
 
-def unevicted_until_us(history: History, written_us: Array, uses: Callable[[int], Array]) -> Array:
-    """For operations that began at these times. `uses(node)` marks those that need a node."""
+def unevicted_until_us(
+    history: History, written_us: Array, rests_on: Callable[[int], Array]
+) -> Array:
+    """The same for evictions."""
     until_us = np.full(len(written_us), NEVER_US)
     for node in range(history.plan.store_nodes):
         if node not in history.plan.late_nodes() or node in history.nodes["node"]:
-            own = uses(node)
+            own = rests_on(node)
             unevicted_us = _unevicted_on(history, node, written_us[own])
             until_us[own] = np.minimum(until_us[own], unevicted_us)
     return until_us
@@ -111,12 +113,24 @@ def _losses(history: History) -> Iterator[_Loss]:
     for replica, own in in_replicas.items():
         for begin_s, end_s in _without_majority(own, plan.ranks):
             yield _Loss(begin_s, end_s, None, replica, (begin_s - SETTLE_S, end_s))
+        held = list(_verdicts_held(own, plan.ranks))
         for node, of_node in on_nodes.items():
-            for begin_s, end_s in joined((f.at_s, f.until_s) for f in own + of_node):
+            for begin_s, end_s in joined(held + [(f.at_s, f.until_s) for f in of_node]):
                 if end_s - begin_s >= VERDICT_WAIT_S:
                     # The verdict of an offload that begins later is held up for less.
                     offloads = begin_s - SETTLE_S, end_s + SETTLE_S - VERDICT_WAIT_S
                     yield _Loss(begin_s, end_s + SETTLE_S, node, replica, offloads)
+
+
+def _verdicts_held(faults: list[Fault], ranks: int) -> Iterator[Span]:
+    """Every rank tells the node. So only faults on half of them hold a verdict up for longer than
+    the others take to notice."""
+    half = math.ceil(ranks / 2)
+    out_until_s = [-math.inf] * ranks
+    for fault in sorted(faults, key=lambda fault: fault.at_s):
+        out_until_s[fault.rank] = max(out_until_s[fault.rank], fault.until_s)
+        noticed_s = min(fault.until_s, fault.at_s + SETTLE_S)
+        yield fault.at_s, max(noticed_s, sorted(out_until_s)[-half])
 
 
 def _without_majority(faults: list[Fault], ranks: int) -> Iterator[Span]:

@@ -63,19 +63,18 @@ class _Rules:
             chosen: Array = (reach.or_after(blocks) if needs == "its prefix" else blocks)[stored.at]
             return chosen
 
-        def uses(node: int) -> Array:
-            using = reach.request_uses(node) if needs == "its prefix" else reach.uses(node)
-            return using | (needs == "any node")
+        def rests_on(node: int) -> Array:
+            return of_stored(reach.on_node(node)) | (needs == "any node")
 
         # From when it was due, since a write under placed keys rests on its request's match.
-        due_us = self._outcomes.operations["due_us"] - self._skew_us
+        due_us = self._outcomes.operations["due_us"][operations] - self._skew_us
         until_us = unlost_until_us(
             self._history,
-            due_us[operations],
-            functools.cache(lambda node: of_stored(reach.on_node(node)) | (needs == "any node")),
+            due_us,
+            functools.cache(rests_on),
             lambda replica, span: of_stored(self._shares(replica, span)),
         )
-        until_us = until_us.clip(None, unevicted_until_us(self._history, due_us, uses)[operations])
+        until_us = until_us.clip(None, unevicted_until_us(self._history, due_us, rests_on))
         begin_us, end_us = self._window_us(asked)
         kept = Timeline(stored.key, stored["first_report_us"], until_us)
         promised: Array = kept.highest_before(asked.key, begin_us) >= end_us
