@@ -149,11 +149,14 @@ class Rank:
         if self._calls_before_switch:
             self._catch_up()
 
-    def vouch_if_asked(self):
+    def vouch(self):
         """For when all ranks hold the same weights."""
+        self._world.history.counts["vouches"] += 1
+        self._block(self._switch, True)
+
+    def vouch_if_asked(self):
         if self.up and "same_weights=True" in self.api.stats().obstacle:
-            self._world.history.counts["vouches"] += 1
-            self._block(self._switch, True)
+            self.vouch()
 
     def crash(self, down_s, silent=False):
         """With `silent` the machine goes, so no peer is told."""
@@ -179,15 +182,16 @@ class Rank:
             self._clock.after(0 if self._polling else lag_s, self._poll)
 
     def _boot(self):
-        """Start with no memory, and with the latest weights."""
+        """Start with no memory, and with the latest weights or the checkpoint."""
         setup, replica = self._setup, self.replica
         self.up, self.closing = True, False
         self._switches += 1
         self.calls = {}  # by submission
         self.rosters, self.in_epoch = [], False  # the epochs that its executors have been in
         self.slots = Slots(self._checks, setup.slots, setup.slice_sizes[self.shard], setup.split)
-        self._weights = self._latest_weights
-        self.names_held = {self._generation_name()}
+        checkpoint = setup.checkpoint if replica.private else None
+        self._weights = 0 if checkpoint else self._latest_weights
+        self.names_held = {checkpoint or self._generation_name()}
         self._blocked = self._poll_due = self._polling = False
         self._calls_before_switch = 0
         self._system = System(self, self._world.network, self._checks)
@@ -198,7 +202,7 @@ class Rank:
             ranks=replica.addresses,
             rank=self.index,
             namespace=NAMESPACE,
-            generation=self._generation_name(),
+            generation=checkpoint or self._generation_name(),
             max_queued_blocks=setup.max_queued_blocks,
             secret=b"simulated",
             shard=self.shard,

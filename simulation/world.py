@@ -43,6 +43,7 @@ class Setup:
     ranks: int = 2
     replicas: int = 1
     private_replicas: int = 0  # of those
+    checkpoint: str | None = None  # the name of weights 0, if their ranks always open with those
     nodes: int = 1
     durable: bool = False  # nodes keep their blocks across restarts
     capacity_blocks: int = 1000  # of each node

@@ -32,16 +32,32 @@ The obstacle and the log name that call. More miscounts of the kind are fixed:
 **Cost.** After a rank restarts, a private replica has no cache until its caller passes `same_weights=True`. A plain switch used to do,
 as the contract said. The tokens between ranks have other fields. The adapters and the load generator name their weights, and are not affected.
 
-**Still open, and fixable.** An independent test of the fixes mixed weights in three more ways. No fix has been tried. Each has a test in
-`tests/client/test_private_switches.py` that is expected to fail.
+## Three more ways, and one rule for them
 
-- After a restart, the peers' word makes a base with the new rank's opening pledge. If that rank then gives the word too, it makes a fresh pledge, which stays
-  open until it has a call or an update. On an idle replica it brings in the next rank that restarts, whatever its weights.
-- A rank leaves a given name, and restarts under it before its peers have left it. `PrivateNames._openings` follows the new opening, so it is no newcomer.
-- It restarts after they have left it, and their executors are replaced. `_openings` dies with them, and would have to be kept by the rank.
+An independent test of those fixes mixed weights again.
+
+- After a restart, the peers' word made a base with the new rank's opening pledge. If that rank then gave the word too, its fresh pledge stayed
+  open, and on an idle replica brought in the next rank that restarted.
+- A rank left a given name, and restarted under it before its peers had left it.
+- It restarted after they had left it, and their executors were replaced, which forgot that it was new.
+
+**Cause.** Neither a pledge nor a given name said *which* openings it was about. Two special rules stood in for that, in the executor's memory.
+
+**Fix.** Each rank has a *company*, in shared memory: the opening of each rank that was present when it last vouched, or else the first that it met
+after that, or after opening. A given name is a base only while all are in each other's company. Pledges make one only then, or if a rank has vouched in
+just that company. A rank that closes or dies tells its peers, so the word still covers a rank that has ended and is about to open. Both special rules are gone.
+
+**Test.** The three in `tests/client/test_private_switches.py` that had been expected to fail. `tests/simulated/test_private_updates.py` has each kind as a story,
+and mixes updates, restarts that miss one, words, lost executors and cuts at random: 4 of 600 such runs mixed weights before, and none does now.
+
+**Cost.** The word is needed in more cases, all of them after a restart, where the manual had asked for it.
+
+- A rank that restarted under a given name needs it before a private one forms. A test had demanded the opposite, and was replaced: an update that passes the
+  rank by while it is down, and reaches its peer late, makes just the calls of that test.
+- The word no longer covers a rank that ends after it. If a rank's machine dies, and its peers vouch before they have met its successor, that must vouch too.
 
 **What is left beyond that.** Two things that only the caller knows, and that the manual asks of it.
 
 - A plain switch that stands for no update, under a name that has been used, makes the very calls of an update. It is counted, so the replica refuses work, and the next
   update can mix weights. The test is expected to fail.
-- Ranks that open together, or just after their peers' word, are taken to hold the same weights.
+- Ranks that open together are taken to hold the same weights, and so is one that was down when its peers gave the word. The same calls come from ranks that do.

@@ -104,6 +104,11 @@ def test_a_plain_switch_that_stands_for_no_update_is_not_counted(cluster):
     assert not stores(replica)
 
 
+@pytest.mark.xfail(strict=True, reason="K8: they make the very calls of ranks with equal weights")
+def test_ranks_that_open_together_with_different_weights_share_no_name(cluster):
+    assert not stores(cluster.replica(2, generation=None))
+
+
 @pytest.mark.parametrize("step", ["cancel_all", "take_all"])
 def test_a_switch_that_raised_and_is_made_again_is_one_update(cluster, step):
     replica = cluster.replica(2, generation=None)
@@ -238,13 +243,26 @@ def test_a_rank_that_restarts_under_a_name_which_its_peers_have_left_needs_the_w
     assert stores(replica)
 
 
-def test_a_rank_that_restarts_under_the_current_name_needs_no_word_later(cluster):
+@pytest.mark.parametrize("vouched", [False, True])
+def test_a_rank_that_restarts_under_the_current_name_needs_the_word_for_a_private_one(
+    cluster, vouched
+):
+    """An update may have passed it by while it was down, and have yet to reach its peer."""
     replica = cluster.replica(2, generation="g1")
-    replica.ranks[1].close()
-    replica.ranks[1] = replica.open_rank(1)
-    assert stores(replica.wait_ready())
-    switch(replica, 0, 1)
+    restart(replica, 1)
     assert stores(replica)
+    switch(replica, 0, 1, same_weights=vouched)
+    assert stores(replica) == vouched
+
+
+def test_a_peers_word_does_not_make_a_restarted_ranks_count_from_a_name_good(cluster):
+    replica = cluster.replica(2, generation="g1")
+    switch(replica, 0, 0, 1, 1)
+    restart(replica, 1)
+    switch(replica, 1)  # to the weights of the second update
+    switch(replica, 0, same_weights=True)
+    switch(replica, 1)
+    assert not stores(replica)
 
 
 def test_ranks_may_switch_before_they_have_met(cluster):
@@ -312,7 +330,6 @@ def test_the_word_on_every_rank_needs_no_barrier(cluster):
     assert stores(replica)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K8: the last pledge stays open")
 def test_the_word_for_one_restart_does_not_bring_in_the_next(cluster):
     replica = cluster.replica(2, generation=None)
     stores(replica)
@@ -321,9 +338,11 @@ def test_the_word_for_one_restart_does_not_bring_in_the_next(cluster):
     switch(replica, 0)  # to new weights, with which it restarts
     restart(replica, 0)
     assert not stores(replica)
+    switch(replica, 1)
+    switch(replica, 0, 1, same_weights=True)
+    assert stores(replica)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K8: no executor sees a newcomer")
 @pytest.mark.parametrize("peer", ["has yet to leave the name", "loses its executor"])
 def test_a_rank_that_restarts_under_a_name_which_it_has_left_always_needs_the_word(cluster, peer):
     replica = cluster.replica(2, generation="g1")

@@ -37,3 +37,103 @@ def test_no_block_mixes_weights_however_far_ranks_are_apart(seed, restarts):
             rank.vouch_if_asked()
         world.wait_healthy()
         assert world.store_plain(replica, world.fresh_keys(1)).ok
+
+
+class Updates:
+    """A stream of updates, which each rank takes in its own time. One that is down misses some."""
+
+    def __init__(self, world):
+        self.world, self.clock = world, world.clock
+        [self.replica], self.faults = world.replicas, Faults(world)
+        self.faults.disarm()
+        self.taken = dict.fromkeys(self.replica.ranks, 0)
+        self.held = dict(self.taken)
+
+    def pause(self, seconds):
+        self.clock.run(self.clock.now + seconds)
+
+    def update(self, rank):
+        self.held[rank] = self.taken[rank] = self.taken[rank] + 1
+        rank.switch(self.held[rank])
+        self.pause(1)
+
+    def restart(self, rank):
+        """With its last weights, the next ones, or the checkpoint."""
+        if self.clock.chance(0.5):
+            rank.restart(0.1)
+        else:
+            rank.crash(0.1, silent=self.clock.chance(0.3))
+        self.pause(0.09)
+        if not rank.up and self.clock.chance(0.5):
+            self.taken[rank] += 1
+            rank.switch(self.taken[rank])
+        self.held[rank] = 0 if self.world.setup.checkpoint else self.taken[rank]
+        self.pause(4)
+
+    def lose_executor(self, rank):
+        self.faults.strike("crash_executor_now", rank, 0)
+        self.pause(self.clock.rng.choice((0.01, 2)))
+
+    def cut_off(self, rank):
+        self.faults.strike("partition", rank, 1.5)
+
+    def call(self, _=None):
+        keys = self.world.fresh_keys(1)
+        stored = self.world.store_plain(self.replica, keys).ok
+        self.world.finish(self.world.start(self.replica, Kind.RELOAD, keys))
+        return stored
+
+    def vouch(self, _=None, meanwhile=lambda: None):
+        """Every rank catches up, and then all vouch."""
+        latest = max(self.taken.values())
+        for rank in self.replica.ranks:
+            while self.taken[rank] < latest:
+                self.update(rank)
+        if set(self.held.values()) != {latest}:
+            for rank in self.replica.ranks:
+                self.update(rank)
+        for rank in self.clock.rng.sample(self.replica.ranks, self.replica.size):
+            rank.vouch()
+            self.pause(1)
+            meanwhile()
+
+
+@pytest.mark.parametrize("checkpoint", [None, "checkpoint"])
+@pytest.mark.parametrize("seed", [*range(24), 164, 214, 274, 280])
+def test_no_restart_mixes_weights_whatever_was_vouched_or_named_before(seed, checkpoint):
+    clock = Clock(seed)
+    with running(clock, Setup(2 + seed % 2, private_replicas=1, checkpoint=checkpoint)) as world:
+        world.wait_healthy()
+        stream = Updates(world)
+        steps = [stream.update, stream.restart, stream.vouch, stream.call]
+        steps += [stream.lose_executor, stream.cut_off]
+        for step in clock.rng.choices(steps, (4, 2, 1, 3, 1, 1), k=12):
+            step(clock.rng.choice(world.ranks))
+        stream.call()
+        stream.pause(4)
+        stream.vouch()
+        world.wait_healthy()
+        assert stream.call()
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize(
+    ("checkpoint", "story"),
+    [
+        (None, "call 0, restart 1, vouch 0, update 0, restart 0"),
+        (None, "call 0, restart 1, vouch 0, update 0, lose_executor 1, restart 0"),
+        (None, "call 0, restart 1, cut_off 0, vouch 0, update 0, restart 0"),
+        ("checkpoint", "update 1, restart 1, update 0, update 1"),
+        ("checkpoint", "update 1, update 0, restart 1, lose_executor 0, call 0, update 1"),
+    ],
+)
+def test_a_rank_that_restarts_an_update_ahead_is_not_taken_for_level(seed, checkpoint, story):
+    with running(Clock(seed), Setup(2, private_replicas=1, checkpoint=checkpoint)) as world:
+        world.wait_healthy()
+        stream = Updates(world)
+        for step, rank in map(str.split, story.split(", ")):
+            getattr(stream, step)(world.ranks[int(rank)])
+        stream.pause(4)
+        assert not stream.call()
+        stream.vouch()
+        assert stream.call()

@@ -12,6 +12,11 @@ pledges when it opens, and when `same_weights=True` gives the caller's word that
 weights. A pledge goes into one base only. So a rank that opens on its own has no base until its
 peers pledge again: nothing else says if its weights are from before their next switch, or after.
 
+Nor may a restarted rank count from a given name, or use a pledge that was not made for it. So a
+rank has a *company*: the opening of each rank that was present when it last vouched, or else the
+first that it met after that, or after opening. A given name is a base only while every rank is in
+the company of every other. Pledges make one only then, or if a rank has vouched in that company.
+
 A rank may be ahead only because it has repeated a switch, and the counts would then be level just
 when the weights differ. A caller shows that it takes the ranks to be level by making calls. So a
 rank that gets a call while all have switched, and it is behind, has gone *astray*: its count is not
@@ -36,8 +41,16 @@ from msgspec import msgpack, structs
 
 from kvpact.chains import VISIT_BYTES
 from kvpact.identity import ID_BYTES, digest, generation_id
-from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, SWITCHING, Channel
-from kvpact.ipc.records import Level, PrivateName, Token
+from kvpact.ipc.channel import (
+    COMPANY,
+    GENERATION_PRIVATE,
+    GENERATION_RETIRED,
+    PRESENT,
+    SWITCHING,
+    Channel,
+)
+from kvpact.ipc.records import Level, Openings, PrivateName, Token
+from kvpact.sizes import MAX_RANKS
 
 MAX_NAME_CHARS = 1024
 PLEDGE_BYTES = 8
@@ -174,10 +187,18 @@ class Generations:
         self._retry_is_due &= not (name or same_weights)
         token = structs.replace(self._token, own=own, visit=visit, level=level)
         token.vouched = same_weights and not name
+        if token.vouched:
+            token.vouches, token.present = token.vouches + 1, self._openings(PRESENT)
+            if level.counts_from_name and token.present != self._openings(COMPANY):
+                # Its count must not pass for one that a newcomer has from the same name.
+                token.level = structs.replace(level, base=(own,))
         # The caller's word shows that the ranks were level, as a call under their name would.
         if not token.vouched and (private := self._read_private()).vouched:
             token.spent = private.tokens
         self._enter(name, token)
+
+    def _openings(self, at: int) -> Openings:
+        return tuple(self._channel.words[at : at + MAX_RANKS])
 
     def _level(self) -> Level:
         self._read_private()

@@ -37,6 +37,7 @@ from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.operations.life import Operations
 from kvpact.executor.readiness import assess
 from kvpact.executor.replica.break_log import BreakLog
+from kvpact.executor.replica.company import Company
 from kvpact.executor.replica.health import SharedHealth
 from kvpact.executor.replica.peers import Greeting, Leaving, PeerMessage, Peers
 from kvpact.executor.replica.private_names import PrivateNames
@@ -147,9 +148,8 @@ class Service:
         self._undecided = Comparison(rank, size, self._verdicts, self._peers.send)
         self._roll_call = RollCall(rank, size, self._peers.send)
         self._announce(LoadNews())  # clear what a dead executor told the scheduler
-        self._names = PrivateNames(
-            rank, size, self._peers.send, self.scheduler.publish_private_name
-        )
+        company, publish = Company(self._words, size), self.scheduler.publish_private_name
+        self._names = PrivateNames(rank, size, company, self._peers.send, publish)
 
         def new_buffer(count: int) -> Slots:
             width = slots.slice_bytes
@@ -204,6 +204,7 @@ class Service:
         """The executor then ends as it does at a close."""
         if not self._abandoned:
             self._abandoned, self._stop_by_s = True, self._loop.now + GOSSIP_S
+            self._names.rank_ended()
             self._on_request(0, Cancel(None))
 
     def link_up(self, greeting: Greeting) -> None:
@@ -365,6 +366,7 @@ class Service:
             case Stop():
                 self.operations.repeats.stop_asking(inf)
                 self._stop_by_s = self._loop.now + NODE_SILENCE_S / 2
+                self._names.rank_ended()
                 self._peers.send(list(self._peers.links), Leaving())
                 self.member.leave(self._loop.now)
                 self._advance()

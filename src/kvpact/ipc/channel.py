@@ -6,7 +6,7 @@ from kvpact.ipc.bells import Bell
 from kvpact.ipc.records import DOWN
 from kvpact.ipc.ring import Cell, Ring
 from kvpact.ipc.writes import WRITES_BYTES
-from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
+from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS, MAX_RANKS
 
 # Words of 8 bytes. The executor's side writes these:
 REQUESTS_READ, STATE, HEARTBEAT_NS, APPLIED, EXECUTOR_PID, RESTARTS = range(6)
@@ -24,6 +24,10 @@ QUEUED = 16  # blocks, by kind
 REFUSALS = 24  # submits, by pressure
 OUTCOMES = 32  # blocks, by kind and then code
 CODES = 32
+# The executor's `Company`:
+PRESENT = 256  # by rank, the opening that it met last; 0 if none, or if that has said it has ended
+COMPANY = PRESENT + MAX_RANKS  # by rank
+COMPANY_OF_VOUCH = COMPANY + MAX_RANKS  # the `Token.vouches` that it goes with
 MAX_RECORD_BYTES = MAX_KEYS * (MAX_KEY_BYTES + 16)
 
 _WORDS_BYTES = 4 << 10

@@ -126,6 +126,9 @@ class Readiness(Struct):
 Pledges = tuple[bytes, ...]
 """One of every rank."""
 
+Openings = tuple[int, ...]
+"""Every rank's `Config.scheduler`, or 0 where that is not known."""
+
 
 class Level(Struct, array_like=True, frozen=True):
     """Which weights a rank holds, as far as its switches show. See `client/generations.py`."""
@@ -136,6 +139,11 @@ class Level(Struct, array_like=True, frozen=True):
     since_pledge: int = 0  # updates
     offered: bool = False  # the pledge may still make a new base
     astray: bool = False  # `updates` no longer says which weights it has
+
+    @property
+    def counts_from_name(self) -> bool:
+        """Or from its own pledge, in a replica of one."""
+        return len(self.base) == 1
 
     def joining(self, base: Pledges) -> "Level":
         """If its pledge has gone into that base."""
@@ -153,6 +161,8 @@ class Token(Struct, array_like=True):
     level: Level = Level()
     opening: int = 0  # its `Config.scheduler`
     vouched: bool = False  # its last switch said that all ranks hold the same weights
+    vouches: int = 0  # how many of its switches have said so
+    present: Openings = ()  # at the last of those
 
 
 class PrivateName(Struct, array_like=True):

@@ -9,8 +9,9 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct, msgpack, structs
 
+from kvpact.executor.replica.company import Company
 from kvpact.executor.replica.levels import behind, joined_by, new_base
-from kvpact.ipc.records import Level, Pledges, PrivateName, Token
+from kvpact.ipc.records import Level, Openings, Pledges, PrivateName, Token
 from kvpact.timing import SUSPECT_S
 
 RETELL_S = SUSPECT_S / 2
@@ -23,8 +24,8 @@ class TokenNews(Struct, array_like=True, tag=31):
     token: Token
     seen: bytes | None  # the receiver's token, as far as the sender knows it
     joined: Pledges = ()  # as in `PrivateName`
-    late: bool = False  # its pledge has met a rank that had a base without it, or was late
-    newcomers: tuple[int, ...] = ()  # the openings that have come since it left a given name
+    company: Openings = ()
+    ended: bool = False  # the sender's rank has, so a new opening may follow
 
 
 class PrivateNames:
@@ -32,6 +33,7 @@ class PrivateNames:
         self,
         rank: int,
         size: int,
+        company: Company,
         send: Callable[[Sequence[int], TokenNews], None],
         publish: Callable[[bytes], None],
     ) -> None:
@@ -42,30 +44,24 @@ class PrivateNames:
         self._publish = publish
         self._news: dict[int, TokenNews] = {}  # each linked peer's last
         self._joined: Pledges = ()
-        self._late_pledge: bytes | None = None
-        self._openings: dict[int, int] = {}  # each peer's, when this rank last had a given name
+        self._company = company
+        self._ended = False
         self._warned = False
         self._published: PrivateName | None = None
         self._retell_s = 0.0
         self._named_s = 0.0  # when this rank last had a given name
 
-    @property
-    def _is_late(self) -> bool:
-        return self._late_pledge == self.token.level.pledge
-
-    @property
-    def _newcomers(self) -> tuple[int, ...]:
-        openings = {peer: news.token.opening for peer, news in self._news.items()}
-        return tuple(new for peer, new in openings.items() if new != self._openings.get(peer, new))
-
     def own_changed(self, token: Token) -> None:
-        if token.level.base != self.token.level.base:  # a name may have come and gone unseen
-            self._openings.clear()
         if token != self.token:
             self.token = token
+            self._company.met(self._rank, token.opening)
+            self._company.follow(token)
             self._update()
-            for peer in range(self._size):
-                self.tell(peer)
+            self._tell_all()
+
+    def rank_ended(self) -> None:
+        self._ended = True
+        self._tell_all()
 
     def tick(self, now: float) -> float | None:
         """Tokens use links that carry nothing else, and that TCP would retry ever more slowly after
@@ -82,64 +78,59 @@ class PrivateNames:
 
     def tell(self, peer: int) -> None:
         news = self._news.get(peer)
-        self._send(
-            (peer,),
-            TokenNews(
-                self.token,
-                news.token.own if news else None,
-                self._joined,
-                self._is_late,
-                self._newcomers,
-            ),
-        )
+        seen, company = news.token.own if news else None, self._company.openings
+        self._send((peer,), TokenNews(self.token, seen, self._joined, company, self._ended))
 
     def receive(self, peer: int, news: TokenNews) -> None:
         last, self._news[peer] = self._news.get(peer), news
+        company = self._company.openings
+        self._company.met(peer, 0 if news.ended else news.token.opening)
         self._update()  # first, so that a rank whose switch has returned finds its peers ready
-        if last is None or last.token.own != news.token.own:
+        if self._company.openings != company:
+            self._tell_all()
+        elif last is None or last.token.own != news.token.own:
             self.tell(peer)
 
     def link_down(self, peer: int) -> None:
         self._news.pop(peer, None)
         self._update()
 
+    def _tell_all(self) -> None:
+        for peer in range(self._size):
+            self.tell(peer)
+
     def _update(self) -> None:
         own, name = self.token.own, PrivateName(self.token.own)
-        for peer, token in [(peer, news.token) for peer, news in self._news.items()]:
-            if token.opening and not (own and peer in self._openings):
-                self._openings[peer] = token.opening
+        for token in (news.token for news in self._news.values()):
             if token.visit > name.visits.get(token.visited, 0):
                 name.visits[token.visited] = token.visit
         news = [self._news.get(rank) for rank in range(self._size) if rank != self._rank]
         ranks = [each.token for each in news if each]
         ranks.insert(self._rank, self.token)
-        levels = self._levels(ranks)
-        if len(ranks) == self._size and own and all(each and each.seen == own for each in news):
+        companies = [each.company for each in news if each]
+        companies.insert(self._rank, self._company.openings)
+        levels = self._levels(ranks, companies)
+        have_met = len(ranks) == self._size and all(map(all, companies))
+        if have_met and own and all(each and each.seen == own for each in news):
             self._add_up(name, ranks, levels)
         name.joined = self._joined
         if name != self._published:
             self._published = name
             self._publish(msgpack.encode(name))
 
-    def _levels(self, ranks: list[Token]) -> list[Level]:
+    def _levels(self, ranks: list[Token], companies: list[Openings]) -> list[Level]:
         """With each pledge that has gone into a base, or does so now, replaced by that."""
         known = [self._joined, *(news.joined for news in self._news.values())]
         known += [token.level.base for token in ranks]
         levels = [token.level.joining(joined_by(token.level.pledge, known)) for token in ranks]
-        # A rank that opens under a name which its peers have left may have missed their updates.
-        newcomers = {*self._newcomers}.union(*(news.newcomers for news in self._news.values()))
-        for at, token in enumerate(ranks):
-            if token.opening in newcomers and len(levels[at].base) == 1:
-                levels[at] = structs.replace(levels[at], base=())
-        # Ranks that have restarted one after another did not open together.
-        own, peer_is_late = self.token.level, any(news.late for news in self._news.values())
-        has_base = own.base or joined_by(own.pledge, known)
-        if not has_base and (peer_is_late or any(level.base for level in levels)):
-            self._late_pledge = own.pledge
-        may_join = len(ranks) == self._size and (not self._is_late or any(x.vouched for x in ranks))
-        if may_join and (base := new_base(levels)):
+        openings = tuple(token.opening for token in ranks)
+        knows_all = [company == openings for company in companies]
+        if not all(knows_all):
+            levels = [structs.replace(x, base=()) if x.counts_from_name else x for x in levels]
+        vouched = any(knows and x.vouched for knows, x in zip(knows_all, ranks, strict=True))
+        if (vouched or all(knows_all)) and (base := new_base(levels)):
             known, levels = [base], [level.joining(base) for level in levels]
-        self._joined = joined_by(own.pledge, known) or self._joined
+        self._joined = joined_by(self.token.level.pledge, known) or self._joined
         return levels
 
     def _add_up(self, name: PrivateName, ranks: list[Token], levels: list[Level]) -> None:
