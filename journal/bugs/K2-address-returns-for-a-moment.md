@@ -28,3 +28,6 @@ it must hit. No message passes between the pairs, so no rule can make one of the
 address too. Where a neighbour of the list is in reach of both, it tells them ([address-moves.md](../address-moves.md)).
 A lease from a majority of the list would close this for longer lists. But a node must serve while all the others are down
 (promise 7), and then it is again alone with its callers. The neighbours' word also comes a moment after the write.
+
+Checked again for a design that makes the two runs differ. Pinning the node's id in the list would, but then a replaced node changes the list,
+which empties the store; a map in etcd is the form of that which works. `tests/known_bugs/test_store_node.py` has the two pairs.

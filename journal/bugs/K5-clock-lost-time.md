@@ -29,10 +29,39 @@ the story `freezes`. `tests/faults/test_news_of_nodes.py` gives a node such date
 **Cost.** Eight more bytes in a request for plain keys, and in an echo. [K240](K240-step-of-all-clocks.md). A new caller whose date is 5 s ahead
 makes earlier plain keys miss for a round trip, or until another calls. With etcd its own fail for one round. Behind a name, a lead of over 10 s ends the term.
 
-**What is left.** A snapshot that is under 5 s old: a caller's clock that is as far ahead gives the same dates, and must lose nothing. A
-hypervisor that sets the clock forward: that equals a pause. A caller that was put back too, or a clock that is wrong by about the time
-lost. A count of writes that each rank remembers would help only while that rank lives, and reads first.
+## A caller whose date was behind hid a snapshot
 
-An independent test showed one more form, in three runs of three. After the restore, the first caller's date is 60 s
-behind and is then corrected. Its machine vouches for the new date, so the node suspects nothing, and serves all its
-replaced writes. That form has no test of its own.
+**Found by** an independent test of the store node, in three runs of three.
+
+**How it showed.** After the restore, the first caller's date was 60 s behind, and was then corrected. The node served all 200 of its
+replaced writes, to later callers too. So it did if that date stayed behind, and its caller only called again.
+
+**Cause.** Any clock that the node had met before a suspicion ended it, even one that it had first met after the snapshot.
+
+**Fix.** A clock shows only that no time was lost since the node first met it. So it dates the new lead back to then, and that lead is
+still held against the earlier ones. A new machine whose date agrees with an old lead is as old as that lead.
+
+**What failed.** Suspecting the keys whenever a known machine's own clock had gained 5 s, whatever its date. Clones of a virtual machine share
+a boot id and not a clock, as the simulation's hosts do, and healthy reloads missed in all five batches of 50 seeds.
+
+**Test.** `tests/faults/test_snapshots.py` puts a real node's files back. All four forms fail without the fix. The first script now gets 0 of 200.
+
+**Cost.** If all dates step forward, and only a machine is left whose date was a second or more off when it first called, the plain keys
+from before that call miss.
+
+## What is left
+
+In each row the node and its callers see the same bytes and times in both runs, and the second must hit. Each has a test in
+`tests/known_bugs/test_store_node.py`.
+
+| A snapshot | looks like |
+|---|---|
+| under 5 s old | the brief's pause of 3 s, of a machine with its clock; or a new caller whose date is as far ahead |
+| whose clock is set forward | a pause or a restart, during which nobody wrote |
+| whose caller was put back with it | no fault at all: both are in a state that they have been in before |
+| read first by a caller whose date is behind by its age, give or take 5 s | no snapshot, and a date that is right, or under 5 s ahead |
+| read first by a caller whose date is further behind | no snapshot, and a wrong date. The first caller with a right date ends this |
+
+More state on the node cannot help, since the snapshot puts that back too. A count of writes that the writer remembers helps only if the
+writer, or somebody that it told, calls before the reader does. In each row the writer may have ended, and a list may have one node.
+Missing for every date that is behind would close only the last row, and one new machine with a wrong date could then empty a healthy store.

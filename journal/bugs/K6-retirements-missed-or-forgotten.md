@@ -41,6 +41,8 @@ a reboot, so emptying a node still begins a new store.
 ([K212](K212-retirements-of-another-store.md)). One `fsync` for each retirement, in the node's loop.
 
 **What is left.** All nodes in an executor's reach have lost their disks too, or `/dev/shm` and their directories with no reboot, and
-it has met no other since the retirement. That is how a new store begins, which must take the generation. [Valkey](K6-valkey-forgets-retirements.md) has its own part.
+it has met no other since the retirement. That is how a new store begins, which must take the generation.
+No further state helps once every machine that held it is gone. A note on the executors' machines, as [Valkey](K6-valkey-forgets-retirements.md) has, would only
+add to those machines. And emptying the nodes would no longer begin a new store, so one that uses a name again would be refused for good.
 
 Valkey's half of this bug has [its own page](K6-valkey-forgets-retirements.md).

@@ -13,6 +13,7 @@ from durable import durable_node, files_of, remove_files_of, restart
 from losing_time import losing_time
 from proxy import Proxy
 from raw import RawClient, block_id
+from snapshots import call, rolled_back_node
 
 from kvpact import Reason
 from kvpact.store.rewinds import Leads, Rewinds
@@ -101,6 +102,53 @@ def test_a_clock_that_was_once_far_ahead_hides_no_snapshot(scene):
     eventually(lambda: finds(replica, KEY))
     away(node, lose, REWIND_S + 1, node.pause, node.resume)
     assert not finds(replica, KEY)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("machine", ["writer", "new"])
+@pytest.mark.parametrize("its_date", ["is corrected", "stays"])
+def test_a_first_caller_whose_date_is_behind_hides_no_snapshot(
+    cluster, tmp_path, machine, its_date
+):
+    node = rolled_back_node(cluster, tmp_path, REWIND_S + 2)
+    call(node, machine, date_s=-60)
+    date_s = 0 if its_date == "is corrected" else -60
+    call(node, machine, date_s)
+    assert call(node, "reader") is None
+    assert call(node, machine, date_s) is None and call(node, "reader") is None
+    assert node.stats().blocks == 1  # so it did not just start empty
+
+
+@pytest.mark.parametrize(
+    "earlier_calls",
+    [
+        pytest.param([("b", 0, 0)], id="its date was right"),
+        pytest.param([("a", 60, 0), ("b", 60, 0)], id="it came after another step"),
+        pytest.param([("c", 60, 0), ("a", 0, 0), ("b", 60, 0)], id="its date was a known error"),
+        pytest.param([("b", 0, 0), ("b", 3, 3), ("b", 6, 6)], id="the node had short freezes"),
+        pytest.param([("b", 0, 9), ("b", 0, 0)], id="it had a freeze itself"),
+    ],
+)
+def test_a_machine_that_came_after_a_write_can_vouch_for_a_step(cluster, earlier_calls):
+    call(node := cluster.node(), "a", value=b"old")
+    for each in earlier_calls:
+        call(node, *each)
+    assert call(node, "b", 600, clock_s=earlier_calls[-1][2]) == b"old"
+
+
+def test_machines_that_share_a_boot_id_and_not_a_clock_lose_no_block(cluster):
+    """As clones of one virtual machine do."""
+    call(node := cluster.node(), "a", value=b"old")
+    assert all(call(node, "a", clock_s=clock_s) == b"old" for clock_s in (60, -60, 600))
+
+
+def test_a_machine_whose_date_was_behind_vouches_only_for_later_writes(cluster):
+    call(node := cluster.node(), "a", value=b"old")
+    call(node, "b", -60)
+    assert call(node, "b", 60) is None
+    assert call(node, "a", 60) == b"old"
+    call(node, "c", -60, value=b"new")
+    assert call(node, "c", 600) == b"new"
 
 
 def test_a_date_that_was_held_up_ends_no_suspicion():

@@ -13,6 +13,7 @@ from faults.test_address_moves import visit
 from losing_time import losing_time
 from proxy import Proxy
 from raw import RawClient, block_id
+from snapshots import call, rolled_back_node
 from store.test_reboots import OLD, is_retired, retire
 from store.test_witness import in_a_container, needs_root, run_beside
 
@@ -20,6 +21,8 @@ from kvpact.timing import RECOVERY_S, REWIND_S, TERM_S
 from kvpact.wire.store_messages import AskState
 from simulation.clock import Clock
 from simulation.membership import addresses
+
+AGE_S = REWIND_S + 2  # of a snapshot
 
 
 def known(bug):
@@ -59,6 +62,28 @@ def test_a_node_whose_clock_may_be_that_of_a_recent_snapshot_misses(cluster, tmp
     lose(REWIND_S - 1)
     node.resume()
     assert visit(cluster, node.address) is None
+
+
+@known("K5")
+@pytest.mark.slow
+def test_a_snapshot_whose_clock_is_set_forward_serves_no_replaced_write(cluster, tmp_path):
+    node = rolled_back_node(cluster, tmp_path, AGE_S, loses_time=False)
+    assert call(node, "writer") is None
+
+
+@known("K5")
+@pytest.mark.slow
+def test_a_caller_that_was_put_back_with_its_node_gets_no_replaced_write(cluster, tmp_path):
+    node = rolled_back_node(cluster, tmp_path, AGE_S)
+    assert call(node, "writer", date_s=-AGE_S, clock_s=-AGE_S) is None
+
+
+@known("K5")
+@pytest.mark.slow
+@pytest.mark.parametrize("behind_s", [AGE_S, 60])
+def test_a_new_machine_whose_date_is_behind_gets_no_replaced_write(cluster, tmp_path, behind_s):
+    node = rolled_back_node(cluster, tmp_path, AGE_S)
+    assert call(node, "new", date_s=-behind_s) is None
 
 
 @known("K6")

@@ -24,13 +24,13 @@ class CallerDates:
         self._clock_lead_s = -inf  # by those
         self._is_asking = False
 
-    def hear(self, unix_s: float, is_vouched: bool = False) -> None:
+    def hear(self, unix_s: float, vouched_s: float = inf) -> None:
         node, now = self._node, self._node.clock()
         node.hear_date(unix_s)
         lead_s = unix_s - now
         if lead_s > self._lead_s + SUSPECT_S / 2 or now > self._noted_s + LEAD_KEPT_S:
             self._lead_s, self._noted_s = lead_s, now
-            if node.rewinds.note(lead_s, now, is_vouched):
+            if node.rewinds.note(lead_s, now, vouched_s):
                 self._suspect(now)
         if node.rewinds.suspected_s:
             self._confirm(node.rewinds.since_s(lead_s), self._opened_s)
@@ -61,11 +61,12 @@ class CallerDates:
         assert self._clocks
         rewinds, since_s = self._node.rewinds, self._machine_since_s()
         self._confirm(since_s, read_after_s)
-        self.hear(self._clocks.unix_s, is_vouched=since_s < inf)
+        self.hear(self._clocks.unix_s, vouched_s=since_s)
         now = self._node.clock()
-        self._confirm(rewinds.since_s(self._clocks.unix_s - now), read_after_s)
+        lead_s = self._clocks.unix_s - now
+        self._confirm(rewinds.since_s(lead_s), read_after_s)
         if now - read_after_s < SUSPECT_S:
-            rewinds.note_machine(self._clocks.machine.hex(), self._clock_lead_s, now)
+            rewinds.note_machine(self._clocks.machine.hex(), self._clock_lead_s, lead_s, now)
 
     def _machine_since_s(self) -> float:
         machine = self._clocks.machine.hex() if self._clocks else ""

@@ -9,6 +9,9 @@ still there. Only a date that is known to be fresh shows that, since a delay low
 
 All dates may also have been set forward. That moves no machine's own clock, so the node remembers
 the leads of those too. One that is still there vouches for its date, and ends a suspicion.
+
+Either shows only that no time was lost since it was first met, which may be after the snapshot. So
+it dates the new lead back to then, and that lead is still held against the earlier ones.
 """
 
 from collections.abc import Callable
@@ -25,14 +28,14 @@ PROMPT_MACHINES = 32  # a later one is not worth a save of its own, as one may b
 
 class Lead(Struct, array_like=True):
     lead_s: float
-    since_s: float  # when it was first met
+    since_s: float  # when it was first met, or the one that vouches for it
     is_suspect: bool = False
 
 
 class Leads(Struct):
     met: list[Lead] = []  # the one met last is last
     machines: dict[str, Lead] = {}  # of their own clocks
-    condemned_s: float = 0.0  # when the last suspect one that has been forgotten was first met
+    condemned_s: float = 0.0  # `since_s` of the last suspect one that has been forgotten
 
 
 class Rewinds:
@@ -40,25 +43,29 @@ class Rewinds:
         self._leads, self._save = leads, save
         self.suspected_s = self._latest_suspicion()  # plain keys from before this are; or 0
 
-    def note(self, lead_s: float, now: float, is_vouched: bool = False) -> bool:
+    def note(self, lead_s: float, now: float, vouched_s: float = inf) -> bool:
         """True if it raises a suspicion."""
         leads, met = self._leads, self._leads.met
         if alike := self._alike(lead_s):
             met.remove(alike[0])
             met.append(alike[0])
             return False
-        lower_s = max([lead.lead_s for lead in met if lead.lead_s < lead_s], default=lead_s)
-        met.append(new := Lead(lead_s, now, lead_s - lower_s >= REWIND_S and not is_vouched))
+        new = Lead(lead_s, min(now, vouched_s))
+        new.is_suspect = self._is_far_ahead(lead_s, before_s=vouched_s)
+        met.append(new)
         if len(met) > MAX_LEADS and (forgotten := met.pop(0)).is_suspect:
             leads.condemned_s = max(leads.condemned_s, forgotten.since_s)
         self._changed()
         return new.is_suspect
 
-    def note_machine(self, machine: str, lead_s: float, now: float) -> None:
-        """Its lead must be fresh."""
+    def note_machine(self, machine: str, lead_s: float, date_lead_s: float, now: float) -> None:
+        """Its leads must be fresh. A new one vouches for as long as its date does."""
         if self.machine_since_s(machine, lead_s) == inf:
-            machines = self._leads.machines
-            machines[machine] = Lead(lead_s, now)
+            machines, since_s = self._leads.machines, min(now, self.since_s(date_lead_s))
+            if (known := machines.get(machine)) and lead_s > known.lead_s:
+                was_brief = lead_s - known.lead_s < REWIND_S - SUSPECT_S  # the node's freeze
+                since_s = known.since_s if was_brief else now
+            machines[machine] = Lead(lead_s, since_s)
             if len(machines) > MAX_MACHINES:
                 del machines[next(iter(machines))]
             if len(machines) <= PROMPT_MACHINES:
@@ -73,15 +80,20 @@ class Rewinds:
         return known.since_s if known and abs(known.lead_s - lead_s) < REWIND_S / 2 else inf
 
     def would_clear(self, since_s: float, read_after_s: float) -> list[Lead]:
-        """The suspicions that a lead of that age would end, if it was surely read after then."""
+        """The suspicions that a lead of that age would date back, if surely read after then."""
         suspects = [lead for lead in self._leads.met if lead.is_suspect]
         return [lead for lead in suspects if since_s < lead.since_s <= read_after_s]
 
     def confirm(self, since_s: float, read_after_s: float, now: float) -> None:
         if now - read_after_s < SUSPECT_S and (cleared := self.would_clear(since_s, read_after_s)):
             for lead in cleared:
-                lead.is_suspect = False
+                lead.since_s, lead.is_suspect = since_s, self._is_far_ahead(lead.lead_s, since_s)
             self._changed()
+
+    def _is_far_ahead(self, lead_s: float, before_s: float) -> bool:
+        """Of the nearest lead below it, among those from before then."""
+        earlier_s = [lead.lead_s for lead in self._leads.met if lead.since_s < before_s]
+        return lead_s - max([s for s in earlier_s if s < lead_s], default=lead_s) >= REWIND_S
 
     def _alike(self, lead_s: float) -> list[Lead]:
         return [lead for lead in self._leads.met if abs(lead.lead_s - lead_s) < SUSPECT_S]
