@@ -322,11 +322,36 @@ def test_the_word_on_every_rank_and_a_barrier_make_a_name_though_a_rank_lags(
             assert all(threads.map(as_in_the_manual, replica.ranks, [next(replica.ids)] * ranks))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: the call spends the tokens")
-def test_the_word_on_every_rank_needs_no_barrier(cluster):
+@pytest.mark.parametrize("before", ["opening", "a restart", "an update", "an odd switch"])
+@pytest.mark.parametrize("ranks", [2, 3])
+def test_the_word_on_every_rank_needs_no_barrier(cluster, ranks, before):
+    replica = cluster.replica(ranks, generation=None)
+    if before == "a restart":
+        restart(replica, ranks - 1)
+    elif before != "opening":
+        assert stores(replica)
+        switch(replica, *range(ranks) if before == "an update" else [ranks - 1])
+    for _ in range(2):
+        vouch_with_a_call_in_between(replica)
+        assert stores(replica.wait_ready())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: it looks like a third round")
+def test_the_word_needs_no_barrier_though_no_call_has_followed_the_last(cluster):
     replica = cluster.replica(2, generation=None)
-    restart(replica, 1)
-    vouch_with_a_call_in_between(replica)
+    switch(replica, 0, 1, 0, same_weights=True)
+    stores(replica)
+    switch(replica, 1, same_weights=True)
+    assert stores(replica)
+
+
+def test_one_ranks_word_makes_no_new_name_once_all_have_vouched_and_used_the_last(cluster):
+    replica = cluster.replica(2, generation=None)
+    for first in (0, 1, 1):
+        assert stores(replica)
+        switch(replica, first, same_weights=True)
+        assert not stores(replica)
+        switch(replica, 1 - first, same_weights=True)
     assert stores(replica)
 
 

@@ -42,7 +42,9 @@ def test_no_block_mixes_weights_however_far_ranks_are_apart(seed, restarts):
 class Updates:
     """A stream of updates, which each rank takes in its own time. One that is down misses some."""
 
-    def __init__(self, world):
+    def __init__(self, world, barrier=True):
+        """Without a `barrier`, calls go on while the ranks vouch."""
+        self.barrier = barrier
         self.world, self.clock = world, world.clock
         [self.replica], self.faults = world.replicas, Faults(world)
         self.faults.disarm()
@@ -83,7 +85,7 @@ class Updates:
         self.world.finish(self.world.start(self.replica, Kind.RELOAD, keys))
         return stored
 
-    def vouch(self, _=None, meanwhile=lambda: None):
+    def vouch(self, _=None):
         """Every rank catches up, and then all vouch."""
         latest = max(self.taken.values())
         for rank in self.replica.ranks:
@@ -95,16 +97,18 @@ class Updates:
         for rank in self.clock.rng.sample(self.replica.ranks, self.replica.size):
             rank.vouch()
             self.pause(1)
-            meanwhile()
+            if not self.barrier:
+                self.call()
 
 
 @pytest.mark.parametrize("checkpoint", [None, "checkpoint"])
 @pytest.mark.parametrize("seed", [*range(24), 164, 214, 274, 280])
-def test_no_restart_mixes_weights_whatever_was_vouched_or_named_before(seed, checkpoint):
+@pytest.mark.parametrize("barrier", [True, False])
+def test_no_restart_mixes_weights_and_the_word_always_makes_a_name(seed, checkpoint, barrier):
     clock = Clock(seed)
     with running(clock, Setup(2 + seed % 2, private_replicas=1, checkpoint=checkpoint)) as world:
         world.wait_healthy()
-        stream = Updates(world)
+        stream = Updates(world, barrier)
         steps = [stream.update, stream.restart, stream.vouch, stream.call]
         steps += [stream.lose_executor, stream.cut_off]
         for step in clock.rng.choices(steps, (4, 2, 1, 3, 1, 1), k=12):

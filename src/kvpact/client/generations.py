@@ -22,6 +22,10 @@ when the weights differ. A caller shows that it takes the ranks to be level by m
 rank that gets a call while all have switched, and it is behind, has gone *astray*: its count is not
 trusted until `same_weights=True` makes it level.
 
+Ranks vouch at their own pace. The first ones may make a name with a token that a slow rank has from
+before, and spend theirs on it. The slow rank's new token is then *belated*, and *renews* that name:
+its peers need not switch again. That is safe, since all have vouched for their weights.
+
 The ranks of a new replica may switch before they have met. Their pledges then make a base once
 their counts are equal, unless a call shows that the caller took them to be level before.
 
@@ -97,9 +101,10 @@ class Generations:
     @property
     def name(self) -> str | None:
         """The name that a call would be made under now."""
-        if self._token.own and self._read_private().known:
+        if self._token.own and (private := self._read_private()).known:
             # A rank keeps the name that it has used, or has none if a peer has moved on.
-            return self._formed_name if self.in_use in (None, self._formed_name) else None
+            may_use = private.renewed or self.in_use in (None, self._formed_name)
+            return self._formed_name if may_use else None
         return self.in_use
 
     @property
@@ -150,7 +155,10 @@ class Generations:
             level = structs.replace(level, offered=False)
             self._enter(self.in_use, structs.replace(self._token, level=level))
         elif not name and self._read_private().lapped and not self._token.level.astray:
-            level = structs.replace(self._level(), offered=False, astray=True)
+            level = self._level()
+            # Peers that have yet to vouch can still make a base with a pledge that it has vouched.
+            offered = level.offered and self._token.vouched
+            level = structs.replace(level, offered=offered, astray=True)
             self._enter(self.in_use, structs.replace(self._token, level=level))
         if (visit := self._peers_visit()) > self.visit:
             self._enter(self.in_use, structs.replace(self._token, visit=visit))
@@ -185,8 +193,10 @@ class Generations:
                 self._private_spells[self.in_use] += 1
             level = _updated(level, updates)
         self._retry_is_due &= not (name or same_weights)
-        token = structs.replace(self._token, own=own, visit=visit, level=level)
+        last = self._token
+        token = structs.replace(last, own=own, visit=visit, level=level)
         token.vouched = same_weights and not name
+        token.belated = token.vouched and not (last.vouched and last.own in last.spent)
         if token.vouched:
             token.vouches, token.present = token.vouches + 1, self._openings(PRESENT)
             if level.counts_from_name and token.present != self._openings(COMPANY):
@@ -208,9 +218,9 @@ class Generations:
     def _pledged(self, level: Level) -> Level:
         """A pledge that stands is kept, since a peer may be making a base of it just now."""
         self._private_spells.clear()
-        if level.offered and not level.since_pledge:
-            return level
         updates = max(level.updates, self._read_private().most_updates if level.astray else 0)
+        if level.offered and not level.since_pledge:
+            return structs.replace(level, updates=updates, astray=False)
         return Level(level.base, updates, self._random_bytes(PLEDGE_BYTES), offered=True)
 
     def _enter(self, name: str | None, token: Token) -> None:
@@ -253,7 +263,8 @@ def has_generation(channel: Channel) -> bool:
     token = msgpack.decode(token_data, type=Token)
     private = _decode(private_data) if private_data else PrivateName()
     if token.own and private.own == token.own and private.known:
-        return bool(private.tokens) and (not token.name or token.spent == private.tokens)
+        may_use = private.renewed or not token.name or token.spent == private.tokens
+        return bool(private.tokens) and may_use
     return bool(token.name)
 
 

@@ -147,7 +147,8 @@ class Level(Struct, array_like=True, frozen=True):
 
     def joining(self, base: Pledges) -> "Level":
         """If its pledge has gone into that base."""
-        return Level(base, self.since_pledge, astray=self.astray) if base else self
+        astray = self.astray and not self.offered
+        return Level(base, self.since_pledge, astray=astray) if base else self
 
 
 class Token(Struct, array_like=True):
@@ -163,6 +164,7 @@ class Token(Struct, array_like=True):
     vouched: bool = False  # its last switch said that all ranks hold the same weights
     vouches: int = 0  # how many of its switches have said so
     present: Openings = ()  # at the last of those
+    belated: bool = False  # it has vouched, and its peers may have done so a name ago
 
 
 class PrivateName(Struct, array_like=True):
@@ -174,6 +176,7 @@ class PrivateName(Struct, array_like=True):
     awaited: tuple[int, ...] = ()  # or else the ranks that have yet to switch
     visits: dict[bytes, int] = {}  # by `Token.visited`, the highest of any peer, unless that is 0
     vouched: bool = False  # for the name that `tokens` make, by some rank
+    renewed: bool = False  # `tokens` make a name though some are spent
     lapped: bool = False  # every rank has switched, and this one less often than another
     most_updates: int = 0  # of any rank, if all have one base
     unvouched: bool = False  # those of `awaited` must pass `same_weights=True`

@@ -138,6 +138,8 @@ class PrivateNames:
         spent = {t for token in ranks if token.spent != tokens for t in token.spent}
         named, lagging = {rank for rank, token in enumerate(tokens) if not token}, behind(levels)
         stale = {rank for rank, token in enumerate(tokens) if token in spent}
+        if stale and all(x.vouched and (x.belated or x.own in spent) for x in ranks):
+            stale, name.renewed = set(), True
         astray = {rank for rank, level in enumerate(levels) if level.astray}
         if lagging is None and not named:
             awaited = {r for r, x in enumerate(levels) if x.since_pledge or not x.offered}
