@@ -204,15 +204,25 @@ def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, bri
             "acme/__init__.py": "",
             "acme/model.py": "import torch\nclass Layer(torch.nn.Module): ...",
             "acme/ops.py": f"SCALE = {scale}",
-            "acme/late.py": "def run(): import fast.rope, helper, absent, logs, loose.table",
+            "acme/late.py": "def run(): import fast.rope, helper, absent, logs, loose.table, live",
             "fast/__init__.py": "",
             "fast-1.dist-info/METADATA": f"Name: fast\nVersion: {undeclared}",
             "fast-1.dist-info/top_level.txt": "fast",
+            "fast-1.dist-info/RECORD": (
+                f"fast/__init__.py,sha256={others.get('rebuilt')},0\n../bin/fast,sha256={folder},0"
+            ),
+            "live/__init__.py": others.get("editable", ""),
+            "live-1.dist-info/METADATA": "Name: live\nVersion: 1",
+            "live-1.dist-info/top_level.txt": "live",
+            "live-1.dist-info/RECORD": f"__editable__.live-1.pth,sha256={folder},0",
             "helper.py": "import importlib\nimportlib.import_module('deeper')",
             "deeper.py": f"SHIFT = {loose}",
             "acme/kernel.cpp": others.get("kernel", ""),
             "common/__init__.py": others.get("linked", ""),
-            "loose/table.py": others.get("table", ""),
+            "loose/table.py": "from .sizes import SIZE\n" + others.get("table", ""),
+            "loose/sizes.py": others.get("relative", ""),
+            "acme/v1/ops.py": "SCALE = 1",
+            "acme/v2/ops.py": "SCALE = 2",
             "logs/run/train.py": others.get("logged", ""),
             "unused.py": f"SHIFT = {unused}",
             "acme-1.dist-info/METADATA": "Name: acme\nVersion: 1\nRequires-Dist: acme-kernels>0",
@@ -224,6 +234,7 @@ def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, bri
             (tmp_path / folder / name).parent.mkdir(parents=True, exist_ok=True)
             (tmp_path / folder / name).write_text(text)
         (tmp_path / folder / "acme/common").symlink_to("../common")
+        (tmp_path / folder / "acme/chosen").symlink_to("v2" if "relinked" in others else "v1")
         (tmp_path / folder / "common/again").symlink_to(".")
         environment = os.environ | {"PYTHONPATH": str(tmp_path / folder)}
         command = [sys.executable, "-c", DIGEST_OF_ACME, brings]
@@ -236,5 +247,17 @@ def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, bri
     assert digest_with("newer undeclared library", undeclared="1.1") != first
     assert digest_with("edited module", loose=2) != first
     assert digest_with("edited unused files", unused=2, logged="EDITED = 1") == first
-    for edited in ("kernel", "linked", "table"):
-        assert digest_with(edited, **{edited: "EDITED = 1"}) != first, edited
+    edits = "kernel", "linked", "table", "relative", "relinked", "editable", "rebuilt"
+    assert [edit for edit in edits if digest_with(edit, **{edit: "EDITED = 1"}) == first] == []
+
+
+def test_a_large_file_of_a_plugin_is_not_read_into_memory(tmp_path):
+    (tmp_path / "acme").mkdir()
+    (tmp_path / "acme/__init__.py").touch()
+    (tmp_path / "acme/model.py").write_text("import torch\nclass Layer(torch.nn.Module): ...")
+    with (tmp_path / "acme/checkpoint").open("wb") as file:
+        file.truncate(256 << 20)
+    traced = DIGEST_OF_ACME.replace("print(", "import tracemalloc\ntracemalloc.start()\n(")
+    command = [sys.executable, "-c", f"{traced}print(tracemalloc.get_traced_memory()[1])", "layer"]
+    peak = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": str(tmp_path)})
+    assert int(peak) < 128 << 20

@@ -4,11 +4,14 @@ import itertools
 import os
 import signal
 import time
+from array import array
 from contextlib import suppress
 
 import pytest
+import torch
 from engines import sglang_rig as rig
 from engines.sglang_rig import Replica, store_node
+from sglang.srt.mem_cache.pool_host import mha
 
 RECOVERY_S = 10
 
@@ -37,11 +40,39 @@ class Rank(rig.Rank):
                 del tree.ongoing_backup[answers.get().id]
 
         tree.check_hicache_events = take_answers
-        self.updater.flush_cache = lambda **_: not tree.transfers_in_flight() and self.flush_cache()
+        self.flush_only_if_idle()
         for prompt in range(count):
             page = self.host.alloc(rig.PAGE_TOKENS)
             backup = self.controller.write_storage(page, [], self.keys(prompt, 1), [])
             tree.ongoing_backup[backup] = None
+
+    def flush_only_if_idle(self):
+        tree = self.tree
+        self.updater.flush_cache = lambda **_: not tree.transfers_in_flight() and self.flush_cache()
+
+    def leave_a_prefetch_open(self, prompt, pages):
+        """As for a request that waits in a paused server."""
+        self.flush_only_if_idle()
+        tokens = rig._tokens(prompt, pages)
+        key = rig.RadixKey(array("q", tokens))
+        root = self.tree.match_prefix(rig.MatchPrefixParams(key=key)).last_device_node
+        self.tree.prefetch_from_storage(rig.CacheRequestHandle("waits", 0), root, tokens)
+        return self.tree.transfers_in_flight()
+
+    def leave_a_buffered_backup_open(self, prompt, pages):
+        """SGLang has no kernel that copies pages on a CPU, and their bytes do not matter here."""
+        mha.transfer_kv_direct = lambda **_: None
+        torch.cpu.Stream.synchronize = torch.cpu.Event.elapsed_time = lambda *_: 1.0
+        self.flush_only_if_idle()
+        self._hold(rig._tokens(prompt, pages))
+        return self.tree.transfers_in_flight()
+
+    def is_busy_after(self, seconds):
+        until = time.monotonic() + seconds
+        while self.tree.transfers_in_flight() and time.monotonic() < until:
+            self.tree.check_hicache_events()
+            time.sleep(0.01)
+        return self.tree.transfers_in_flight()
 
 
 def test_stretches_are_found_in_whatever_order_they_were_stored():
@@ -122,6 +153,39 @@ def test_open_backups_keep_no_update_from_flushing(frozen):
             time.sleep(0.2)
             update = "update_weights_from_disk", "UpdateWeightFromDiskReqInput"
             assert all(replica.update(*update, to="second", model_path="next"))
+        finally:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize(
+    ("mode", "transfer"),
+    [
+        ("cache", "leave_a_prefetch_open"),
+        ("buffer_only", "leave_a_prefetch_open"),
+        ("buffer_only", "leave_a_buffered_backup_open"),
+    ],
+)
+def test_nor_does_any_other_open_transfer(mode, transfer):
+    settings = {"hicache_host_memory_mode": mode, "hicache_write_policy": "write_through"}
+    settings |= {"hicache_io_backend": "direct", "hicache_mem_layout": "layer_first"}
+    with (
+        store_node() as node,
+        Replica(node.address, ranks=2, rank_class=Rank, **settings) as replica,
+    ):
+        assert replica.backup([0], 32, "a") == [[32]] * 2
+        assert all(getattr(replica, transfer)(0, 32))
+        update = "update_weights_from_disk", "UpdateWeightFromDiskReqInput"
+        assert all(replica.update(*update, to="second", model_path="next"))
+
+
+def test_a_frozen_executor_does_not_hold_a_backup_for_good():
+    with store_node() as node, Replica(node.address, ranks=2, rank_class=Rank) as replica:
+        pid = replica.executor_pid()[1]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            replica.queue_backups(2)
+            assert not any(replica.is_busy_after(30))
         finally:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)

@@ -5,16 +5,17 @@ An engine's version does not name it: it may come from a model's folder, a plugi
 
 import ast
 import functools
+import hashlib
 import os
 import re
 import sys
 import warnings
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from importlib import metadata
 from importlib.machinery import PathFinder
-from importlib.util import find_spec
-from pathlib import Path
+from importlib.util import find_spec, resolve_name
+from pathlib import Path, PurePath
 
 import torch
 
@@ -23,12 +24,16 @@ from kvpact.identity import digest
 _REMOTE = "transformers_modules."  # where transformers imports a model's own code
 _LEFT_OUT = sys.stdlib_module_names | {"torch"}
 _RELEASED_WHOLE = {"vllm", "sglang", "transformers", "kvpact"}  # their release names all their code
+_MADE_AT_INSTALL = re.compile(r"\.\./|/|bin/|__editable__|[^/]*\.dist-info/|[^,]*\.(pth|pyc),")
 _PLUGINS = (
     "vllm.general_plugins",
     "vllm.platform_plugins",
     "sglang.srt.plugins",
     "sglang.srt.platforms",
 )
+
+# By where an import finds them, such as `acme/ops/rope.py`. That is the same on every server.
+Files = dict[PurePath, Path]
 
 
 def digest_code(model: torch.nn.Module) -> bytes:
@@ -71,7 +76,7 @@ def _digest_package(name: str) -> bytes:
     releases: dict[str, str] = {}
     for distribution in _distributions().get(name, [name]):
         _note_releases(distribution, releases)
-    named = files if hasattr(sys.modules[name], "__path__") else []  # a lone module's name is free
+    named = files if hasattr(sys.modules[name], "__path__") else {}  # a lone module's name is free
     code = _digest_module(name), _digest_files(named), _digest_imports(files, name)
     return digest(*code, *sorted(releases.values()))
 
@@ -81,26 +86,26 @@ def _digest_own_imports(name: str) -> bytes:
     return _digest_imports(_files_of(name), _REMOTE.rstrip("."))
 
 
-def _digest_imports(files: list[Path], own: str) -> bytes:
+def _digest_imports(files: Files, own: str) -> bytes:
     """Of what these files import, whether or not their package declares it: a library's release,
     or else its files. The text is read, since what is loaded by now differs between processes."""
-    unread, counted, releases = list(files), set[Path](), dict[str, str]()
+    unread, counted, releases = dict(files), Files(), dict[str, str]()
     seen, skipped = set[str](), _LEFT_OUT | _RELEASED_WHOLE | {own, "", "__main__"}
     while unread:
-        for name in _imports_of(unread.pop()) - seen:
+        for name in _imports_of(*unread.popitem()) - seen:
             seen.add(name)
             if (top := name.partition(".")[0]) in skipped:
                 continue
             for distribution in _distributions().get(top, ()):
                 _note_releases(distribution, releases)
-            if top not in _distributions():
-                found = set(_files_of(name)) - counted
+            if not _is_in_a_release(top):
+                found = _files_of(name)
+                unread |= {place: found[place] for place in found.keys() - counted.keys()}
                 counted |= found
-                unread += found
     return digest("imports", _digest_files(counted), *sorted(releases.values()))
 
 
-def _imports_of(file: Path) -> set[str]:
+def _imports_of(place: PurePath, file: Path) -> set[str]:
     """A name that is computed at run time is not seen."""
     names: set[str] = set()
     with suppress(OSError, SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
@@ -108,8 +113,12 @@ def _imports_of(file: Path) -> set[str]:
             match node:
                 case ast.Import():
                     names.update(alias.name for alias in node.names)
-                case ast.ImportFrom(module=str(name), level=0):
-                    names.update(f"{name}.{alias.name}" for alias in node.names)
+                case ast.ImportFrom(module=module, level=level):
+                    with suppress(ImportError):  # it leads out of its package
+                        name = resolve_name(
+                            "." * level + (module or ""), ".".join(place.parent.parts)
+                        )
+                        names.update(f"{name}.{alias.name}" for alias in node.names)
                 case ast.Call(
                     ast.Attribute(attr=function) | ast.Name(function), [ast.Constant(str(name)), *_]
                 ) if function in ("import_module", "__import__"):
@@ -117,7 +126,7 @@ def _imports_of(file: Path) -> set[str]:
     return names
 
 
-def _files_of(name: str, whole: bool = False) -> list[Path]:
+def _files_of(name: str, whole: bool = False) -> Files:
     """All files of the module or package that a name lies in, which this does not import.
 
     Any folder passes for a namespace package, such as one of logs in the working folder. So unless
@@ -125,37 +134,60 @@ def _files_of(name: str, whole: bool = False) -> list[Path]:
     """
     top, *parts = name.split(".")
     if top in sys.modules and not getattr(sys.modules[top], "__spec__", None):
-        return []  # it was made in memory
-    spec = find_spec(name if name in sys.modules and name.startswith(_REMOTE) else top)
+        return {}  # it was made in memory
+    first = name if name in sys.modules and name.startswith(_REMOTE) else top
+    spec, place = find_spec(first), PurePath(*first.split("."))
     while spec and not (spec.origin or whole):
-        folders = list(spec.submodule_search_locations or ())
-        spec = PathFinder.find_spec(parts.pop(0), folders) if parts else None
+        if not parts:
+            return {}
+        place /= parts.pop(0)
+        spec = PathFinder.find_spec(place.name, list(spec.submodule_search_locations or ()))
     if not spec:
-        return []
+        return {}
     if spec.submodule_search_locations is None:
-        return [Path(spec.origin)] if spec.origin and spec.has_location else []
-    return [file for folder in spec.submodule_search_locations for file in _files_in(folder)]
+        return {place: Path(spec.origin)} if spec.origin and spec.has_location else {}
+    folders = reversed(list(spec.submodule_search_locations))  # the first hides the others' files
+    return dict(each for folder in folders for each in _files_in(Path(folder), place))
 
 
-def _files_in(folder: str) -> Iterator[Path]:
+def _files_in(
+    folder: Path, place: PurePath, above: frozenset[Path] = frozenset()
+) -> Iterator[tuple[PurePath, Path]]:
     """Of every kind, since a package may compile its kernels or read tables. Links are followed."""
-    entered: set[str] = set()
-    for parent, folders, names in os.walk(folder, followlinks=True):
-        if (real := os.path.realpath(parent)) in entered:
-            folders.clear()
-            continue
-        entered.add(real)
-        folders[:] = (each for each in folders if each != "__pycache__" and each[0] != ".")
-        yield from filter(os.path.isfile, (Path(parent, name) for name in names))
+    if (real := folder.resolve()) in above:
+        return
+    with suppress(OSError):
+        for entry in folder.iterdir():
+            if os.path.isfile(entry):
+                yield place / entry.name, entry
+            elif os.path.isdir(entry) and entry.name != "__pycache__" and entry.name[0] != ".":
+                yield from _files_in(entry, place / entry.name, above | {real})
 
 
-def _digest_files(files: Iterable[Path]) -> bytes:
+def _digest_files(files: Files) -> bytes:
     """One that cannot be read cannot have been loaded either."""
-    readable = (file for file in files if os.access(file, os.R_OK))
-    return digest("files", *sorted(digest(file.name, file.read_bytes()) for file in readable))
+    digests = []
+    for place, path in sorted(files.items()):
+        with suppress(PermissionError), path.open("rb") as file:
+            digests.append(digest(os.fsencode(place), hashlib.file_digest(file, "sha256").digest()))
+    return digest("files", *digests)
 
 
 _distributions = functools.cache(metadata.packages_distributions)
+
+
+@functools.cache
+def _installed_files(distribution: str) -> list[str]:
+    """Each with its hash, but for those that an installer makes, which name the server's paths."""
+    lines = (metadata.distribution(distribution).read_text("RECORD") or "").splitlines()
+    return sorted(line for line in lines if not _MADE_AT_INSTALL.match(line))
+
+
+@functools.cache
+def _is_in_a_release(top: str) -> bool:
+    """An editable install has a version, but its files are elsewhere, and change without it."""
+    files = (file for each in _distributions().get(top, ()) for file in _installed_files(each))
+    return any(file.startswith((f"{top}/", f"{top}.")) for file in files)
 
 
 def _note_releases(distribution: str, releases: dict[str, str]) -> None:
@@ -164,7 +196,8 @@ def _note_releases(distribution: str, releases: dict[str, str]) -> None:
     if name in releases or name in _LEFT_OUT or name in _RELEASED_WHOLE:
         return
     with suppress(metadata.PackageNotFoundError):
-        releases[name] = f"{name} {metadata.version(name)}"
+        build = digest(*_installed_files(name)).hex()  # builds of many commits have one version
+        releases[name] = f"{name} {metadata.version(name)} {build}"
         for requirement in metadata.requires(name) or ():
             if not re.search(r"\bextra\s*==", requirement):
                 _note_releases(re.split(r"[^\w.-]", requirement)[0], releases)

@@ -19,6 +19,7 @@ from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.managers.req import Req
 from sglang.srt.managers.scheduler_components.flush_wrapper import SchedulerFlushWrapper
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
+from sglang.srt.mem_cache.base_prefix_cache import CacheRequestOutcome
 from sglang.srt.mem_cache.hybrid_cache import hybrid_cache_controller
 from sglang.srt.mem_cache.unified_cache.storage_attachment import StorageAttachment
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
@@ -134,13 +135,17 @@ def _wrap(owner: object, name: str, around: Callable[..., Any]) -> None:
     setattr(owner, name, wrapper)
 
 
-def _drain_backups(cache: Any) -> None:
-    """SGLang flushes after an update only if no backup is open, and else goes on serving the old
-    weights' pages. The backend is off by now, so each soon ends. This thread must see it."""
+def _end_transfers(cache: Any) -> None:
+    """SGLang flushes after an update only if no transfer is open, and else goes on serving the old
+    weights' pages. The backend is off by now, so each backup soon ends, and this thread must see
+    it. A prefetch is open until its request runs, so it is given up, and that request computes."""
+    staged = cache.buffer_pipeline.staged_prefetches if cache.buffer_pipeline else ()
+    for request in [*cache.ongoing_prefetch, *staged]:
+        cache.finish(request, CacheRequestOutcome.ABORT)
     until = time.monotonic() + DRAIN_S
     while True:
-        is_open = bool(cache.queued_backups or cache.ongoing_write_through or cache.ongoing_backup)
-        opened, overdue = zip(*gather((is_open, time.monotonic() > until)), strict=True)
+        answers = gather((cache.transfers_in_flight(), time.monotonic() > until))
+        opened, overdue = zip(*answers, strict=True)
         if any(overdue) or not any(opened):
             return
         cache.check_hicache_events()
@@ -168,7 +173,7 @@ class Watcher:
         if getattr(request, "action", None) in READ_ONLY_CHECKS:
             return method(updater, request)
         self.weights.suspend()
-        _drain_backups(updater.scheduler.tree_cache)
+        _end_transfers(updater.scheduler.tree_cache)
         self._updating = True
         try:
             reply = method(updater, request)

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
-from kvpact import Completion, Executor, GenerationError, Submission
+from kvpact import Completion, Executor, GenerationError, Pressure, Submission
 from kvpact.adapters.deadlines import ANSWER_S
 
 FAULT_S = 2.0  # a fault among the ranks delays a verdict by this much at most
@@ -51,10 +51,14 @@ class Waits:
         return read.result()
 
     def for_write(self, call: Submission, is_wanted: Callable[[], bool]) -> Completion:
-        """It has no deadline, but must not hold up an update of the weights."""
-        while is_wanted():
+        """It has no deadline, but must not hold up an update of the weights, nor wait for a frozen
+        executor: SGLang neither flushes nor sends another backup meanwhile."""
+        seen_at = time.monotonic()
+        while is_wanted() and time.monotonic() - seen_at < self._frozen_s:
             with suppress(TimeoutError):
                 return call.result(LOOK_S)
+            if self._executor.stats().obstacle != Pressure.EXECUTOR_DOWN:
+                seen_at = time.monotonic()
         call.cancel()
         return self.for_read(call, time.monotonic())
 
