@@ -21,6 +21,14 @@ copies on four cores, all 120 runs of five passed, and the slowest took 784 us.
 **What is left cannot be fixed.** On a shared core the kernel may take the core away in the middle of any call. That
 test is expected to fail.
 
-**What is left could be fixed.** A call of 4,096 keys that are not `bytes` has no margin. On the same VM an hour later, such
-calls took 0.85 to 1.8 ms, with release 0.5 too, and the least of five was over 1 ms in two runs of four. So that test is
-expected to fail now and then, and the least of 200 stands beside it. Each such key is copied to a new object.
+**Keys that are not `bytes`.** A call of 4,096 had no margin. On the same VM an hour later, such calls took 0.85 to 1.8 ms, since each key was
+copied to a new object. They are now copied into one string, and made objects only when somebody reads `keys`.
+
+| Median of 40 offloads on a busy machine, us of CPU, in three runs | Before | After |
+|---|---|---|
+| `bytes` | 324-426 | 427-432 |
+| `bytearray` | 562-676 | 475-533 |
+| `memoryview` | 639-817 | 473-604 |
+
+`tests/client/test_properties.py` shows that a call makes no object for each key, where it made 4,096. A machine that is twice as slow still misses 1 ms
+now and then, so the test of five tries stays expected to fail, and the least of 200 stands beside it.

@@ -41,6 +41,7 @@ def test_misuse_raises_and_changes_nothing(cluster):
         (executor.offload, (6, [b"a"], [2, 3]), "need 1 slots"),
         (executor.lookup, (6, [b"a"] * 4097), "1 to 4096 keys"),
         (executor.lookup, (2**63, [b"a"]), "64-bit"),
+        (executor.lookup, (-(2**63), [b"a"]), "above -2"),
     ]:
         with pytest.raises((ValueError, TypeError), match=error):
             call(*arguments)

@@ -1,6 +1,7 @@
 """Seeded checks of the scheduler side's bookkeeping against plain models."""
 
 import os
+import sys
 from array import array
 from collections import Counter, deque
 from itertools import pairwise
@@ -140,3 +141,29 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
     for outside in (-1, 70_000, 2**32, 2**70):
         with pytest.raises(ValueError, match="outside this pool"):
             checked_slots([*slots[1:], outside], len(keys), 70_000)
+
+
+@pytest.mark.parametrize("placed", [False, True])
+def test_keys_that_are_not_bytes_are_copied_at_the_call(placed):
+    keys = (b"a", b"bcd", b"e" * 64)
+    keys = placed_keys(bytes(8), bytes(ORIGIN_BYTES), [(1, 3)], keys) if placed else keys
+    spread = bytearray(2 * len(keys[2]))
+    spread[::2] = keys[2]
+    given = [keys[0], bytearray(keys[1]), memoryview(spread)[::2]]
+    checked = checked_keys(given)
+    given[1][:], spread[-2] = b"other", 0
+    assert checked[1:] == checked_keys(keys)[1:]
+    assert [checked.keys[at] for at in range(-3, 3)] == [*keys, *keys]
+    for bad in (b"", b"x" * 65, b"x" * 129, b"x" * 300):
+        for kind in (bytearray, memoryview):
+            with pytest.raises(ValueError, match="1 to 64 bytes"):
+                checked_keys([keys[0], kind(bad)])
+
+
+@pytest.mark.parametrize("kind", [bytearray, memoryview])
+def test_a_submit_makes_no_object_for_each_key_that_is_not_bytes(kind):
+    keys = [kind(b"%064d" % number) for number in range(4096)]
+    before = sys.getallocatedblocks()
+    checked = checked_keys(keys)
+    assert sys.getallocatedblocks() - before < 100
+    assert len(checked.keys) == len(keys)

@@ -12,6 +12,7 @@
 #define PLACE_BYTES 4
 #define MAX_KEYS 4096
 #define MAX_KEY_BYTES 64
+#define MAX_COPIED_BYTES (2 * MAX_KEY_BYTES) /* which a placed key fits */
 #define KEYS_AHEAD 8
 
 /* What follows the mark in a placed key, as in chains.py. The hash comes last. */
@@ -27,21 +28,30 @@ static PyObject *pack_keys(PyObject *module, PyObject *args) {
     static uint32_t runs[MAX_KEYS][2]; /* a place and a count */
     PyObject *keys;
     unsigned char longest;
-    const char *mark;
-    Py_ssize_t mark_bytes;
-    if (!PyArg_ParseTuple(args, "O!by#", &PyTuple_Type, &keys, &longest, &mark, &mark_bytes))
+    const char *mark, *copy = NULL, *copy_lengths = NULL;
+    Py_ssize_t mark_bytes, copy_bytes = 0, count = 0, total = 0, run_count = 0, run_start = 0;
+    if (!PyArg_ParseTuple(args, "O!by#|y#y#", &PyTuple_Type, &keys, &longest, &mark, &mark_bytes,
+                          &copy_lengths, &count, &copy, &copy_bytes))
         return NULL;
-    Py_ssize_t count = PyTuple_Size(keys), total = 0, run_count = 0, run_start = 0;
+    if (!copy) count = PyTuple_Size(keys);
     Py_ssize_t header = mark_bytes ? mark_bytes + sizeof(Placing) : 0;
     const Placing *last = NULL, *oldest = NULL;
     int one_map = 1, one_generation = 1;
     if (count > MAX_KEYS || longest > MAX_KEY_BYTES) Py_RETURN_NONE;
-    for (Py_ssize_t i = 0; i < count; i++) items[i] = PyTuple_GetItem(keys, i);
+    for (Py_ssize_t i = 0; i < count && !copy; i++) items[i] = PyTuple_GetItem(keys, i);
     for (Py_ssize_t i = 0; i < count; i++) {
-        for (int line = 0; line < 3; line++)
-            __builtin_prefetch((const char *)items[i + KEYS_AHEAD] + line * CACHE_LINE_BYTES);
-        const char *data = PyBytes_CheckExact(items[i]) ? PyBytes_AsString(items[i]) : NULL;
-        Py_ssize_t size = data ? Py_SIZE(items[i]) - header : 0;
+        const char *data = copy;
+        Py_ssize_t size;
+        if (copy) {
+            size = (unsigned char)copy_lengths[i];
+            if ((copy_bytes -= size) < 0) Py_RETURN_NONE;
+            copy += size, size -= header;
+        } else {
+            for (int line = 0; line < 3; line++)
+                __builtin_prefetch((const char *)items[i + KEYS_AHEAD] + line * CACHE_LINE_BYTES);
+            data = PyBytes_CheckExact(items[i]) ? PyBytes_AsString(items[i]) : NULL;
+            size = data ? Py_SIZE(items[i]) - header : 0;
+        }
         if (size < 1 || size > longest || (header && memcmp(data, mark, mark_bytes)))
             Py_RETURN_NONE;
         /* An inlined copy of a length that is known to be short is slower than the library's. */
@@ -73,36 +83,44 @@ static PyObject *pack_keys(PyObject *module, PyObject *args) {
         (char *)maps, map_count * (Py_ssize_t)sizeof *maps);
 }
 
-/* NULL, with no error set, for what is no key or is too long. */
-static PyObject *copy_key(PyObject *key, Py_ssize_t longest) {
-    PyObject *copy = NULL;
+/* The key's size. 0 for what is no key or is too long, and -1 with an error set. It runs no Python
+ * code, not even a subclass's, since another thread could then get at `to`. */
+static Py_ssize_t copy_key(PyObject *key, char *to) {
     Py_buffer view;
-    int is_key = PyByteArray_CheckExact(key) || PyMemoryView_Check(key) || PyBytes_Check(key) ||
-                 PyByteArray_Check(key);
-    if (!is_key || PyObject_GetBuffer(key, &view, PyBUF_FULL_RO)) return NULL;
-    if (view.len <= longest)
-        copy = PyBuffer_IsContiguous(&view, 'C') ? PyBytes_FromStringAndSize(view.buf, view.len)
-                                                 : PyBytes_FromObject(key);
+    if (!PyMemoryView_Check(key)) {
+        int is_array = PyByteArray_Check(key);
+        if (!(is_array || PyBytes_Check(key)) || Py_SIZE(key) > MAX_COPIED_BYTES) return 0;
+        volatile size_t bytes = Py_SIZE(key); /* as in `pack_keys` */
+        memcpy(to, is_array ? PyByteArray_AsString(key) : PyBytes_AsString(key), bytes);
+        return bytes;
+    }
+    if (PyObject_GetBuffer(key, &view, PyBUF_FULL_RO)) return -1;
+    Py_ssize_t size = view.len <= MAX_COPIED_BYTES ? view.len : 0;
+    volatile size_t bytes = size;
+    if (view.ndim == 1 && view.strides[0] == view.itemsize && !view.suboffsets)
+        memcpy(to, view.buf, bytes);
+    else if (size && PyBuffer_ToContiguous(to, &view, size, 'C'))
+        size = -1;
     PyBuffer_Release(&view);
-    return copy;
+    return size;
 }
 
-static PyObject *as_bytes(PyObject *module, PyObject *args) {
-    PyObject *keys, *plain;
-    Py_ssize_t longest;
-    if (!PyArg_ParseTuple(args, "O!n", &PyTuple_Type, &keys, &longest)) return NULL;
-    Py_ssize_t count = PyTuple_Size(keys);
-    if (!(plain = PyTuple_New(count))) return NULL;
+static PyObject *copy_keys(PyObject *module, PyObject *keys) {
+    static char lengths[MAX_KEYS], joined[MAX_KEYS * MAX_COPIED_BYTES];
+    Py_ssize_t count = PyTuple_Size(keys), total = 0, longest = 0;
+    if (count < 0) return NULL;
+    if (count > MAX_KEYS) Py_RETURN_NONE;
     for (Py_ssize_t i = 0; i < count; i++) {
-        PyObject *copy = copy_key(PyTuple_GetItem(keys, i), longest);
-        if (!copy) {
-            Py_DECREF(plain);
-            if (PyErr_Occurred()) return NULL;
-            Py_RETURN_NONE;
-        }
-        PyTuple_SetItem(plain, i, copy);
+        const char *ahead = i + KEYS_AHEAD < count ? (char *)PyTuple_GetItem(keys, i + KEYS_AHEAD) : 0;
+        for (int line = 0; ahead && line < 3; line++)
+            __builtin_prefetch(ahead + line * CACHE_LINE_BYTES);
+        Py_ssize_t size = copy_key(PyTuple_GetItem(keys, i), joined + total);
+        if (size < 0) return NULL;
+        if (!size) Py_RETURN_NONE;
+        lengths[i] = size, total += size;
+        if (size > longest) longest = size;
     }
-    return plain;
+    return Py_BuildValue("y#y#n", lengths, count, joined, total, longest);
 }
 
 static PyObject *prefix_keys(PyObject *module, PyObject *args) {
@@ -189,7 +207,7 @@ static PyMethodDef functions[] = {
     {"pack_keys", pack_keys, METH_VARARGS}, {"pack_slots", pack_slots, METH_VARARGS},
     {"prefix_keys", prefix_keys, METH_VARARGS}, {"count_users", count_users, METH_VARARGS},
     {"first_in_use", first_in_use, METH_VARARGS},
-    {"as_bytes", as_bytes, METH_VARARGS}, {0}};
+    {"copy_keys", copy_keys, METH_O}, {0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvpact.client._pack", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__pack(void) { return PyModule_Create(&definition); }

@@ -1,14 +1,20 @@
 from array import array
 
 def pack_keys(
-    keys: tuple[object, ...], longest: int, mark: bytes, /
+    keys: tuple[object, ...],
+    longest: int,
+    mark: bytes,
+    lengths: bytes = ...,
+    joined: bytes = ...,
+    /,
 ) -> tuple[bytes, bytes, bytes, bytes | None, bytes] | None:
     """The fields of `arguments.Keys` that follow the keys. With a `mark`, each key must be a placed
     one. None unless every key is `bytes` with 1 to `longest` bytes beyond its placing, and there
-    are at most MAX_KEYS."""
+    are at most MAX_KEYS. `lengths` and `joined`, from `copy_keys`, stand in for `keys`."""
 
-def as_bytes(keys: tuple[object, ...], longest: int, /) -> tuple[bytes, ...] | None:
-    """None unless each is `bytes`, a `bytearray` or a `memoryview`, of at most `longest` bytes."""
+def copy_keys(keys: tuple[object, ...], /) -> tuple[bytes, bytes, int] | None:
+    """Their lengths, their bytes and the greatest length. None unless each is `bytes`, a
+    `bytearray` or a `memoryview`, of 1 to twice MAX_KEY_BYTES, and there are at most MAX_KEYS."""
 
 def prefix_keys(prefix: bytes, hashes: tuple[bytes, ...], /) -> tuple[bytes, ...]:
     """`prefix + hash` for each."""

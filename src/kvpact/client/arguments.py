@@ -7,11 +7,12 @@ from numbers import Real
 from typing import NamedTuple
 
 from kvpact.chains import MARK, Piece, is_placed
-from kvpact.client._pack import as_bytes, pack_keys, pack_slots, prefix_keys
+from kvpact.client._pack import copy_keys, pack_keys, pack_slots, prefix_keys
+from kvpact.client.copied_keys import CopiedKeys
 from kvpact.identity import digest
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
-MAX_ID = (1 << 63) - 1
+MAX_ID = (1 << 63) - 1  # either way, since -2**63 stands for the id before the first
 MAX_DEADLINE_NS = 1 << 62
 PLACED_HASH = "a chain is block hashes, not the placed keys that a match gave"
 
@@ -26,7 +27,7 @@ class SlotRangeError(IndexError, ValueError):
 class Keys(NamedTuple):
     """A call's keys, both as they were given and packed for `Submit`."""
 
-    keys: tuple[bytes, ...]
+    keys: Sequence[bytes]
     lengths: bytes
     joined: bytes
     pieces: bytes
@@ -42,7 +43,7 @@ def checked_keys(keys: Iterable[bytes]) -> Keys:
     keys = tuple(keys)
     if not 0 < len(keys) <= MAX_KEYS:
         raise ValueError(f"an operation has 1 to {MAX_KEYS} keys, not {len(keys)}")
-    if packed := _pack(keys) or _pack(as_bytes(keys, 2 * MAX_KEY_BYTES) or keys):
+    if packed := _pack(keys) or _pack_copy(keys):
         return packed
     for key in keys:
         _checked_key(key)
@@ -81,6 +82,17 @@ def _pack(keys: tuple[bytes, ...]) -> Keys | None:
         keys, MAX_KEY_BYTES, MARK if type(first) is bytes and is_placed(first) else b""
     )
     return Keys(keys, *packed) if packed else None
+
+
+def _pack_copy(keys: tuple[bytes, ...]) -> Keys | None:
+    if (copied := copy_keys(keys)) is None:
+        return None
+    lengths, joined, longest = copied
+    copy = CopiedKeys(lengths, joined)
+    if is_placed(copy[0]):
+        packed = pack_keys((), MAX_KEY_BYTES, MARK, lengths, joined)
+        return Keys(copy, *packed) if packed else None
+    return Keys(copy, lengths, joined, b"", None) if longest <= MAX_KEY_BYTES else None
 
 
 def _checked_key(key: object) -> bytes:
@@ -140,7 +152,7 @@ def checked_cpus(cpus: Iterable[int] | None) -> set[int] | None:
 def checked_id(op_id: int, last: int | None) -> int:
     op_id = operator.index(op_id)
     if abs(op_id) > MAX_ID:
-        raise ValueError("op_id must fit a signed 64-bit integer")
+        raise ValueError("op_id must be a signed 64-bit integer, and above -2**63")
     if last is not None and op_id <= last:
         raise ValueError(f"op_id {op_id} does not rise: the last of its kind was {last}")
     return op_id

@@ -10,7 +10,7 @@ changed in an order that leaves them right, and `mend` works out everything else
 import math
 import threading
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import chain
 
 from msgspec import msgpack
@@ -170,7 +170,7 @@ class OpenCalls:
         self.slots.reset((call._packed_slots, call.kind is Kind.RELOAD) for call in calls)
         self.open_matches = sum(call.kind is Kind.MATCH for call in calls)
         for index, kind in enumerate(KINDS):
-            self.words[QUEUED + index] = sum(len(call.keys) for call in calls if call.kind is kind)
+            self.words[QUEUED + index] = sum(len(call._keys) for call in calls if call.kind is kind)
         self.words[RESULTS_READ] = self._read
         self.generations.publish()
         self.channel.request_bell.ring()
@@ -181,7 +181,7 @@ class OpenCalls:
 
     def refuse(self, submission: Submission, refusal: Refused, pressure: Pressure) -> None:
         submission.pressure, submission._retry_after_s = pressure, self._retry_after_s(pressure)
-        submission._codes = codes.whole(codes.REFUSED) * len(submission.keys)
+        submission._codes = codes.whole(codes.REFUSED) * len(submission._keys)
         self.words[REFUSALS + _PRESSURES.index(pressure)] += 1
         # A later id tells the peers of a skipped one, but nothing else tells them of a name.
         if pressure is not Pressure.EXECUTOR_DOWN or refusal.name:
@@ -277,11 +277,11 @@ class OpenCalls:
         with self.lock:
             self._cancel(submission)
 
-    def cancel_offload(self, op_id: int | None, name: bytes, keys: tuple[bytes, ...]) -> None:
+    def cancel_offload(self, op_id: int | None, name: bytes, keys: Sequence[bytes]) -> None:
         """Under the lock. It cancels the open offload of those keys with that id or name."""
         for call in self.undecided.values():
             if call.op_id == op_id and call._name == name and call.kind is Kind.OFFLOAD:
-                if call.keys == keys:
+                if call._keys == keys:
                     self._cancel(call)
                 return
 
@@ -468,7 +468,7 @@ class OpenCalls:
         submission = self.undecided.get(handle)
         if submission is None:
             return
-        count = len(submission.keys)
+        count = len(submission._keys)
         if plan:
             miss = codes.whole(plan.miss)
             submission._plan, verdict = plan, _HIT * plan.hits + miss * (count - plan.hits)
@@ -491,7 +491,7 @@ class OpenCalls:
         room = MAX_POLL_BLOCKS
         while self._ready and len(completions) < MAX_POLL_CALLS:
             submission = next(iter(self._ready.values()))
-            room -= len(submission.keys)
+            room -= len(submission._keys)
             if room < 0:
                 break
             completions.append(self._take(submission))

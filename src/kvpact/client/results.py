@@ -1,6 +1,6 @@
 """What the scheduler gets back."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from enum import StrEnum, auto
 from functools import lru_cache
@@ -150,11 +150,13 @@ class Completion:
         self.slots = submission.slots
         self.generation = submission.generation
         self._codes = submission._codes
-        self._keys = None if self.kind is Kind.MATCH else submission.keys
+        self._keys: tuple[bytes, ...] | None = None
 
     @property
     def keys(self) -> tuple[bytes, ...]:
         """The keys that were submitted. For a match, a placed key for each hash."""
+        if self.kind is not Kind.MATCH:
+            return self.submission.keys
         if self._keys is None:
             hashes, plan = self.submission.keys, self.submission._plan
             self._keys = (
@@ -241,6 +243,7 @@ class Submission:
         "_codes",
         "_handed_out",
         "_handle",
+        "_keys",
         "_name",
         "_operation",
         "_packed_slots",
@@ -248,7 +251,6 @@ class Submission:
         "_retry_after_s",
         "_visit",
         "generation",
-        "keys",
         "kind",
         "op_id",
         "pressure",
@@ -260,14 +262,14 @@ class Submission:
         calls: "OpenCalls",
         kind: Kind,
         op_id: int | None,
-        keys: tuple[bytes, ...],
+        keys: Sequence[bytes],
         slots: tuple[int, ...],
         generation: str,
         visit: int,
     ) -> None:
         self.kind = kind
         self.op_id = op_id
-        self.keys = keys
+        self._keys = keys
         self.slots = slots
         self.generation = generation
         self.pressure: Pressure | None = None
@@ -283,6 +285,11 @@ class Submission:
         self._after: Cursor | None = None  # the end of the chain that a match continues
         self._plan: Plan | None = None
         self._retry_after_s = 0.0
+
+    @property
+    def keys(self) -> tuple[bytes, ...]:
+        self._keys = tuple(self._keys)
+        return self._keys
 
     @property
     def accepted(self) -> bool:
