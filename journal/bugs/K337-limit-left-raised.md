@@ -1,16 +1,15 @@
-# K337: a pause in the swap of a full Valkey server left `maxmemory` raised
+# K337: the swap of a full Valkey server left `maxmemory` raised, and trial keys behind
 
 **Found by** an independent test of the Valkey changes.
 
-**How it showed.** It went from 24 to 88 MB for good.
+**How it showed.** After a pause, the limit went from 24 to 88 MB for good. On busy cores, up to 7,000 trial keys stayed.
 
-**Cause.** The command that puts it back was lost with the link. See [K151](K151-full-valkey-cannot-be-upgraded.md).
+**Cause.** The commands that put the limit back, or deleted the keys, were lost with the link. That needed no fault: a
+witness is given 0.1 s for each answer, and was upgraded over such a link. See [K151](K151-full-valkey-cannot-be-upgraded.md).
 
-**Fix.** The executor then puts it back on a new link, and tries for a minute.
+**Fix.** The executor puts the limit back on a new link, and tries for a minute. A swap waits 30 s for each answer,
+whatever its link was opened for. Trial keys are deleted in the send that writes them.
 
 **Test.** `tests/valkey/test_upgrade.py`.
 
 **Cost.** None was seen.
-
-**What is left.** On busy cores, such an upgrade also left up to 7,000 trial keys, under 1 MB a server. That was not
-traced, and has no test.

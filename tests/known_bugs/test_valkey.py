@@ -7,15 +7,15 @@ import pytest
 from cluster import eventually
 from proxy import Proxy
 
-from kvpact import Reason, codes
-from kvpact.backends.valkey.keys import block_keys
+from kvpact import Reason
 from kvpact.timing import RECOVERY_S, TERM_S
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey.conftest import binary, start  # noqa: F401
 from tests.valkey.test_departures import migrate, remove
 from tests.valkey.test_moves import Address
 from tests.valkey.test_retirements import retire_old
-from tests.valkey.test_upgrade import load, write
+from tests.valkey.test_terms import Earlier
+from tests.valkey.test_upgrade import write
 
 # ruff: noqa: F811
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
@@ -55,7 +55,8 @@ def test_an_address_that_leads_to_two_servers_in_turn_serves_no_replaced_write(c
     proxy = cluster.enter_context(Proxy(first.address))
     url = f"valkey://{proxy.address}"
     for server in (first, second):
-        cluster.replica(ranks=1, store=f"valkey://{server.address}")
+        way = cluster.enter_context(Proxy(server.address))  # as the balancer is to some replicas
+        cluster.replica(ranks=1, store=f"valkey://{way.address}")
     for server, label in ((first, "replaced"), (second, "newer")):
         proxy.target = server.address
         stored(cluster, url, label).close()
@@ -171,28 +172,24 @@ def test_under_overload_completions_come_within_2_s_of_a_fault(binary):
 
 
 @open_bug("K334")
-def test_a_server_that_is_upgraded_only_on_its_return_serves_no_replaced_write(cluster, start):
-    (first,), (second,) = start(), start()
-    old, (key,) = load(first, "0.5"), block_keys([b"plain"], placed=False)
-    write(first, old, key, 1)
-    proxy = cluster.enter_context(Proxy(second.address))
-    cluster.replica(ranks=1, store=f"valkey://{proxy.address}").close()
-    write(second, old, key, 2)
-    proxy.target = first.address
-    cluster.replica(ranks=1, store=f"valkey://{proxy.address}")
-    assert first.ask("FCALL", old, 0, "get", key, "")[0] != codes.HIT
+def test_a_replica_of_0_5_that_starts_on_a_returned_server_brings_no_replaced_write_back(
+    cluster, start
+):
+    earlier = Earlier(cluster, start, "0.5")
+    earlier.proxy.target, url = start()[0].address, f"valkey://{earlier.proxy.address}"
+    stored(cluster, url).close()
+    earlier.proxy.target = earlier.server.address
+    write(earlier.server, earlier.function, b"kvpact:{ab}", 2)
+    cluster.replica(ranks=1, store=url)
+    assert not earlier.hits()
 
 
-@open_bug("K336")
-def test_a_removed_server_that_is_silent_for_a_moment_hands_its_blocks_on(cluster, start):
-    *others, leaving = store = start(3)
-    stored(cluster, store.url).close()
-    migrate(leaving, others[0], store)
-    remove(leaving, others)
-    leaving.pause()
-    others[0].connect()
-    leaving.resume()
-    assert finds(cluster.replica(ranks=1, store=store.url))
+@open_bug("K15")
+def test_plain_keys_of_0_5_behind_a_proxy_outlast_a_time_without_replicas(cluster, start):
+    earlier = Earlier(cluster, start, "0.5")
+    time.sleep(TERM_S + 1)
+    cluster.replica(ranks=1, store=f"valkey://{earlier.proxy.address}")
+    assert earlier.hits()
 
 
 @open_bug("K164")

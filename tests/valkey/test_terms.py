@@ -1,12 +1,14 @@
 """A server that stands alone loses its address and gets it back, with nobody left to tell it."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import eventually
 from proxy import Proxy
 
 from kvpact import codes
+from kvpact.backends.valkey import upgrade
 from kvpact.backends.valkey.keys import block_keys
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.location import parse_location
@@ -107,13 +109,132 @@ def test_replicas_of_an_earlier_release_keep_a_term_going(cluster, start, join):
     assert found(join(address), "kept") == {"kept"}
 
 
-def test_what_an_earlier_release_stored_opens_long_after_it_has_stopped(cluster, start):
-    (server,) = start()
-    old, (key,) = load(server, "0.5"), block_keys([b"plain"], placed=False)
-    write_through(server, old, key, 1)
+class Earlier:
+    """A server on which an earlier release has stored one plain key."""
+
+    def __init__(self, cluster, start, release):
+        (self.server,), (self.key,) = start(), block_keys([b"plain"], placed=False)
+        self.proxy = cluster.enter_context(Proxy(self.server.address))
+        self.function = load(self.server, release)
+        write_through(self.server, self.function, self.key, 1)
+
+    def dial(self, term_ms=1000 * TERM_S):
+        """As a replica of 0.6 does, but with no wait for the first term."""
+        now_ms = 1000 * time.time()
+        self.server.ask("FCALL", self.function, 0, "dialled", now_ms, 1, term_ms, 0)
+
+    def hits(self):
+        return self.server.ask("FCALL", FUNCTION, 0, "get", self.key, "")[0] == codes.HIT
+
+
+@pytest.mark.parametrize("release", ["0.2", "0.5", "0.6"])
+def test_what_an_earlier_release_stored_opens_long_after_it_has_stopped(
+    cluster, start, join, release
+):
+    own, fixed = (Earlier(cluster, start, release) for _ in range(2))
     time.sleep(TERM_S + 0.5)
-    cluster.replica(store=f"valkey://{cluster.enter_context(Proxy(server.address)).address}")
-    assert server.ask("FCALL", FUNCTION, 0, "get", key, "")[0] == codes.HIT
+    join(own.server.address)
+    join(f"{fixed.proxy.address}?fixed-address")
+    assert own.hits() and fixed.hits()
+
+
+@pytest.mark.parametrize("release", ["0.2", "0.3", "0.4", "0.5"])
+def test_behind_a_proxy_it_opens_just_after_its_last_write(cluster, start, join, release):
+    earlier, began_s = Earlier(cluster, start, release), time.monotonic()
+    join(earlier.proxy.address)
+    assert earlier.hits()
+    assert time.monotonic() - began_s < TERM_S
+
+
+@pytest.mark.parametrize("call", [("retired", 0), ("get", "kvpact:{ab}", "")], ids=["idle", "busy"])
+def test_behind_a_proxy_it_opens_while_its_replicas_run(cluster, start, call):
+    earlier = Earlier(cluster, start, "0.5")
+    time.sleep(TERM_S + 0.5)
+    replica = cluster.replica(ranks=1, store=f"valkey://{earlier.proxy.address}", ready=False)
+    eventually(lambda: earlier.server.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION))
+    earlier.server.ask("FCALL", earlier.function, 0, *call)
+    replica.ranks[0].wait_ready(TERM_S / 2)
+    assert earlier.hits()
+
+
+@pytest.mark.parametrize("release", ["0.5", "0.6"])
+def test_a_server_that_is_upgraded_only_on_its_return_serves_no_replaced_write(
+    cluster, start, join, release
+):
+    earlier = Earlier(cluster, start, release)
+    if release == "0.6":
+        earlier.dial()
+    earlier.proxy.target = start()[0].address
+    second = join(earlier.proxy.address)
+    assert second.run("offload", [b"plain"], [0]).ok == (True,)
+    second.close()
+    earlier.proxy.target = earlier.server.address
+    join(earlier.proxy.address)
+    assert not earlier.hits()
+    earlier.server.ask("FCALL", earlier.function, 0, "retired", 0)
+    assert not earlier.hits()
+
+
+def test_a_swap_that_comes_second_does_not_pass_for_an_earlier_replica(cluster, start, monkeypatch):
+    earlier = Earlier(cluster, start, "0.5")
+    time.sleep(TERM_S + 0.5)
+    with Server(parse_location(f"valkey://{earlier.proxy.address}"), earlier.proxy.address) as link:
+        link.load_library()
+        monkeypatch.setattr(upgrade, "earlier_libraries", lambda _: [earlier.function])
+        upgrade.replace_earlier_libraries(link)
+    assert not earlier.hits()
+
+
+def test_a_later_term_of_0_6_goes_on_through_the_upgrade(cluster, start, join):
+    earlier, replaced = Earlier(cluster, start, "0.6"), block_keys([b"replaced"], placed=False)[0]
+    write_through(earlier.server, earlier.function, replaced, 1)
+    earlier.dial(term_ms=10)
+    time.sleep(0.1)
+    earlier.server.ask("FCALL", earlier.function, 0, "check")
+    earlier.dial()
+    write_through(earlier.server, earlier.function, earlier.key, 2)
+    began_s = time.monotonic()
+    join(earlier.proxy.address)
+    assert earlier.hits()
+    assert time.monotonic() - began_s < TERM_S
+    assert earlier.server.ask("FCALL", FUNCTION, 0, "get", replaced, "")[0] == codes.ABSENT
+    assert sorted(earlier.server.ask("KEYS", "*")) == sorted([earlier.key, replaced])
+
+
+def test_a_standby_that_is_in_use_at_its_own_address_waits_like_any_other(start, proxy, join):
+    home, (standby,) = proxy.target, start()
+    write(first := join(proxy.address), "replaced")
+    direct = join(standby.address)
+    first.close()
+    proxy.target = standby.address
+    with ThreadPoolExecutor() as threads:
+        joining = threads.submit(join, proxy.address)
+        while not joining.done():
+            assert direct.run("offload", [b"direct"], [0]).ok == (True,)
+    write(second := joining.result(), "newer")
+    second.close()
+    proxy.target = home
+    assert found(join(proxy.address), "replaced") == {None}
+
+
+def test_dials_of_a_servers_own_address_keep_no_term_going_for_a_proxy(start, proxy, join):
+    home = proxy.target
+    write(first := join(proxy.address), "replaced")
+    join(home)
+    first.close()
+    proxy.target = start()[0].address
+    write(second := join(proxy.address), "newer")
+    second.close()
+    proxy.target = home
+    assert found(join(proxy.address), "replaced") == {None}
+
+
+def test_a_fleet_that_has_rolled_over_to_the_servers_own_address_keeps_its_keys(proxy, join):
+    write(old := join(proxy.address), "kept")
+    new = join(proxy.target)
+    old.close()
+    time.sleep(TERM_S + 4)
+    assert found(new, "kept") == {"kept"}
 
 
 def test_a_fleet_that_has_rolled_over_to_a_fixed_address_needs_no_term(proxy, join):

@@ -1,4 +1,4 @@
-"""Servers that hold blocks of kvpact 0.2 to 0.5, whose libraries are kept beside this file."""
+"""Servers that hold blocks of kvpact 0.2 to 0.6, whose libraries are kept beside this file."""
 
 import gzip
 import re
@@ -9,24 +9,28 @@ from pathlib import Path
 
 import pytest
 from cluster import eventually
-from valkey import ResponseError
+from valkey import Connection, ResponseError, exceptions
 
 from kvpact import codes
 from kvpact.backends.valkey.errors import ServerError
+from kvpact.backends.valkey.handover import take_slots
 from kvpact.backends.valkey.keys import key_in_slot, write_key
 from kvpact.backends.valkey.library import EARLIER_FUNCTIONS, FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.preparation import ask_witnesses
 from kvpact.backends.valkey.retire import idle_times, retire
+from kvpact.backends.valkey.retirements import Retirements
 from kvpact.backends.valkey.server import Server
 from kvpact.identity import generation_id
+from tests.valkey.test_departures import migrate, remove
 from tests.valkey.test_resharding import Move
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 LIBRARIES = {
     release: gzip.decompress(Path(__file__).with_name(f"library-{release}.lua.gz").read_bytes())
-    for release in ("0.2", "0.3", "0.4", "0.5")
+    for release in ("0.2", "0.3", "0.4", "0.5", "0.6")
 }
+FILL = "for n = 1, 6000 do redis.call('SET', KEYS[1] .. n, '') end"
 UPGRADE_RULES = ("+multi", "+exec", "+function|delete")
 KEYS = [key_in_slot(slot, b"ab") for slot in (0, 1, 300, 8191)]  # of a cluster's first server
 
@@ -45,7 +49,7 @@ def stamps(server, function=FUNCTION):
 def load(server, release):
     """Returns the name of its function."""
     function = server.ask("FUNCTION", "LOAD", LIBRARIES[release])
-    if release == "0.5":  # which serves no hash slot of a cluster until it has taken it
+    if release >= "0.5":  # which serves no hash slot of a cluster until it has taken it
         for ticket, slots in server.ask("FCALL", function, 0, "wanted")[2:]:
             server.ask("FCALL", function, 0, "take", ticket, "\n".join(map(str, slots)))
     return function
@@ -70,7 +74,7 @@ def server(request, start, release):
 def test_the_library_is_the_one_that_was_released():
     """If this fails after a release, put the old name first in EARLIER_FUNCTIONS, and its library
     in LIBRARIES."""
-    assert FUNCTION == b"kvpact_af3fe30dc030"
+    assert FUNCTION == b"kvpact_8df19774da9a"
     names = [library.split(b"\n")[0].partition(b"=")[2] for library in LIBRARIES.values()]
     assert tuple(reversed(names)) == EARLIER_FUNCTIONS
 
@@ -231,23 +235,24 @@ def test_a_user_that_may_not_list_a_slots_keys_leaves_the_old_library_in_place(s
     assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", old)
 
 
-def test_a_large_server_whose_keys_may_have_been_copied_keeps_every_slot(start):
+@pytest.mark.parametrize("release", ["0.5", "0.6"])
+def test_a_large_server_whose_keys_may_have_been_copied_keeps_every_slot(start, release):
     server = start(2)[0]
-    old = load(server, "0.5")
+    old = load(server, release)
     for key in KEYS:
         write(server, old, key, 1)
-    fill = "for n = 1, 6000 do redis.call('SET', KEYS[1] .. n, '') end"
     for key in KEYS:
-        server.ask("EVAL", fill, 1, key)
+        server.ask("EVAL", FILL, 1, key)
     server.ask("DUMP", KEYS[0])
     server.connect()
     assert stamps(server) == [1] * 4
     assert server.ask("DBSIZE") == 6001 * 4
 
 
-def test_a_retirement_that_has_no_mark_outlasts_the_upgrade(start):
+@pytest.mark.parametrize("release", ["0.5", "0.6"])
+def test_a_retirement_that_has_no_mark_outlasts_the_upgrade(start, release):
     (server,) = start()
-    server.ask("FCALL", load(server, "0.5"), 0, "retire", "", "old")
+    server.ask("FCALL", load(server, release), 0, "retire", "", "old")
     server.connect()
     assert server.ask("FCALL", FUNCTION, 0, "retired", 0)[1] == [b"old"]
 
@@ -305,7 +310,7 @@ def test_a_full_server_that_evicts_nothing_is_upgraded_and_keeps_its_limit(full)
     assert full.ask("EXISTS", "filling")
 
 
-@pytest.mark.parametrize("release", ["0.3", "0.4", "0.5"])
+@pytest.mark.parametrize("release", ["0.3", "0.4", "0.5", "0.6"])
 def test_an_old_replica_has_no_library_to_load_into_a_full_server(full):
     full.ask("CONFIG", "SET", "maxmemory", "64mb")
     full.connect()
@@ -334,7 +339,7 @@ def test_retire_leaves_an_earlier_library_in_place(start, release):
     assert server.ask("FCALL", FUNCTION, 0, "retired", 0)[1] == [generation_id("g")]
 
 
-@pytest.mark.parametrize("release", ["0.4", "0.5"])
+@pytest.mark.parametrize("release", ["0.4", "0.5", "0.6"])
 def test_replication_that_ended_long_ago_does_not_count_again(start, release, back_up):
     (server,), (other,) = start(1, "--repl-diskless-sync-delay", 0), start()
     other.ask("REPLICAOF", server.host, server.port)
@@ -378,9 +383,10 @@ def test_a_link_that_breaks_in_the_swap_leaves_the_limit_as_it_was(full, monkeyp
 
 
 @pytest.mark.parametrize("end", ["before", "after", "cancelled"])
-def test_slots_that_have_moved_or_are_moving_keep_their_blocks(start, end):
+@pytest.mark.parametrize("release", ["0.5", "0.6"])
+def test_slots_that_have_moved_or_are_moving_keep_their_blocks(start, end, release):
     source, target = store = start(2)
-    old, _ = (load(server, "0.5") for server in store)
+    old, _ = (load(server, release) for server in store)
     write(source, old, KEYS[0], 1)
     move = Move(store, source, KEYS[0])
     move.atomic() if end == "before" else move.begin()
@@ -391,3 +397,88 @@ def test_slots_that_have_moved_or_are_moving_keep_their_blocks(start, end):
     owner = source if end == "cancelled" else target
     owner.connect()
     assert owner.ask("FCALL", FUNCTION, 0, "get", KEYS[0], "")[0] == codes.HIT
+
+
+@pytest.mark.parametrize("release", ["0.5", "0.6"])
+def test_a_moved_slot_that_is_asked_for_in_the_middle_of_the_swap_keeps_its_blocks(
+    start, release, monkeypatch
+):
+    source, target = store = start(2)
+    old, _ = (load(server, release) for server in store)
+    write(source, old, KEYS[0], 1)
+    Move(store, source, KEYS[0]).atomic()
+    location, ask_with_room = parse_location(store.url), Server.ask_with_room
+    with Server(location, target.address) as taker, Server(location, source.address) as giver:
+        taker.load_library()
+
+        def swap_and_ask(server, commands):
+            answers = ask_with_room(server, commands)
+            if ("FUNCTION", "LOAD", LIBRARY) in commands:
+                take_slots(taker, Retirements())
+            return answers
+
+        monkeypatch.setattr(Server, "ask_with_room", swap_and_ask)
+        giver.load_library()
+    target.connect()
+    assert target.ask("FCALL", FUNCTION, 0, "get", KEYS[0], "")[0] == codes.HIT
+
+
+@pytest.mark.parametrize("release", ["0.5", "0.6"])
+def test_a_swap_on_a_link_with_little_patience_leaves_no_key_and_loses_no_slot(start, release):
+    source, target = store = start(2)
+    old, _ = (load(server, release) for server in store)
+    write(source, old, KEYS[0], 1)
+    Move(store, source, KEYS[0]).atomic()
+    with Server(parse_location(store.url), source.address) as link:
+        link.sock.settimeout(0.05)  # the transaction takes 0.2 s
+        with suppress(ServerError):
+            link.load_library()
+    eventually(lambda: source.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION))
+    target.connect()
+    assert target.ask("FCALL", FUNCTION, 0, "get", KEYS[0], "")[0] == codes.HIT
+    assert store.held() == [(target, KEYS[0])]
+
+
+def test_a_link_that_breaks_in_the_trial_writes_leaves_no_key(start, monkeypatch):
+    server = start(2)[0]
+    load(server, "0.5")
+    send = Connection.send_packed_command
+
+    def send_and_break(connection, chunks, *more, **options):
+        send(connection, chunks, *more, **options)
+        if b"upgrade" in b"".join(chunks):
+            assert connection._sock.recv(1)
+            raise exceptions.ConnectionError
+
+    with monkeypatch.context() as patch, pytest.raises(ServerError):
+        patch.setattr(Connection, "send_packed_command", send_and_break)
+        server.connect()
+    eventually(lambda: all(key.endswith(b"swap") for key in server.ask("KEYS", "*")), 2)
+
+
+def test_a_server_that_was_removed_before_the_upgrade_hands_its_blocks_on(start):
+    *others, leaving = store = start(3, "--cluster-allow-replica-migration", "no")
+    old, *_ = [load(server, "0.6") for server in store]
+    write(leaving, old, key := key_in_slot(16000, b"ab"), 1)
+    migrate(leaving, others[0], store)
+    remove(leaving, others)
+    others[0].connect()
+    assert others[0].ask("FCALL", FUNCTION, 0, "get", key, "")[0] == codes.HIT
+
+
+@pytest.mark.parametrize("release", ["0.5", "0.6"])
+def test_a_migration_just_before_the_swap_costs_a_large_server_no_slot(start, release, monkeypatch):
+    server = start(2)[0]
+    old = load(server, release)
+    for key in KEYS:
+        write(server, old, key, 1)
+        server.ask("EVAL", FILL, 1, key)
+    ask_with_room = Server.ask_with_room
+
+    def copy_and_ask(link, commands):
+        server.ask("DUMP", KEYS[0])
+        return ask_with_room(link, commands)
+
+    monkeypatch.setattr(Server, "ask_with_room", copy_and_ask)
+    server.connect()
+    assert stamps(server) == [1] * 4

@@ -18,6 +18,7 @@ from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup, ask_witnesses, prepare
 from kvpact.backends.valkey.retirements import Retirements
 from kvpact.backends.valkey.server import Server
+from kvpact.backends.valkey.term import address_kind
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import Visits
 from kvpact.chains import Groups
@@ -106,7 +107,7 @@ class ValkeyBackend:
         sightings = [self._visits.replaced_s(setup.process, setup.topology)]
         sightings += [other.replaced_s for other in setups]
         check = Check(max((at_s for at_s in sightings if at_s is not None), default=None))
-        client.links[0].add(Open(client.serial))
+        client.links[0].add(Open(client.serial, address_kind(self.location, setup.may_move)))
         client.links[0].add(check, partial(self._admit, client, setup, check))
 
     def _admit(self, client: ValkeyClient, setup: Setup, check: Check) -> None:

@@ -142,7 +142,7 @@ function steps.put(block, stamp, arguments)
   local code = arguments[6] == 'if_absent' and objection(stamp, published, in_doubt)
   if code == HIT then call('DEL', write) end
   if code then return code end
-  if not disown_copies(block) then return by_earlier_release and RIVAL_WRITE or ASK_AGAIN end
+  if not disown_copies(block) then return before_0_6 and RIVAL_WRITE or ASK_AGAIN end
   if #in_doubt >= MAX_IN_DOUBT * ENTRY then
     if age_ms(heard_ms, sub(in_doubt, 1, ENTRY)) < VERDICT_LOST_MS then return GIVE_UP end
     remove_earlier(block, in_doubt, ENTRY + 1)
@@ -220,6 +220,7 @@ local function for_each_block(arguments)
   local step, keys, stamps = steps[arguments[1]], arguments[2], arguments[3]
   local codes, found, i = {}, {}, 0
   checked = false
+  if arguments[5] ~= TRIAL then hear_replica() end
   for block in string.gmatch(keys, '%S+') do
     i = i + 1
     local own = sub(stamps, (i - 1) * STAMP + 1, i * STAMP)

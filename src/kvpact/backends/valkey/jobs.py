@@ -60,11 +60,11 @@ class Check(LinkJob):
 class Open(LinkJob):
     """From now on the server completes no write for the rank's earlier links."""
 
-    def __init__(self, serial: Serial) -> None:
-        self._serial = serial
+    def __init__(self, serial: Serial, address_kind: bytes) -> None:
+        self._serial, self._address_kind = serial, address_kind
 
     def send(self, stream: Stream) -> None:
-        stream.send([_call(b"open", *_words(self._serial))])
+        stream.send([_call(b"open", *_words(self._serial), self._address_kind)])
 
     def receive(self, stream: Stream) -> bool:
         stream.number(b":")

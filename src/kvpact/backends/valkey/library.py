@@ -11,6 +11,7 @@ _FILES = (
 
 # The latest first. A library has the name of its first function.
 EARLIER_FUNCTIONS = (
+    b"kvpact_af3fe30dc030",  # 0.6
     b"kvpact_2915002dbdd1",  # 0.5
     b"kvpact_276a0f653d23",  # 0.4
     b"kvpact_1a4d93356449",  # 0.3
@@ -23,7 +24,7 @@ EARLIER_FUNCTIONS = (
 # form of its own for one of the names.
 _FRAME = b"""#!lua name=%(name)b
 local calls = 0 -- of the function, with the present one
-local by_earlier_release -- whether the present one is
+local before_0_6 -- whether the present one is by the name of such a release
 local function start()
 %(code)b
 return requests
@@ -32,7 +33,7 @@ local requests
 local names, flags = {'%(name)b', '%(earlier)b'}, {'allow-oom', 'allow-cross-slot-keys'}
 for i = 1, #names do
   local function serve(_, arguments)
-    calls, by_earlier_release = calls + 1, i > 1
+    calls, before_0_6 = calls + 1, i > 2
     requests = requests or start()
     return (requests[names[i] .. ' ' .. arguments[1]] or requests[arguments[1]])(arguments)
   end

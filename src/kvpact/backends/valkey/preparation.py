@@ -86,7 +86,7 @@ def ask_witnesses(server: Server, topology: Topology, process: str) -> float | N
 def _keep_primary(server: Server) -> str:
     """Valkey makes a server that loses its last slot a replica of the taker, which wipes the slots'
     labels and has the taker refused. Without replicas, the setting does nothing else."""
-    if server.location.user:  # who should not have CONFIG, and would fill the log of denials
+    if server.location.user and not server.call("may_configure"):
         return ""
     try:
         if server.ask("CONFIG", "GET", TURNS_REPLICA)[1] != b"no":

@@ -14,7 +14,7 @@ from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.retirements import Retirements
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import STAGING_LIFE_S
-from kvpact.backends.valkey.upgrade import earlier_libraries
+from kvpact.backends.valkey.upgrade import present_function
 from kvpact.identity import generation_id
 
 KEYS_A_SCAN = 500
@@ -87,12 +87,11 @@ def _idle_s(server: Server, generation: bytes) -> float | None:
 def _call(server: Server, *arguments: bytes | str) -> int | None:
     """Of whichever library it has. A swap would leave a fleet of an earlier release with one that
     it cannot hand slots over in. None if there is none, or it lacks the request."""
-    is_current = server.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION)
-    for function in [FUNCTION] if is_current else earlier_libraries(server)[:1]:
+    if function := present_function(server):
         try:
             answer: int = server.ask("FCALL", function, 0, *arguments)
         except ServerError as error:
-            if is_current or "attempt to call" not in str(error):
+            if function == FUNCTION or "attempt to call" not in str(error):
                 raise
         else:
             return answer

@@ -19,6 +19,7 @@ end
 
 -- Answers `libraries_read`, and then the list unless its sum is `arguments[2]`.
 function requests.retired(arguments)
-  if by_earlier_release then pcall(check_setup) end -- all that an idle one asks; see term.lua
+  if before_0_6 then pcall(check_setup) end -- all that an idle one asks; see term.lua
+  if arguments[2] ~= '-1' then hear_replica() end -- that is a swap's question
   return {libraries_read, tonumber(arguments[2]) ~= retired_sum and retired_list or nil}
 end

@@ -13,7 +13,7 @@ from kvpact.backends.valkey.errors import FULL, ServerError, error_from_reply
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.topology import Topology
-from kvpact.backends.valkey.upgrade import replace_earlier_libraries
+from kvpact.backends.valkey.upgrade import Command, replace_earlier_libraries
 from kvpact.wire.address import split_address
 
 PASSWORD_VARIABLE = "KVPACT_VALKEY_PASSWORD"
@@ -85,21 +85,41 @@ class Server:
     def ask(self, *words: bytes | str | int) -> Any:
         return self.ask_all([words])[0]
 
-    def ask_all(self, commands: list[tuple[bytes | str | int, ...]]) -> list[Any]:
+    def ask_all(self, commands: list[Command]) -> list[Any]:
+        return self._exchange(commands, needed=len(commands))
+
+    def ask_and_tidy(self, command: Command, tidying: list[Command]) -> Any:
+        """In one send, so that the rest run even if the answer is lost. They may fail."""
+        return self._exchange([command, *tidying], needed=1)[0]
+
+    def _exchange(self, commands: list[Command], needed: int) -> list[Any]:
         connection = self._connection
         with self._explained():
             connection.send_packed_command(connection.pack_commands(commands))
             replies, errors = [], []
-            for _ in commands:  # all are read, so that the connection can go on
+            for at in range(len(commands)):  # all are read, so that the connection can go on
                 try:
                     replies.append(connection.read_response())
                 except exceptions.ResponseError as error:
-                    errors.append(error)
+                    errors += [error] * (at < needed)
             if errors:
                 raise errors[0]
             return replies
 
-    def ask_with_room(self, commands: list[tuple[bytes | str | int, ...]]) -> list[Any]:
+    @contextmanager
+    def patient(self, timeout_s: float) -> Iterator[None]:
+        usual_s = self._connection.socket_timeout
+        self.sock.settimeout(timeout_s)
+        try:
+            yield
+        finally:
+            with suppress(OSError):  # it has been closed
+                self.sock.settimeout(usual_s)
+
+    def redial(self) -> "Server":
+        return Server(self.location, self.address)
+
+    def ask_with_room(self, commands: list[Command]) -> list[Any]:
         """For one command or one transaction. Valkey loads no function while over `maxmemory`, and
         with `noeviction` it stays so. The limit is then raised, and put back by the same send.
         """
@@ -125,7 +145,7 @@ class Server:
         until_s = time.monotonic() + PUT_BACK_S
         while time.monotonic() < until_s:
             time.sleep(0.2)
-            with suppress(ServerError), Server(self.location, self.address) as again:
+            with suppress(ServerError), self.redial() as again:
                 again.info("memory")  # by when a server that was paused has read the old link
                 if int(again.info("memory")["maxmemory"]) == raised:
                     again.ask("CONFIG", "SET", "maxmemory", limit)

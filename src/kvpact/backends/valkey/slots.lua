@@ -61,6 +61,12 @@ local function read_owned()
   mark(exporting, nil) -- an export copies all the time, so no label would stay uncopied
 end
 
+-- Answers 1 if the user may change the server's settings. Trying it would fill the log of denials.
+function requests.may_configure()
+  local may = redis.acl_check_cmd
+  return may('CONFIG', 'GET', 'name') and may('CONFIG', 'SET', 'name', 'value') and 1 or 0
+end
+
 local function count_each(used, commands)
   local counts = {}
   for i, command in ipairs(commands) do counts[i] = count_calls(used, command) end

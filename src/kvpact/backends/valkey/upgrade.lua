@@ -1,5 +1,8 @@
 -- Takes over the labels under which an earlier release's library kept blocks. See upgrade.py.
 
+local TRIAL = 'upgrade' -- the generation of a swap's writes, and its ticket
+local HOLD_ON_MS = 5000 -- by when a swap that has not called `hold_on` is taken for dead
+
 -- By slot, the labels of the keys on which an earlier library has just begun write `stamp`.
 local function read_labels(keys, stamp)
   local found = {}
@@ -17,7 +20,8 @@ local function has_begun_any(keys)
   end
 end
 
-local inheriting_era
+local inheriting_era, inheriting_stamp
+local swapped_ms -- in a cluster, until `hold_on`
 
 -- The arguments are that stamp, and the keys that show the latest library's labels. If an older one
 -- stood beside it, two more lists show its labels before and after it was told to end any era but a
@@ -40,18 +44,44 @@ function requests.inherit(arguments)
   end
   if is_first then -- those blocks may be as old as the process
     era_began_ms = now_ms - 1000 * (match(call('INFO', 'server'), 'uptime_in_seconds:(%d+)') + 1)
-    inheriting_era = era
+    inheriting_era, inheriting_stamp, swapped_ms = era, stamp, clustered and now_ms
     assume_outdated_backups()
-    note_dial(now_ms, false) -- so that the earlier release's replicas go on writing
   end
   return 0
 end
 
--- 0.5 may hold slots that are leaving or have left, which no write shows. The swap's transaction has
--- it yield those, and `arguments[2]` gives them back, a line for each as in `take`. This server has
--- been their holder all along, unless it has been asked to yield them since.
+-- Follows `inherit` on a server that stands alone. The arguments are those of `dialled`, the stamp,
+-- and what is known of the plain keys. That is a key that shows their label, if their term goes on.
+-- Libraries before 0.6 kept no term, so there it is 'sound' or 'doubted'.
+function requests.inherit_term(arguments)
+  local stamp, known = arguments[6], arguments[7]
+  local label = is_plain(known) and read_labels(known, stamp)[0]
+  if stamp ~= inheriting_stamp then return 0 end
+  if label or known == 'sound' then
+    plain_label = label or nil
+    note_dial(tonumber(arguments[2]), arguments[3])
+    writes_from_ms = 0
+  else
+    drop_plain_keys()
+    doubted_ms, arguments[3] = known == 'doubted' and now_ms, MOVABLE
+  end
+  return requests.dialled(arguments)
+end
+
+-- The arguments are the name and the address of one that the earlier library's `holders` gave.
+function requests.inherit_holder(arguments)
+  addresses[arguments[2]] = addresses[arguments[2]] or arguments[3]
+  return 0
+end
+
+-- From 0.5 on, a library may hold slots that are leaving or have left, which no write shows. The
+-- swap's transaction has it yield those, and `arguments[2]` gives them back, a line for each as in
+-- `take`. The stamp follows. This server has been their holder all along, unless it has been asked
+-- to yield them since.
 function requests.hold_on(arguments)
-  check_setup()
+  if arguments[3] ~= inheriting_stamp then return 0 end
+  swapped_ms = nil
+  pcall(check_setup)
   for word, label, verdicts in string.gmatch(arguments[2], '(%d+) (%x+)([^\n]*)') do
     local slot = tonumber(word)
     if era == inheriting_era and not turns[slot] and not labels[slot] then
@@ -64,9 +94,18 @@ function requests.hold_on(arguments)
   return 0
 end
 
--- A swap that comes second must take nothing from this library.
-requests['kvpact_2915002dbdd1 yield'] = function(arguments)
-  return arguments[3] == 'upgrade' and {{}, {}} or requests.yield(arguments)
+-- Until then no slot changes hands, or it would go without its label. And a swap that comes second
+-- must take nothing from this library.
+for _, name in ipairs({'yield', 'take'}) do
+  local serve = requests[name]
+  requests[name] = function(arguments)
+    if arguments[3] == TRIAL then return {{}, {}} end
+    read_clock()
+    if swapped_ms and math.abs(now_ms - swapped_ms) < HOLD_ON_MS then
+      error({err = 'ERR it is being upgraded'})
+    end
+    return serve(arguments)
+  end
 end
 
 -- Replicas of every earlier release ask this. No export needs their help any more.

@@ -5,55 +5,54 @@ transaction therefore swaps them, and the new one also answers to the old functi
 
 A block counts only if it carries its hash slot's current label, which only the old library knows.
 It has no request that returns a label. So it is made to begin an empty write in each slot, and
-`upgrade.lua` reads the label from that write. These writes have placed keys, so they do not show
-the label that `term.lua` gives to plain ones: the release that replaces this library must ask both.
+`upgrade.lua` reads the label from that write. These writes have placed keys. One more shows the
+label that `term.lua` gives to plain ones.
 """
 
 import os
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
-from typing import Any, Protocol
+from typing import TYPE_CHECKING
 
 from kvpact import codes
 from kvpact.backends.valkey.errors import ServerError
+from kvpact.backends.valkey.jobs import ASK_AGAIN
 from kvpact.backends.valkey.keys import HASH_SLOTS, key_in_slot
 from kvpact.backends.valkey.library import EARLIER_FUNCTIONS, FUNCTION, LIBRARY, empty_library
+from kvpact.backends.valkey.term import address_may_move, describe_dial
 from kvpact.backends.valkey.topology import Topology
+from kvpact.timing import TERM_S
+
+if TYPE_CHECKING:
+    from kvpact.backends.valkey.server import Server
 
 TURN_S = 5  # for one executor to make the swap
 TURN_POLL_S = 0.02
+SWAP_TIMEOUT_S = 30.0  # for each answer, since a swap that is broken off loses labels
 MEMBER_TIMEOUT_S = 0.5
 UNKNOWN_PROCESS = "?"
-FIRST_WITH_HANDOVER = b"kvpact_2915002dbdd1"  # 0.5
+WITH_HANDOVER = EARLIER_FUNCTIONS[:-3]  # from 0.5 on
+WITH_TERMS = EARLIER_FUNCTIONS[:-4]  # from 0.6 on
+TOP_EPOCH = 1 << 64  # to which a server yields even the slots that it owns
+KEYS_SAMPLED = 16
 SLOTS_A_TRIAL = 256
+NO_TIME = (codes.RIVAL_WRITE, ASK_AGAIN)  # to relabel a slot; the second from 0.6 on
 GENERATIONS_A_CALL = 1000
 
 Command = tuple[bytes | str | int, ...]
 
 
-class Server(Protocol):
-    def ask(self, *words: bytes | str | int) -> Any: ...
-
-    def ask_all(self, commands: list[Command]) -> list[Any]: ...
-
-    def ask_with_room(self, commands: list[Command]) -> list[Any]: ...
-
-    def info(self, *sections: str) -> dict[str, str]: ...
-
-    def topology(self) -> Topology: ...
-
-    def process(self) -> str: ...
-
-    def meet(
-        self, topology: Topology, name: str, timeout_s: float, stack: ExitStack
-    ) -> tuple["Server", Topology]: ...
-
-
-def replace_earlier_libraries(server: Server) -> bool:
+def replace_earlier_libraries(server: "Server") -> bool:
     """False if there were none."""
     if not earlier_libraries(server):
         return False
+    with server.patient(SWAP_TIMEOUT_S):
+        _swap_in_turn(server)
+    return True
+
+
+def _swap_in_turn(server: "Server") -> None:
     # A rehearsal. If MULTI alone were refused, the rest would run one by one.
     server.ask_with_room([("MULTI",), ("FUNCTION", "DELETE", "kvpact_none"), ("EXEC",)])
     topology, stamp = server.topology(), os.urandom(8).hex().encode()
@@ -85,9 +84,15 @@ def replace_earlier_libraries(server: Server) -> bool:
             ending = "FCALL", older, 0, "check", 0  # the clock stands still in a transaction
             showing += [show(older, lists[1]), ending, show(older, lists[2])]
         yielding: list[Command] = []
-        if topology.clustered and earlier[0] == FIRST_WITH_HANDOVER:
+        if topology.clustered and earlier[0] in WITH_HANDOVER:
             every_slot = " ".join(map(str, range(HASH_SLOTS)))
-            yielding = [("FCALL", earlier[0], 0, "yield", -1, "upgrade", every_slot)]
+            yielding = [("FCALL", earlier[0], 0, "yield", TOP_EPOCH, "upgrade", every_slot)]
+        inheriting: list[Command] = []
+        if not topology.clustered:
+            showing_term, inheriting = _term(server, earlier[0], stamp)
+            showing += showing_term
+        elif earlier[0] in WITH_TERMS:
+            inheriting = list(_removed_members(server, topology, earlier[0]))
         *_, results = server.ask_with_room(
             [
                 ("MULTI",),
@@ -96,6 +101,7 @@ def replace_earlier_libraries(server: Server) -> bool:
                 *[("FUNCTION", "DELETE", name) for name in earlier],
                 ("FUNCTION", "LOAD", LIBRARY),
                 ("FCALL", FUNCTION, 0, "inherit", stamp, *lists[: 3 if earlier[1:] else 1]),
+                *inheriting,
                 *[
                     ("FCALL", FUNCTION, 0, "witness", *words)
                     for words in _testimony(server, processes, earlier)
@@ -105,29 +111,70 @@ def replace_earlier_libraries(server: Server) -> bool:
                 ("EXEC",),
             ]
         )
-        if yielding and isinstance(yielded := results[len(showing)], list):
-            lines = b"\n".join(b"%d %b" % (slot, legacy) for slot, legacy in yielded[1])
-            server.ask("FCALL", FUNCTION, 0, "hold_on", lines)
+        if topology.clustered:
+            yielded = results[len(showing)] if yielding else None
+            legacies = yielded[1] if isinstance(yielded, list) else []
+            lines = b"\n".join(b"%d %b" % (slot, legacy) for slot, legacy in legacies)
+            server.call("hold_on", lines, stamp)
     with suppress(ConnectionError):
         server.ask("DEL", turn)
-    return True
 
 
-def _have_writes_accepted(server: Server, library: bytes, slots: list[int]) -> None:
+def _term(server: "Server", library: bytes, stamp: bytes) -> tuple[list[Command], list[Command]]:
+    """What to ask the old library and the new, so that plain keys count only if they are sound."""
+    may_move, key = address_may_move(server), b"kvpact:{%b}" % stamp
+    if library in WITH_TERMS:
+        known = key
+    else:
+        known = b"doubted" if may_move and not _is_in_use(server, library) else b"sound"
+    with server.redial() as again:  # the new term runs from this; the link's own may be long ago
+        if again.process() != server.process():
+            raise ServerError("another server has its address")
+        dial = describe_dial(again, may_move)
+    showing: list[Command] = [
+        ("FCALL", library, 0, "dialled", *dial),
+        ("FCALL", library, 0, "put", key, stamp, 0, "upgrade"),
+    ]
+    return showing * (known == key), [("FCALL", FUNCTION, 0, "inherit_term", *dial, stamp, known)]
+
+
+def _is_in_use(server: "Server", library: bytes) -> bool:
+    """Whether it has taken a write within a term. If not, its address may have been elsewhere."""
+    if server.location.user:  # who should not have RANDOMKEY, and would fill the log of denials
+        return False
+    for _ in range(KEYS_SAMPLED):
+        with suppress(ServerError):  # the key is of another kind, or the library keeps no times
+            if generation := server.ask("HGET", server.ask("RANDOMKEY") or "", "generation"):
+                idle_ms = server.ask("FCALL", library, 0, "idle", generation)
+                if generation != b"upgrade" and 0 <= idle_ms < 1000 * TERM_S:
+                    return True
+    return False
+
+
+def _removed_members(server: "Server", topology: Topology, library: bytes) -> Iterator[Command]:
+    """Where they are, since they may still hold slots, and which of them have been displaced."""
+    for name, address in server.ask("FCALL", library, 0, "holders"):
+        if name.decode() not in topology.addresses:
+            yield "FCALL", FUNCTION, 0, "inherit_holder", name, address
+    for name, ago_ms in server.ask("FCALL", library, 0, "displaced"):
+        if name.decode() not in topology.addresses:
+            yield "FCALL", FUNCTION, 0, "witness", name, UNKNOWN_PROCESS, ago_ms
+
+
+def _have_writes_accepted(server: "Server", library: bytes, slots: list[int]) -> None:
     """A library relabels a slot before it writes there, and only so many keys in one call. It would
     turn the transaction's other writes away, and their slots' labels would be lost."""
     for at in range(0, len(slots), SLOTS_A_TRIAL):
         stamp = os.urandom(8).hex().encode()
-        keys = waiting = [key_in_slot(slot, stamp) for slot in slots[at : at + SLOTS_A_TRIAL]]
+        waiting = [key_in_slot(slot, stamp) for slot in slots[at : at + SLOTS_A_TRIAL]]
         while waiting:
             words = b" ".join(waiting), stamp * len(waiting), 0, "upgrade"
-            answers = zip(waiting, server.ask("FCALL", library, 0, "put", *words), strict=False)
-            waiting = [key for key, code in answers if code == codes.RIVAL_WRITE]
-        with suppress(ConnectionError):  # a slot has just left
-            server.ask_all([("DEL", key, key + stamp) for key in keys])
+            deletions: list[Command] = [("DEL", key, key + stamp) for key in waiting]
+            answer = server.ask_and_tidy(("FCALL", library, 0, "put", *words), deletions)
+            waiting = [key for key, code in zip(waiting, answer, strict=False) if code in NO_TIME]
 
 
-def _retirements(server: Server, library: bytes) -> Iterator[Command]:
+def _retirements(server: "Server", library: bytes) -> Iterator[Command]:
     """A server that has restarted has no marks for those that it was told of since."""
     try:
         (generations,) = server.ask("FCALL", library, 0, "retired", -1)[1:]
@@ -137,7 +184,7 @@ def _retirements(server: Server, library: bytes) -> Iterator[Command]:
         yield "FCALL", FUNCTION, 0, "retire", "", *generations[at : at + GENERATIONS_A_CALL]
 
 
-def _placeholders(server: Server, libraries: list[bytes]) -> Iterator[Command]:
+def _placeholders(server: "Server", libraries: list[bytes]) -> Iterator[Command]:
     """A replica that finds no library of its release's name tries to load one. It passes over the
     answer that the function exists, but a server that is full gives another."""
     if not server.info("memory")["maxmemory_policy"].startswith("allkeys"):
@@ -145,7 +192,7 @@ def _placeholders(server: Server, libraries: list[bytes]) -> Iterator[Command]:
             yield "FUNCTION", "LOAD", "REPLACE", empty_library(name, name + b"_replaced")
 
 
-def _processes(server: Server, topology: Topology) -> dict[str, str]:
+def _processes(server: "Server", topology: Topology) -> dict[str, str]:
     """Of the other members, by name.
 
     The libraries cannot say which process they saw, only whether it was a given one. A member whose
@@ -164,7 +211,7 @@ def _processes(server: Server, topology: Topology) -> dict[str, str]:
 
 
 def _testimony(
-    server: Server, processes: dict[str, str], libraries: list[bytes]
+    server: "Server", processes: dict[str, str], libraries: list[bytes]
 ) -> Iterator[tuple[str, str, int]]:
     """For each other member: its name, its process, and how long ago another had that name."""
     for name, process in processes.items():
@@ -174,7 +221,14 @@ def _testimony(
             yield name, process, ago_ms
 
 
-def earlier_libraries(server: Server) -> list[bytes]:
+def present_function(server: "Server") -> bytes | None:
+    """That of whichever library it has, for a caller that must not swap it."""
+    if server.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION):
+        return FUNCTION
+    return next(iter(earlier_libraries(server)), None)
+
+
+def earlier_libraries(server: "Server") -> list[bytes]:
     """The latest first, which has inherited from the others. A placeholder is none."""
     lists = server.ask_all([("FUNCTION", "LIST", "LIBRARYNAME", n) for n in EARLIER_FUNCTIONS])
     return [

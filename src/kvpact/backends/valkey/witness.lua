@@ -4,10 +4,16 @@ local TESTIMONY_LIFE_MS = 3600 * 1000 -- so that the drift between two servers' 
 local PASSED_OVER = 'passed over' -- in place of a process
 local members = {} -- by name
 local addresses = {} -- by name, of each primary that has been listed and not passed over since
+local unlisted_ms = {} -- by name, when one of those was first found not to be listed any more
 
 local function note_addresses(nodes)
-  for name, address in string.gmatch('\n' .. nodes, '\n(%x+) (%S+:%d+)@%S* master ') do
-    addresses[name] = address
+  local listed = {}
+  for name, address, flags in string.gmatch('\n' .. nodes, '\n(%x+) (%S*:%d+)@%S* (%S+)') do
+    listed[name] = true
+    if flags == 'master' or flags == 'master,nofailover' then addresses[name] = address end
+  end
+  for name in pairs(addresses) do
+    unlisted_ms[name] = not listed[name] and (unlisted_ms[name] or now_ms) or nil
   end
 end
 
@@ -53,9 +59,14 @@ function requests.pass_over(arguments)
 end
 
 -- Answers the name and address of each that may hold slots, though the cluster may have removed it.
-function requests.holders()
+-- If `arguments[2]` is given, each also has for how many milliseconds that has been known here.
+function requests.holders(arguments)
+  read_clock()
   local answer = {}
-  for name, address in pairs(addresses) do answer[#answer + 1] = {name, address} end
+  for name, address in pairs(addresses) do
+    local removed_ms = arguments[2] and math.abs(now_ms - (unlisted_ms[name] or now_ms))
+    answer[#answer + 1] = {name, address, removed_ms}
+  end
   return answer
 end
 

@@ -1,0 +1,14 @@
+# K356: a Valkey member that had been passed over lost the blocks of a later reshard
+
+**Found by** an independent test of Valkey as the store.
+
+**How it showed.** A member came back from a failure with no slots. Every block that a healthy reshard later gave it was absent.
+
+**Cause.** No link goes to a member without slots, so nobody had told it to start empty. It took the new slots' labels
+first, and was told afterwards.
+
+**Fix.** The handover already hears every witness. It now tells the taker before it draws the tickets that count.
+
+**Test.** `tests/valkey/test_departures.py`.
+
+**Cost.** One call in such a handover.

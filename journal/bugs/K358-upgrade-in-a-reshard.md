@@ -1,0 +1,15 @@
+# K358: an upgrade during a reshard lost most blocks of the source server
+
+**Found by** an independent test of Valkey as the store.
+
+**How it showed.** 13,206 of 16,243 blocks were absent, in slots that never moved.
+
+**Cause.** The swap reads a slot's label from a trial write. After any `MIGRATE` the old library relabels before it writes, and
+only 5,000 keys in a call. The swap had it catch up beforehand, but the reshard's next `MIGRATE` undid that.
+
+**Fix.** In the swap's transaction the old library yields every slot, not only those that are leaving. See
+[K332](K332-upgrade-loses-moved-slots.md). Libraries before 0.5 cannot yield.
+
+**Test.** `tests/valkey/test_upgrade.py`.
+
+**Cost.** The swap's answer holds a line for each slot.
