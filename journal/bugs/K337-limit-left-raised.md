@@ -8,7 +8,8 @@
 witness is given 0.1 s for each answer, and was upgraded over such a link. See [K151](K151-full-valkey-cannot-be-upgraded.md).
 
 **Fix.** The executor puts the limit back on a new link, and tries for a minute. A swap waits 30 s for each answer,
-whatever its link was opened for. Trial keys are deleted in the send that writes them.
+whatever its link was opened for. Trial keys always have the same names, so the next attempt deletes them. Deleting them in the
+send that writes them was tried first: a link that is reset loses the rest of a send.
 
 **Test.** `tests/valkey/test_upgrade.py`.
 

@@ -453,7 +453,8 @@ def test_a_link_that_breaks_in_the_trial_writes_leaves_no_key(start, monkeypatch
     with monkeypatch.context() as patch, pytest.raises(ServerError):
         patch.setattr(Connection, "send_packed_command", send_and_break)
         server.connect()
-    eventually(lambda: all(key.endswith(b"swap") for key in server.ask("KEYS", "*")), 2)
+    server.connect()
+    assert server.ask("KEYS", "*") == []
 
 
 def test_a_server_that_was_removed_before_the_upgrade_hands_its_blocks_on(start):

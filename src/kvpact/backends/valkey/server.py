@@ -86,22 +86,15 @@ class Server:
         return self.ask_all([words])[0]
 
     def ask_all(self, commands: list[Command]) -> list[Any]:
-        return self._exchange(commands, needed=len(commands))
-
-    def ask_and_tidy(self, command: Command, tidying: list[Command]) -> Any:
-        """In one send, so that the rest run even if the answer is lost. They may fail."""
-        return self._exchange([command, *tidying], needed=1)[0]
-
-    def _exchange(self, commands: list[Command], needed: int) -> list[Any]:
         connection = self._connection
         with self._explained():
             connection.send_packed_command(connection.pack_commands(commands))
             replies, errors = [], []
-            for at in range(len(commands)):  # all are read, so that the connection can go on
+            for _ in commands:  # all are read, so that the connection can go on
                 try:
                     replies.append(connection.read_response())
                 except exceptions.ResponseError as error:
-                    errors += [error] * (at < needed)
+                    errors.append(error)
             if errors:
                 raise errors[0]
             return replies

@@ -37,6 +37,7 @@ WITH_TERMS = EARLIER_FUNCTIONS[:-4]  # from 0.6 on
 TOP_EPOCH = 1 << 64  # to which a server yields even the slots that it owns
 KEYS_SAMPLED = 16
 SLOTS_A_TRIAL = 256
+TRIAL_STAMP = b"e" * 16  # always the same, so that a swap deletes what a broken one has left
 NO_TIME = (codes.RIVAL_WRITE, ASK_AGAIN)  # to relabel a slot; the second from 0.6 on
 GENERATIONS_A_CALL = 1000
 
@@ -165,13 +166,13 @@ def _have_writes_accepted(server: "Server", library: bytes, slots: list[int]) ->
     """A library relabels a slot before it writes there, and only so many keys in one call. It would
     turn the transaction's other writes away, and their slots' labels would be lost."""
     for at in range(0, len(slots), SLOTS_A_TRIAL):
-        stamp = os.urandom(8).hex().encode()
-        waiting = [key_in_slot(slot, stamp) for slot in slots[at : at + SLOTS_A_TRIAL]]
+        keys = waiting = [key_in_slot(slot, TRIAL_STAMP) for slot in slots[at : at + SLOTS_A_TRIAL]]
         while waiting:
-            words = b" ".join(waiting), stamp * len(waiting), 0, "upgrade"
-            deletions: list[Command] = [("DEL", key, key + stamp) for key in waiting]
-            answer = server.ask_and_tidy(("FCALL", library, 0, "put", *words), deletions)
-            waiting = [key for key, code in zip(waiting, answer, strict=False) if code in NO_TIME]
+            words = b" ".join(waiting), TRIAL_STAMP * len(waiting), 0, "upgrade"
+            answers = zip(waiting, server.ask("FCALL", library, 0, "put", *words), strict=False)
+            waiting = [key for key, code in answers if code in NO_TIME]
+        with suppress(ConnectionError):  # a slot has just left
+            server.ask_all([("DEL", key, key + TRIAL_STAMP) for key in keys])
 
 
 def _retirements(server: "Server", library: bytes) -> Iterator[Command]:
