@@ -214,7 +214,7 @@ def only_the_leader_publishes():
 
 
 def successor_tells_no_node():
-    return _edit(Verdicts, "tick", "list(task.nodes)", "[]")
+    return _edit(Verdicts, "_begin_round", "list(task.nodes)", "[]")
 
 
 def only_the_sender_aborts():

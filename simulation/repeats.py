@@ -52,3 +52,51 @@ def repeats(clock, ranks):
         world.checks.require(not served, "one write", f"{offload} was not withdrawn", reload)
         world.checks.require(world.stores_everywhere(), "recovery", "offloads are not stored")
         return world.history
+
+
+def repeated_prompts(clock, ranks):
+    """The blocks are a prompt that the other replica's chats share, so it copies them all along."""
+    rng = clock.rng
+    clock.prefer({"seal_ambushes": 0})
+    setup = Setup(2, replicas=2, nodes=clock.draw("nodes", (2, 8, 12)), durable=True)
+    with running(clock, setup) as world:
+        (writer, reader), faults = world.replicas, Faults(world)
+        world.wait_healthy()
+        prompt, repeater = world.fresh_keys(4), rng.choice(writer.ranks)
+        offload = world.store_chain(writer, prompt)
+        found = {tuple(offload.keys): None}
+
+        def serve(seconds):
+            until_s = clock.now + seconds
+            while clock.now < until_s:
+                match = world.match(reader, prompt + world.fresh_keys(1))
+                if match.first and (hits := match.first.completion.leading_hits):
+                    found[tuple(match.first.completion.keys[:hits])] = None
+                clock.run(clock.now + rng.expovariate(20))
+
+        def disturb():
+            for _ in range(rng.randint(0, 3)):
+                victim = rng.choice((repeater, repeater, *world.ranks))
+                faults.strike(rng.choice((*FAULTS, *["cut_from_node"] * 4)), victim, seconds())
+                serve(rng.expovariate(5))
+
+        def seconds():
+            return rng.choice((0.3, 1.5, 3.0))
+
+        serve(rng.uniform(1, 4))
+        world.history.counts["repeats of copied prompts"] += len(found) > 1
+        disturb()
+        repeater.repeat(offload)
+        disturb()
+        faults.disarm()
+        serve(max(faults.end_s - clock.now, 0) + 3)
+        clock.run(clock.now + AFTERSHOCK_S)
+        world.wait_healthy()
+        clock.run(clock.now + AFTERSHOCK_S)
+        serve(1)
+        for keys in found:
+            reload = world.finish(world.start(reader, Kind.RELOAD, keys))
+            served = any(reload.first.ok)
+            world.checks.require(not served, "one write", f"a copy of {offload} is left", reload)
+        world.checks.require(world.stores_everywhere(), "recovery", "offloads are not stored")
+        return world.history

@@ -11,7 +11,7 @@ from simulation.clock import Clock
 from simulation.deadlines import deadlines
 from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import Faults
-from simulation.repeats import repeats
+from simulation.repeats import repeated_prompts, repeats
 from simulation.replacements import replacements
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
@@ -144,6 +144,7 @@ SCENARIOS = {
     busy: 0.2,  # a seed of these two costs as much as 25 and 100 others
     flooded: 0,
     repeats: 0,
+    repeated_prompts: 0,
 }
 BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS}
 

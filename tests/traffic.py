@@ -10,7 +10,8 @@ from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
 from kvpact.store.index import Index
 from kvpact.store.staging import NOT_SERVED
-from kvpact.wire.store_messages import Offload, first_stamp
+from kvpact.wire.stamps import first_stamp
+from kvpact.wire.store_messages import Offload
 
 
 @dataclass(eq=False)

@@ -104,6 +104,8 @@ ORPHANED_S: Final = 7.0
 """A complete write that nobody has spoken of for this long gives way to others."""
 EXPIRY_S: Final = 15.0
 """After this long readers stop waiting for it, and its offload's incomplete writes are dropped."""
+PURGE_S: Final = 1.0
+"""A node takes no copies for this long after it has dropped them all, and after its start."""
 
 assert HEARTBEAT_S < MAX_STEP_S < OVERDUE_S, "a sleep counts in full, and a pause as no lateness"
 assert OVERDUE_S < GOSSIP_S < SUSPECT_S, "one late heartbeat makes no rank stale or suspect"
@@ -121,5 +123,6 @@ assert RECOVERY_S + 2 * TERM_CHECK_S < TERM_S, "a shorter pause or break ends no
 assert NEWCOMER_S + 2 * PROBE_GAP_S + SUSPECT_S < FIRST_TERM_S, "`wait_ready` waits for a first one"
 assert RECOVERY_S + 2 * PROBE_GAP_S < CLOSING_S, "a verdict gets over a link that has healed"
 assert STILL_S + OVERDUE_S + BRIEF_WAIT_S < VERDICT_S, "the nodes' word delays no result too long"
+assert 1.05 * NODE_SILENCE_S < PURGE_S, "nodes that answer a purge in time are all clean at once"
 assert VERDICT_S + ORPHANED_S < RECOVERY_S, "a stuck replica keeps no other out for longer"
 assert NODE_SILENCE_S + 4 * PROBE_GAP_S + RAMP_S < RECOVERY_S, "a node is in full use in time"

@@ -6,6 +6,7 @@ import time
 
 import pytest
 from cluster import agreed, eventually
+from prompts import CopiedPrompt
 
 from kvpact.membership.timing import LEASE_S
 
@@ -58,3 +59,21 @@ def test_a_withdrawal_that_is_routed_by_an_old_map_leaves_no_copy_and_no_sick_no
     eventually(lambda: all(writer.run("offload", [b"other" + h for h in hashes], range(200)).ok))
     keys = reader.run("match", hashes).keys if placed else keys
     eventually(lambda: not any(reader.run("reload", keys, range(200)).ok))
+
+
+@pytest.mark.parametrize("joins", [0, 2])
+def test_a_shared_prompts_copies_go_with_it_on_nodes_that_the_repeater_has_not_met(store, joins):
+    store.nodes(2)
+    prompt = CopiedPrompt(writer := store.replica(), store.replica())
+    os.kill(pid := writer.ranks[0].stats().executor_pid, signal.SIGSTOP)
+    try:
+        prompt.repeat()
+        for _ in range(joins):
+            store.node()
+        store.admin.wait_even(2 + joins, 30)
+        eventually(prompt.chat)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    eventually(prompt.is_gone)
+    eventually(prompt.store_again)
+    prompt.wait_for_a_copy()

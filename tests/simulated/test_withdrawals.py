@@ -7,7 +7,7 @@ import pytest
 from kvpact import Kind
 from simulation.clock import Clock
 from simulation.faults import Faults
-from simulation.repeats import repeats
+from simulation.repeats import repeated_prompts, repeats
 from simulation.scenarios import simulate
 from simulation.world import Setup, running
 
@@ -77,7 +77,12 @@ def test_a_rank_that_repeats_less_often_than_its_peer_has_skipped_an_attempt(ord
             world.clock.run(world.clock.now + 0.2)
 
 
-@pytest.mark.xfail(strict=True, reason="K235: a copy has a place and a stamp of its own")
+@pytest.mark.parametrize("first", range(0, 40, 10))
+def test_the_copies_are_withdrawn_under_faults(first):
+    runs = [simulate(seed, scenario=repeated_prompts) for seed in range(first, first + 10)]
+    assert sum(run.counts["repeats of copied prompts"] for run in runs) > len(runs) / 3
+
+
 def test_the_copies_of_a_shared_prompt_are_withdrawn_with_it():
     with running(clock := Clock(0), Setup(ranks=2, replicas=2, nodes=8)) as world:
         world.wait_healthy()
@@ -89,6 +94,26 @@ def test_the_copies_of_a_shared_prompt_are_withdrawn_with_it():
         writer.ranks[0].repeat(offload)
         clock.run(clock.now + 5)
         assert not world.match(reader, prompt).first.completion.leading_hits
+
+
+@pytest.mark.parametrize("late", range(3))
+def test_a_node_that_hears_of_the_withdrawal_late_refills_no_other(late):
+    with running(clock := Clock(0), Setup(ranks=2, replicas=2, nodes=3)) as world:
+        world.wait_healthy()
+        (writer, reader), prompt = world.replicas, world.fresh_keys(8)
+        offload = world.store_chain(writer, prompt)
+
+        def chat(seconds):
+            for _ in range(20 * seconds):
+                match = world.match(reader, prompt + world.fresh_keys(1))
+                clock.run(clock.now + 0.05)
+            return match.first.completion.leading_hits
+
+        assert chat(3)
+        world.network.cut(writer.ranks[0].name, world.nodes[late].name, 3)
+        writer.ranks[0].repeat(offload)
+        chat(8)
+        assert not any(node.stats().blocks for node in world.nodes)
 
 
 @pytest.mark.xfail(strict=True, reason="K280: a rank that closes does not wait for its peers")

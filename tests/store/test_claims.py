@@ -10,7 +10,8 @@ from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
 from kvpact.store.index import Index
 from kvpact.timing import PEER_TIMEOUT_S, QUIET_S
-from kvpact.wire.store_messages import Offload, first_stamp
+from kvpact.wire.stamps import first_stamp
+from kvpact.wire.store_messages import Offload
 
 
 def test_if_absent_does_not_wait_for_a_rewrite_but_replaces_an_orphan():

@@ -28,7 +28,8 @@ from kvpact.identity import digest
 from kvpact.linux import birth_time
 from kvpact.store import directory, seats, witness
 from kvpact.store.directory import DataDirectory
-from kvpact.wire.store_messages import Offload, Retire, Settle, first_stamp
+from kvpact.wire.stamps import first_stamp
+from kvpact.wire.store_messages import Offload, Retire, Settle
 
 A, B, C = map(block_id, "abc")
 OLD = b"o" * 16

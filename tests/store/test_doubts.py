@@ -9,7 +9,7 @@ from traffic import Traffic
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
 from kvpact.store.index import Index
-from kvpact.wire.store_messages import first_stamp
+from kvpact.wire.stamps import first_stamp
 
 ABORT = codes.whole(codes.CANCELLED)
 LONG_S = 3600

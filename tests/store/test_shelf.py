@@ -17,7 +17,8 @@ from kvpact.store.shelf import Shelf
 from kvpact.timing import EXPIRY_S
 from kvpact.wire._pump import gather, scatter
 from kvpact.wire.links import ProtocolError
-from kvpact.wire.store_messages import PIECE_BYTES, AskCopies, AskState, Copies, first_stamp
+from kvpact.wire.stamps import first_stamp
+from kvpact.wire.store_messages import PIECE_BYTES, AskCopies, AskState, Copies
 
 CAPACITY_BYTES = 4 << 20
 _seeds = count()

@@ -2,6 +2,7 @@
 
 import pytest
 from cluster import agreed, eventually
+from prompts import CopiedPrompt
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 
@@ -15,3 +16,12 @@ def test_a_repeat_on_one_rank_withdraws_the_blocks(cluster, start, servers):
         writer.ranks[0].offload(None, keys, range(8), label="a")
     eventually(lambda: not any(reader.run("reload", keys, range(8)).ok))
     assert all(reader.run("offload", keys, range(8), if_absent=True).ok)
+
+
+def test_the_copies_of_a_shared_prompt_go_with_it_and_its_next_write_is_copied(cluster, start):
+    url = start(3).url
+    prompt = CopiedPrompt(cluster.replica(2, store=url), cluster.replica(2, store=url))
+    prompt.repeat()
+    eventually(prompt.is_gone)
+    eventually(prompt.store_again)
+    prompt.wait_for_a_copy()

@@ -88,6 +88,7 @@ class Task(Struct, eq=False, gc=False):
     map_ids: bytes = b""  # that its keys name: one, or one a stretch. Empty for the executor's own
     operation: tuple[int, int, int] = (0, 0, 0)  # an offload's epoch, series and id
     successors: bytes = b""  # for a walk
+    map_version: int = 0  # for a purge: of the map whose nodes are all told
 
     # The rest belongs to `executor.transfer`.
     identity: Identify | None = None  # for the node's report of what it holds
@@ -261,7 +262,8 @@ class NodeClient(Protocol):
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         """Publish or abort an offload's writes, and call `done` once the node has. Any rank may
-        repeat it. Only a backend that does not settle by id is given UNDECIDED: see `Abstain`."""
+        repeat it. Only a backend that does not settle by id is given UNDECIDED: see `Abstain`.
+        PURGED names no writes, and is not `done` while the store may have nodes besides `nodes`."""
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         """Keep these offloads' staged writes from expiring. `done` is told, for each, whether

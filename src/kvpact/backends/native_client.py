@@ -30,6 +30,7 @@ from kvpact.sizes import MAX_KEYS
 from kvpact.timing import HEARTBEAT_S, OVERDUE_S, SUSPECT_S
 from kvpact.wire.clocks import read_clocks
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
+from kvpact.wire.stamps import first_stamp
 from kvpact.wire.store_messages import (
     MAX_BATCH_BLOCKS,
     MAX_HOLD_TAGS,
@@ -53,6 +54,7 @@ from kvpact.wire.store_messages import (
     Lookup,
     NodeGreeting,
     Ping,
+    Purge,
     Put,
     Reach,
     Release,
@@ -65,7 +67,6 @@ from kvpact.wire.store_messages import (
     Withdraw,
     Working,
     dated,
-    first_stamp,
 )
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload
 
@@ -263,11 +264,14 @@ class NativeClient:
         assert task.offload and self.greeting
         server, sent_s = self.greeting.server, self._network.clock()
 
-        def acknowledged(_: Answer) -> None:
+        def acknowledged(answer: Answer) -> None:
             if self._guard:
                 self._guard.served(self.node, server, sent_s)
-            done()
+            if not answer.codes:
+                done()
 
+        if verdict[0] == codes.PURGED:
+            return self.tell(Purge(self._expect(acknowledged), task.map_version))
         if verdict[0] == codes.UNDECIDED:
             return self.tell(Abstain(self._expect(acknowledged), task.offload.tag, *task.abstainer))
         if verdict[0] == codes.WITHDRAWN:

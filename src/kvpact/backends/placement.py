@@ -12,6 +12,10 @@ class Maps(Protocol):
         """Of the map that `owners` comes from."""
 
     @property
+    def version(self) -> int:
+        """Of that map."""
+
+    @property
     def since(self) -> Sequence[int]:
         """For each entry of `owners`, the version of the map that assigned it."""
 

@@ -21,7 +21,7 @@ from msgspec import msgpack
 from kvpact.identity import ID_BYTES, digest
 from kvpact.membership.rank_clocks import RankClocks
 from kvpact.membership.registry import Snapshot
-from kvpact.membership.storemap import Era, StoreMap
+from kvpact.membership.storemap import MAP_ID, Era, StoreMap
 from kvpact.membership.trail import Trail
 from kvpact.store.index import Index
 from kvpact.store.segment import salted
@@ -121,6 +121,10 @@ class MapFence:
     @property
     def map_id(self) -> bytes:
         return self.permit.map_id
+
+    @property
+    def map_version(self) -> int:
+        return int(MAP_ID.unpack(self.map_id)[0]) if self.map_id else 0
 
     def news(self, known_map_id: bytes) -> MapNews:
         map_id, packed_map = self.permit.map_id, self.permit.packed_map

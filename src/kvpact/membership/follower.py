@@ -61,6 +61,10 @@ class Follower:
     def is_behind(self) -> bool:
         return self._trail is None
 
+    @property
+    def version(self) -> int:
+        return self._map.version if self._map else 0
+
     def tenure(self, node: str) -> int:
         return self._tenures[node]
 

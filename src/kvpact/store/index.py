@@ -33,7 +33,8 @@ from kvpact.store.room import Room
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
 from kvpact.store.staging import NOT_SERVED, STAGING_POSITIONS, Staging, Writes
 from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S
-from kvpact.wire.store_messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload, first_stamp
+from kvpact.wire.stamps import first_stamp, pass_of
+from kvpact.wire.store_messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload
 
 MAX_TOMBSTONES = 1 << 16
 MAX_RETIRED = 1 << 16
@@ -71,6 +72,7 @@ class Index:
         self.stats = NodeStats(capacity_bytes=capacity_bytes)
         self.published = Published(self.arena, self.stats, persistence)
         self.order = 0  # of the writes that last became complete
+        self.purges = 0  # so far
         self.clock_s = 0.0
         """The owner keeps this at the time on a clock that outlasts pauses and restarts. Every
         `now`, in contrast, stands still while the node does, so that a pause expires nothing."""
@@ -484,6 +486,14 @@ class Index:
             if first_stamp(writes.tag) + writes.positions[writes.ids.index(block)] == stamp:
                 self._abandon(self._by_tag[writes.tag])
                 return self.withdraw([])
+
+    def purge(self) -> None:
+        """Drop all copies, and those that are being written."""
+        self.purges += 1
+        for staging in [each for tag, each in self._by_tag.items() if pass_of(tag)]:
+            self._abandon(staging)
+        self.published.drop_copies()
+        self.withdraw([])
 
     def retire(self, generation: bytes, most: float = MAX_RETIRED) -> bool:
         """False if the node can remember no more retired generations."""

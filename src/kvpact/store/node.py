@@ -21,6 +21,7 @@ from kvpact.store.freezes import Freezes
 from kvpact.store.identities import Uses
 from kvpact.store.index import Index
 from kvpact.store.offloads import Offloads
+from kvpact.store.purges import Purges
 from kvpact.store.rewinds import Leads, Rewinds
 from kvpact.store.session import Session, Waiter
 from kvpact.store.sightings import SightingLog
@@ -79,6 +80,9 @@ class Fence(Source, Protocol):
     @property
     def has_tenure(self) -> bool:
         """Whether it serves placed keys, with a lease or without."""
+
+    @property
+    def map_version(self) -> int: ...
 
     def names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes]:
         """What the index calls each block, or NOT_SERVED."""
@@ -147,6 +151,7 @@ class Node:
         self._date = network.date
         self.freezes, self.rewinds = Freezes(network.date() - clock()), Rewinds(Leads())
         process = network.rng.randbytes(ID_BYTES)
+        self.purges = Purges(index, process, clock())
         self._greeting = msgpack.encode(NodeGreeting(server or process, process))
         self.terms = Terms(network, self._greeting, own_salt, keeper)
         network.accept(listener, PURPOSE, self._admit, self._opened, addresses)

@@ -145,6 +145,8 @@ class Offloads:
 
     def _begin(self, request: Put | Claim) -> Staging | int:
         offload, use, identity = request.offload, self._session.use, NO_IDENTITY
+        if self._node.purges.refuses(offload.tag):
+            return codes.INCOMPLETE_WRITE
         if use and use.key[0] == offload.generation:
             identity = use.key[1]
         return self._index.begin(offload, self._node.loop.now, identity)

@@ -20,6 +20,7 @@ from kvpact.store.forks import Branches, Walks, successor
 from kvpact.store.loans import Loans
 from kvpact.store.segment import Origin, Persistence, Saved, Segment
 from kvpact.store.unread import Unread
+from kvpact.wire.stamps import is_copy
 from kvpact.wire.store_messages import HELD, PENDING, NodeStats, Reach
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
@@ -94,6 +95,7 @@ class Published:
         self._unread_bytes = self._unread_blocks = 0
         self._sweep_cursor: int | None = None  # among the runs, while some segments may be stale
         self._stale: list[Segment] = []  # that the sweep has found
+        self._copies: dict[Segment, None] = {}  # those that a purge drops
         self._walks = Walks()
         self._sums = 0
         self._limit_listing(int(memory_bytes * (1 - GHOSTS_SHARE)))
@@ -102,6 +104,11 @@ class Published:
     @property
     def blocks(self) -> int:
         return len(self.segments) + self._unread_blocks
+
+    @property
+    def is_reading(self) -> bool:
+        """Whether some saved records have yet to become segments."""
+        return self._unread is not None
 
     def limit_memory(self, most_bytes: int) -> None:
         """Where memory is short, hold fewer small blocks rather than be killed."""
@@ -237,6 +244,10 @@ class Published:
         if self.on_loss:
             self.on_loss(blocks)
         for segment in self._isolate(blocks):
+            self._remove(segment, remember=False)
+
+    def drop_copies(self) -> None:
+        for segment in list(self._copies):
             self._remove(segment, remember=False)
 
     def retire(self, generation: bytes) -> None:
@@ -415,6 +426,8 @@ class Published:
         tail.untrack()
         self.segments.put(tail.packed_ids, tail)
         self.policy.split(head, tail)
+        if head in self._copies:
+            self._copies[tail] = None
         run = self._runs[head.place]
         run.insert(run.index(head) + 1, tail)
         return tail
@@ -423,6 +436,8 @@ class Published:
         origin, count = segment.origin, segment.count
         self.segments.put(segment.packed_ids, segment)
         segment.place = _place(segment.last_id)
+        if is_copy(max(segment.stamps)):
+            self._copies[segment] = None
         if run := self._runs.get(segment.place):
             run.append(segment)
         else:
@@ -443,6 +458,7 @@ class Published:
             self._persistence.remove(segment.entries)
         self.policy.remove(segment, remember, evicted)
         self.segments.remove(segment.packed_ids)
+        self._copies.pop(segment, None)
         run = self._runs[segment.place]
         run.remove(segment)
         if not run:

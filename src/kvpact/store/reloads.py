@@ -25,6 +25,7 @@ from kvpact.wire.store_messages import (
     Get,
     Lookup,
     Part,
+    Purge,
     Reach,
     Tenure,
     Walk,
@@ -76,7 +77,7 @@ class Reloads:
             return self._session.answer(Answer(walk.id))
         held, tags = index.holdings(names, order, node.inbound.jobs)
         reach = index.published.walk(names, held, walk.successors, node.loop.now, index.clock_s)
-        reach.id = walk.id
+        reach.id, reach.copy_pass = walk.id, node.purges.pass_to_give(index.clock_s)
         reach.offload_wait_s, reach.reload_wait_s = node.offload_wait_s, node.outbound.wait_s
         reach.arriving = sorted(tags & node.inbound.jobs.keys())
         reach.pending = sorted(tags - node.inbound.jobs.keys()) if PENDING in held else []
@@ -108,6 +109,14 @@ class Reloads:
             _, segment, start, _ = stretch
             if segment.stamps[start] == drop.stamp and not self._is_sound(drop, stretch):
                 self._index.withdraw(names)
+
+    def purge(self, purge: Purge) -> None:
+        node, index = self._node, self._index
+        node.purges.purge(index.clock_s)
+        if index.published.is_reading:  # so the purge comes again, on another link
+            return self._session.link.close("the node has yet to read which copies it holds")
+        knows_later = node.fence is not None and node.fence.map_version > purge.map_version
+        self._session.answer(Answer(purge.id, codes.whole(codes.NODE_UNHEALTHY) * knows_later))
 
     def _is_sound(self, drop: Drop, stretch: Stretch) -> bool:
         """The damage may have happened on the way, or in the reader's own memory."""

@@ -43,6 +43,7 @@ from kvpact.wire.store_messages import (
     ListRequest,
     Lookup,
     Ping,
+    Purge,
     Put,
     Release,
     Request,
@@ -168,6 +169,8 @@ class Session:
                 self._withdraw(request.id)
             case Drop():
                 self.reloads.drop(request)
+            case Purge():
+                self.reloads.purge(request)
             case AskState() | Retired() | Seen() | Displaced():
                 self._about_the_list(request)
             case _:

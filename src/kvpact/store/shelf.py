@@ -4,7 +4,7 @@ A copy keeps its write's stamp and checksums, so a reader still checks it agains
 """
 
 from array import array
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import compress
 from random import Random
 from typing import TYPE_CHECKING
@@ -15,7 +15,8 @@ from kvpact.store.index import Arrival
 from kvpact.store.segment import Segment
 from kvpact.wire._pump import gather, scatter
 from kvpact.wire.links import ProtocolError
-from kvpact.wire.store_messages import PIECE_BYTES, Offload, Piece, first_stamp
+from kvpact.wire.stamps import first_stamp, is_copy
+from kvpact.wire.store_messages import PIECE_BYTES, Offload, Piece
 
 if TYPE_CHECKING:
     from kvpact.store.node import Node
@@ -107,7 +108,7 @@ class Shelf:
                 self._expected = names, piece.stamps, offset
                 return offset
             self._arrival = None
-            index.adopt(arrival, piece.depth, self._is_wanted)
+            index.adopt(arrival, piece.depth, self._wants(names, piece))
         self._give_up()
         self._published.mark_forks(list(compress(names, piece.forks)))
         return None
@@ -117,6 +118,12 @@ class Shelf:
         for at, segment, start, stop in self._published.stretches(names):
             if segment.origin.written_s >= self._node.rewinds.suspected_s:
                 yield from ((at + n, segment, start + n) for n in range(stop - start))
+
+    def _wants(self, names: list[bytes], piece: Piece) -> Callable[[bytes], bool]:
+        """A purge that this node has made may have reached the giver later, or never."""
+        stamps = array("Q", piece.stamps)
+        purged = set(compress(names, map(is_copy, stamps))) if self._index.purges else set()
+        return lambda name: name not in purged and self._is_wanted(name)
 
     def _is_wanted(self, name: bytes) -> bool:
         was_here = name in self._lost or self._published.holds_any([name])
@@ -129,7 +136,7 @@ class Shelf:
     def _stage(self, names: list[bytes], piece: Piece) -> Arrival | None:
         """As an offload whose positions give its blocks their stamps."""
         index, now, tag = self._index, self._node.loop.now, self._rng.randbytes(ID_BYTES)
-        wanted = list(map(self._is_wanted, names))
+        wanted = list(map(self._wants(names, piece), names))
         if not any(wanted):
             return None
         offload = Offload(tag, piece.generation, len(names), piece.ranks, piece.block_bytes)

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct, msgpack
 from kvpact.identity import ID_BYTES
 from kvpact.layout_parts import MAX_PACKED_BYTES
 from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
+from kvpact.wire.stamps import PASSES
 
 PURPOSE = "store node"
 OF_ANOTHER_STORE = "it belongs to another store"
@@ -76,11 +77,6 @@ class Job(Plain):
     width: Annotated[float, Meta(ge=1, le=MAX_KEYS)] = 1.0  # the whole operation, over this part
     flooded: bool = False  # nodes have lately shed many of its replica's offloads
     replica: int = 0  # its epoch. The ranks of one replica are taken to share a link
-
-
-def first_stamp(tag: bytes) -> int:
-    """The stamp that names the write at position 0 of an offload. The others follow it."""
-    return int.from_bytes(tag[:8]) >> 2 | 1 << 62
 
 
 def dated(unix_s: float) -> Tenure:
@@ -258,6 +254,14 @@ class Drop(Tagged, tag=5):
     salt: int = 0  # what the slice's sum should be, with its checksum mixed into it again
 
 
+class Purge(Tagged, tag=33):
+    """Drop all copies; see `stamps.py`. The answer has a code if the node knows a later map, which
+    may have nodes that the sender has not told."""
+
+    id: int
+    map_version: int
+
+
 class Ping(Tagged, tag=6):
     id: int
 
@@ -313,6 +317,7 @@ class Reach(Tagged, tag=13):
     restored: bool = False  # some were stored before the node started, perhaps by an older release
     hot: bool = False  # they are read again and again, and this walker may copy them
     capacity_blocks: int = 0  # of the sizes that the node holds; 0 if it cannot tell
+    copy_pass: Annotated[int, Meta(ge=0, lt=PASSES)] = 0  # 0 while it takes no copies
 
 
 class Working(Tagged, tag=14):
@@ -527,7 +532,7 @@ HIT_RATIOS = {
 
 
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
-BlockRequest = WriteRequest | Get | Lookup | Walk | Release | Withdraw | Drop
+BlockRequest = WriteRequest | Get | Lookup | Walk | Release | Withdraw | Drop | Purge
 ListRequest = AskState | Retired | Seen | Displaced
 NodeRequest = (
     Ping | Echo | Clocks | Identify | Retire | AskStats | AskIdentities | AskMap | AskCopies

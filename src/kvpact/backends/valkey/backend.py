@@ -55,7 +55,7 @@ class ValkeyBackend:
             location,
             loop,
             self._worth_asking,
-            self._adopt,
+            self.adopt,
             self._reached,
             self._displaced,
             self._retirements,
@@ -118,7 +118,7 @@ class ValkeyBackend:
         client.process, client.admitted_s = setup.process, check.sent_s
         client.visit = self._visits.begin(setup.process, setup.topology, check.sent_s)
         self._follower.may_move = setup.may_move
-        self._adopt(setup.topology)
+        self.adopt(setup.topology)
         if node in self.nodes:
             self.context.listener.answered(node)
 
@@ -139,7 +139,7 @@ class ValkeyBackend:
         if setup.advice:
             log.warning("Valkey at %s %s", node, setup.advice)
 
-    def _adopt(self, topology: Topology) -> None:
+    def adopt(self, topology: Topology) -> None:
         if not topology.ranges:
             return
         before, topology = self._topology, self._locate(topology)

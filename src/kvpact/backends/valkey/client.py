@@ -14,6 +14,7 @@ from kvpact.backends.valkey.jobs import (
     MOVED,
     BatchJob,
     Check,
+    Purge,
     WalkJob,
     WriteSteps,
     keys_at,
@@ -24,6 +25,7 @@ from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import SliceFields
+from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import Visit
 from kvpact.wire.loop import Loop
 
@@ -43,6 +45,8 @@ class Cluster(Protocol):
     def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None: ...
 
     def connected(self, client: "ValkeyClient", setups: list[Setup]) -> None: ...
+
+    def adopt(self, topology: Topology) -> None: ...
 
     def redirected(self, node: str) -> None: ...
 
@@ -94,6 +98,8 @@ class ValkeyClient:
         self.links[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, job))
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
+        if verdict[0] == codes.PURGED:
+            return self.links[0].add(purge := Purge(), partial(self._purged, purge, done))
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
         for position in task.nodes[self.node]:
             code = verdict[min(position, len(verdict) - 1)]
@@ -104,6 +110,11 @@ class ValkeyClient:
         calls = [(step, keys_at(task, at), own_stamps(task, at)) for step, at in steps.items()]
         job = WriteSteps(calls)
         self.links[0].add(job, partial(self._settled, job, done))
+
+    def _purged(self, job: Purge, done: Callable[[], None]) -> None:
+        if job.cluster_nodes:
+            self._cluster.adopt(Topology.of_cluster(job.cluster_nodes, self.node))
+        done()
 
     def _settled(self, job: WriteSteps, done: Callable[[], None]) -> None:
         if late := job.turned_away():

@@ -30,6 +30,11 @@ class _Parcel:
     done: Callable[[], None] | None
     since_s: float
 
+    @property
+    def awaited_s(self) -> float:
+        """A purge must follow the withdrawal that it belongs to."""
+        return LIFE_S if any(step == b"drop" for step, _, _ in self.verdicts) else AWAITED_S
+
 
 class Forwarder:
     def __init__(
@@ -61,7 +66,8 @@ class Forwarder:
             now_s = time.monotonic()
             for parcel in parcels:
                 parcel.verdicts = [verdict for verdict in parcel.verdicts if verdict not in arrived]
-                if parcel.done and (not parcel.verdicts or now_s - parcel.since_s > AWAITED_S):
+                is_over = not parcel.verdicts or now_s - parcel.since_s >= parcel.awaited_s
+                if parcel.done and is_over:
                     self._call_loop(parcel.done)
                     parcel.done = None
             parcels = [each for each in parcels if each.verdicts and now_s - each.since_s < LIFE_S]

@@ -18,7 +18,8 @@ from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
 from kvpact.linux import own_network
 from kvpact.timing import NODE_SILENCE_S
-from kvpact.wire.store_messages import HELD, Reach, Serial, first_stamp
+from kvpact.wire.stamps import first_stamp
+from kvpact.wire.store_messages import HELD, Reach, Serial
 
 PATIENCE_S = 0.2  # of a writer, for a rival's verdict
 MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way
@@ -68,6 +69,17 @@ class Open(LinkJob):
 
     def receive(self, stream: Stream) -> bool:
         stream.number(b":")
+        return True
+
+
+class Purge(LinkJob):
+    cluster_nodes = ""  # as CLUSTER NODES gives them, in a cluster
+
+    def send(self, stream: Stream) -> None:
+        stream.send([_call(b"purge")])
+
+    def receive(self, stream: Stream) -> bool:
+        self.cluster_nodes = stream.read(stream.number(b"$") + 2)[:-2].decode()
         return True
 
 
@@ -270,14 +282,14 @@ class WalkJob(_Read):
     def send(self, stream: Stream) -> None:
         keys = b" ".join(block_keys(self._task.blocks, placed=True))
         patient = time.monotonic() < self._patient_until_s
-        stream.send([_call(b"walk", keys, b"wait" if patient else b"go")])
+        stream.send([_call(b"walk", keys, b"wait" if patient else b"go", b"pass")])
 
     def receive(self, stream: Stream) -> bool:
         numbers = [stream.number(b":") for _ in range(stream.number(b"*"))]
         if len(numbers) > 1:
-            count, shared, viral, copy, *forks = numbers
+            count, shared, viral, copy, *forks, copy_pass = numbers
             held = (HELD * count).ljust(len(self.batch.positions), b"\0")
-            self.reach = Reach(0, held, forks, shared, viral, bool(copy))
+            self.reach = Reach(0, held, forks, shared, viral, bool(copy), copy_pass=copy_pass)
         return bool(numbers)
 
 

@@ -6,7 +6,7 @@ from importlib.resources import files
 # Each may use the names that earlier ones define.
 _FILES = (
     *("era", "restores", "term", "witness", "retired", "rivals", "labels", "slots"),
-    *("handover", "upgrade", "blocks", "links", "walk"),
+    *("handover", "upgrade", "purges", "blocks", "links", "walk"),
 )
 
 # The latest first. A library has the name of its first function.

@@ -86,14 +86,17 @@ end
 
 -- `arguments[2]` is the chain's keys. With 'wait' after it, a walk that comes to a block whose
 -- verdict is awaited counts for nothing and answers an empty list. Otherwise the answer is held,
--- shared, viral and copy, and then the fork points, as `Reach` describes them. It is a lone 0 if
--- the walk comes to a block whose slot is elsewhere.
+-- shared, viral and copy, the fork points, and with 'pass' as the last argument the pass, as `Reach`
+-- describes them. It is a lone 0 if the walk comes to a block whose slot is elsewhere.
 function requests.walk(arguments)
   checked = false
   check_once()
   local blocks = {}
   for block in string.gmatch(arguments[2], '%S+') do blocks[#blocks + 1] = block end
   local done, answer = pcall(walk, blocks, arguments[3] == 'wait')
+  if done and answer[1] and arguments[4] == 'pass' then
+    answer[#answer + 1] = purges.pass_to_give()
+  end
   if done then return answer end
   excuse(last_asked, answer)
   return {0}

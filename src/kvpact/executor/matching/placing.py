@@ -27,6 +27,7 @@ class Copy(Struct, array_like=True, gc=False):
     position: int
     source: int
     target: int
+    copy_pass: int  # of the target's node, from before the source is read
 
 
 class MatchResult(Struct, array_like=True, gc=False):
@@ -100,12 +101,13 @@ def _copies(answers: Answers, sources: list[_Source]) -> list[Copy]:
     source_at = {at: question for question, start, stop in sources for at in range(start, stop)}
     copies = list[Copy]()
     for target in answers.questions:
-        if target.reach and answers.store.usable(target.place) and not answers.is_former(target):
+        copy_pass = target.reach.copy_pass if target.reach else 0
+        if copy_pass and answers.store.usable(target.place) and not answers.is_former(target):
             relieved = {q for q in hot if _wait_s(q) > _wait_s(target) + SHORT_WAIT_S}
             for at in _lacking(answers, target, answers.hits if relieved else shared):
                 source = source_at.get(at)
                 if source and source.head == target.head and (at < shared or source in relieved):
-                    copies.append(Copy(at, source.place, target.place))
+                    copies.append(Copy(at, source.place, target.place, copy_pass))
     return sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES]
 
 

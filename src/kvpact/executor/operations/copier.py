@@ -1,8 +1,9 @@
 """Stores the blocks of a hot prefix again, at the places that a match has named.
 
-It is a reload into a private buffer and an offload from there, each agreed like a scheduler's own.
-So a copy is whole, has passed its first writer's checksums, and keeps its generation. No slot of
-the pool takes part, since those are the scheduler's again once their completion is taken.
+It is a reload into a private buffer and an offload from there to each node, all agreed like a
+scheduler's own. So a copy is whole, has passed its first writer's checksums, and keeps its
+generation. No slot of the pool takes part, since those are the scheduler's again once their
+completion is taken.
 
 Every rank starts on the same log entry and goes on by the same verdicts. If ranks ever differ, an
 operation fails and the job ends; a later match asks again.
@@ -10,7 +11,7 @@ operation fails and the job ends; a later match asks again.
 
 from collections import deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from kvpact import codes
 from kvpact.backends.base import Slots
@@ -20,6 +21,9 @@ from kvpact.ipc.records import OFFLOAD, RELOAD
 BUFFER_BYTES = 8 << 20
 MAX_BUFFER_SLOTS = 256
 STEP_BITS = 16  # an operation's id is its job's log index, and then its step
+
+_Block = tuple[int, int, int]
+"""A place, a position and a slot."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,6 +37,7 @@ class CopyStep:
     names: list[bytes]
     slots: list[int]
     buffer: Slots
+    copy_pass: int  # of an offload's node
 
 
 @dataclass(slots=True)
@@ -43,6 +48,8 @@ class _CopyJob:
     slots: int  # as many on every rank
     left: deque[Copy]
     loading: dict[int, list[Copy]]  # by position, in the order of the slots
+    storing: dict[int, set[_Block]] = field(default_factory=dict)  # by the pass of their node
+    stored_any: bool = False  # of the blocks that were last loaded
 
 
 class Copier:
@@ -65,11 +72,16 @@ class Copier:
     def ended(self, verdict: bytes) -> None:
         job = self._job
         assert job
-        if not codes.any_yes(verdict):
+        if job.loading:
+            self._sort(job, verdict)
+        else:
+            job.stored_any |= codes.any_yes(verdict)
+        if verdict[0] == codes.CANCELLED:
             self._job = None
-        elif job.loading:
-            self._store(job, verdict)
-        elif job.left:
+        elif job.storing:
+            copy_pass = next(iter(job.storing))
+            self._step(job, OFFLOAD, sorted(job.storing.pop(copy_pass)), copy_pass)
+        elif job.left and job.stored_any:
             self._load(job)
         else:
             self._job = None
@@ -81,21 +93,20 @@ class Copier:
         sources = [copies[0] for copies in job.loading.values()]
         self._step(job, RELOAD, [(c.source, c.position, slot) for slot, c in enumerate(sources)])
 
-    def _store(self, job: _CopyJob, verdict: bytes) -> None:
-        loaded, job.loading = enumerate(job.loading.values()), {}
-        blocks = [
-            (copy.target, copy.position, slot)
-            for slot, copies in loaded
-            if verdict[slot] == codes.HIT
-            for copy in copies
-        ]
-        self._step(job, OFFLOAD, sorted(set(blocks)))
+    def _sort(self, job: _CopyJob, verdict: bytes) -> None:
+        loaded, job.loading, job.stored_any = job.loading.values(), {}, False
+        # A negative verdict may have one code for all.
+        for slot, (copies, code) in enumerate(zip(loaded, verdict, strict=False)):
+            for copy in copies if code == codes.HIT else ():
+                block = copy.target, copy.position, slot
+                job.storing.setdefault(copy.copy_pass, set()).add(block)
 
-    def _step(self, job: _CopyJob, kind: int, blocks: list[tuple[int, int, int]]) -> None:
-        """`blocks` has each one's place, position and slot."""
+    def _step(self, job: _CopyJob, kind: int, blocks: list[_Block], copy_pass: int = 0) -> None:
         if job.slots not in self._buffers:
             self._buffers = {job.slots: self._new_buffer(job.slots)}
         job.op_id += 1
         places, positions, slots = map(list, zip(*blocks, strict=True))
         names, buffer = [job.names[position] for position in positions], self._buffers[job.slots]
-        self._run(CopyStep(job.op_id, kind, job.generation, places, names, slots, buffer))
+        self._run(
+            CopyStep(job.op_id, kind, job.generation, places, names, slots, buffer, copy_pass)
+        )

@@ -16,6 +16,7 @@ from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.identity import ID_BYTES
 from kvpact.ipc.records import OFFLOAD, RELOAD, Config, Submit
+from kvpact.wire.stamps import copy_tag
 from kvpact.wire.store_messages import Offload
 
 _NAME_IN_ID = f"4x{ID_BYTES - 4}s"  # a placed block's id is its place and then its name
@@ -67,6 +68,8 @@ class Tasks:
         tag, moved_bytes = blake2b(name, digest_size=ID_BYTES).digest(), layout.reloaded_bytes
         if call.kind == OFFLOAD:
             moved_bytes = layout.block_bytes
+            if isinstance(call, CopyStep):
+                tag = copy_tag(tag, call.copy_pass)
             offload = Offload(tag, call.generation, count, len(layout.sizes), layout.block_bytes)
             step = CLAIM if if_absent else PUT
         task = Task(

@@ -88,6 +88,7 @@ class Nodes:
         self.changed = True  # `troubles` or `members` has, since somebody last cleared this
         self.slow_frames = SlowFrames()  # of the whole replica
         self._watched: dict[str, NodeState] = {}  # all in use but the idle and well
+        self.clock = network.clock  # which goes on while this process is paused
         self._rank = rank
         self._loop, self._rng = network.loop, network.rng
         self._owner = owner

@@ -6,12 +6,18 @@ the verdict to the nodes itself, and owes it until they acknowledge it, with no 
 An offload is entered in a table in shared memory before its first slice is sent, and its verdict
 before anybody hears of that from this rank. A successor finds there what it has yet to report to
 the scheduler, and to tell the nodes. After the last executor, a courier does the telling.
+
+Placed blocks may have been copied, so their withdrawal leads to a purge (see `wire/stamps.py`). One
+is owed at most. It begins again whenever such a block has been dropped, a node has answered late,
+or the nodes have changed. So at the end of its last round no node has a copy, or can be given one.
 """
 
 from array import array
 from collections.abc import Callable
+from math import inf
 
 from msgspec import Struct, field, msgpack
+from msgspec.structs import replace
 
 from kvpact import codes
 from kvpact.backends.base import Task
@@ -19,11 +25,12 @@ from kvpact.chains import owner
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.identity import ID_BYTES
 from kvpact.ipc.table import Table
-from kvpact.timing import CLOSING_S
+from kvpact.timing import CLOSING_S, NODE_SILENCE_S
 from kvpact.wire.links import EventLoop
 from kvpact.wire.store_messages import NEEDS_LEASE, Offload, Part
 
 _SOME_NODE = ""  # stands for nodes that are yet to be worked out
+_PURGE = b"purge".ljust(ID_BYTES)  # its tag
 
 
 class _Entry(Struct, array_like=True, gc=False):
@@ -54,6 +61,17 @@ class _Debt(Struct, gc=False):
     nodes: set[str] = field(default_factory=set)
 
 
+class _Round(Struct, gc=False):
+    """Of a debt whose nodes were worked out when it was sent."""
+
+    task: Task
+    map_id: bytes
+    # The rest matters to a purge.
+    members: frozenset[str]
+    until_s: float = inf  # on the network's clock; a later answer is late
+    spoiled: bool = False
+
+
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(_Entry).decode
 
@@ -75,7 +93,7 @@ class Verdicts:
         self._unsent: list[bytes] = []  # that this executor did not route, until it knows the nodes
         self._knows_nodes = False
         self._abstainer = (0, 1)
-        self._provisional: dict[bytes, tuple[bytes, Task]] = {}  # those, by the map that sent them
+        self._provisional: dict[bytes, _Round] = {}  # those, while other nodes may need them
         # The tags of a predecessor's offloads that have no verdict, by operation.
         self._inherited = {e.operation: t for t, e in self._entries.items() if not e.verdict[0]}
         for tag, entry in self._entries.items():
@@ -104,16 +122,15 @@ class Verdicts:
 
     def tick(self) -> None:
         self._knows_nodes = self._knows_nodes or any(n.linked for n in self._nodes.in_use.values())
+        if self._knows_nodes and any(map(self._needs_purge, self._unsent)):
+            self._purge()
         for tag in list(filter(self._is_outdated, self._provisional)):
-            self._nodes.take_back(self._provisional.pop(tag)[1])
+            self._nodes.take_back(self._provisional.pop(tag).task)
             self._unsent.append(tag)
         if self._unsent and self._knows_nodes:
-            unsent, self._unsent, maps = self._unsent, [], self._nodes.backend.maps
+            unsent, self._unsent = self._unsent, []
             for tag in unsent:
-                self._debts[tag].nodes = {_SOME_NODE} if maps and maps.is_behind else set()
-                self._send(tag, task := self._routed(self._entries[tag]), list(task.nodes))
-                if maps and tag in self._debts:
-                    self._provisional[tag] = maps.id, task
+                self._begin_round(tag)
 
     # This executor's offloads.
 
@@ -157,8 +174,12 @@ class Verdicts:
     def acknowledged(self, node: str, task: Task) -> None:
         assert task.offload
         debt = self._debts.get(tag := task.offload.tag)
+        if tag == _PURGE and (sent := self._provisional.get(tag)):
+            sent.spoiled |= self._nodes.clock() > sent.until_s
         if debt is None or self._is_outdated(tag):
             return
+        if self._needs_purge(tag):
+            self._purge()
         debt.nodes.discard(node)
         if not debt.nodes:
             del self._debts[tag]
@@ -183,12 +204,7 @@ class Verdicts:
         """A successor or a courier carries it out, unless `spare` is called first."""
         if (tag := _withdrawal_of(write)) in self._entries:
             return
-        count = len(ids) // ID_BYTES
-        offload, verdict = Offload(tag, bytes(ID_BYTES), count, 1, 1), codes.whole(codes.WITHDRAWN)
-        nodes = {_SOME_NODE: array("H", range(count)).tobytes()}
-        entry = _Entry(offload, (0, 0, 0), 0, Part(0, 0, 1), placed, ids, nodes, verdict * count)
-        self._put(entry)
-        self._entries[tag], self._debts[tag] = entry, _Debt(self._loop.now)
+        self._enter_debt(tag, codes.WITHDRAWN, ids, placed)
         self._prepared.add(tag)
 
     def withdraw(self, write: bytes) -> None:
@@ -202,6 +218,26 @@ class Verdicts:
             self._prepared.remove(tag)
             del self._debts[tag]
             self._remove(tag)
+
+    def _needs_purge(self, tag: bytes) -> bool:
+        entry = self._entries[tag]
+        return entry.placed and entry.verdict[0] == codes.WITHDRAWN
+
+    def _purge(self) -> None:
+        if _PURGE not in self._entries:
+            self._enter_debt(_PURGE, codes.PURGED, bytes(ID_BYTES), placed=True)
+            self._unsent.append(_PURGE)
+        elif sent := self._provisional.get(_PURGE):
+            sent.spoiled = True
+        self._debts[_PURGE] = replace(self._debts.pop(_PURGE), since_s=self._loop.now)
+
+    def _enter_debt(self, tag: bytes, code: int, ids: bytes, placed: bool) -> None:
+        count = len(ids) // ID_BYTES
+        offload, verdict = Offload(tag, bytes(ID_BYTES), count, 1, 1), codes.whole(code) * count
+        nodes = {_SOME_NODE: array("H", range(count)).tobytes()}
+        entry = _Entry(offload, (0, 0, 0), 0, Part(0, 0, 1), placed, ids, nodes, verdict)
+        self._put(entry)
+        self._entries[tag], self._debts[tag] = entry, _Debt(self._loop.now)
 
     # A predecessor's offloads.
 
@@ -258,10 +294,26 @@ class Verdicts:
         self._table.put(entry.offload.tag, value)
         return True
 
+    def _begin_round(self, tag: bytes) -> None:
+        entry, maps, members = self._entries[tag], self._nodes.backend.maps, self._nodes.members
+        self._debts[tag].nodes = {_SOME_NODE} if maps and maps.is_behind else set()
+        sent = _Round(task := self._routed(entry), maps.id if maps else b"", members)
+        if tag == _PURGE:
+            task.nodes = dict.fromkeys(sorted(members), ())
+            task.map_version = maps.version if maps else 0
+            sent.until_s = self._nodes.clock() + NODE_SILENCE_S
+        self._send(tag, task, list(task.nodes))
+        if (maps or tag == _PURGE) and tag in self._debts:
+            self._provisional[tag] = sent
+
     def _is_outdated(self, tag: bytes) -> bool:
-        """Whether the map has changed since it was sent, so that other nodes may need it."""
-        maps, sent = self._nodes.backend.maps, self._provisional.get(tag)
-        return maps is not None and sent is not None and sent[0] != maps.id
+        """Whether it must be sent again, as after a new map, whose other nodes may need it."""
+        if (sent := self._provisional.get(tag)) is None:
+            return False
+        if tag == _PURGE and (sent.spoiled or sent.members != self._nodes.members):
+            return True
+        maps = self._nodes.backend.maps
+        return maps is not None and sent.map_id != maps.id
 
     def _routed(self, entry: _Entry) -> Task:
         """Where it names its blocks, those of a node that is no member go to their owners."""
