@@ -255,8 +255,6 @@ class ExecutorProcess(Process):
         earlier.append(self)
 
     def _decide(self, decide, verdict):
-        if verdict.handle in self._service.operations.repeats.open:
-            return decide(verdict)
         operation = self._service.operations.open[verdict.handle]
         # A successor that fails a call left in the ring was never in the epoch, and so cannot tell
         # which nodes the write went to.

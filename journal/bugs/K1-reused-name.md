@@ -11,7 +11,7 @@ ids a follower has often voted yes already. And it does nothing if the skipper's
 block then stayed in the store, and was served for as long as it lasted.
 
 **Second fix: the block is withdrawn.** An executor remembers the writes of its last 16,384 stored offloads. At a
-repeat it asks, in an operation of its own, whether every rank has repeated the call. If so, none skipped it and nothing
+repeat it asks whether every rank has repeated the call. If so, none skipped it and nothing
 changes. Otherwise, after at most 1 s, it has the nodes drop that very write, by its stamp, so a retry under a new name
 is safe. The drop is owed as a verdict is, and so outlasts a broken link and the rank's closing. From the repeat on, the
 replica's own reloads of those keys wait for the answer.

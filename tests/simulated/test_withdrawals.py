@@ -116,7 +116,6 @@ def test_a_node_that_hears_of_the_withdrawal_late_refills_no_other(late):
         assert not any(node.stats().blocks for node in world.nodes)
 
 
-@pytest.mark.xfail(strict=True, reason="K280: a rank that closes does not wait for its peers")
 def test_a_repeat_on_every_rank_changes_nothing_though_each_closes_at_the_error():
     with running(clock := Clock(0), Setup(ranks=2, replicas=2)) as world:
         world.wait_healthy()
@@ -130,7 +129,24 @@ def test_a_repeat_on_every_rank_changes_nothing_though_each_closes_at_the_error(
         assert world.finish(world.start(reader, Kind.RELOAD, KEYS)).ok
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K280: it cannot ask its peers")
+@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("skippers", [0, 1])
+def test_ranks_that_repeat_amid_closes_and_broken_links_lose_only_a_mixed_block(seed, skippers):
+    with running(clock := Clock(seed, given={"seal_ambushes": 0}), Setup(4, replicas=2)) as world:
+        world.wait_healthy()
+        (writer, reader), faults, rng = world.replicas, Faults(world), clock.rng
+        offload = world.store_plain(writer, KEYS)
+        for rank in rng.sample(writer.ranks, 4 - skippers):
+            if clock.chance(0.3):
+                faults.reset_peer_link(rank, 0)
+            rank.repeat(offload)
+            if clock.chance(0.7):
+                rank.restart(None)
+            clock.run(clock.now + rng.uniform(0, 0.15))
+        clock.run(clock.now + 3)
+        assert world.finish(world.start(reader, Kind.RELOAD, KEYS)).ok == (not skippers)
+
+
 def test_a_repeat_on_every_rank_changes_nothing_though_an_executor_has_just_died():
     with running(clock := Clock(0), Setup(ranks=2, replicas=2)) as world:
         world.wait_healthy()

@@ -41,6 +41,7 @@ from kvpact.executor.replica.company import Company
 from kvpact.executor.replica.health import SharedHealth
 from kvpact.executor.replica.peers import Greeting, Leaving, PeerMessage, Peers
 from kvpact.executor.replica.private_names import PrivateNames
+from kvpact.executor.replica.repeats import RepeatCount
 from kvpact.executor.replica.roll_call import Present, RollCall
 from kvpact.executor.replica.shortage import LoopUse
 from kvpact.executor.replica.welcome import LoadNews
@@ -162,6 +163,7 @@ class Service:
             self._loop,
             config,
             Writes(channel.writes),
+            self._peers.send,
             slots,
             new_buffer,
             self._deliver,
@@ -190,7 +192,8 @@ class Service:
             operations.work()
         self._advance()
         self._note_debts()
-        if self._stop_by_s is not None:
+        stays = operations.repeats.is_needed(now) and not self._abandoned
+        if self._stop_by_s is not None and not stays:
             # If all ranks end together, nobody else would decide the offloads that are open.
             in_doubt = any(operation.call.kind == OFFLOAD for operation in operations.open.values())
             if now >= self._stop_by_s or not (
@@ -205,6 +208,7 @@ class Service:
         if not self._abandoned:
             self._abandoned, self._stop_by_s = True, self._loop.now + GOSSIP_S
             self._names.rank_ended()
+            self.operations.repeats.stop_asking(inf)
             self._on_request(0, Cancel(None))
 
     def link_up(self, greeting: Greeting) -> None:
@@ -213,6 +217,7 @@ class Service:
         self.member.link_up(greeting.rank, greeting.incarnation, greeting.seat, self._loop.now)
         self._health.link_up(greeting.rank)
         self._undecided.link_up(greeting.rank)
+        self.operations.repeats.link_up(greeting.rank)
         if self.member.rank == LEADER:
             self._peers.send((greeting.rank,), self._load_news)
 
@@ -234,6 +239,8 @@ class Service:
             self._roll_call.receive(message)
         elif isinstance(message, Undecided):
             self._undecided.receive(peer, message)
+        elif isinstance(message, RepeatCount):
+            self.operations.repeats.receive(peer, message, self._loop.now)
         elif isinstance(message, LoadNews):
             self._announce(message)
         elif isinstance(message, Leaving):
@@ -242,7 +249,8 @@ class Service:
             self._names.receive(peer, message)
 
     def _idle(self) -> bool:
-        return self._transfers.idle and self.member.idle and self._peers.complete
+        settled = self.member.idle and not self.operations.repeats.open
+        return self._transfers.idle and settled and self._peers.complete
 
     def _tick(self) -> None:
         now, member = self._loop.now, self.member
@@ -358,13 +366,10 @@ class Service:
                 self.operations.repeat(handle, request.call)
                 self._note_debts()
             case Cancel():
-                if request.handle is None:
-                    self.operations.repeats.stop_asking(inf)
                 for call in [*self.operations.open] if request.handle is None else [request.handle]:
                     self.member.cancel(call)
                     self.operations.stop_waiting_for_nodes(call)
             case Stop():
-                self.operations.repeats.stop_asking(inf)
                 self._stop_by_s = self._loop.now + NODE_SILENCE_S / 2
                 self._names.rank_ended()
                 self._peers.send(list(self._peers.links), Leaving())

@@ -41,6 +41,10 @@ class Writes:
         self._repeats[number % MAX_WRITES] += 1
         return self._repeats[number % MAX_WRITES]
 
+    def repeats(self, number: int) -> int:
+        """Likewise."""
+        return self._repeats[number % MAX_WRITES]
+
     def forget(self, number: int) -> None:
         if self._count[0] - number <= MAX_WRITES:
             at = number % MAX_WRITES * ID_BYTES

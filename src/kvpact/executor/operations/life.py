@@ -24,7 +24,7 @@ At the deadline the rank votes for what it has. After the vote, only the agreeme
 import itertools
 from array import array
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from enum import Enum, auto
 from functools import partial
 from heapq import heappop, heappush
@@ -46,7 +46,7 @@ from kvpact.executor.operations.copier import Copier, CopyStep
 from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.operations.offload_order import OffloadOrder
 from kvpact.executor.operations.tasks import Tasks, checksums
-from kvpact.executor.replica.repeats import Repeats
+from kvpact.executor.replica.repeats import RepeatCount, Repeats
 from kvpact.executor.replica.roll_call import RollCall
 from kvpact.executor.replica.welcome import Welcome
 from kvpact.executor.transfer.transfers import Transfers
@@ -115,6 +115,7 @@ class Operations:
         loop: EventLoop,
         config: Config,
         writes: Writes,
+        tell_peers: Callable[[Sequence[int], RepeatCount], None],
         pool: Slots,
         new_buffer: Callable[[int], Slots],
         deliver: Callable[[Result], None],
@@ -123,7 +124,8 @@ class Operations:
         self.open: dict[int, _Operation] = {}  # by handle, the oldest first
         self.longest_bytes = 0  # that one call moves, since the caller last cleared this
         self.welcome = Welcome()
-        self.repeats = Repeats(member, writes, transfers.verdicts, self._resume)
+        peers = [rank for rank in range(member.size) if rank != member.rank]
+        self.repeats = Repeats(peers, tell_peers, writes, transfers.verdicts, self._resume)
         self._member = member
         self._transfers, self._verdicts = transfers, transfers.verdicts
         self._roll_call = roll_call
@@ -169,8 +171,6 @@ class Operations:
 
     def start(self, started: Started) -> None:
         """The operation has its id, and no rank is known to have voted no."""
-        if started.handle in self.repeats.open:
-            return self.repeats.started(started)
         operation = self.open[started.handle]
         call, operation.id = operation.call, started.operation
         crashpoints.reach("taken")
@@ -401,8 +401,6 @@ class Operations:
     # From the verdict to the result.
 
     def decide(self, verdict: Decided) -> None:
-        if verdict.handle in self.repeats.open:
-            return self.repeats.decided(verdict)
         operation = self.open[verdict.handle]
         if verdict.digest and verdict.digest != operation.digest:
             verdict.codes = codes.whole(codes.PEER_MISMATCH)  # such as a peer's retired generation

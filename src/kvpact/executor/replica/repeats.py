@@ -1,54 +1,70 @@
 """Takes an offload's blocks back out of the store if its id or name turns out to have been reused.
 
 A rank that skipped the first attempt pairs its second with the first of its peers, and nothing
-shows that until one of them repeats the call. Then the ranks are asked, in an operation of its own,
-whether all have repeated it. If so, none skipped it, and the blocks stay. Otherwise they may mix
-two attempts, and are withdrawn. Until that is settled this rank reloads none of them.
+shows that until one of them repeats the call. That rank then asks its peers whether they have
+repeated it as often. If all have, none skipped it, and the blocks stay. Otherwise they may mix two
+attempts, and are withdrawn. Until that is settled this rank reloads none of them.
 
-The withdrawal is prepared before the ranks are asked, so it takes place if this executor dies.
+Any rank may withdraw them by itself, so this needs no agreement. It thus works between two epochs,
+and while a rank closes. The withdrawal is prepared first, so it takes place if this executor dies.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import accumulate, pairwise
+from math import inf
 
 from msgspec import Struct, msgpack
 from xxhash import xxh3_128_digest
 
 from kvpact import codes
-from kvpact.agreement.member import Member
-from kvpact.agreement.messages import Decided, Offer, Started, Vote
 from kvpact.backends._blocks import block_ids
 from kvpact.executor.transfer.verdicts import Verdicts
-from kvpact.ipc.records import LOOKUP, RELOAD, Submit
+from kvpact.ipc.records import RELOAD, Submit
 from kvpact.ipc.writes import Write, Writes
-from kvpact.timing import PEER_TIMEOUT_S
+from kvpact.timing import OVERDUE_S, PEER_TIMEOUT_S
+from kvpact.wire.store_messages import Id
 
 MAX_OPEN = 256  # beyond that, blocks are withdrawn without asking
 
 _encode = msgpack.Encoder().encode
 
 
+class RepeatCount(Struct, array_like=True, gc=False, tag=40):
+    """The sender has repeated the call that made this write, at least so many times."""
+
+    attempt: Id
+    tag: Id
+    count: int
+    asks: bool  # a peer that has done so too says that
+
+
 class _Repeat(Struct):
-    question: bytes
+    question: RepeatCount
     keys: set[bytes]  # that are in doubt
     asked_s: float
-    number: int = -1  # of the first attempt's write, if it may have made one
-    tag: bytes = b""  # likewise
-    by_all: bool | None = None  # None until the ranks have answered
+    number: int  # of the first attempt's write
+    awaited: set[int]  # the peers that have yet to repeat it
+    given_up: bool = False
 
 
 class Repeats:
     def __init__(
-        self, member: Member, writes: Writes, verdicts: Verdicts, resume: Callable[[int], None]
+        self,
+        peers: Sequence[int],
+        send: Callable[[Sequence[int], RepeatCount], None],
+        writes: Writes,
+        verdicts: Verdicts,
+        resume: Callable[[int], None],
     ) -> None:
         """`resume` is given a reload's handle."""
         self.open: dict[int, _Repeat] = {}  # by handle, the oldest first
-        self._member = member
+        self._peers, self._send = peers, send
         self._writes = writes
         self._verdicts = verdicts
         self._resume = resume
         self._unended: dict[int, int] = {}  # the numbers of open offloads' writes, by handle
         self._held: dict[int, None] = {}  # reloads
+        self._answered_s = -inf
 
     def begun(self, handle: int, offload: Submit, write: Write) -> None:
         """Before this rank sends a slice of it, or votes."""
@@ -63,59 +79,72 @@ class Repeats:
         for repeat_handle, repeat in list(self.open.items()):
             if repeat.number == number:
                 if failed:
-                    self._verdicts.spare(repeat.tag)
+                    self._verdicts.spare(repeat.question.tag)
+                    repeat.given_up = True
                 self._settle(repeat_handle)
 
     def add(self, handle: int, call: Submit, now: float) -> None:
-        attempt = _attempt(call)
-        first = self._writes.latest(attempt)
-        # A rank that has made no write cannot vouch for one, so it asks what no writer does.
-        count = self._writes.count_repeat(first[0]) if first else 0
-        # All ranks must repeat it equally often, so each repeat is a question of its own.
-        repeat = self.open[handle] = _Repeat(xxh3_128_digest(attempt, count), set(), now)
-        if first:
-            repeat.keys, (repeat.number, (repeat.tag, scope)) = _keys(call), first
-            ids = block_ids(scope, call.lengths, call.keys, call.pieces)
-            self._verdicts.prepare_withdrawal(repeat.tag, ids, placed=bool(call.pieces))
-        self._member.open(handle, Offer(LOOKUP, repeat.question), now)
-        if len(self.open) > MAX_OPEN:
-            self._member.cancel(handle)
+        if (first := self._writes.latest(attempt := _attempt(call))) is None:
+            return  # so this rank has voted for no write of it
+        number, (tag, scope) = first
+        ids = block_ids(scope, call.lengths, call.keys, call.pieces)
+        self._verdicts.prepare_withdrawal(tag, ids, placed=bool(call.pieces))
+        question = RepeatCount(attempt, tag, self._writes.count_repeat(number), asks=True)
+        repeat = self.open[handle] = _Repeat(question, _keys(call), now, number, set(self._peers))
+        repeat.given_up = len(self.open) > MAX_OPEN
+        self._send(self._peers, question)
+        self._settle(handle)
+
+    def link_up(self, peer: int) -> None:
+        for repeat in self.open.values():
+            self._send([peer], repeat.question)
+
+    def receive(self, peer: int, heard: RepeatCount, now: float) -> None:
+        if heard.asks and (first := self._writes.latest(heard.attempt)):
+            number, write = first
+            if write.tag == heard.tag and self._writes.repeats(number) >= heard.count:
+                self._send([peer], RepeatCount(heard.attempt, heard.tag, heard.count, asks=False))
+                self._answered_s = now
+        for handle, repeat in list(self.open.items()):
+            if repeat.question.tag == heard.tag and repeat.question.count <= heard.count:
+                repeat.awaited.discard(peer)
+                self._settle(handle)
+
+    def is_needed(self, now: float) -> bool:
+        """Whether a rank that closes should stay. Its last answer could go down with the link."""
+        return bool(self.open) or now < self._answered_s + OVERDUE_S
 
     def holds_up(self, handle: int, read: Submit) -> bool:
         if self.open and read.kind == RELOAD and _keys(read) & self._doubtful_keys():
             self._held[handle] = None
         return handle in self._held
 
-    def started(self, started: Started) -> None:
-        name = self.open[started.handle].question
-        self._member.vote(started.handle, Vote(started.operation, name, codes.whole(codes.HIT)))
-
-    def decided(self, verdict: Decided) -> None:
-        self.open[verdict.handle].by_all = codes.any_yes(verdict.codes)
-        self._settle(verdict.handle)
-
     def tick(self, now: float) -> None:
         """Other replicas may reload the blocks meanwhile, so `peer_timeout_s` adds no time."""
         self.stop_asking(now - PEER_TIMEOUT_S)
 
     def stop_asking(self, asked_before_s: float) -> None:
-        for handle, repeat in self.open.items():
+        for handle, repeat in list(self.open.items()):
             if repeat.asked_s <= asked_before_s:
-                self._member.cancel(handle)
+                repeat.given_up = True
+                self._settle(handle)
 
     def _doubtful_keys(self) -> set[bytes]:
         return set().union(*(repeat.keys for repeat in self.open.values()))
 
     def _settle(self, handle: int) -> None:
         repeat = self.open.get(handle)
-        if repeat is None or repeat.by_all is None or repeat.number in self._unended.values():
+        if repeat is None or repeat.number in self._unended.values():
+            return
+        if repeat.awaited and not repeat.given_up:
             return
         del self.open[handle]
-        if repeat.tag and not repeat.by_all:
-            self._verdicts.withdraw(repeat.tag)
+        tag = repeat.question.tag
+        if repeat.awaited:
+            self._verdicts.withdraw(tag)
             self._writes.forget(repeat.number)
-        elif repeat.tag and all(other.tag != repeat.tag for other in self.open.values()):
-            self._verdicts.spare(repeat.tag)
+        elif all(other.question.tag != tag for other in self.open.values()):
+            self._verdicts.spare(tag)
         held, self._held = self._held, {}
         for reload in held:
             self._resume(reload)
