@@ -1,6 +1,7 @@
 """A match finds a stored chain although a fork point is lost, or known only to a slow node, and
 although the store's map has changed."""
 
+from collections import defaultdict
 from random import Random
 
 import pytest
@@ -91,15 +92,7 @@ def test_a_home_is_asked_for_as_long_as_any_of_its_lanes_has_not_moved(seed):
     assert set(asked_counts[: len(heads)]) <= {1, 2} and max(asked_counts) <= MAX_DEPTH + 2
 
 
-@pytest.mark.parametrize(
-    ("before", "after"),
-    [
-        *((2, 3), (3, 2), (12, 13), (13, 12)),
-        pytest.param(
-            2, 12, marks=pytest.mark.xfail(reason="K323", strict=True, raises=AssertionError)
-        ),
-    ],
-)
+@pytest.mark.parametrize(("before", "after"), [(2, 3), (3, 2), (12, 13), (13, 12)])
 def test_a_home_is_still_asked_after_its_blocks_have_followed_their_range(before, after):
     def past_homes():
         owners = [store_map.nodes[index] for index in store_map.owners]
@@ -113,6 +106,44 @@ def test_a_home_is_still_asked_after_its_blocks_have_followed_their_range(before
         store_map = changed
     past = past_homes()
     assert all(set(used[head]) <= set().union(*past.homes(head)) for head in used)
+
+
+class MappedNodes(Nodes):
+    """Each range has an index of its own, so its blocks follow it."""
+
+    def __init__(self, count):
+        super().__init__(1)
+        self.groups, self.indexes = Groups(MIN_RANGES, WIDTH), defaultdict(lambda: Index(1 << 22))
+        self._follow(storemap.first_map({f"n{n}": 1 for n in range(count)}, self.rng))
+
+    def grow(self, count):
+        capacities = {f"n{n}": 1 for n in range(count)}
+        while changed := storemap.step(self._map, capacities, (), self.rng):
+            self._follow(changed)
+
+    def node(self, place):
+        return place % len(self.owners)
+
+    def usable(self, place):
+        return owner(self.owners, place) not in self.away
+
+    def _follow(self, store_map):
+        self._map, self.node_count = store_map, len(store_map.nodes)
+        self.owners = [store_map.nodes[index] for index in store_map.owners]
+        self.past_homes = PastHomes(self.owners, store_map.since, self.groups)
+
+
+@pytest.mark.parametrize(("before", "after"), [(2, 12), (3, 30), (4, 5)])
+def test_a_chain_at_its_second_home_is_found_after_a_small_store_has_grown(before, after):
+    nodes = MappedNodes(before)
+    nodes.away = ("n0",)
+    chains = [nodes.names(nodes.rng.choice((3, 70))) for _ in range(300)]
+    for chain in chains:
+        store(nodes, chain)
+    nodes.away = ()
+    hits = [nodes.match(chain).hits for chain in chains]
+    nodes.grow(after)
+    assert [nodes.hits_in_parts(chain) for chain in chains] == hits
 
 
 @pytest.mark.xfail(strict=True, reason="no walk asks about a run that begins among the hits")

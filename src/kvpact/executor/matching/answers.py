@@ -121,8 +121,14 @@ class Answers:
         """Also those that the run may have had under an earlier map. They get no new blocks."""
         return self.homes(head) + self._former_homes[head]
 
+    def deep_homes(self, head: int) -> list[tuple[int, ...]]:
+        """More of those, which are seldom used."""
+        past = self.store.past_homes
+        return list(map(self.groups.lanes, past.deep_homes(self.hashes[head]) if past else ()))
+
     def is_former(self, question: Question) -> bool:
-        return any(home[0] == question.home for home in self._former_homes[question.head])
+        homes = self.homes(question.head)
+        return not question.spare and all(home[0] != question.home for home in homes)
 
     def heads(self) -> list[int]:
         """Where runs are known to be able to begin."""

@@ -27,16 +27,27 @@ class PastHomes:
         self._owning_from = sorted(oldest.values())
 
     def homes(self, head: bytes) -> tuple[list[int], list[int]]:
-        """The homes for new blocks, and the other places that may have been a home."""
+        """The homes for new blocks, and the other places that every walk asks."""
+        return self._homes(head, self._depth(self._owning_from[-1]))
+
+    def deep_homes(self, head: bytes) -> list[int]:
+        """The rest of those that may have been a home: deeper than writers now go, and moved since.
+        A walk asks them only for its first missing block, or all walks would stay costly."""
+        if self._depth(1) == self._depth(self._owning_from[-1]):
+            return []
+        current, former = self.homes(head)
+        return [p for p in self._homes(head, MAX_DEPTH)[1] if p not in current + former]
+
+    def _homes(self, head: bytes, any_age_to: int) -> tuple[list[int], list[int]]:
+        """Blocks follow their range, and so may be of any age. Beyond the depth `any_age_to`, only
+        those count that never moved."""
         owners, since, places = self.owners, self._since, list(candidates(head))
         asked = homes(head, owners)
         deepest = self._depth(self._owning_from[-1])
         current = [place for place in asked if places.index(place) <= deepest]
         for depth, place in enumerate(places[: MAX_DEPTH + 1]):
-            # Blocks follow their range, and so may be of any age. But a home that is deeper than
-            # writers now go is asked only for those that never moved, or walks would stay costly.
             lanes = self._groups.lanes(place)
-            version = 1 if depth <= deepest else min([owner(since, lane) for lane in lanes])
+            version = 1 if depth <= any_age_to else min([owner(since, lane) for lane in lanes])
             if place in asked or depth > self._depth(version):
                 continue
             passed = {owner(owners, p) for p in places[:depth] if owner(since, p) <= version}

@@ -53,6 +53,7 @@ class Walk:
         self._expected_forks, self._expected_viral = prompts.expect(names)
         self._lanes_asked: dict[int, int] = {}  # by head
         self._spares_asked: set[int] = set()  # heads
+        self._deep_asked: set[tuple[int, int]] = set()  # heads and lanes
         self._unanswered = 0
         self._asking = False  # some questions are answered at once, before the next is put
         self._idle_from_s: float | None = None  # since when it has needed none of the open answers
@@ -151,6 +152,8 @@ class Walk:
                 self._ask_spare(head, viral)
         if not self._awaited():
             self._guess_heads()
+            if self._store.past_homes and answers.hits < len(self._hashes):
+                self._ask_deep_homes(answers.hits)
             if self._store.stops_at_gaps:
                 self._ask_past_gap(answers.hits)
 
@@ -169,6 +172,20 @@ class Walk:
         for head in heads:
             answers.guess_head(head)
             self._ask_homes(head, 1)
+
+    def _ask_deep_homes(self, hits: int) -> None:
+        """The first missing block would begin a run, or be in that of the block before it."""
+        answers = self._answers
+        heads = {hits, *[q.head for q in answers.holders_of(hits - 1)]} if hits else {0}
+        if answers.after and hits == answers.start:
+            heads.add(hits - answers.after.in_run)
+        for head in sorted(heads):
+            lane = (hits - head) // PIECE_BLOCKS % self._width
+            if (head, lane) not in self._deep_asked and hits < answers.boundary_after(head):
+                self._deep_asked.add((head, lane))
+                if homes := answers.deep_homes(head):
+                    spans = self._spans(head, len(self._hashes))
+                    self._ask_lanes(head, homes, spans, range(lane, lane + 1), spare=False)
 
     def _ask_past_gap(self, hits: int) -> None:
         """A run may have gone on at its other home, which then lacks its first blocks."""
