@@ -13,7 +13,7 @@ from durable import durable_node, files_of, remove_files_of, restart
 from losing_time import losing_time
 from proxy import Proxy
 from raw import RawClient, block_id
-from snapshots import call, rolled_back_node
+from snapshots import BLOCK, call, rolled_back_node
 
 from kvpact import Reason
 from kvpact.store.rewinds import Leads, Rewinds
@@ -149,6 +149,14 @@ def test_a_machine_whose_date_was_behind_vouches_only_for_later_writes(cluster):
     assert call(node, "a", 60) == b"old"
     call(node, "c", -60, value=b"new")
     assert call(node, "c", 600) == b"new"
+
+
+def test_requests_that_were_held_up_pass_for_no_snapshot(cluster):
+    call(node := cluster.node(), "a", value=b"old")
+    for held_s in (9, 2.5, 30, 20):
+        with RawClient(node.address) as client:
+            client.ask(AskState(1, time.time() - held_s))
+            assert client.get(BLOCK, 3) == b"old"
 
 
 def test_a_date_that_was_held_up_ends_no_suspicion():

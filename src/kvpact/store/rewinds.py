@@ -5,7 +5,8 @@ before. The node remembers the leads that it has met. A new one that is REWIND_S
 below makes it *suspect* the plain keys that it has so far, and those miss.
 
 A new caller whose date is wrong looks the same. So the suspicion ends if a lead from before it is
-still there. Only a date that is known to be fresh shows that, since a delay lowers a lead.
+still there. Only a date that is known to be fresh shows that, since a delay lowers a lead. And a
+low lead is remembered only from such a date, or any shorter delay would look like lost time.
 
 All dates may also have been set forward. That moves no machine's own clock, so the node remembers
 the leads of those too. One that is still there vouches for its date, and ends a suspicion.
@@ -42,6 +43,11 @@ class Rewinds:
     def __init__(self, leads: Leads, save: Callable[[Leads], None] = lambda _: None) -> None:
         self._leads, self._save = leads, save
         self.suspected_s = self._latest_suspicion()  # plain keys from before this are; or 0
+
+    def may_be_held_up(self, lead_s: float) -> bool:
+        """Whether it is a new lead that would raise no suspicion, and is below a known one."""
+        is_low = any(lead.lead_s > lead_s for lead in self._leads.met)
+        return is_low and not self._alike(lead_s) and not self._is_far_ahead(lead_s, inf)
 
     def note(self, lead_s: float, now: float, vouched_s: float = inf) -> bool:
         """True if it raises a suspicion."""
