@@ -10,9 +10,9 @@ million keys took 15 s to be served.
 **Fix.** It has an answer of its own, on which the writer asks on. For the long move, see
 [K231](K231-slot-moved-twice.md).
 
-**What is left.** In one run of four, on busy cores, 34 of 64 blocks failed as `node_unhealthy` while 320,000 keys were
-relabelled. Perhaps that work does not count as progress. It was not traced.
+A relabelling of over 1.3 s still failed its offload as `node_unhealthy`. Its round trips carry only a few kB each, so the
+link passed for one that trickles. Each such round trip now counts as progress at the least speed.
 
-**Test.** `tests/valkey/test_upkeep.py`, expected to fail now and then.
+**Test.** `tests/valkey/test_upkeep.py`.
 
 **Cost.** Such an offload takes 0.4 s in place of 0.05 s (*once*).

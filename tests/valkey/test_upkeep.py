@@ -183,7 +183,6 @@ def test_two_servers_that_are_listed_at_one_address_keep_their_own_slots():
     assert topology.ranges == ((0, 9, "new:1"), (10, 16383, "old:1"))
 
 
-@pytest.mark.xfail(reason="K233", raises=AssertionError)  # only on busy cores
 def test_relabelling_many_full_slots_fails_no_offload(cluster, start):
     store = start(2)
     replica = cluster.replica(ranks=1, store=store.url)
@@ -194,6 +193,19 @@ def test_relabelling_many_full_slots_fails_no_offload(cluster, start):
         server.ask("EVAL", fill, 1, key, server.ask("HGET", key, "state"))
         server.ask("DUMP", key)
     assert all(replica.run("offload", keys, [0] * 64).ok)
+
+
+def test_a_long_relabelling_is_not_taken_for_a_link_that_trickles(cluster, start):
+    """It takes over 2 s, in which few bytes move."""
+    store = (server, _) = start(2)
+    replica = cluster.replica(ranks=1, store=store.url)
+    keys = [b"%d" % n for n in range(64)]
+    assert all(replica.run("offload", keys, [0] * 64).ok)
+    fill = "for n = 1, 25000 do redis.call('HSET', KEYS[1] .. n, 'state', ARGV[1]) end"
+    for key in server.ask("KEYS", "*"):
+        server.ask("EVAL", fill, 1, key, server.ask("HGET", key, "state"))
+        server.ask("DUMP", key)
+    assert set(replica.run("offload", keys, [0] * 64).reasons) == {None}
 
 
 def test_a_new_member_whose_epoch_collides_costs_no_block(cluster, start):

@@ -30,6 +30,7 @@ ANSWER_BYTES = 17  # a code, and a stamp in hex
 
 class LinkJob:
     then: Callable[[], None]  # set by the link
+    relabelled = False  # its latest round trip was spent on that
 
     def send(self, stream: Stream) -> None:
         raise NotImplementedError
@@ -270,7 +271,8 @@ class PutJob(BatchJob):
         self._read_answer(stream)
         for i, code in refused.items():
             self.codes[i] = code
-        if ASK_AGAIN in self.codes:
+        self.relabelled = ASK_AGAIN in self.codes
+        if self.relabelled:
             self.codes = self.codes.replace(codes.whole(ASK_AGAIN), codes.whole(codes.RIVAL_WRITE))
             self._patient_until_s = time.monotonic() + PATIENCE_S
         return self._done_waiting()

@@ -25,6 +25,7 @@ from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.progress import Progress
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.stream import Stream
+from kvpact.health.pace import LEAST_BYTES
 from kvpact.wire.loop import Loop
 
 FIRST_WAIT_S = 0.001  # before asking again for a block that awaits a verdict
@@ -76,13 +77,14 @@ class ValkeyLink:
         self._closed = False
         self._sock: socket.socket | None = None  # the thread's connection
         self._watched: socket.socket | None = None  # the loop's, which follows a moment later
-        self._progress = Progress()
+        self._progress, self._relabellings = Progress(), 0
         self._at_work = threading.Lock()  # held while slots may be touched
         start_thread(partial(self._run, location, address))
 
     @property
     def moved(self) -> int:
-        return self._progress.count()
+        """Relabelling moves few bytes, but is neither silence nor a trickle."""
+        return self._progress.count() + self._relabellings * LEAST_BYTES
 
     def add(self, job: LinkJob, then: Callable[[], None] = lambda: None) -> None:
         """`then` is called on the loop's thread once the job is done."""
@@ -187,6 +189,7 @@ class ValkeyLink:
         reported = stream.slice_bytes_read
         for job in jobs:
             (done if job.receive(stream) else waiting).append(job)
+            self._relabellings += job.relabelled
             if done and (job is jobs[-1] or stream.slice_bytes_read - reported > REPORT_BYTES):
                 self._report(heard, *[job.then for job in done])
                 done, reported = [], stream.slice_bytes_read
