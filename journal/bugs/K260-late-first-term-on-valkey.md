@@ -10,8 +10,14 @@ Placed keys do not.
 **Fix.** None. The argument of [K210](K210-late-first-term.md) holds here too. The server's own IP address, or
 `?fixed-address`, avoids it.
 
-**Test.** `tests/known_bugs/test_valkey.py`, expected to fail.
+| Other designs | Why not |
+|---|---|
+| A shorter term | A break of under 10 s would lose plain keys |
+| A name that still resolves to the dead server's own IP address lets its successor begin at once | If that IP address floats between two machines, it opens a window for a replaced write |
+| One executor holds a permit from the old term, and spends it to let the next begin after 7 s. After a gap of 6 s, the old term goes on only if the permit comes back unspent | It is sound. But a break of 6 to 10 s would lose plain keys whenever that executor had just ended. And it helps only if the server is down for under 12 s |
 
-A rank that starts in that time waits too, and its replica with it, even for placed keys. So the bench, whose relays lead nowhere
-else, gives `?fixed-address`. Tried and dropped: letting a rank in at once if others are at work. A new replica was then ready
+**Test.** `tests/known_bugs/test_valkey.py`, and the lone server in `tests/valkey/test_bench.py`, expected to fail.
+
+A rank that starts in that time waits too, and its replica with it, even for placed keys.
+Tried and dropped: letting a rank in at once if others are at work. A new replica was then ready
 while its plain offloads still failed.

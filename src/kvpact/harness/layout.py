@@ -5,7 +5,6 @@ import socket
 
 import msgspec
 
-from kvpact.backends.valkey.location import FIXED_ADDRESS
 from kvpact.harness.cluster import LocalStore, Node, Process
 from kvpact.harness.cluster.etcd import LocalEtcd
 from kvpact.harness.cluster.network import (
@@ -129,8 +128,8 @@ class Layout:
         return behind
 
     def _store_for(self, group: str, index: int) -> str:
-        if self.plan.valkey:  # its relays lead to no other server, as a node is told by a flag
-            return self._store.url + FIXED_ADDRESS
+        if self.plan.valkey:
+            return self._store.url
         if self.etcd is None:
             return self.plan.store or ",".join(self.node_addresses)
         isolated = {(f.target, f.index) for f in self.plan.faults if f.action == "isolate"}
