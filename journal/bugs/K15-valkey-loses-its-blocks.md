@@ -36,3 +36,8 @@ releases cannot hand slots over.
 - Keys that an abandoned migration leaves on the wrong server miss.
 - Two losses are the cost of [K3](K3-valkey-serves-a-replaced-write.md), and only on a server that stands alone. Behind a name or a
   proxy, plain keys go when no replica has dialled for 10.8 s. And `CONFIG RESETSTAT` empties a server that may have an outdated backup.
+
+The first of those was checked again. In one run no replica runs for 13 s. In the other, the name leads to a fresh server for that
+time, and a replica on a fresh machine replaces a key there. Both must be allowed, and neither reaches the first server or its next reader.
+Only a caller that stays can tell them apart, and Valkey runs no code unless it is called. A process left behind by the last rank
+would do so on a host, but not in a container. It was not built.

@@ -42,12 +42,25 @@ would lose plain keys at each redeployment of the simplest setup.
 
 **Test.** `tests/valkey/test_terms.py` and `test_moves.py`.
 
+## A machine as a witness
+
+The arguments below were checked again. They hold for fresh machines, but had overlooked that a machine outlasts its ranks.
+Each executor now notes in the cache folder which processes it has met at the URL (`sightings.py`), and the next one there tells a
+server once of another that was met in its life. Behind a lone server's name the term does that, and spares placed keys.
+
+**Test.** `tests/valkey/test_moves.py` and `test_sightings.py`.
+
+**Cost.** A small file for each boot and network namespace. So it does not help a new container.
+
+Here the default still hits. To miss, the first case would drop plain keys at every redeployment against a server's own IP
+address, and the third against nearly every cluster. The second has no gap to go by.
+
 **What is left.** The first three have tests in `tests/known_bugs/test_valkey.py`.
 
-- A lone server's own IP address moves away and back, and nobody who saw the other server is left. A node's kernel would
+- A lone server's own IP address moves away and back, and no rank or machine that saw the other server is left. A node's kernel would
   tell it. Valkey shows nothing, so the run equals an idle fleet.
 - Replicas keep reaching A while the address leads others to B, and none of them meets both. Each sees a healthy store.
-- A seed leads to another cluster and back. Terms would need a second label for each slot, and dials of the seed.
+- A seed leads to another cluster and back, with no such witness. Terms would need a second label for each slot, and dials of the seed.
 - With `cluster-node-timeout` under 10 s, or a `CLUSTER FORGET`, a slot can be taken and handed back within the 10 s. An idle
   link then serves until some follower has heard of it, which takes up to about 3 s.
 - A step of the clock can still hide a gap between two dials, if it equals that gap to within a term.

@@ -6,6 +6,7 @@
 
 **Cause.** The swap reads a slot's label from a trial write. After any `MIGRATE` the old library relabels before it writes, and
 only 5,000 keys in a call. The swap had it catch up beforehand, but the reshard's next `MIGRATE` undid that.
+The target likewise lost the slots that it gained just after the swap had read its list.
 
 **Fix.** In the swap's transaction the old library yields every slot, not only those that are leaving. See
 [K332](K332-upgrade-loses-moved-slots.md). Libraries before 0.5 cannot yield.

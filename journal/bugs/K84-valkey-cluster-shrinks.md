@@ -21,6 +21,8 @@ A replica's first synchronisation wipes its labels, so the moved blocks were sti
 
 **What is left.** Both have tests in `tests/known_bugs/test_valkey.py`.
 
-- An ACL user sends no `CONFIG`, so there the operator must change the setting.
+- A user that may not run `CONFIG` cannot change the setting, and Valkey's rules cannot allow just that one. Other ACL users now do.
 - A source that is stopped before a replica has asked it takes its labels with it. A label could travel in a key. But the
   target sees the same if the source cancelled too late, went on writing while cut off, and then died. There it must miss.
+  The source could stop serving after any export until the target has answered. But a withdrawal that waits in its library would still die
+  with it. And the label's key would outlast the source's era in a file. So that was not built.

@@ -1,21 +1,23 @@
 """Open bugs with Valkey as the store. The README describes each."""
 
 import json
+import re
 import time
 
 import pytest
 from cluster import eventually
 from proxy import Proxy
 
-from kvpact import Reason
+from kvpact import Reason, codes
 from kvpact.timing import RECOVERY_S, TERM_S
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey.conftest import binary, start  # noqa: F401
-from tests.valkey.test_departures import migrate, remove
-from tests.valkey.test_moves import Address
+from tests.valkey.test_departures import fail, migrate, remove
+from tests.valkey.test_moves import Address, forget_on_this_machine
 from tests.valkey.test_retirements import retire_old
 from tests.valkey.test_terms import Earlier
-from tests.valkey.test_upgrade import write
+from tests.valkey.test_upgrade import KEYS as SLOT_KEYS
+from tests.valkey.test_upgrade import load, write
 
 # ruff: noqa: F811
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
@@ -45,6 +47,7 @@ def test_a_lone_server_whose_own_address_returns_unseen_serves_no_replaced_write
     for label in ("replaced", "newer"):
         stored(cluster, store.url, label).close()
         address.move()
+    forget_on_this_machine()
     assert not finds(cluster.replica(ranks=1, store=store.url))
 
 
@@ -72,6 +75,7 @@ def test_a_cluster_whose_seed_returns_unseen_serves_no_replaced_write(cluster, s
         seed.target = store[0].address
         stored(cluster, f"valkey://{seed.address}", label).close()
     seed.target = first[0].address
+    forget_on_this_machine()
     assert not finds(cluster.replica(ranks=1, store=f"valkey://{seed.address}"))
 
 
@@ -190,6 +194,24 @@ def test_plain_keys_of_0_5_behind_a_proxy_outlast_a_time_without_replicas(cluste
     time.sleep(TERM_S + 1)
     cluster.replica(ranks=1, store=f"valkey://{earlier.proxy.address}")
     assert earlier.hits()
+
+
+@open_bug("K359")
+def test_a_member_that_is_marked_as_failed_during_the_upgrade_keeps_its_blocks(cluster, start):
+    away, *others = store = start(3, "--cluster-node-timeout", 1000)
+    old, *_ = [load(server, "0.6") for server in store]
+    write(away, old, SLOT_KEYS[0], 1)
+    process = re.search(rb"run_id:(\w+)", away.ask("INFO", "server"))[1]
+    for other in others:
+        other.ask("FCALL", old, 0, "witness", away.ask("CLUSTER", "MYID"), process)
+    fail([away], others)
+    others[0].connect()
+    away.resume()
+    for server in store:
+        eventually(lambda s=server: b"fail" not in s.ask("CLUSTER", "NODES"))
+    eventually(lambda: b"cluster_state:ok" in away.ask("CLUSTER", "INFO"))
+    away.connect()
+    assert away.ask("FCALL", old, 0, "get", SLOT_KEYS[0], "")[0] == codes.HIT
 
 
 @open_bug("K164")

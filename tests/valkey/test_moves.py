@@ -18,6 +18,7 @@ from kvpact.backends.valkey.link import UNHEARD_S
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import MAX_VISITS, Visits
 from kvpact.harness.cluster import LocalStore
+from kvpact.notes import cache_path
 from kvpact.wire.address import split_address
 
 on_servers = [pytest.mark.valkey, pytest.mark.slow]
@@ -60,6 +61,13 @@ class Address:
             leaving.client_kill_filter(_type="normal")
 
 
+def forget_on_this_machine():
+    """As if the next replica or executor ran on another."""
+    time.sleep(0.2)  # for a note that is being written
+    for note in cache_path("met-on-valkey").parent.glob("met-on-valkey-*"):
+        note.unlink()
+
+
 def restart_executors(replica):
     for executor in replica.ranks:
         old = executor.stats().executor_pid
@@ -81,6 +89,7 @@ class TestOnServers:
         address.move()
         assert found(replica, "replaced") == {None}
         replica.close()
+        forget_on_this_machine()
         later = cluster.replica(ranks=1, **options)
         assert found(later, "replaced") == {None}
         write(later, "again")
@@ -94,8 +103,32 @@ class TestOnServers:
         write(replica, "newer")
         os.kill(replica.ranks[0].stats().executor_pid, signal.SIGSTOP)
         address.move()
+        forget_on_this_machine()
         restart_executors(replica)
         assert found(replica, "replaced") == {None}
+
+    def test_a_machine_remembers_the_move_when_its_ranks_are_gone(self, cluster, start):
+        store = start()
+        address, options = Address(cluster, store[0], start()[0]), {"store": store.url, "slots": 32}
+        for label in ("replaced", "newer"):
+            write(replica := cluster.replica(ranks=1, **options), label)
+            replica.close()
+            address.move()
+        replica = cluster.replica(ranks=1, **options)
+        assert found(replica, "replaced") == {None}
+        write(replica, "again")
+        assert found(cluster.replica(ranks=1, **options), "again") == {"again"}
+
+    def test_it_remembers_that_a_seed_led_to_another_cluster(self, cluster, start):
+        first, second = start(2), start(2)
+        seed = cluster.enter_context(Proxy(first[0].address))
+        options = {"ranks": 1, "store": f"valkey://{seed.address}", "slots": 32}
+        for store, label in ((first, "replaced"), (second, "newer")):
+            seed.target = store[0].address
+            write(replica := cluster.replica(**options), label)
+            replica.close()
+        seed.target = first[0].address
+        assert found(cluster.replica(**options), "replaced") == {None}
 
     def test_a_cluster_remembers_the_move_when_every_rank_is_gone(self, cluster, start, binary):
         store = start(3)
@@ -110,6 +143,7 @@ class TestOnServers:
         write(replica, "newer")
         replica.close()
         address.move()
+        forget_on_this_machine()
         assert found(cluster.replica(ranks=1, **options), "replaced", "newer") == {None, "newer"}
 
     def test_a_replica_leaves_a_server_that_only_its_old_links_lead_to(self, cluster, start):

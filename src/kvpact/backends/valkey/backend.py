@@ -18,6 +18,7 @@ from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup, ask_witnesses, prepare
 from kvpact.backends.valkey.retirements import Retirements
 from kvpact.backends.valkey.server import Server
+from kvpact.backends.valkey.sightings import Sightings
 from kvpact.backends.valkey.term import address_kind
 from kvpact.backends.valkey.topology import Topology
 from kvpact.backends.valkey.visits import Visits
@@ -49,7 +50,7 @@ class ValkeyBackend:
         self.owners: Sequence[str] = Topology.of_one(location.seeds[0]).owners()  # by hash slot
         self._topology: Topology | None = None
         self._clients: dict[str, ValkeyClient] = {}
-        self._visits = Visits(context.notes)
+        self._visits, self._sightings = Visits(context.notes), Sightings(location)
         self._retirements, loop = Retirements(location), context.network.loop
         self._follower = TopologyFollower(
             location,
@@ -106,6 +107,8 @@ class ValkeyBackend:
             return self.context.listener.failed(node, str(error), error.final)
         sightings = [self._visits.replaced_s(setup.process, setup.topology)]
         sightings += [other.replaced_s for other in setups]
+        if not setup.may_move:  # or else its term does this, and spares the placed keys
+            sightings.append(self._sightings.replaced_s(setup))
         check = Check(max((at_s for at_s in sightings if at_s is not None), default=None))
         client.links[0].add(Open(client.serial, address_kind(self.location, setup.may_move)))
         client.links[0].add(check, partial(self._admit, client, setup, check))
@@ -117,6 +120,8 @@ class ValkeyBackend:
             self.redirected(node)  # it has to take its hash slots again
         client.process, client.admitted_s = setup.process, check.sent_s
         client.visit = self._visits.begin(setup.process, setup.topology, check.sent_s)
+        if setup.topology.ranges:
+            self._sightings.add(setup, check.sent_s)
         self._follower.may_move = setup.may_move
         self.adopt(setup.topology)
         if node in self.nodes:

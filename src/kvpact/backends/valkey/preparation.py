@@ -21,6 +21,7 @@ WITNESS_TIMEOUTS_S = (0.1, 1.0)  # at first, one that is down must not make this
 class Setup:
     topology: Topology
     process: str  # differs between servers, and after a restart
+    started_s: float  # the process, or up to 2 s before
     advice: str
     replaced_s: float | None  # when the cluster last saw another process in this one's place
     may_move: bool  # it stands alone, at an address that could lead to another
@@ -29,7 +30,8 @@ class Setup:
 
 def prepare(server: Server, retirements: Retirements, locate: Locate = lambda seen: seen) -> Setup:
     """Check the setup and load the library, which repeats at each call what can change."""
-    version = server.info("server").get("redis_version", "0")
+    asked_s, about = time.monotonic(), server.info("server")
+    version = about.get("redis_version", "0")
     if tuple(int(part) for part in version.split(".")[:2] if part.isdigit()) < OLDEST_VERSION:
         raise ServerError("it is too old; use Valkey 7.2 or later", final=True)
     topology = server.topology()
@@ -45,9 +47,8 @@ def prepare(server: Server, retirements: Retirements, locate: Locate = lambda se
     else:
         may_move = address_may_move(server)
         wait_s = renew_term(server, may_move).wait_s
-    return Setup(
-        topology, process, ". It ".join(filter(None, advice)), replaced_s, may_move, wait_s
-    )
+    started_s, said = asked_s - int(about["uptime_in_seconds"]) - 1, filter(None, advice)
+    return Setup(topology, process, started_s, ". It ".join(said), replaced_s, may_move, wait_s)
 
 
 def ask_witnesses(server: Server, topology: Topology, process: str) -> float | None:
