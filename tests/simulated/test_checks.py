@@ -5,12 +5,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from kvpact import Kind
+from kvpact import Kind, crashpoints
 from simulation import bugs
 from simulation.chains import Chains, Conversations
 from simulation.checks import Violation
 from simulation.clock import Clock
 from simulation.deliveries import Delivery, Shipment, Whole
+from simulation.ending import conclude
 from simulation.excuses import Excuses
 from simulation.faults import Faults
 from simulation.history import Fault, History, Write
@@ -132,3 +133,42 @@ def test_a_nodes_death_excuses_no_short_match_of_a_chain_that_was_stored_again()
             serve()
         with pytest.raises(Violation, match=r"saved means readable.*finds 0 blocks"):
             world.audit()
+
+
+def kill_at_the_verdict(taken_in, saves):
+    """The leader's executor is killed as it takes an offload's verdict in, or just after that. Its
+    only peer dies then too. Unless it `saves` the verdict, its successor cannot tell the node."""
+    with running(Clock(0), Setup(ranks=2)) as world:
+        world.wait_healthy()
+        leader, peer = world.ranks
+        service, faults = leader.executor._service, Faults(world)
+        decide, save = service.operations.decide, service._verdicts._save
+
+        def doctored_save(entry, verdict):
+            crashpoints.reach("taking in")
+            entry.verdict = verdict
+            if saves:
+                save(entry, verdict)
+
+        def doctored_decide(verdict):
+            decide(verdict)
+            crashpoints.reach("taken in")
+
+        def kill():
+            faults.crash_executor_now(leader, 0)
+            faults.crash_now(peer, 0)
+
+        service._verdicts._save, service.operations.decide = doctored_save, doctored_decide
+        leader.executor.doom = "taken in" if taken_in else "taking in", kill
+        world.store_plain(leader.replica, world.fresh_keys(1))
+        faults.disarm()
+        world.clock.run(faults.end_s)
+        conclude(world)
+        return world.nodes[0].stats().staged_writes
+
+
+def test_a_lost_verdict_is_excused_only_if_its_executor_was_killed_as_it_took_that_in():
+    assert kill_at_the_verdict(taken_in=False, saves=True) == 1
+    assert kill_at_the_verdict(taken_in=True, saves=True) == 0
+    with pytest.raises(Violation, match="bounded state"):
+        kill_at_the_verdict(taken_in=True, saves=False)
