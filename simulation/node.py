@@ -1,5 +1,7 @@
 """A host that runs the shipped store node."""
 
+from functools import partial
+
 from kvpact.identity import ID_BYTES
 from kvpact.store.index import Index
 from kvpact.store.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
@@ -20,6 +22,7 @@ class NodeHost:
         self._region = new_region(capacity_bytes)
         self._frame_cost_s = 0.0
         self._server = self._disk = None
+        self._abstentions = []
         if durable:
             self._server = network.clock.rng.randbytes(ID_BYTES)
             sizes = LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
@@ -33,6 +36,9 @@ class NodeHost:
         self._node = Node(
             network, self._listener, self._region, index, network.clock, server=self._server
         )
+        if self._disk:
+            index.restore_abstentions(self._abstentions)
+            self._node.note_abstentions = partial(setattr, self, "_abstentions")
         process.turn, process.frame_cost_s = self._node.turn, self._frame_cost_s
         process.rouse()
 

@@ -37,7 +37,9 @@ This holds for any protocol. Designs that were weighed against it:
 - Taking a link's orderly end as "no verdict was sent". A proxy turns a reset into an orderly end.
 - Leaving the verdict with other nodes or etcd. The same cut can hide those too.
 
-A node that is away for over 10 minutes after its writer has ended is left in the same doubt.
+A node that is away for over 10 minutes after its writer has ended is left in the same doubt. Any limit has that effect, and a courier without one would
+stay for good for each node that never returns. Each case has a test that is expected to fail, in `tests/known_bugs/test_by_design.py` and
+`tests/simulated/test_verdict_delivery.py`.
 
 ## Ranks that close while cut off from each other
 
@@ -45,11 +47,18 @@ Each reported `undecided`, so nobody had heard `stored`. But only the ranks toge
 tells the nodes that it has ended without the verdict, and a node aborts the write once all ranks have. The tests are in
 `tests/simulated/test_verdict_delivery.py`, at every step of an offload, and `tests/faults/test_last_verdicts.py`.
 
-It costs one more message in the protocol, and a courier for a rank that ends with an offload in doubt. The write stays in doubt on Valkey, where this is
-not built, and if the node restarts between two ranks' words, since it keeps them only in memory. So it does while one of the ranks lives on
-after others have ended, since only couriers tell the node. All three could be fixed, and none has been tried. An independent test showed the last two on real processes.
-A living rank could abstain as soon as it reports `undecided`, and the node could keep `Staging.abstained` in its directory. Each has a test that is expected to fail,
-in `tests/simulated/test_verdict_delivery.py` and `tests/valkey/test_last_verdicts_on_valkey.py`.
+It costs one more message in the protocol, and a courier for a rank that ends with an offload in doubt.
+
+An independent test then showed three ways in which a node still lacked a rank's word. All are fixed, and each test failed without its fix.
+
+| | Fix | Test |
+|---|---|---|
+| One rank lived on after the others had ended, and only couriers told the node | A rank abstains as soon as it reports `undecided` | `tests/simulated/test_verdict_delivery.py` |
+| The node restarted between two ranks' words | It notes them in `/dev/shm` before it answers. That lasts as long as its blocks do, and leaves the directory's format alone | The same, and `tests/faults/test_last_verdicts.py` |
+| On Valkey no rank could abstain | The library notes each word in the write's own hash, so it moves with the slot. A write that is not yet complete is aborted at the first word | `tests/valkey/test_last_verdicts_on_valkey.py`, `test_resharding.py`, and the model in `test_library.py` |
+
+On Valkey too, a rank that ends with an offload in doubt now starts a courier, and its exit may wait up to 11.5 s for a server that is away.
+A node notes the words of its latest 16,384 such offloads. A write that Valkey has evicted goes on hiding the earlier one, which is an eviction's loss.
 
 ## A successor that does not know the node
 

@@ -11,6 +11,7 @@ from cluster import NAMESPACE, agreed, eventually
 from proxy import DOWN, UP, Proxy
 
 from kvpact.lifetime import STORE_OWNER
+from kvpact.store.seats import FOLDER
 from kvpact.timing import VERDICT_S
 
 KEYS = [b"key"]
@@ -143,6 +144,26 @@ def test_ranks_that_all_close_undecided_hide_no_stored_write(cluster, proxy, rea
     eventually(lambda: node.stats().slices_in == 4)
     writer.close()
     assert calls[0].result().undecided
+    assert reads_the_first_write(reader)
+
+
+def test_a_node_that_restarts_remembers_which_ranks_have_ended_undecided(cluster, tmp_path):
+    node = cluster.node("1MiB", "--data-dir", tmp_path)
+    writer, reader = cluster.replica(2, peer_timeout_s=60), cluster.replica(2)
+    reader.fill(0, "old")
+    assert reader.run("offload", KEYS, [0]).ok[0]
+    leader, follower = writer.ranks
+    for slices, executor in enumerate(writer.ranks, 3):
+        call = executor.offload(1, KEYS, [0])
+        eventually(lambda slices=slices: node.stats().slices_in == slices)
+        os.kill(executor.stats().executor_pid, signal.SIGSTOP)  # `close` ends it
+    leader.close()
+    note = FOLDER / f"kvpact-abstentions-{'-'.join(node.address.split(':')[::-1])}"
+    eventually(note.exists)
+    node.kill()
+    node.start()
+    follower.close()
+    assert call.result().undecided
     assert reads_the_first_write(reader)
 
 

@@ -6,6 +6,7 @@ from itertools import count, permutations
 import pytest
 
 from kvpact import Kind, Verdict, crashpoints
+from kvpact.timing import COURIER_S
 from kvpact.wire.store_messages import PURPOSE, Echo
 from simulation import bugs
 from simulation.clock import Clock
@@ -289,7 +290,6 @@ def test_ranks_that_close_together_with_no_fault_all_get_their_verdicts_at_once(
             assert not any(call.completion.undecided for call in calls), seed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K181: the node lacks a rank's word")
 @pytest.mark.parametrize("lacking", ["a rank lives on", "the node restarts"])
 def test_a_rewrite_that_all_ranks_end_undecided_always_leaves_the_stored_write(lacking):
     with key_stored(ranks=3, durable=True) as (world, writer, first):
@@ -308,3 +308,15 @@ def test_a_rewrite_that_all_ranks_end_undecided_always_leaves_the_stored_write(l
         if not all(call.completion.undecided for call in offload.calls.values()):
             pytest.fail("the scene could not be set")
         assert served(world) is first
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K181: the courier gives up")
+def test_a_verdict_outlasts_close_however_long_its_node_is_away():
+    with key_stored(ranks=1) as (world, writer, _):
+        at_first_verdict(world, lambda: cut_from_node(world, writer, COURIER_S + 20))
+        offload = world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
+        if not offload.ok:
+            pytest.fail("the scene could not be set")
+        writer.ranks[0].restart(None)
+        world.clock.run(world.clock.now + COURIER_S + 25)
+        assert served(world) is offload

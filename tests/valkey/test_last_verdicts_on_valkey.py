@@ -12,7 +12,6 @@ pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS, SLICE_BYTES = [b"key"], 1 << 18
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K181: no rank can abstain on Valkey")
 def test_ranks_that_all_close_undecided_hide_no_stored_write(cluster, start):
     store = start()
     options = {"store": store.url, "slice_bytes": SLICE_BYTES, "peer_timeout_s": 60}

@@ -72,11 +72,30 @@ class Model:
             assert self.ask("HMGET", self.key, *range(RANKS)) == [b"%d" % stamp] * 2
 
 
+class Abstaining(Model):
+    """Rank 0 may abstain at any step, and a write fails only because all ranks have."""
+
+    def abstain(self, stamp, rank):
+        self.ask("FCALL", FUNCTION, 0, "abstain", self.key, f"{stamp:016x}", rank, RANKS)
+
+    def script(self, step, stamp=0):
+        if step != "abort":
+            return super().script(step, stamp)
+        for rank in self.rng.sample(range(RANKS), RANKS):
+            self.abstain(stamp, rank)
+
+    def advance(self, write):
+        if self.rng.random() < 0.1:
+            self.abstain(write.stamp, 0)
+        super().advance(write)
+
+
+@pytest.mark.parametrize("kind", [Model, Abstaining])
 @pytest.mark.parametrize("evictions", [0.02, 0.1])
-def test_a_hit_is_always_all_of_the_latest_stored_write(start, evictions):
+def test_a_hit_is_always_all_of_the_latest_stored_write(start, evictions, kind):
     server, hits = start()[0], 0
     for seed in range(150):
-        model = Model(server, seed, evictions)
+        model = kind(server, seed, evictions)
         for _ in range(100):
             model.step()
             model.check()
@@ -85,10 +104,11 @@ def test_a_hit_is_always_all_of_the_latest_stored_write(start, evictions):
     assert hits > 300
 
 
-def test_without_evictions_the_latest_stored_write_hits_once_verdicts_are_in(start):
+@pytest.mark.parametrize("kind", [Model, Abstaining])
+def test_without_evictions_the_latest_stored_write_hits_once_verdicts_are_in(start, kind):
     server = start()[0]
     for seed in range(100):
-        model = Model(server, seed, evictions=0)
+        model = kind(server, seed, evictions=0)
         for _ in range(80):
             model.step()
         for write in model.rng.sample([*model.writes.values()], len(model.writes)):

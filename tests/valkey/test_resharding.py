@@ -146,6 +146,19 @@ def test_a_verdict_follows_its_slot(cluster, start, way, stored, taken):
     assert_if_absent_ends_well(cluster, store)
 
 
+@pytest.mark.parametrize("way", [Move.by_key, Move.atomic])
+def test_abstentions_follow_their_slot(cluster, start, way):
+    store = start(2)
+    replica, move, _ = undecided_rewrite(cluster, store, stored=False)
+    leader, follower = replica.ranks
+    psutil.Process(follower.stats().executor_pid).suspend()  # `close` ends it, like the leader's
+    leader.close()
+    way(move)
+    follower.close()
+    eventually(lambda: len(store.held()) == 1)
+    assert_reloads(cluster, store, "earlier")
+
+
 @pytest.mark.parametrize("end", [Move.finish, Move.abandon])
 @pytest.mark.parametrize("block_moved", [False, True])
 @pytest.mark.parametrize("write_moved", [False, True])

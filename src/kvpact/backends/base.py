@@ -262,7 +262,7 @@ class NodeClient(Protocol):
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         """Publish or abort an offload's writes, and call `done` once the node has. Any rank may
-        repeat it. Only a backend that does not settle by id is given UNDECIDED: see `Abstain`.
+        repeat it. For UNDECIDED, see `Abstain`.
         PURGED names no writes, and is not `done` while the store may have nodes besides `nodes`."""
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:

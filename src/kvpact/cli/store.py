@@ -165,6 +165,8 @@ def run(arguments: argparse.Namespace) -> None:
     if directory:
         node.freezes = notes.freezes(network.date() - network.clock(), resumed)
         node.rewinds = notes.rewinds(resumed)
+        index.restore_abstentions(notes.abstentions())
+        node.note_abstentions = notes.save_abstentions
     index.stats.started_s = time.time()
     if agent:
         agent.start(node, network, server or os.urandom(ID_BYTES), resumed)

@@ -31,7 +31,8 @@ class Courier:
             notes=channel.notes,
             scheduler=config.scheduler,
         )
-        self._transfers.verdicts.abstain(config.rank, len(config.ranks))
+        self._transfers.verdicts.abstainer = config.rank, len(config.ranks)
+        self._transfers.verdicts.abstain()
 
     def turn(self) -> float | None:
         """Returns how long the caller may wait for input, or None once the courier has ended."""

@@ -31,7 +31,7 @@ from kvpact.store.published import Published, Stretch
 from kvpact.store.ranking import depth_at
 from kvpact.store.room import Room
 from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
-from kvpact.store.staging import NOT_SERVED, STAGING_POSITIONS, Staging, Writes
+from kvpact.store.staging import NOT_SERVED, STAGING_POSITIONS, Abstentions, Staging, Writes
 from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S
 from kvpact.wire.stamps import first_stamp, pass_of
 from kvpact.wire.store_messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload
@@ -368,13 +368,21 @@ class Index:
             self.published.add(staging.segments(stored), self.clock_s)
 
     def abstain(self, tag: bytes, rank: int, ranks: int) -> bool:
-        """True if every rank has now ended without the verdict, and so the offload has failed."""
+        """True if every rank has now given up on the verdict, and so the offload has failed."""
         if (staging := self._by_tag.get(tag)) is None:
             return False
         staging.abstained |= 1 << rank
         if by_all := staging.abstained == (1 << ranks) - 1:
             self.settle(tag, codes.whole(codes.REPLICA_INCOMPLETE))
         return by_all
+
+    def abstentions(self) -> Abstentions:
+        return [(tag, each.abstained) for tag, each in self._by_tag.items() if each.abstained]
+
+    def restore_abstentions(self, abstentions: Abstentions) -> None:
+        for tag, abstained in abstentions:
+            if staging := self._by_tag.get(tag):
+                staging.abstained = abstained
 
     def adopt(self, arrival: Arrival, depth: int, is_wanted: Callable[[bytes], bool]) -> None:
         """Publish another node's copies, which lie whole in the arena. They count as older than

@@ -25,6 +25,7 @@ from kvpact.store.purges import Purges
 from kvpact.store.rewinds import Leads, Rewinds
 from kvpact.store.session import Session, Waiter
 from kvpact.store.sightings import SightingLog
+from kvpact.store.staging import Abstentions
 from kvpact.store.stalls import Stalls
 from kvpact.store.terms import NO_SALT, THROUGH_A_TUNNEL, Keeper, OwnSalt, Terms
 from kvpact.store.turns import Turns
@@ -134,6 +135,9 @@ class Node:
         self.receiving: dict[Offloads, float] = {}  # since when, or when it was last told so
         self.slow_puts: dict[Offloads, float] = {}  # those of them that move, and since when
         self.settled = False  # a verdict came, so a waiter may be free to go
+        self.abstained = False  # a rank has, in this turn
+        # Is given them all before the node confirms any, to note for the next process.
+        self.note_abstentions: Callable[[Abstentions], None] = lambda _: None
         self.stopping = False  # so it takes no more writes
         self.inbound = Turns(OFFLOAD_STRETCH)
         self.outbound = Turns(RELOAD_STRETCH, leads=self.inbound)
@@ -191,6 +195,9 @@ class Node:
         if self.waiters and (self.settled or tick):
             self._wake_waiters()
         self.settled = False
+        if self.abstained:
+            self.abstained = False
+            self.note_abstentions(self.index.abstentions())
         if self.followers:
             self.followers.turn(now)
         if tick:

@@ -1,7 +1,7 @@
 """What a node's process leaves for the next one at its seat, as JSON in /dev/shm.
 
 Their times are on the boot's clock, and they end with the boot. One that is lost or stale costs
-only a wait, or plain keys.
+only a wait, or some blocks.
 """
 
 import os
@@ -16,9 +16,11 @@ from kvpact.notes import write_note
 from kvpact.store.freezes import Freezes
 from kvpact.store.rewinds import Leads, Rewinds
 from kvpact.store.seats import Seat, open_own
+from kvpact.store.staging import Abstentions
 from kvpact.store.terms import Keeper, SavedTerm
 
 MAX_NOTE_BYTES = 1 << 20
+MAX_ABSTENTIONS = MAX_NOTE_BYTES // 64
 
 Content = TypeVar("Content")
 
@@ -45,6 +47,12 @@ class SeatNotes:
         leads = (_read(self._seat.path("leads"), Leads) if resumed else None) or Leads()
         self._save("leads", leads)
         return Rewinds(leads, partial(self._save, "leads"))
+
+    def abstentions(self) -> Abstentions:
+        return _read(self._seat.path("abstentions"), Abstentions) or []
+
+    def save_abstentions(self, abstentions: Abstentions) -> None:
+        self._save("abstentions", abstentions[-MAX_ABSTENTIONS:])
 
     def _save(self, kind: str, content: object) -> None:
         with suppress(OSError):

@@ -144,6 +144,7 @@ class Session:
                     self.answer(Answer(request.id))
             case Abstain():
                 node.settled |= index.abstain(request.tag, request.rank, request.ranks)
+                node.abstained = True
                 self.answer(Answer(request.id))
             case Lookup():
                 self._check_map(request)

@@ -18,6 +18,9 @@ STAGING_POSITIONS = 4  # what an offload counts for by itself
 NOT_SERVED = b""
 """Stands for the id of a block that is not this node's to serve."""
 
+Abstentions = list[tuple[bytes, int]]
+"""Offloads' tags, each with its `Staging.abstained`."""
+
 
 class Writes(Struct, eq=False, gc=False):
     """Staged writes whose slices have so far come together. Their ids differ.
@@ -60,7 +63,7 @@ class Staging(Struct, eq=False, gc=False):
     any_complete: bool = False  # so the verdict may be `stored`
     taken_at: int = 0  # the policy's `taken_bytes` when a write last became complete
     any_evicted: bool = False
-    abstained: int = 0  # ranks that have ended without its verdict, as bits
+    abstained: int = 0  # ranks that will never report its verdict, as bits
     senders: dict[int, Any] = field(default_factory=dict)  # each rank's link, for the node's use
     closed: bool = False
 

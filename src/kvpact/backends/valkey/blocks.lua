@@ -114,6 +114,22 @@ function steps.abort(block, stamp)
   if at then save(block, published, sub(in_doubt, 1, at - 1) .. sub(in_doubt, at + ENTRY)) end
 end
 
+-- Rank `arguments[4]` of `arguments[5]` will never report the write's verdict. It cannot have been
+-- `stored` if all say so, or if it is not yet complete.
+function steps.abstain(block, stamp, arguments)
+  local write = block .. stamp
+  local _, in_doubt = read_state(block)
+  if call('HEXISTS', write, 'generation') == 1 then
+    call('HSET', write, 'abstained ' .. arguments[4], '')
+    for rank = 0, tonumber(arguments[5]) - 1 do
+      if call('HEXISTS', write, 'abstained ' .. rank) == 0 then return end
+    end
+  elseif position_in(in_doubt, stamp) then -- complete, and then evicted
+    return
+  end
+  steps.abort(block, stamp)
+end
+
 function steps.get(block)
   local published, in_doubt = read_state(block)
   if in_doubt ~= '' then

@@ -105,6 +105,8 @@ class ValkeyClient:
             code = verdict[min(position, len(verdict) - 1)]
             if code == codes.WITHDRAWN:
                 steps[b"drop"].append(position)
+            elif code == codes.UNDECIDED:
+                steps[b"abstain %d %d" % task.abstainer].append(position)
             elif code != codes.HIT:
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
         calls = [(step, keys_at(task, at), own_stamps(task, at)) for step, at in steps.items()]

@@ -81,7 +81,8 @@ class Forwarder:
         for address, some in by_address.items():
             with suppress(ServerError), Server(self._location, address, TIMEOUT_S) as server:
                 for step, key, stamp in some:
-                    if server.call(step, key, b"%016x" % stamp, "forwarded")[0] == MOVED:
+                    name, *more = step.split()
+                    if server.call(name, key, b"%016x" % stamp, *more, "forwarded")[0] == MOVED:
                         self._redirected(address)
                     else:
                         arrived.add((step, key, stamp))

@@ -88,12 +88,14 @@ class WriteSteps(LinkJob):
     """Publishes, aborts, drops or holds some writes."""
 
     def __init__(self, calls: list[tuple[bytes, list[bytes], list[int]]]) -> None:
-        """Each call is a step's name, the blocks' keys and the writes' stamps."""
+        """Each call is a step, the blocks' keys and the writes' stamps. A step is a name, and
+        perhaps arguments of its own after spaces."""
         self.codes: list[bytes] = []  # for each call, one a write
         self._calls = calls
 
     def send(self, stream: Stream) -> None:
-        stream.send([_for_each_block(*call) for call in self._calls])
+        calls = [(step.split(), keys, stamps) for step, keys, stamps in self._calls]
+        stream.send([_for_each_block(s[0], keys, stamps, *s[1:]) for s, keys, stamps in calls])
 
     def receive(self, stream: Stream) -> bool:
         counts = [len(keys) for _, keys, _ in self._calls]

@@ -29,6 +29,7 @@ class Comparison:
         send: Callable[[Sequence[int], Undecided], None],
     ) -> None:
         self._verdicts = verdicts
+        verdicts.abstainer = rank, size
         self._send = send
         self._heard = {peer: frozenset[bytes]() for peer in range(size) if peer != rank}
         self._told: list[bytes] = []

@@ -92,8 +92,9 @@ class Verdicts:
         self._prepared: set[bytes] = set()  # withdrawals that may yet be called off
         self._unsent: list[bytes] = []  # that this executor did not route, until it knows the nodes
         self._knows_nodes = False
-        self._abstainer = (0, 1)
         self._provisional: dict[bytes, _Round] = {}  # those, while other nodes may need them
+        self.abstainer = (0, 1)  # this rank, and how many there are
+        self._abstentions: dict[bytes, Task] = {}  # of those in `undecided` that have been sent
         # The tags of a predecessor's offloads that have no verdict, by operation.
         self._inherited = {e.operation: t for t, e in self._entries.items() if not e.verdict[0]}
         for tag, entry in self._entries.items():
@@ -104,7 +105,7 @@ class Verdicts:
 
     @property
     def idle(self) -> bool:
-        return not (self._unsent or self._provisional)
+        return not (self._unsent or self._provisional or self._has_to_abstain)
 
     @property
     def owed(self) -> bool:
@@ -114,11 +115,15 @@ class Verdicts:
     def stay_ms(self) -> int:
         """For how much longer a short fault may be keeping a verdict from its node. At least 1
         while any is owed. A rank that ends without a verdict owes its abstention."""
-        if len(self._entries) > len(self._debts) and not self._nodes.backend.settles_by_id:
+        if len(self._entries) > len(self._debts):
             return int(1000 * CLOSING_S)
         if (latest := next(reversed(self._debts.values()), None)) is None:
             return 0
         return max(int(1000 * (latest.since_s + CLOSING_S - self._loop.now)), 1)
+
+    @property
+    def _has_to_abstain(self) -> bool:
+        return len(self._abstentions) < len(self.undecided)
 
     def tick(self) -> None:
         self._knows_nodes = self._knows_nodes or any(n.linked for n in self._nodes.in_use.values())
@@ -131,6 +136,12 @@ class Verdicts:
             unsent, self._unsent = self._unsent, []
             for tag in unsent:
                 self._begin_round(tag)
+        # Some peers may have ended, and told only the nodes that they have no verdict.
+        for tag in self.undecided if self._has_to_abstain and self._knows_nodes else ():
+            if tag not in self._abstentions:
+                task = self._abstentions[tag] = self._routed(self._entries[tag])
+                for node in task.nodes:
+                    self._nodes.settle(node, task, codes.whole(codes.UNDECIDED))
 
     # This executor's offloads.
 
@@ -192,6 +203,8 @@ class Verdicts:
     def end_undecided(self, tag: bytes, verdict: bytes | None) -> None:
         """With what its nodes are to be told, if anything."""
         del self.undecided[tag]
+        if abstention := self._abstentions.pop(tag, None):
+            self._nodes.take_back(abstention)
         if verdict is None:
             return self._remove(tag)
         self._entries[tag].handle = 0
@@ -262,11 +275,11 @@ class Verdicts:
         for operation in list(self._inherited):
             self.learn(operation, codes.whole(code))
 
-    def abstain(self, rank: int, size: int) -> None:
+    def abstain(self) -> None:
         """The rank has ended. It never reported a verdict that is not in the table."""
-        self._abstainer = rank, size
+        self.undecided.clear()
         for tag, entry in self._entries.items():
-            if entry.verdict[0] in (0, codes.UNDECIDED) and not self._nodes.backend.settles_by_id:
+            if entry.verdict[0] in (0, codes.UNDECIDED):
                 entry.verdict = codes.whole(codes.UNDECIDED)
                 self._owe_later(tag)
 
@@ -318,7 +331,7 @@ class Verdicts:
     def _routed(self, entry: _Entry) -> Task:
         """Where it names its blocks, those of a node that is no member go to their owners."""
         task, backend = entry.task(), self._nodes.backend
-        task.abstainer = self._abstainer
+        task.abstainer = self.abstainer
         gone = [node for node in task.nodes if node not in self._nodes.members]
         if entry.ids and gone and backend.owners:
             task.hashes = array("Q", entry.ids)[::2]

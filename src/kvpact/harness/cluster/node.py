@@ -38,7 +38,7 @@ class Node(Process):
         host, port = split_address(self.address)
         with suppress(OSError):
             lasting_path(f"{port}-{host}").unlink()
-        for kind in ["terms", "freezes", "leads"] + ["retired*"] * (
+        for kind in ["terms", "freezes", "leads", "abstentions"] + ["retired*"] * (
             "--data-dir" not in self.command
         ):
             for path in FOLDER.glob(f"kvpact-{kind}-{port}-{host}"):
