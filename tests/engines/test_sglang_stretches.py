@@ -142,9 +142,13 @@ def test_a_switch_that_waits_for_a_frozen_executor_holds_no_query():
             assert time.monotonic() < deadline
 
 
-@pytest.mark.parametrize("frozen", [False, True])
-def test_open_backups_keep_no_update_from_flushing(frozen):
-    with store_node() as node, Replica(node.address, ranks=2, rank_class=Rank) as replica:
+@pytest.mark.parametrize(("frozen", "peer_timeout_s"), [(False, 1), (True, 1), (True, 10)])
+def test_open_backups_keep_no_update_from_flushing(frozen, peer_timeout_s):
+    extra = {"peer_timeout_s": peer_timeout_s}
+    with (
+        store_node() as node,
+        Replica(node.address, ranks=2, rank_class=Rank, extra=extra) as replica,
+    ):
         pid = replica.executor_pid()[1]
         if frozen:
             os.kill(pid, signal.SIGSTOP)
@@ -186,6 +190,25 @@ def test_a_frozen_executor_does_not_hold_a_backup_for_good():
         try:
             replica.queue_backups(2)
             assert not any(replica.is_busy_after(30))
+        finally:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+
+
+def test_an_update_outlasts_a_query_that_a_frozen_executor_holds():
+    """SGLang's flush gives its storage threads only 10 s to stop."""
+    extra = {"deadline_margin_s": 13}
+    with (
+        store_node() as node,
+        Replica(node.address, ranks=2, rank_class=Rank, extra=extra) as replica,
+    ):
+        pid = replica.executor_pid()[1]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            assert all(replica.leave_a_prefetch_open(0, 32))
+            time.sleep(0.1)
+            update = "update_weights_from_disk", "UpdateWeightFromDiskReqInput"
+            assert all(replica.update(*update, to="second", model_path="next"))
         finally:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)

@@ -156,16 +156,20 @@ class KvpactStorage(HiCacheStorage):
         switch_s: float = ANSWER_S,
     ) -> Answer:
         """The call's answer counts only if the weights were the same before and after it."""
-        version = self._weights.current
-        usable = keys and not config.is_decode_server()
-        if usable and version and self._switch_to(version, switch_s):
-            prefix = (extra_info and extra_info.prefix_keys) or ()
-            # Another thread may switch meanwhile, and a client may give two requests one id.
-            with contextlib.suppress(GenerationError, NameUsedError):
-                answer = call(Stretch(version, prefix, keys))
-                if self._weights.current == version:
-                    return answer
-        return negative
+        self._watcher.callers.add(threading.get_ident())
+        try:
+            version = self._weights.current
+            usable = keys and not config.is_decode_server()
+            if usable and version and self._switch_to(version, switch_s):
+                prefix = (extra_info and extra_info.prefix_keys) or ()
+                # Another thread may switch meanwhile, and a client may give two requests one id.
+                with contextlib.suppress(GenerationError, NameUsedError):
+                    answer = call(Stretch(version, prefix, keys))
+                    if self._weights.current == version:
+                        return answer
+            return negative
+        finally:
+            self._watcher.callers.discard(threading.get_ident())
 
     def _switch_to(self, version: Version, timeout_s: float) -> bool:
         """Follow the weights. This runs in a storage thread, so the scheduler never waits.

@@ -44,7 +44,7 @@ UPDATE_METHODS = (
     "update_weights_from_tensor",
 )
 READ_ONLY_CHECKS = ("checksum", "compare", "raw_checksum", "snapshot")
-DRAIN_S = 10.0  # enough to replace a frozen executor, unless `peer_timeout_s` is long
+DRAIN_S = 10.0  # for SGLang to end its transfers, once the backend has answered them
 
 log = logging.getLogger(__name__)
 
@@ -135,18 +135,24 @@ def _wrap(owner: object, name: str, around: Callable[..., Any]) -> None:
     setattr(owner, name, wrapper)
 
 
-def _end_transfers(cache: Any) -> None:
+def _end_transfers(cache: Any, callers: set[int]) -> None:
     """SGLang flushes after an update only if no transfer is open, and else goes on serving the old
     weights' pages. The backend is off by now, so each backup soon ends, and this thread must see
-    it. A prefetch is open until its request runs, so it is given up, and that request computes."""
+    it. A prefetch is open until its request runs, so it is given up, and that request computes.
+
+    The backend's calls are waited for in full. Each ends by itself, and SGLang's flush would end
+    the server if one outlasted it.
+    """
     staged = cache.buffer_pipeline.staged_prefetches if cache.buffer_pipeline else ()
     for request in [*cache.ongoing_prefetch, *staged]:
         cache.finish(request, CacheRequestOutcome.ABORT)
     until = time.monotonic() + DRAIN_S
     while True:
-        answers = gather((cache.transfers_in_flight(), time.monotonic() > until))
-        opened, overdue = zip(*answers, strict=True)
-        if any(overdue) or not any(opened):
+        answers = gather((bool(callers), cache.transfers_in_flight(), time.monotonic() > until))
+        calling, opened, overdue = zip(*answers, strict=True)
+        if any(calling):
+            until = time.monotonic() + DRAIN_S
+        elif any(overdue) or not any(opened):
             return
         cache.check_hicache_events()
         time.sleep(0.001)
@@ -155,6 +161,7 @@ def _end_transfers(cache: Any) -> None:
 class Watcher:
     def __init__(self, weights: WeightVersions) -> None:
         self.weights = weights
+        self.callers: set[int] = set()  # the storage threads that are in a call of the backend
         self._updater: Any = None  # SGLang makes it once the model is loaded
         self._device = ""
         self._updating = False
@@ -173,7 +180,7 @@ class Watcher:
         if getattr(request, "action", None) in READ_ONLY_CHECKS:
             return method(updater, request)
         self.weights.suspend()
-        _end_transfers(updater.scheduler.tree_cache)
+        _end_transfers(updater.scheduler.tree_cache, self.callers)
         self._updating = True
         try:
             reply = method(updater, request)
