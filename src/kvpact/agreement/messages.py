@@ -79,7 +79,7 @@ class Pairing(Plain):
     operation: Operation | None  # the calls' id, or None if they have failed
     handles: list[int | None]
     code: int = 0  # why they failed
-    after: int = NO_ID  # the highest of any rank's, in these offers and all that were paired before
+    after: int = NO_ID  # the highest of these offers'
     left_s: float = 0.0  # of the peer timeout, for a rank to get as far as that id
 
 

@@ -8,7 +8,7 @@ from collections import OrderedDict
 from dataclasses import dataclass, field
 
 from kvpact import codes
-from kvpact.agreement.messages import KINDS, NO_ID, PAIRED_SERIES, Offer, Pairing
+from kvpact.agreement.messages import NO_ID, PAIRED_SERIES, Offer, Pairing
 from kvpact.agreement.missed import MAX_MISSED
 
 MAX_FAILED = 2 * MAX_MISSED  # of this epoch, and of earlier ones
@@ -34,7 +34,6 @@ class Pairer:
         self._size = size
         self._peer_timeout_s = peer_timeout_s
         self._last_id = 0
-        self._after = [NO_ID] * KINDS
 
     def take(self, rank: int, offer: Offer, called_s: float, now: float) -> None:
         """The rank made the call between the two times."""
@@ -58,9 +57,10 @@ class Pairer:
             del self.waiting[name]
             self._last_id += 1
             operation = (PAIRED_SERIES + offer.kind, self._last_id)
-            after = self._after[offer.kind] = max(self._after[offer.kind], attempt.after)
             left_s, handles = attempt.first_s + self._peer_timeout_s - now, attempt.handles
-            self.pairings.append(Pairing(operation, self._by_rank(handles), 0, after, left_s))
+            self.pairings.append(
+                Pairing(operation, self._by_rank(handles), 0, attempt.after, left_s)
+            )
 
     def expire(self, now: float) -> None:
         for name in [name for name, each in self.waiting.items() if self._overdue(each, now)]:

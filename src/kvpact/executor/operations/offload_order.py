@@ -6,14 +6,14 @@ an earlier one starts only once the rank's I/O for that one has ended. A write i
 last rank's slice, so the earlier write is then complete first, or can never be published.
 
 No rank waits here for another. But a claim waits at its node for an offload that needs all ranks,
-so ranks must not hold back different ones. Calls with names may come in any order, and therefore go
-in the order in which the leader pairs them, and after each call with an id that any rank took
-before, in the same epoch. Where all ranks made their calls in one order, it is that one.
+so ranks must not hold back different ones. Calls with names may come in any order. So each goes
+after the last id that any rank took before it, in the same epoch, and those after one id go in the
+order in which the leader pairs them. Two calls that all ranks made in one order keep that order.
 """
 
 from collections import OrderedDict, deque
-from collections.abc import Callable
-from itertools import accumulate, count, pairwise, repeat
+from collections.abc import Callable, Iterable
+from itertools import accumulate, count, pairwise, repeat, takewhile
 from math import inf
 from operator import attrgetter
 
@@ -38,10 +38,10 @@ class OffloadOrder:
         self._offloads: dict[int, _Offload] = {}  # by handle, the oldest first
         self._latest: dict[bytes, _Offload] = {}  # for each key
         self._unpaired: dict[int, None] = {}  # handles of those with names
-        self._after = NO_ID  # of the last to be paired
         self._pairings = count(1)
         self._seen_id = NO_ID  # no call up to this one is still to come, whatever its keys
-        self._early: OrderedDict[int, tuple[int, float]] = OrderedDict()  # for which id, how long
+        # For which id each waits, and until when. The lowest id comes first.
+        self._early: OrderedDict[int, tuple[int, float]] = OrderedDict()
 
     def enter(
         self, handle: int, lengths: bytes, packed_keys: bytes, op_id: int | None, after: int = NO_ID
@@ -51,23 +51,29 @@ class OffloadOrder:
         keys = [packed_keys[start:end] for start, end in pairwise(ends)]
         if op_id is None:
             self._unpaired[handle] = None
-            return self._append(_Offload(handle, keys, (after, inf)))
-        self._append(_Offload(handle, keys, (op_id, 0)))
-        if op_id <= self._after:
+        offload = _Offload(handle, keys, (after, inf) if op_id is None else (op_id, 0))
+        if any(earlier.place > offload.place for earlier in self._append(offload)):
             self._sort()
 
     def paired(self, handle: int, after: int, until_s: float) -> None:
-        """It passes those that are not paired yet. `after` is the id that it follows. If this rank
-        has yet to make that call, it may share a key, and is waited for until that time."""
+        """It follows the id `after`, and passes the unpaired ones that do too. If this rank has
+        yet to make that call, it may share a key, and is waited for until that time."""
         if (offload := self._offloads.get(handle)) is None:
             return
         self._unpaired.pop(handle, None)
         if after > self._seen_id:
-            self._early[handle] = after, until_s
+            self._await_id(handle, after, until_s)
         moves = after != offload.place[0] or next(iter(self._unpaired), handle) < handle
-        self._after, offload.place = after, (after, next(self._pairings))
+        offload.place = after, next(self._pairings)
         if moves and (offload.earlier or offload.later):
             self._sort()
+
+    def _await_id(self, handle: int, after: int, until_s: float) -> None:
+        early = self._early
+        higher = [*takewhile(lambda other: early[other][0] > after, reversed(early))]
+        early[handle] = after, min([until_s, *(early[other][1] for other in higher)])
+        for other in reversed(higher):
+            early.move_to_end(other)
 
     def passed(self, op_id: int, now: float) -> None:
         """The rank has made, refused or skipped every offload up to this id."""
@@ -81,9 +87,6 @@ class OffloadOrder:
             self.freed.append(handle)
 
     def _sort(self) -> None:
-        for handle in self._unpaired:
-            offload = self._offloads[handle]
-            offload.place = max(offload.place, (self._after, inf))
         offloads = [offload for offload in self._offloads.values() if not offload.ended]
         offloads.sort(key=attrgetter("place"))
         self._offloads, self._latest = {}, {}
@@ -93,12 +96,15 @@ class OffloadOrder:
             if waited and not offload.earlier:
                 self.freed.append(offload.handle)
 
-    def _append(self, offload: _Offload) -> None:
+    def _append(self, offload: _Offload) -> Iterable[_Offload]:
+        """Returns those that it now waits for."""
         self._offloads[offload.handle], keys = offload, offload.keys
-        for earlier in dict.fromkeys(filter(None, map(self._latest.get, keys))):
+        awaited = dict.fromkeys(filter(None, map(self._latest.get, keys)))
+        for earlier in awaited:
             earlier.later.append(offload)
             offload.earlier += 1
         self._latest.update(zip(keys, repeat(offload)))
+        return awaited
 
     def holds_up(self, handle: int) -> bool:
         offload = self._offloads.get(handle)
