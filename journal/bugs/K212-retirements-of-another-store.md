@@ -16,3 +16,8 @@ the first fix lacked that, as an independent test found.
 **Cost.** If all nodes change their addresses, a node that joins later does not hear of the earlier retirements.
 
 **What is left.** A node that keeps its `--listen`, as one on 0.0.0.0 does, and is put into another list. That is just how a list grows, and then its retirements must spread.
+
+The address that callers dial would not tell the two apart either. In one run a spare S comes from another store, and O holds blocks of the name that S
+has retired. In the other, S and O are pods of one store that got new addresses, O lost its files, and a straggler stored those blocks before S was up. S and
+O have the same files and get the same messages, and the second run must miss. So the retirements spread. An id for a listed store would make the runs
+differ, but only the operator can give one, and a store in etcd has it. `tests/known_bugs/test_store_node.py` has the first run.

@@ -9,6 +9,8 @@ for the upgrade, so no witness is left. The node sees the same in both, and the 
 **What failed.** Release 0.3 kept the keys, and served replaced writes ([K165](K165-stand-in-during-the-upgrade.md)). Dating the stop by
 the directory's last write would not help, as no stop is too short.
 
+No new state or message can help, since both runs are over before this release starts.
+
 `--fixed-address` is the operator's word that there was no stand-in, and keeps the keys.
 
 **Test.** `tests/known_bugs/test_store_node.py`.

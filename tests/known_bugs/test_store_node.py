@@ -52,6 +52,13 @@ def test_plain_keys_behind_a_name_resume_within_ten_seconds_of_a_long_cut():
     assert node.name()
 
 
+@known("K210")
+def test_plain_keys_behind_a_name_begin_within_ten_seconds_on_a_new_node():
+    node = world_of_one_node(clock := Clock(0)).target
+    clock.run(RECOVERY_S)
+    assert node.name()
+
+
 @known("K5")
 def test_a_node_whose_clock_may_be_that_of_a_recent_snapshot_misses(cluster, tmp_path):
     environment, lose = losing_time(tmp_path)
@@ -114,12 +121,13 @@ def test_plain_keys_behind_a_proxy_outlast_the_upgrade_from_0_2(cluster, tmp_pat
 
 @needs_root
 @known("K124")
+@pytest.mark.parametrize("stranger", ["client.store(A, b'own')", f"client.ask(Retire(1, {OLD!r}))"])
 def test_a_container_keeps_its_blocks_if_a_stranger_is_called_at_the_same_address(
-    cluster, tmp_path, own_network
+    cluster, tmp_path, own_network, stranger
 ):
     cluster.callback(remove_files_of, address := cluster.address())
-    for flags in (["--data-dir", tmp_path], []):
-        run_beside(node := in_a_container(cluster, address, *flags), "client.store(A, b'own')")
+    for flags, script in [(["--data-dir", tmp_path], "client.store(A, b'own')"), ([], stranger)]:
+        run_beside(node := in_a_container(cluster, address, *flags), script)
         node.kill()
     assert_served = "assert client.get(A, 3) == b'own'"
     try:

@@ -175,3 +175,66 @@ def test_a_write_at_a_stand_ins_ip_address_ends_the_proof_unless_a_term_guards_i
     found = None if dialled == inner else b"old"
     back = in_a_container(cluster, address, *flags)
     run_beside(back, f"assert client.get(A, 3) == {found}", inner)
+
+
+@pytest.fixture
+def containers(cluster, tmp_path, own_network, monkeypatch):
+    """Starts one with the directory of that name, runs a script beside it, and kills it."""
+    monkeypatch.setenv("KVPACT_SECRET", "s")
+    port = cluster.address().split(":")[1]
+    cluster.callback(remove_files_of, address := f"0.0.0.0:{port}")
+
+    def visit(name, script="", host="192.0.2.1"):
+        node = in_a_container(cluster, address, "--data-dir", tmp_path / name)
+        run_beside(node, script, f"{host}:{port}")
+        node.kill()
+
+    visit.address = address
+    return visit
+
+
+AS_PLACED = """
+request = get_request(9, block_id("placed"), 3)
+request.tenure = PLACED_IN_LIST
+client.ask(request)
+"""
+STORES_BOTH = "client.store(A, b'old'); client.store(block_id('placed'), b'own')"
+
+
+@needs_root
+@pytest.mark.parametrize("host", ["192.0.2.1", "127.0.0.1"])
+def test_a_plain_write_at_a_stand_in_costs_only_plain_keys(containers, host):
+    containers("first", STORES_BOTH, host)
+    containers("other", "client.store(A, b'new')", host)
+    containers("first")
+    has_placed = AS_PLACED + "assert client.slices == [b'own']\n"
+    containers("first", has_placed + "assert not client.get(A, 3); client.store(A, b'3rd')", host)
+    containers("first", has_placed + "assert client.get(A, 3) == b'3rd'", host)
+
+
+@needs_root
+@pytest.mark.parametrize("host", ["192.0.2.1", "127.0.0.1"])
+def test_two_containers_that_take_turns_serve_no_replaced_write(containers, host):
+    for name in ("first", "other") * 2 + ("first",):
+        containers(name, "assert not client.get(A, 3); client.store(A, b'own')", host)
+
+
+@needs_root
+@pytest.mark.parametrize("host", ["192.0.2.1", "127.0.0.1"])
+def test_a_retirement_after_a_plain_write_at_a_stand_in_ends_placed_keys_too(containers, host):
+    containers("first", STORES_BOTH, host)
+    containers("other", "client.store(A, b'new'); client.ask(Retire(1, GENERATION))", host)
+    containers("first", AS_PLACED + "assert not client.slices", host)
+
+
+@needs_root
+@pytest.mark.parametrize("removes_others", [False, True])
+def test_a_backup_takes_back_no_write_at_a_stand_in(containers, removes_others):
+    containers("first", STORES_BOTH)
+    saved = {path: path.read_bytes() for path in files_of(containers.address)}
+    containers("other", "client.store(A, b'new')")
+    for path in set(files_of(containers.address)) - saved.keys() if removes_others else ():
+        path.unlink()
+    for path, content in saved.items():
+        path.write_bytes(content)
+    containers("first", "assert not client.get(A, 3)")

@@ -16,7 +16,7 @@ are the last that served this address, unchanged since.
 The witness, /dev/shm/kvpact-witness-SEAT, is a 16-byte token and then, as u64: the ledger digest
 twice, the time of displacement, a count of writes, and its network's number. The two digests differ
 only during a change. The token is a digest of the header's file, digested again with the inode
-number and birth time of the witness and of the tally, /dev/shm/kvpact-tally-SEAT@COUNT.
+number and birth time of the witness and of the tally, /dev/shm/kvpact-tally-SEAT@COUNT[-REMARK].
 /dev/shm/kvpact-retired-SEAT repeats the retired ids. SEAT is PORT-IP, or as seats.py describes. All
 files have mode 0600.
 """
@@ -27,6 +27,7 @@ import logging
 import os
 import socket
 import stat
+import time
 from array import array
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -242,7 +243,12 @@ class DataDirectory(ExitStack):
         ledger = self._map_ledger()
         saved = ledger.load(self._retired)
         revoke_witnesses(self._listener, self.seat, resumes=True)
-        note_rivals(self._listener, self.seat, resumes=True)
+        # One that has been displaced now stands in for its own stand-in.
+        note_rivals(self._listener, self.seat, resumes=not self._witness.is_displaced)
+        if self._witness.is_displaced:
+            saved = saved._replace(displaced_s=time.clock_gettime(time.CLOCK_BOOTTIME))
+            ledger.displace(saved.displaced_s)
+            log.warning("forgetting plain keys: another container's node has served this address")
         self.server, self.first_stamps = bytes.fromhex(header.nonce), header.first_stamps
         with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             saved_terms = self._read(TERMS, TERMS_BYTES)

@@ -127,7 +127,7 @@ class Node:
         self.followers: Followers | None = None  # likewise
         # Is given retired generations before the node confirms them, to note for the next process.
         self.note_retired: Callable[[list[bytes]], None] = lambda _: None
-        self.outdate_rivals: Callable[[bool], None] | None = None  # if it has any; see rivals.py
+        self.outdate_rivals: Callable[[bool, bool], None] | None = None  # if any; see rivals.py
         self.copies: Callable[[AskCopies], Copies] = lambda _: Copies(ready=False)  # in a map
         self.clients = Clients()
         self.uses = Uses()

@@ -6,7 +6,8 @@ empty file says so.
 
 That matters only once the node is told something that the rival would miss, and that nothing else
 guards: a retirement, or a plain write at the node's own address. Behind a name or a proxy, terms
-do that (see terms.py), and with etcd the map.
+do that (see terms.py), and with etcd the map. A retirement empties the rival. A plain write costs
+it only its plain keys.
 """
 
 import socket
@@ -15,7 +16,7 @@ from pathlib import Path
 
 from kvpact.store import seats
 from kvpact.store.seats import Seat
-from kvpact.store.witness import pin_path, revoke, seats_elsewhere
+from kvpact.store.witness import displace, pin_path, revoke, seats_elsewhere
 
 
 def note_rivals(listener: socket.socket, seat: Seat, resumes: bool) -> None:
@@ -35,23 +36,25 @@ class Rivals:
     def __init__(self, seat: Seat) -> None:
         marks = seats.FOLDER.glob(_mark("*", seat.name).name)
         self._marks = {m.name.removeprefix("kvpact-rival-").partition("-of-")[0]: m for m in marks}
-        self._pinned = False
+        self._done: set[tuple[bool, bool]] = set()
 
     def __bool__(self) -> bool:
         return bool(self._marks)
 
-    def outdate(self, by_loopback: bool) -> None:
+    def outdate(self, by_loopback: bool, only_plain_keys: bool) -> None:
         """A caller on loopback is in this network. It cannot have been a rival's, unless that has
         moved from network to network with it, as a pod does."""
-        if not self._marks or (by_loopback and self._pinned):
+        if (by_loopback, only_plain_keys) in self._done:
             return
         for name in [name for name, mark in self._marks.items() if mark.exists()]:
-            if by_loopback:
+            if only_plain_keys:
+                displace(name, only_if_moved=by_loopback)
+            elif by_loopback:
                 _touch_or_revoke(pin_path(name), name)
             else:
                 revoke(name)
                 self._marks[name].unlink(missing_ok=True)
-        self._pinned, self._marks = True, self._marks if by_loopback else {}
+        self._done.add((by_loopback, only_plain_keys))
 
 
 def _mark(rival: str, of: str) -> Path:

@@ -121,7 +121,7 @@ class Session:
             case Put():
                 self._check_map(request)
                 if node.outdate_rivals and self._is_unguarded(request.tenure):
-                    node.outdate_rivals(is_loopback(self.link.reached))
+                    self._outdate_rivals(only_plain_keys=True)
                 return self.offloads.put(request, sums, slice_bytes)
             case Release():
                 self.reloads.release(request.receipt)
@@ -291,6 +291,10 @@ class Session:
         self.offloads.withdraw(request_id)
         self.reloads.withdraw(request_id)
 
+    def _outdate_rivals(self, only_plain_keys: bool) -> None:
+        if self.node.outdate_rivals:
+            self.node.outdate_rivals(is_loopback(self.link.reached), only_plain_keys)
+
     def _is_unguarded(self, tenure: Tenure) -> bool:
         return _is_plain(tenure) and (not self._address or self.node.terms.is_own(self._address))
 
@@ -333,8 +337,7 @@ class Session:
             case Identify():
                 self.use = node.uses.named(request)
             case Retire():
-                if node.outdate_rivals:
-                    node.outdate_rivals(is_loopback(self.link.reached))
+                self._outdate_rivals(only_plain_keys=False)
                 if not node.retire([request.generation]):
                     raise ProtocolError("a generation that cannot be retired")
                 self.answer(Answer(request.id))

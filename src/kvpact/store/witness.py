@@ -9,6 +9,9 @@ has that count in its name. A restore that leaves the tally alone puts the witne
 that removes it must make another file, and the witness is sealed with the identities of both files.
 Nothing rests on times that `chmod` or the kernel's write-back would move.
 
+A node that may have replaced another's plain keys adds a *remark* to the name of that one's tally.
+No restore takes that back unnoticed either, and release 0.6 takes such a tally for lost.
+
 Formats 3 and 4 sealed the witness with its change time. Earlier ones left it unsealed, and such a
 witness counts only if the times of the files show that no tool has written them since, and the
 directory has not been upgraded before.
@@ -36,6 +39,7 @@ _COUNT, _NETWORK = LEDGER_WORDS, LEDGER_WORDS + 1  # among the words that follow
 _BYTES, _BYTES_BEFORE_VERSION_5 = TOKEN_BYTES + 8 * (_NETWORK + 1), TOKEN_BYTES + 16
 _PREFIX = "kvpact-witness-"
 _SO_NETNS_COOKIE = 71
+_DISPLACED, _DISPLACED_IF_MOVED = "-displaced", "-displaced-if-moved"  # to another network
 
 
 def witness_path(listener: socket.socket) -> Path:
@@ -94,6 +98,17 @@ def revoke(seat_name: str) -> None:
         path.unlink(missing_ok=True)
 
 
+def displace(seat_name: str, only_if_moved: bool) -> None:
+    """Its node is down, and is to resume without its plain keys."""
+    for (count, remark), path in _tallies(seat_name).items():
+        if remark != _DISPLACED:
+            new = _DISPLACED_IF_MOVED if only_if_moved else _DISPLACED
+            try:
+                path.rename(f"{str(path).rpartition('@')[0]}@{count}{new}")
+            except OSError:
+                return revoke(seat_name)
+
+
 class Witness:
     """`token` is a digest of the directory's header."""
 
@@ -101,6 +116,12 @@ class Witness:
         self._listener, self._seat, self._path = listener, seat, seat.path("witness")
         self._tally, self._draft = str(seat.path("tally")), seat.path("draft")
         self._words = memoryview(b"")
+        self._remark = ""
+
+    @property
+    def is_displaced(self) -> bool:
+        """From `open` until the next write, which must be the one that saves that."""
+        return bool(self._remark)
 
     @property
     def ledger_words(self) -> memoryview:
@@ -125,7 +146,7 @@ class Witness:
     def open(self, token: bytes) -> None:
         """Raises Unproven unless `token` was the last to serve here."""
         tallies = _tallies(self._seat.name)
-        count = max(tallies, default=0)
+        count, remark = max(tallies, default=(0, ""))
         with suppress(OSError, Unproven), self._opened(self._draft, _BYTES) as (fd, _):
             if os.pread(fd, TOKEN_BYTES, 0) == _sealed(
                 token, self._draft, Path(f"{self._tally}@0")
@@ -136,7 +157,7 @@ class Witness:
                 raise Unproven(f"{self._tally}@* is lost")
             data = os.pread(fd, _BYTES, 0)
             ahead = memoryview(data[TOKEN_BYTES:]).cast("Q")[_COUNT] - count
-            is_sealed = data[:TOKEN_BYTES] == _sealed(token, self._path, tallies[count])
+            is_sealed = data[:TOKEN_BYTES] == _sealed(token, self._path, tallies[count, remark])
             if not is_sealed or ahead not in (0, 1):
                 raise self._outdated()
             self._words = memoryview(mmap.mmap(fd, _BYTES))[TOKEN_BYTES:].cast("Q")
@@ -144,6 +165,11 @@ class Witness:
             if _is_elsewhere(self._seat.name, self._listener):
                 raise Unproven("another container's node has served this address since")
             pin.unlink()
+        if remark == _DISPLACED_IF_MOVED:  # while the witness still names its last network
+            settled = _DISPLACED if _is_elsewhere(self._seat.name, self._listener) else ""
+            tallies[count, remark].rename(f"{self._tally}@{count}{settled}")
+            remark = settled
+        self._remark = remark
         self._words[_COUNT], self._words[_NETWORK] = count, _network_of(self._listener)
 
     def read_earlier_format(self, token: bytes, may_be_unsealed: bool) -> bytes:
@@ -160,8 +186,9 @@ class Witness:
     def count_write(self) -> None:
         """Call after a change that no backup may undo, and before anybody hears of it."""
         count = self._words[_COUNT] = self._words[_COUNT] + 1
+        remark, self._remark = self._remark, ""
         try:
-            os.rename(f"{self._tally}@{count - 1}", f"{self._tally}@{count}")
+            os.rename(f"{self._tally}@{count - 1}{remark}", f"{self._tally}@{count}")
         except OSError:  # a backup would now pass for current, unless the witness is another file
             with suppress(OSError):
                 self._path.unlink()
@@ -212,11 +239,11 @@ def _full(code: int | None) -> OSError:
     return OSError(code, f"too little shared memory: {seats.FOLDER} is full")
 
 
-def _tallies(seat_name: str) -> dict[int, Path]:
-    """By their count. Only a restore makes more than one."""
+def _tallies(seat_name: str) -> dict[tuple[int, str], Path]:
+    """By their count and remark. Only a restore makes more than one."""
     paths = seats.FOLDER.glob(f"kvpact-tally-{seat_name}@*")
-    counts = {path.name.partition("@")[2]: path for path in paths}
-    return {int(count): path for count, path in counts.items() if count.isdecimal()}
+    ends = {path.name.partition("@")[2].partition("-"): path for path in paths}
+    return {(int(n), dash + rest): path for (n, dash, rest), path in ends.items() if n.isdecimal()}
 
 
 def _network_of(listener: socket.socket) -> int:
