@@ -18,3 +18,5 @@ snapshot, which must miss (`tests/known_bugs/test_store_node.py`).
 
 A link that stayed open does not tell a freeze from a snapshot: it may have been idle, while another replica wrote and ended. Nor does a caller that
 found the node silent, since its own link may have been cut. And the node's own date is no witness against a new machine, as a snapshot puts that back too.
+
+While such a suspicion lasts, an `if_absent` offload drops the earlier write of its key, even if it then fails.

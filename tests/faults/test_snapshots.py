@@ -15,7 +15,7 @@ from proxy import Proxy
 from raw import RawClient, block_id
 from snapshots import BLOCK, call, rolled_back_node
 
-from kvpact import Reason
+from kvpact import Reason, codes
 from kvpact.store.rewinds import Leads, Rewinds
 from kvpact.timing import REWIND_S, SUSPECT_S
 from kvpact.wire.store_messages import AskState, Clocks
@@ -93,6 +93,25 @@ def test_what_misses_during_a_suspicion_is_there_after_it(cluster):
         client.store(block_id("raw"), b"old")
     assert call_from_ahead(node, 60) is None
     assert call_from_ahead(node, 0) == b"old"
+
+
+@pytest.mark.parametrize(("verdict", "found"), [(codes.CANCELLED, b"old"), (codes.STORED, b"new")])
+def test_a_write_during_a_suspicion_replaces_a_block_only_if_it_is_stored(cluster, verdict, found):
+    call(node := cluster.node(), "a", value=b"old")
+    assert call(node, "b", 60) is None
+    with RawClient(node.address) as client:
+        client.settle(client.put(BLOCK, b"new"), verdict)
+    assert call(node, "b", 60) == (b"new" if verdict == codes.STORED else None)
+    assert call(node, "a") == found
+
+
+@pytest.mark.slow
+def test_a_suspected_block_is_absent_for_if_absent(scene):
+    node, replica, _, lose = scene
+    away(node, lose, REWIND_S + 1, node.pause, node.resume)
+    assert not finds(replica, KEY)
+    eventually(lambda: all(replica.run("offload", KEY, [0], if_absent=True).ok))
+    assert finds(replica, KEY)
 
 
 @pytest.mark.slow

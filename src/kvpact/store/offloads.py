@@ -119,7 +119,7 @@ class Offloads:
             and (transfer is None or (transfer.turns and transfer.turns[0].slices == count))
         ):
             raise ProtocolError("a put that does not match its frame or its turn")
-        names, now = self._names(blocks, put.tenure), node.loop.now
+        names, now = self._names(blocks, put.tenure, put.if_absent), node.loop.now
         answer, batch = Answer(put.id, start=put.start), (positions, names, part.rank, now)
         if arrival := index.join(put.offload, *batch, put.if_absent):
             answer.stamps = arrival.stamps
@@ -151,10 +151,10 @@ class Offloads:
             identity = use.key[1]
         return self._index.begin(offload, self._node.loop.now, identity)
 
-    def _names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes]:
+    def _names(self, blocks: list[bytes], tenure: Tenure, to_claim: bool = True) -> list[bytes]:
         if self._node.stopping:
             return [NOT_SERVED] * len(blocks)
-        return self._session.names(blocks, tenure)
+        return self._session.names(blocks, tenure, to_claim=to_claim)
 
     def _would_be_shed(self, claim: Claim) -> bool:
         """Saying so now spares it a round trip, and its rivals a wait. An offload that has begun

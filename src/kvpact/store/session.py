@@ -188,7 +188,9 @@ class Session:
 
     # For its two halves.
 
-    def names(self, blocks: list[bytes], tenure: Tenure, to_read: bool = False) -> list[bytes]:
+    def names(
+        self, blocks: list[bytes], tenure: Tenure, to_read: bool = False, to_claim: bool = False
+    ) -> list[bytes]:
         """What the index calls each block, or NOT_SERVED."""
         if self.node.fence:
             blocks = self.node.fence.names(blocks, tenure)
@@ -197,8 +199,8 @@ class Session:
             blocks = self.node.terms.names(self._address, blocks)
         if not _is_plain(tenure):
             return blocks
-        suspected_s = self.node.rewinds.suspected_s  # that may end, so a read drops nothing for it
-        self._index.drop_displaced(blocks, 0.0 if to_read else suspected_s)
+        suspected_s = self.node.rewinds.suspected_s  # that may end, so only a claim drops for it
+        self._index.drop_displaced(blocks, suspected_s if to_claim else 0.0)
         if suspected_s and to_read:
             return self._index.published.hide_written_before(suspected_s, blocks)
         return blocks
