@@ -11,7 +11,7 @@ BLOCKS = 8
 class CopiedPrompt:
     def __init__(self, writer, reader):
         self._writer, self._reader, self._chats = writer, reader, count()
-        self._hashes = [b"prompt %d" % n for n in range(BLOCKS)]
+        self._hashes = [b"prompt a%d" % n for n in range(BLOCKS)]
         self._keys = writer.run("match", self._hashes).keys
         assert all(agreed(list(map(self._offload, writer.ranks))).ok)
         self.wait_for_a_copy()

@@ -1,8 +1,12 @@
 """A block that may mix two attempts is taken back out of the server."""
 
+import time
+
 import pytest
 from cluster import agreed, eventually
 from prompts import CopiedPrompt
+
+from tests.valkey.test_departures import migrate
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 
@@ -25,3 +29,19 @@ def test_the_copies_of_a_shared_prompt_go_with_it_and_its_next_write_is_copied(c
     eventually(prompt.is_gone)
     eventually(prompt.store_again)
     prompt.wait_for_a_copy()
+
+
+@pytest.mark.parametrize("moves_first", [True, False])
+def test_no_copy_comes_back_with_a_hash_slot_that_moves(cluster, start, moves_first):
+    """The prompt's second home is in the last third of the slots."""
+    taker, _, leaving = store = start(3, "--repl-diskless-sync-delay", 0)
+    prompt = CopiedPrompt(cluster.replica(2, store=store.url), cluster.replica(2, store=store.url))
+    if not moves_first:
+        prompt.repeat()
+        eventually(prompt.is_gone)
+    migrate(leaving, taker, store)
+    if moves_first:
+        eventually(prompt.chat)
+        prompt.repeat()
+    time.sleep(3)
+    assert prompt.is_gone()
