@@ -1,15 +1,20 @@
-# K338: A join or drain just after all dates have stepped forward loses moved blocks
+# K338: a join or drain just after all dates had stepped forward lost moved blocks
 
 **Found by** an independent test of the fixes of [K240](K240-step-of-all-clocks.md) and
 [K187](K187-ranges-move-empty.md).
 
-**How it shows.** All dates step 60 s forward, and a node joins before any replica has made a call. In three runs, 131,
-131 and 173 of 200 plain keys were left, and placed blocks were lost too. Release 0.5 loses every moved block.
+**How it showed.** All dates stepped 60 s forward, and a node joined before any replica had made a call. In three runs,
+131, 131 and 173 of 200 plain keys were left, and placed blocks were lost too.
 
-**Cause.** The taker's date makes the giver suspect a snapshot. It answers at once, and skips the suspected blocks
-([K314](K314-handover-revives-a-snapshot.md)). The suspicion ends 5 ms later, but they are not offered again.
+**Cause.** The taker's date made the giver suspect a snapshot. It answered at once, and skipped the suspected blocks
+([K314](K314-handover-revives-a-snapshot.md)). The suspicion ended 5 ms later, but they were not offered again.
+A taker had the same mistake: a suspicion of any length made it give up all its copies.
 
-**Not attempted.** The giver could tell the taker to wait until the suspicion has ended or been confirmed.
+**Fix.** A node neither gives nor takes copies in the first 12 s of a suspicion. Any caller whose clock it has met
+before ends a wrong one, and has a short break's time to do so.
 
-**Test.** `test_a_giver_calls_no_block_finished_while_its_suspicion_may_still_end` in `tests/store/test_shelf.py`,
-expected to fail. It shows the cause, and not the whole scene.
+**Test.** `tests/membership/test_handover.py`: `test_a_suspicion_that_ends_loses_no_block` for both sides, and real
+nodes with a newcomer whose date is ahead, which kept 172 of 256 blocks without the fix.
+
+**Cost.** After a real return to a snapshot, a drain can take 12 s longer. If no known caller comes in that time, the
+node sees just what it would see after a snapshot, and its blocks are not copied. That is what is left of K240.

@@ -25,6 +25,7 @@ class DataDirectory:
     def __init__(self, arena_id):
         self.blocks, self.retired, self.memory = Blocks(), set(), Memory()
         self.in_doubt = {}  # by name, the write that awaits its verdict
+        self.suspected_until_s = 0.0  # of a snapshot, as after a step of all dates
         self.arena_id, self.clock_rate = arena_id, 0  # a machine's processes share a clock
 
     def retire(self, generation, most):

@@ -17,11 +17,15 @@ class Blocks(dict):
 
 
 class Shelf:
-    has_lost_track = False
-
     def __init__(self, world, directory):
         self._world, self._directory, self._lost = world, directory, set()
         directory.blocks.on_loss = None
+
+    @property
+    def has_lost_track(self):
+        return self._world.clock.now < self._directory.suspected_until_s
+
+    is_unsure = has_lost_track  # since every suspicion is wrong, and ends soon
 
     def scan(self):
         yield list(self._directory.blocks)
@@ -33,7 +37,7 @@ class Shelf:
         """A piece's data is the writes themselves."""
         blocks, held = self._directory.blocks, []
         for count, name in enumerate(names, 1):  # noqa: B007
-            held += [name] * (name in blocks)
+            held += [name] * (name in blocks and not self.has_lost_track)
             if len(held) == BLOCKS_A_PIECE:
                 break
         writes = [blocks[name] for name in held]

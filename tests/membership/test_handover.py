@@ -1,10 +1,13 @@
 """Blocks follow their ranges at a join or a drain, and no copy is a replaced write."""
 
+import time
 from functools import partial
 from math import inf
 from unittest.mock import patch
 
 import pytest
+from cluster import eventually
+from losing_time import losing_time
 from membership.blocks import KEYS, settled_hits, store_all
 from membership.test_simulated import around
 from membership.test_standing import real, stop
@@ -126,6 +129,21 @@ def test_a_newcomer_that_reaches_no_other_node_gives_up_on_all_of_them_together(
     simulate(0, story=story)
 
 
+@pytest.mark.parametrize("who", ["giver", "takers"])
+def test_a_suspicion_that_ends_loses_no_block(who):
+    def story(world):
+        world.clock.run(FORMED_S)
+        assert world.everywhere(world.write)
+        giver, *takers = world.living()
+        world.drain(giver, gone=False)
+        for node in [giver] if who == "giver" else takers:
+            node.directory.suspected_until_s = world.clock.now + 9
+        world.clock.run(30)
+        assert world.everywhere(world.read) and not giver.alive
+
+    simulate(0, story=story)
+
+
 @pytest.mark.xfail(reason="K324", strict=True, raises=AssertionError)
 def test_a_leaver_that_restarts_slowly_hands_over_the_rest():
     def story(world):
@@ -209,6 +227,21 @@ def test_a_join_and_a_drain_lose_no_block(store, tmp_path, slice_bytes):
     assert settled_hits(replica, "a") == len(KEYS)
     stop(newcomer)
     newcomer.start()
+    assert settled_hits(replica, "a") == len(KEYS)
+
+
+@real
+def test_a_newcomer_whose_date_is_ahead_gets_its_blocks_once_a_rank_has_called(store, tmp_path):
+    store.nodes(2)
+    store_all(replica := store.replica(), "a")
+    replica.close()
+    environment, lose = losing_time(tmp_path)
+    lose(-60)
+    store.cluster.node("64MiB", "--join", store.url, env=environment)
+    eventually(lambda: len(store.map.owning) == 3)
+    time.sleep(2)
+    settled_hits(replica := store.replica(), "a")
+    store.admin.wait_even(3, 30)
     assert settled_hits(replica, "a") == len(KEYS)
 
 

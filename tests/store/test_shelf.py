@@ -14,7 +14,7 @@ from kvpact import codes
 from kvpact.store import shelf
 from kvpact.store.rewinds import Leads, Rewinds
 from kvpact.store.shelf import Shelf
-from kvpact.timing import EXPIRY_S
+from kvpact.timing import EXPIRY_S, RECOVERY_S
 from kvpact.wire._pump import gather, scatter
 from kvpact.wire.links import ProtocolError
 from kvpact.wire.stamps import first_stamp
@@ -187,14 +187,11 @@ def test_blocks_that_may_be_from_a_snapshot_are_not_given():
     assert all(held(taker.index, later)) and not any(held(taker.index, earlier))
 
 
-@pytest.mark.xfail(reason="K338", strict=True, raises=AssertionError)
-def test_a_giver_calls_no_block_finished_while_its_suspicion_may_still_end():
-    giver, taker = Side(), Side()
-    giver.store(blocks := run_of(Random(0), 2), 100)
-    names = [name for some in giver.shelf.scan() for name in some]
-    giver.index.clock_s = giver.rewinds.suspected_s = 1e9
-    finished, _ = giver.shelf.read(names, 0)
-    giver.rewinds.suspected_s = 0
-    if piece := giver.shelf.read(names[finished:], 0)[1]:
-        taker.shelf.write(names[finished:], piece)
-    assert all(held(taker.index, blocks))
+def test_a_handover_does_not_wait_for_ever_for_a_suspicion_to_end():
+    side = Side()
+    assert not side.shelf.is_unsure
+    assert not side.rewinds.note(1000, 1) and side.rewinds.note(1060, 5)
+    side.clock = lambda: 5 + RECOVERY_S
+    assert side.shelf.is_unsure
+    side.clock = lambda: 5 + 2 * RECOVERY_S
+    assert not side.shelf.is_unsure

@@ -31,6 +31,7 @@ from kvpact.membership.timing import (
     HURRIED_ROUND_S,
     LONGEST_ROUND_S,
     PIECE_S,
+    ROUND_S,
     SHORTEST_REST_S,
     SILENT_GIVER_S,
     UNSETTLED_S,
@@ -69,6 +70,11 @@ class Shelf(Protocol):
     @property
     def has_lost_track(self) -> bool:
         """It may have lost blocks that it has not noted, and so takes no more copies."""
+
+    @property
+    def is_unsure(self) -> bool:
+        """It has only just come to suspect a snapshot, which may yet prove wrong. Whatever it
+        gave or took meanwhile would be lost."""
 
 
 class Couriers(Protocol):
@@ -129,7 +135,7 @@ class Handover:
     def answer(self, ask: AskCopies) -> Copies:
         if (giving := self._givings.get(ask.moved_by)) is None:
             return Copies(ready=False)
-        if ask.taker != self._turn[0] and self._clock() < self._turn[1]:
+        if self._shelf.is_unsure or (ask.taker != self._turn[0] and self._clock() < self._turn[1]):
             return Copies(wait=True)
         answer = giving.answer(ask, self._clock())
         self._turn = ask.taker, -inf if answer.wait or answer.done else self._clock() + 2 * PIECE_S
@@ -323,6 +329,8 @@ class _Taking:
         rest_s = min(self._clock() - asked_s, PIECE_S)
         if errand not in self._errands:
             return self._couriers.later(0, self._ask)
+        if self._shelf.is_unsure:  # it asks for the same again
+            return self._couriers.later(ROUND_S, self._ask)
         giver, took_s = errand.move.giver, rest_s
         if isinstance(answer, Copies) and answer.ready and not answer.wait:
             self._gap_s = 0.0

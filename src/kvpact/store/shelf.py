@@ -13,6 +13,7 @@ from kvpact import codes
 from kvpact.identity import ID_BYTES, split_ids
 from kvpact.store.index import Arrival
 from kvpact.store.segment import Segment
+from kvpact.timing import RECOVERY_S, SUSPECT_S
 from kvpact.wire._pump import gather, scatter
 from kvpact.wire.links import ProtocolError
 from kvpact.wire.stamps import first_stamp, is_copy
@@ -23,6 +24,7 @@ if TYPE_CHECKING:
 
 MAX_LOST = 1 << 18  # blocks, of about 100 bytes of the node's own memory each
 SCANNED_BLOCKS = 2048  # at a time
+UNSURE_S = RECOVERY_S + 2 * SUSPECT_S  # for a caller to end a suspicion, even after a short break
 
 
 class Shelf:
@@ -38,6 +40,11 @@ class Shelf:
     def has_lost_track(self) -> bool:
         """A machine that was put back from a snapshot has forgotten the writes that it took."""
         return len(self._lost) > MAX_LOST or self._node.rewinds.suspected_s > self._watched_from_s
+
+    @property
+    def is_unsure(self) -> bool:
+        suspected_s = self._node.rewinds.suspected_s
+        return suspected_s > 0 and self._node.clock() < suspected_s + UNSURE_S
 
     def note_map(self) -> None:
         self._map_s = self._node.clock()
