@@ -57,6 +57,7 @@ class Node:
         shelf, rng = Shelf(world, self.directory), world.copy_rng
         self.handover = Handover(NAME, self.address, shelf, self, self.now, rng)
         self.keeper.copied = lambda: self.handover.copied
+        self.keeper.misses_giver = lambda: self.handover.misses_giver
         if last := self.keeper.remembered:
             held = self.keeper.permit, last.retired, last.map.store_id(NAME)
             self.keeper.resumes_s = self.now() + ROUND_S

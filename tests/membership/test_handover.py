@@ -19,13 +19,13 @@ from kvpact.membership import lease, storemap
 from kvpact.membership.handover import Handover
 from kvpact.membership.registry import MAP, NODES, Change, Snapshot
 from kvpact.membership.storemap import is_even
-from kvpact.membership.timing import PIECE_S, SILENT_GIVER_S
+from kvpact.membership.timing import PIECE_S, RESTART_S, SILENT_GIVER_S
 from kvpact.wire.links import Refusal
 from kvpact.wire.store_messages import PIECE_BYTES
 from simulation.membership import simulate
 from simulation.membership.node import NAME
 from simulation.membership.shelf import Shelf
-from simulation.membership.stories import FORMED_S, comeback, handovers, planned
+from simulation.membership.stories import FAILOVER_S, FORMED_S, comeback, handovers, planned
 
 
 @pytest.mark.parametrize("story", [planned, handovers])
@@ -144,16 +144,46 @@ def test_a_suspicion_that_ends_loses_no_block(who):
     simulate(0, story=story)
 
 
-@pytest.mark.xfail(reason="K324", strict=True, raises=AssertionError)
-def test_a_leaver_that_restarts_slowly_hands_over_the_rest():
+@pytest.mark.parametrize("change", ["drain", "join"])
+@pytest.mark.parametrize("after_s", [0, 0.7, 3])
+@pytest.mark.parametrize("down_s", [9, RESTART_S - 1])
+def test_a_giver_that_restarts_slowly_hands_over_the_rest(change, after_s, down_s):
     def story(world):
+        world.piece_s, world.blocks = 0.2, [world.rng.randbytes(16) for _ in range(200)]
+        world.join()  # so that some takers are no editors
         world.clock.run(FORMED_S)
-        world.everywhere(world.write)
-        world.drain(leaver := world.nodes[0], gone=False)
-        leaver.stop_for_restart()
-        world.restart(leaver, 9, with_blocks=True)
-        world.clock.run(60)
+        assert world.everywhere(world.write)
+        giver = world.nodes[0]
+        world.drain(giver, gone=False) if change == "drain" else world.join()
+        world.clock.run(FORMED_S + after_s)
+        giver.stop_for_restart()
+        world.restart(giver, down_s, with_blocks=True)
+        world.clock.run(3 * RESTART_S)
         assert world.everywhere(world.read)
+        assert (giver.address in world.snapshot().nodes) == (change == "join")
+
+    simulate(0, story=story)
+
+
+@pytest.mark.parametrize("after_s", [0, 3])
+@pytest.mark.parametrize("why", ["drained again", "gone", "no directory", "time is up"])
+def test_the_wait_for_a_leaver_that_has_stopped_ends(why, after_s):
+    def story(world):
+        world.piece_s, leaver = 1, world.nodes[0]
+        if why == "no directory":
+            leaver.applicant = leaver.applicant._replace(keeps_blocks=False)
+            world.restart(leaver, 0, with_blocks=False)
+        world.clock.run(FORMED_S)
+        assert world.everywhere(world.write)
+        leaver = next(node for node in world.living() if node.address == leaver.address)
+        world.drain(leaver, gone=why == "gone")
+        world.clock.run(FORMED_S + after_s)
+        leaver.stop_for_restart()
+        if why == "drained again":
+            world.drain(leaver, gone=False)
+        world.clock.run(world.clock.now + FAILOVER_S + RESTART_S * (why == "time is up"))
+        assert world.everywhere(world.write)
+        assert leaver.address not in world.snapshot().nodes and not world.snapshot().copying
 
     simulate(0, story=story)
 
@@ -242,6 +272,20 @@ def test_a_newcomer_whose_date_is_ahead_gets_its_blocks_once_a_rank_has_called(s
     time.sleep(2)
     settled_hits(replica := store.replica(), "a")
     store.admin.wait_even(3, 30)
+    assert settled_hits(replica, "a") == len(KEYS)
+
+
+@real
+def test_a_leaver_that_is_down_for_twenty_seconds_loses_no_block(store, tmp_path):
+    leaver = store.node("--data-dir", tmp_path / "a")
+    store.node()
+    store.admin.wait_even(2, 30)
+    store_all(replica := store.replica(), "a")
+    store.admin.start_drain(leaver.address)
+    stop(leaver)
+    time.sleep(20)
+    leaver.start()
+    store.admin.wait_drained(leaver.address, 30)
     assert settled_hits(replica, "a") == len(KEYS)
 
 

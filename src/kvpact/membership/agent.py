@@ -137,6 +137,7 @@ class Agent:
             self._location.name, address, shelf, couriers, lambda: self._loop.now, network.rng
         )
         node.copies, self._keeper.copied = self._handover.answer, lambda: self._handover.copied
+        self._keeper.misses_giver = lambda: self._handover.misses_giver
         node.note_retired = self._note_retired
         if (last := self._keeper.remembered) and last.map:
             etcd.start_from(last.retired)

@@ -111,8 +111,7 @@ class MapEditor:
         # `away_s` is for a roll call, when the whole store is being restarted.
         planned = {
             node: record.away_s if record.keeps_blocks else min(record.away_s, ALIVE_TTL_S)
-            for node, record in snapshot.records.items()
-            if node not in snapshot.unwanted
+            for node, record in snapshot.restarting.items()
         }
         stopped = self._silences.stopped()
         # A member that drains still has blocks to hand over, unless it is said to be gone.

@@ -14,7 +14,7 @@ took. So copies use at most half of a link, and build no long queue on it.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import takewhile
@@ -115,6 +115,11 @@ class Handover:
         followed = self._followed  # first, or a move could begin unseen
         return min([followed, *(move.version - 1 for move in self._taking.moves)])
 
+    @property
+    def misses_giver(self) -> bool:
+        """So it wants whole snapshots, to see if that is restarting. Any thread may ask."""
+        return self._taking.misses_giver
+
     def follow(self, snapshot: Snapshot, serves: bool) -> None:
         """Call it in one step with putting that snapshot's lease and permit into force. `serves`
         says that it gave a lease."""
@@ -128,6 +133,7 @@ class Handover:
             self._seen = current.version
         if snapshot.is_from_etcd:
             self._shelf.note_map()
+            self._taking.restarting = snapshot.restarting.keys()
         if serves and not self._serves:
             self._serves = True
             self._serve(current, snapshot.records[self._address].contents_id)
@@ -285,10 +291,15 @@ class _Taking:
         self._owed_s = 0.0  # of rest
         # Spent in vain since each giver last answered, and since any did. A pause hardly counts.
         self._silent_s, self._all_silent_s = defaultdict[str, float](float), 0.0
+        self.restarting: Container[str] = ()  # so etcd's map says when to give up on them
 
     @property
     def moves(self) -> list[Move]:
         return [errand.move for errand in self._errands]
+
+    @property
+    def misses_giver(self) -> bool:
+        return any(self._silent_s.get(move.giver, 0) > PIECE_S for move in self.moves)
 
     def add(self, moves: list[Move]) -> None:
         if moves and not self._errands:
@@ -344,7 +355,7 @@ class _Taking:
             rest_s = self._gap_s
         if isinstance(answer, Copies) and answer.ready:
             self._silent_s[giver] = self._all_silent_s = 0.0
-        else:
+        elif giver not in self.restarting:
             self._silent_s[giver] += took_s + rest_s
             self._all_silent_s += took_s + rest_s
         is_last = answer.done if isinstance(answer, Copies) else answer.final

@@ -90,6 +90,7 @@ class LeaseKeeper:
         self.resumes_s = inf  # when it serves by `remembered`, if etcd has not answered
         self.continuity = Continuity()
         self.copied: Callable[[], int] = lambda: 0  # see `Handover`
+        self.misses_giver: Callable[[], bool] = lambda: False  # likewise
         self._served_unasked = False
         self._follows_lock_out = memory.locked_out
         self._trails: dict[Trail, float] = {}  # from ranks, and when each came
@@ -182,6 +183,7 @@ class LeaseKeeper:
         self._is_slow |= self._slow_snapshots > 1
         self.registered = self.busy = False
         self.reads_all = address in snapshot.editors or address == snapshot.first_waiting
+        self.reads_all |= self.misses_giver()
         if snapshot.least_protocol > self._node.protocol:
             self.obstacle, self.lease = "the store has been upgraded; upgrade this node", Lease()
             return None
@@ -437,10 +439,9 @@ def keep_while_loading(snapshot: Snapshot, node: Applicant, load: str) -> Change
 
 
 def _record_to_keep(snapshot: Snapshot, node: Applicant) -> NodeRecord | None:
-    """A node that is to be drained gets no more time."""
     record = snapshot.records.get(node.address)
     is_own = record is not None and record.socket_id == node.socket_id
-    return record if is_own and node.address not in snapshot.unwanted else None
+    return record if is_own and snapshot.may_restart(node.address) else None
 
 
 def _step_aside(snapshot: Snapshot, address: str, record: NodeRecord) -> Change:

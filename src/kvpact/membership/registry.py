@@ -117,6 +117,25 @@ class Snapshot:
         """The drained nodes that have stopped serving, or that the operator has given up on."""
         return self.unwanted - self.unheard
 
+    def may_restart(self, node: str) -> bool:
+        """Whether it is given time for that. A leaver is, while it has blocks to hand over."""
+        if node not in self.unwanted:
+            return True
+        is_member = self.map is not None and node in self.map.nodes
+        return is_member and node in self.unheard and self.records[node].keeps_blocks
+
+    @cached_property
+    def restarting(self) -> dict[str, NodeRecord]:
+        """The nodes that have stopped for a planned restart, or are loading. To drain one that has
+        stopped is to end the wait for it."""
+        return {
+            node: record
+            for node, record in self.records.items()
+            if (record.away_s or record.loads)
+            and self.may_restart(node)
+            and self.revisions[NODES + node] > self.revisions.get(DRAIN + node, 0)
+        }
+
     @property
     def draining(self) -> frozenset[str]:
         return self.unwanted.intersection(self.records)
