@@ -12,13 +12,14 @@ from durable import put_header, remove_files_of, unseal, witness_of
 from faults.test_address_moves import visit
 from losing_time import losing_time
 from proxy import Proxy
-from raw import RawClient, block_id
-from snapshots import call, rolled_back_node
+from raw import GENERATION, RawClient, block_id
+from snapshots import BLOCK, call, rolled_back_node
 from store.test_reboots import OLD, is_retired, retire
 from store.test_witness import in_a_container, needs_root, run_beside
 
+from kvpact import codes
 from kvpact.timing import RECOVERY_S, REWIND_S, TERM_S
-from kvpact.wire.store_messages import AskState
+from kvpact.wire.store_messages import AskState, Offload, Part, Put
 from simulation.clock import Clock
 from simulation.membership import addresses
 
@@ -91,6 +92,14 @@ def test_a_caller_that_was_put_back_with_its_node_gets_no_replaced_write(cluster
 def test_a_new_machine_whose_date_is_behind_gets_no_replaced_write(cluster, tmp_path, behind_s):
     node = rolled_back_node(cluster, tmp_path, AGE_S)
     assert call(node, "new", date_s=-behind_s) is None
+
+
+@known("K5")
+@pytest.mark.slow
+def test_a_date_that_is_behind_by_a_snapshots_age_hides_it_from_no_later_caller(cluster, tmp_path):
+    node = rolled_back_node(cluster, tmp_path, AGE_S)
+    call(node, "new", date_s=-AGE_S / 2)
+    assert call(node, "reader") is None
 
 
 @known("K6")
@@ -172,6 +181,17 @@ def test_a_date_far_ahead_loses_no_plain_key_though_no_earlier_machine_calls(clu
         client.store(block_id("a"), b"old")
         client.ask(AskState(1, time.time() + REWIND_S + 1))
         assert client.get(block_id("a"), 3) == b"old"
+
+
+@known("K240")
+def test_an_if_absent_write_that_fails_while_a_date_is_ahead_leaves_the_stored_one(cluster):
+    call(node := cluster.node(), "a", value=b"old")
+    call(node, "b", 60)
+    with RawClient(node.address) as client:
+        offload = Offload(bytes(16), GENERATION, 1, 1, 3)
+        client.ask(Put(1, 0, offload, Part(0, 0, 3), bytes(2), BLOCK, if_absent=True), [b"new"])
+        client.settle(offload.tag, codes.CANCELLED)
+    assert call(node, "a") == b"old"
 
 
 @known("K240")
