@@ -7,8 +7,11 @@ were wrong. Two builds of one version, as from two commits, have the same fault.
 
 **Cause.** Whatever had a version counted by that alone.
 
-**Fix.** A release counts with the hashes that its installer recorded. If that record does not list the imported
-package, as for an editable install, its files count.
+**Fix.** A release counts with the hashes that its installer recorded. An import counts by its files unless it finds a file of
+such a record, which an editable install, or a folder that hides or shares a release's name, does not.
+
+An independent test of the first form found that it ended the launch on a zipped module and on a folder that a killed pip had left,
+walked a large editable library once for each imported name, and split equal editable installs. Those are mended.
 
 **Test.** `test_a_plugins_helpers_and_the_releases_that_it_requires_count` in `tests/engines/test_adapters.py`.
 

@@ -9,7 +9,7 @@ answers came from the old weights' pages.
 
 **Fix.** The update waits for every call of the backend, since each has its own bound. The 10 s count from the last
 one's end. [K371](K371-open-prefetch-holds-the-flush.md) needs this too: SGLang's flush ends the server if a storage
-thread does not stop in 10 s.
+thread does not stop in 60 s.
 
 **Test.** `test_open_backups_keep_no_update_from_flushing` and
 `test_an_update_outlasts_a_query_that_a_frozen_executor_holds` in `tests/engines/test_sglang_stretches.py`.

@@ -9,6 +9,7 @@ import subprocess
 import sys
 from pathlib import Path
 from types import SimpleNamespace
+from zipfile import ZipFile, ZipInfo
 
 import pytest
 import torch
@@ -205,6 +206,7 @@ def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, bri
             "acme/model.py": "import torch\nclass Layer(torch.nn.Module): ...",
             "acme/ops.py": f"SCALE = {scale}",
             "acme/late.py": "def run(): import fast.rope, helper, absent, logs, loose.table, live",
+            "acme/later.py": "def run(): import zipped, shared.ours, shared.theirs, hiding",
             "fast/__init__.py": "",
             "fast-1.dist-info/METADATA": f"Name: fast\nVersion: {undeclared}",
             "fast-1.dist-info/top_level.txt": "fast",
@@ -214,7 +216,17 @@ def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, bri
             "live/__init__.py": others.get("editable", ""),
             "live-1.dist-info/METADATA": "Name: live\nVersion: 1",
             "live-1.dist-info/top_level.txt": "live",
-            "live-1.dist-info/RECORD": f"__editable__.live-1.pth,sha256={folder},0",
+            "live-1.dist-info/RECORD": f"live/__init__.py,,\n_live_editable.py,sha256={folder},0",
+            "live-1.dist-info/direct_url.json": '{"dir_info": {"editable": true}}',
+            "~ast-0.dist-info/METADATA": "Name: fast-before\nVersion: 0",  # as a killed pip leaves
+            "~ast-0.dist-info/top_level.txt": "fast",
+            "shared/theirs/__init__.py": "",
+            "first/shared/ours/__init__.py": others.get("in_namespace", ""),
+            "hiding.py": "",
+            "first/hiding.py": others.get("hiding", ""),
+            "theirs-1.dist-info/METADATA": "Name: theirs\nVersion: 1",
+            "theirs-1.dist-info/top_level.txt": "shared\nhiding",
+            "theirs-1.dist-info/RECORD": "shared/theirs/__init__.py,,\nhiding.py,,",
             "helper.py": "import importlib\nimportlib.import_module('deeper')",
             "deeper.py": f"SHIFT = {loose}",
             "acme/kernel.cpp": others.get("kernel", ""),
@@ -236,7 +248,10 @@ def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, bri
         (tmp_path / folder / "acme/common").symlink_to("../common")
         (tmp_path / folder / "acme/chosen").symlink_to("v2" if "relinked" in others else "v1")
         (tmp_path / folder / "common/again").symlink_to(".")
-        environment = os.environ | {"PYTHONPATH": str(tmp_path / folder)}
+        with ZipFile(tmp_path / folder / "archive.zip", "w") as archive:
+            archive.writestr(ZipInfo("zipped.py"), others.get("zipped", ""))
+        paths = (str(tmp_path / folder / part) for part in ("first", "", "archive.zip"))
+        environment = os.environ | {"PYTHONPATH": ":".join(paths)}
         command = [sys.executable, "-c", DIGEST_OF_ACME, brings]
         return subprocess.check_output(command, env=environment)
 
@@ -248,6 +263,7 @@ def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, bri
     assert digest_with("edited module", loose=2) != first
     assert digest_with("edited unused files", unused=2, logged="EDITED = 1") == first
     edits = "kernel", "linked", "table", "relative", "relinked", "editable", "rebuilt"
+    edits += "zipped", "in_namespace", "hiding"
     assert [edit for edit in edits if digest_with(edit, **{edit: "EDITED = 1"}) == first] == []
 
 

@@ -11,6 +11,7 @@ import pytest
 import torch
 from engines import sglang_rig as rig
 from engines.sglang_rig import Replica, store_node
+from sglang.srt.managers import cache_controller
 from sglang.srt.mem_cache.pool_host import mha
 
 RECOVERY_S = 10
@@ -195,9 +196,10 @@ def test_a_frozen_executor_does_not_hold_a_backup_for_good():
                 os.kill(pid, signal.SIGCONT)
 
 
-def test_an_update_outlasts_a_query_that_a_frozen_executor_holds():
-    """SGLang's flush gives its storage threads only 10 s to stop."""
-    extra = {"deadline_margin_s": 13}
+def test_an_update_outlasts_a_query_that_a_frozen_executor_holds(monkeypatch):
+    """SGLang's flush raises if a storage thread does not stop in time, which is 60 s by default."""
+    monkeypatch.setattr(cache_controller, "STORAGE_STOP_JOIN_S", 2)
+    extra = {"deadline_margin_s": 5}
     with (
         store_node() as node,
         Replica(node.address, ranks=2, rank_class=Rank, extra=extra) as replica,

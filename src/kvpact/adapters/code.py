@@ -6,6 +6,7 @@ An engine's version does not name it: it may come from a model's folder, a plugi
 import ast
 import functools
 import hashlib
+import json
 import os
 import re
 import sys
@@ -13,9 +14,10 @@ import warnings
 from collections.abc import Iterator
 from contextlib import suppress
 from importlib import metadata
-from importlib.machinery import PathFinder
+from importlib.machinery import ModuleSpec, PathFinder
 from importlib.util import find_spec, resolve_name
 from pathlib import Path, PurePath
+from typing import NamedTuple
 
 import torch
 
@@ -24,7 +26,7 @@ from kvpact.identity import digest
 _REMOTE = "transformers_modules."  # where transformers imports a model's own code
 _LEFT_OUT = sys.stdlib_module_names | {"torch"}
 _RELEASED_WHOLE = {"vllm", "sglang", "transformers", "kvpact"}  # their release names all their code
-_MADE_AT_INSTALL = re.compile(r"\.\./|/|bin/|__editable__|[^/]*\.dist-info/|[^,]*\.(pth|pyc),")
+_MADE_AT_INSTALL = re.compile(r"\.\./|/|bin/|[^/]*\.dist-info/|[^,]*\.(pth|pyc),")
 _PLUGINS = (
     "vllm.general_plugins",
     "vllm.platform_plugins",
@@ -34,6 +36,13 @@ _PLUGINS = (
 
 # By where an import finds them, such as `acme/ops/rope.py`. That is the same on every server.
 Files = dict[PurePath, Path]
+
+
+class _Unit(NamedTuple):
+    """A module, or a package with all that is in it."""
+
+    place: PurePath
+    spec: ModuleSpec
 
 
 def digest_code(model: torch.nn.Module) -> bytes:
@@ -72,7 +81,7 @@ def _digest_module(name: str) -> bytes:
 
 @functools.cache
 def _digest_package(name: str) -> bytes:
-    files = _files_of(name, whole=True)
+    files = _files_of(_unit_of(name, whole=True))
     releases: dict[str, str] = {}
     for distribution in _distributions().get(name, [name]):
         _note_releases(distribution, releases)
@@ -83,13 +92,14 @@ def _digest_package(name: str) -> bytes:
 
 @functools.cache
 def _digest_own_imports(name: str) -> bytes:
-    return _digest_imports(_files_of(name), _REMOTE.rstrip("."))
+    return _digest_imports(_files_of(_unit_of(name)), _REMOTE.rstrip("."))
 
 
 def _digest_imports(files: Files, own: str) -> bytes:
     """Of what these files import, whether or not their package declares it: a library's release,
     or else its files. The text is read, since what is loaded by now differs between processes."""
     unread, counted, releases = dict(files), Files(), dict[str, str]()
+    places = set[PurePath]()
     seen, skipped = set[str](), _LEFT_OUT | _RELEASED_WHOLE | {own, "", "__main__"}
     while unread:
         for name in _imports_of(*unread.popitem()) - seen:
@@ -98,10 +108,11 @@ def _digest_imports(files: Files, own: str) -> bytes:
                 continue
             for distribution in _distributions().get(top, ()):
                 _note_releases(distribution, releases)
-            if not _is_in_a_release(top):
-                found = _files_of(name)
-                unread |= {place: found[place] for place in found.keys() - counted.keys()}
-                counted |= found
+            if (unit := _unit_of(name)) and unit.place not in places:
+                places.add(unit.place)
+                if not _is_in_a_release(unit):
+                    counted |= (found := _files_of(unit))
+                    unread |= found
     return digest("imports", _digest_files(counted), *sorted(releases.values()))
 
 
@@ -126,24 +137,31 @@ def _imports_of(place: PurePath, file: Path) -> set[str]:
     return names
 
 
-def _files_of(name: str, whole: bool = False) -> Files:
-    """All files of the module or package that a name lies in, which this does not import.
+def _unit_of(name: str, whole: bool = False) -> _Unit | None:
+    """The module or package that a name lies in, which this does not import.
 
     Any folder passes for a namespace package, such as one of logs in the working folder. So unless
     it is wanted `whole`, only the part that is named counts.
     """
     top, *parts = name.split(".")
     if top in sys.modules and not getattr(sys.modules[top], "__spec__", None):
-        return {}  # it was made in memory
+        return None  # it was made in memory
     first = name if name in sys.modules and name.startswith(_REMOTE) else top
     spec, place = find_spec(first), PurePath(*first.split("."))
     while spec and not (spec.origin or whole):
         if not parts:
-            return {}
+            return None
         place /= parts.pop(0)
         spec = PathFinder.find_spec(place.name, list(spec.submodule_search_locations or ()))
-    if not spec:
+    return _Unit(place, spec) if spec else None
+
+
+def _files_of(unit: _Unit | None) -> Files:
+    if not unit:
         return {}
+    place, spec = unit
+    if archive := getattr(spec.loader, "archive", None):  # a zip file
+        return {place: Path(archive)}
     if spec.submodule_search_locations is None:
         return {place: Path(spec.origin)} if spec.origin and spec.has_location else {}
     folders = reversed(list(spec.submodule_search_locations))  # the first hides the others' files
@@ -168,7 +186,7 @@ def _digest_files(files: Files) -> bytes:
     """One that cannot be read cannot have been loaded either."""
     digests = []
     for place, path in sorted(files.items()):
-        with suppress(PermissionError), path.open("rb") as file:
+        with suppress(OSError), path.open("rb") as file:
             digests.append(digest(os.fsencode(place), hashlib.file_digest(file, "sha256").digest()))
     return digest("files", *digests)
 
@@ -177,17 +195,25 @@ _distributions = functools.cache(metadata.packages_distributions)
 
 
 @functools.cache
-def _installed_files(distribution: str) -> list[str]:
-    """Each with its hash, but for those that an installer makes, which name the server's paths."""
-    lines = (metadata.distribution(distribution).read_text("RECORD") or "").splitlines()
-    return sorted(line for line in lines if not _MADE_AT_INSTALL.match(line))
+def _installed_files(name: str) -> dict[Path, str]:
+    """A distribution's files, with their lines in its record. Those that an installer makes name
+    the server's paths, and are left out. An editable install has none: they change without it."""
+    with suppress(metadata.PackageNotFoundError):
+        distribution = metadata.distribution(name)
+        origin = json.loads(distribution.read_text("direct_url.json") or "{}")
+        if not origin.get("dir_info", {}).get("editable"):
+            folder = Path(str(distribution.locate_file(""))).resolve()
+            lines = (distribution.read_text("RECORD") or "").splitlines()
+            kept = (line for line in lines if not _MADE_AT_INSTALL.match(line))
+            return {folder / line.partition(",")[0]: line for line in kept}
+    return {}
 
 
-@functools.cache
-def _is_in_a_release(top: str) -> bool:
-    """An editable install has a version, but its files are elsewhere, and change without it."""
-    files = (file for each in _distributions().get(top, ()) for file in _installed_files(each))
-    return any(file.startswith((f"{top}/", f"{top}.")) for file in files)
+def _is_in_a_release(unit: _Unit) -> bool:
+    """By its file and not by its name, which other code may share or hide."""
+    file = Path(unit.spec.origin or "")
+    distributions = _distributions().get(unit.place.parts[0], ())
+    return any(file.parent.resolve() / file.name in _installed_files(d) for d in distributions)
 
 
 def _note_releases(distribution: str, releases: dict[str, str]) -> None:
@@ -196,7 +222,8 @@ def _note_releases(distribution: str, releases: dict[str, str]) -> None:
     if name in releases or name in _LEFT_OUT or name in _RELEASED_WHOLE:
         return
     with suppress(metadata.PackageNotFoundError):
-        build = digest(*_installed_files(name)).hex()  # builds of many commits have one version
+        # Builds of many commits have one version.
+        build = digest(*sorted(_installed_files(name).values())).hex()
         releases[name] = f"{name} {metadata.version(name)} {build}"
         for requirement in metadata.requires(name) or ():
             if not re.search(r"\bextra\s*==", requirement):
