@@ -83,10 +83,10 @@ class PrivateNames:
 
     def receive(self, peer: int, news: TokenNews) -> None:
         last, self._news[peer] = self._news.get(peer), news
-        company = self._company.openings
+        had_met_all = all(self._company.openings)
         self._company.met(peer, 0 if news.ended else news.token.opening)
         self._update()  # first, so that a rank whose switch has returned finds its peers ready
-        if self._company.openings != company:
+        if all(self._company.openings) and not had_met_all:
             self._tell_all()
         elif last is None or last.token.own != news.token.own:
             self.tell(peer)
