@@ -11,7 +11,7 @@ Changes that only follow an interface, or only add cases, are not listed.
 | A slow node, in `test_load.py` | Allowed to fail | **Restored:** all three cases pass. That is partly luck, and twelve seeds still fail as K29 |
 | `a_repeat_that_has_raised...` | An expected failure gave way to a test of the withdrawal | **Restored** as K1: it still fails, and the system is wrong |
 | `a_repeated_switch_makes_no_name...` | Dropped with the fix of K206 | It failed: weights could mix again. **Its author restored** the guard and the test |
-| The bench's own Valkey | Always has `?fixed-address` | The bench's five tests passed without. It was taken out, and came back: see below |
+| The bench's own Valkey | Always has `?fixed-address` | The bench's five tests passed without. It came back, and has gone again: see the last section |
 | `kvpact check`: a lost node or verdict | Excused the whole call, or a match's whole request | **Narrowed** to that block, and a match that reaches it ([K65](bugs/K65-checkers-excuse-lost-blocks.md)) |
 | `kvpact check`: 10 s of faults | A node's kill joins the cuts around it | It may, as a dead node hears nothing. **Narrowed:** the 10 s count from the offload, and a cut from etcd is no part of them |
 | The planted control for reloads | Seed 0 under 1.02, to a mean of eight under 1 | The old test was wrong: seeds give 0.81 to 1.11. As strict. The real system's bound of 1.2 holds on three of those seeds, which K183's test shows |
@@ -26,12 +26,12 @@ Changes that only follow an interface, or only add cases, are not listed.
 | A node restarted without its store | The listed rank must not become ready | Stricter |
 | A node that cannot save its memory | Its second place is blocked too | The old form fails as the node now keeps its blocks, which a new test demands. As strict |
 | `storm`, `succession`, `test_history.py` | An operator gives up on dead members | Looser, and the system is at fault. K211 has the strict form |
-| The simulation's knowers of a verdict | Not the successor of one killed before it saved that | Accepted: it needs that kill, an empty table and `undecided`. It applied in none of 537 seeds, so no test pins it |
+| The simulation's knowers of a verdict | Not the successor of one killed before it saved that | Accepted: it needs that kill, an empty table and `undecided`. It applied in none of 537 seeds; `test_checks.py` now pins it |
 
 The audit, the model of epochs, the simulation's ending, and the tests of stalls, probes, turns, joins and drains became stricter.
 
-Still wider than they need be in `kvpact check`: eviction is judged for a whole call, one rank's fault of 10 s counts as its
-replica's, and a planned join or drain excuses its misses for good, though blocks now miss only until they are copied.
+Still wider than it need be in `kvpact check`: a planned join or drain excuses its misses for good, though blocks now miss only
+until they are copied ([K339](bugs/K339-a-move-excuses-misses-for-good.md)).
 
 ## Names that are gone
 
@@ -62,9 +62,9 @@ A second review covers dbc1b08 to ce9a9ba, and `tests/valkey` since 0.5. Old for
 | Test | Change | Verdict |
 |---|---|---|
 | `a_submit_of_the_most_keys...` | The least of 5 tries may fail (K31), and the least of 200 must pass | **Looser.** The old form was not tried |
-| `relabelling_many_full_slots...` | Allowed to fail (K233) | **Looser:** it cannot fail CI by an assertion. The old form was not tried |
-| The bench's own Valkey | Its ranks have `?fixed-address` again | **Looser.** Without it the fault test of one server fails (one run), as [K260](bugs/K260-late-first-term-on-valkey.md) foretells. Not restored |
-| `a_silent_connection_on_a_slow_link...` | A stall of 1.03 s, not 2 s | **Looser.** The old form fails, since [K317](bugs/K317-cut-rank-on-a-slow-link.md) ends the wait at 1.5 s. Not restored |
+| `relabelling_many_full_slots...` | Allowed to fail (K233) | It was looser. **Restored** with the fix of K233 |
+| The bench's own Valkey | Its ranks had `?fixed-address` again | It was looser. Without it the fault test of one server fails (one run), as [K260](bugs/K260-late-first-term-on-valkey.md) foretells. See the last section |
+| `a_silent_connection_on_a_slow_link...` | A stall of 1.03 s, not 2 s | **Looser.** The old form fails, since [K317](bugs/K317-cut-rank-on-a-slow-link.md) ends the wait at 1.5 s. **Restored** beside it, as an expected failure of K36 |
 | `callers_whose_clocks_are_wrong...` | The block had 15 s to come back, not 1.1 s | **Restored:** 9 runs of 9 pass |
 | `settled_hits` | Threw a whole reload away if a node was unhealthy, with any wrong hit or miss in it | **Narrowed:** each block's first answer counts. The tests that call it pass. The form with no retry, which failed 1 run in 16 for its author, was not tried |
 | The story `undone` | Givers keep their blocks | Needed: otherwise 20 seeds do not catch its planted bug. The old form passes 16 seeds, and is **restored** beside it |
@@ -92,3 +92,23 @@ A second review covers dbc1b08 to ce9a9ba, and `tests/valkey` since 0.5. Old for
 That later review left out changes that only add lines to a test. One of those was read afterwards:
 `test_a_server_is_used_again_once_the_one_that_it_emptied_is_removed` turns replica migration back on, which keeps the
 fault that it is about.
+
+## Changes since 0.6
+
+A third review covers a01c66e to 2d4a855. Where it says that an old form passes or fails, that was run once on this code; the rest was read.
+Its author's own change, a second case in K124's open test, had no second reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The bench on a lone Valkey server | No `?fixed-address`, and allowed to fail (K260) | Truer to the default, but **looser:** refused, failed or late work at any time of the run no longer fails CI, nor do too few hits then. Any other violation does |
+| `what_an_earlier_release_stored_opens...` | No longer behind a proxy | **Looser.** The old form fails. It demanded a hit in a run that equals K334's wrong answer, and is now a strict open test of K15 |
+| `a_rank_that_restarts_under_the_current_name...` | It needs `same_weights=True` for a private name | The old form fails, and was wrong: an update that passed the rank by makes the same calls ([K8](bugs/K8-private-switch-put-off.md)). The new one checks both outcomes |
+| `a_home_is_still_asked...`, from 2 to 12 nodes | Gave way to real matches in a store that grows | The old case still fails, but looked only at the homes that a match asks first. The new test demands every hit from before the growth, in three shapes |
+| `a_giver_calls_no_block_finished...` | Gave way to `a_suspicion_that_ends_loses_no_block` | The wait is now above the shelf, and the new test covers both sides. No test shows the copies that a suspicion of over 12 s loses |
+| `a_leaver_that_restarts_slowly...`, `the_word_on_every_rank_needs_no_barrier`, `a_server_that_is_removed_before...` | More cases, and they must pass | Stricter. The old forms pass |
+| `tests/valkey/test_moves.py` | Three tests delete the machine's note | Stricter: the note cannot pass them. The old forms pass |
+| The open tests of K3, K334 and K336 | Narrowed to what is left, or gone | Passing tests in `test_moves.py`, `test_terms.py` and `test_departures.py` demand the rest |
+| Misuse of the API | The id -2**63 must raise | It pins what the code did. The manual promised that id, and now **promises less** |
+| `kvpact check` | Evictions count by block, and one rank's fault holds no verdict up | Stricter. The cases that were excused must now be flagged |
+| The simulation | A branch for an operation that is gone; a planted bug follows its line | As strict. Its faults only grew |
+| A plugin's files, SGLang's flush, Valkey's upgrade and model, and the marks of fixed bugs | More cases, or no longer allowed to fail | Stricter |
