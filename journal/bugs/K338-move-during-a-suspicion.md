@@ -18,3 +18,6 @@ nodes with a newcomer whose date is ahead, which kept 172 of 256 blocks without 
 
 **Cost.** After a real return to a snapshot, a drain can take 12 s longer. If no known caller comes in that time, the
 node sees just what it would see after a snapshot, and its blocks are not copied. That is what is left of K240.
+
+Those 12 s count from when the suspicion was raised, however far it is dated back ([K5](K5-clock-lost-time.md)). A review found that they
+did not; `tests/store/test_caller_dates.py` shows it.

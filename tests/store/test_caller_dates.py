@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
+from store.test_shelf import Side
 
 from kvpact.store.caller_dates import LEAD_KEPT_S, CallerDates
 from kvpact.store.rewinds import Leads, Rewinds
@@ -73,3 +74,11 @@ def test_a_date_that_is_truly_behind_still_shows_a_snapshot():
     node.lost_s = 7
     Caller(node, wrong_s=-60).request()
     assert node.rewinds.suspected_s == node.now
+
+
+def test_a_handover_waits_for_a_suspicion_that_has_been_dated_back():
+    rewinds = (side := Side()).rewinds
+    assert not rewinds.note(1000, 1) and not rewinds.note(940, 2) and rewinds.note(1060, 500)
+    rewinds.confirm(rewinds.since_s(940), read_after_s=500, now=500)
+    side.clock = lambda: 501
+    assert rewinds.suspected_s == 2 and side.shelf.is_unsure

@@ -43,6 +43,7 @@ class Rewinds:
     def __init__(self, leads: Leads, save: Callable[[Leads], None] = lambda _: None) -> None:
         self._leads, self._save = leads, save
         self.suspected_s = self._latest_suspicion()  # plain keys from before this are; or 0
+        self.raised_s = self.suspected_s  # when the latest one began, however far it is dated back
 
     def may_be_held_up(self, lead_s: float) -> bool:
         """Whether it is a new lead that would raise no suspicion, and is below a known one."""
@@ -59,6 +60,8 @@ class Rewinds:
         new = Lead(lead_s, min(now, vouched_s))
         new.is_suspect = self._is_far_ahead(lead_s, before_s=vouched_s)
         met.append(new)
+        if new.is_suspect:
+            self.raised_s = now
         if len(met) > MAX_LEADS and (forgotten := met.pop(0)).is_suspect:
             leads.condemned_s = max(leads.condemned_s, forgotten.since_s)
         self._changed()

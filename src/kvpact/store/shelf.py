@@ -43,8 +43,8 @@ class Shelf:
 
     @property
     def is_unsure(self) -> bool:
-        suspected_s = self._node.rewinds.suspected_s
-        return suspected_s > 0 and self._node.clock() < suspected_s + UNSURE_S
+        rewinds = self._node.rewinds
+        return rewinds.suspected_s > 0 and self._node.clock() < rewinds.raised_s + UNSURE_S
 
     def note_map(self) -> None:
         self._map_s = self._node.clock()
