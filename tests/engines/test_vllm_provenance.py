@@ -10,7 +10,7 @@ import torch
 from engines import vllm_rig as rig
 from engines.vllm_rig import BLOCK, SAMPLED
 from huggingface_hub import hf_hub_download
-from vllm.config import ModelConfig
+from vllm.config import ModelConfig, VllmConfig
 from vllm.lora.request import LoRARequest
 from vllm.model_executor.models.utils import StageMissingLayer
 from vllm.v1.core.sched.request_queue import SchedulingPolicy
@@ -82,6 +82,43 @@ def test_a_block_that_streamed_input_has_rewritten_is_not_stored_by_a_later_requ
     branch = PROMPT[: 3 * BLOCK] + OTHER  # the first piece was not rewritten
     assert engine.generate(branch) == 3 * BLOCK
     assert start().generate(branch) == PREFIX + 3 * BLOCK
+
+
+@pytest.fixture
+def second_runner():
+    """On 0.31 too. A configuration has one stage while vLLM checks it, and asks for Triton."""
+    has_stages = property(lambda config: config.parallel_config.pipeline_parallel_size > 1)
+    with mock.patch.object(VllmConfig, "use_v2_model_runner", has_stages, create=True):
+        yield
+
+
+ANSWER = 4 * BLOCK + 4
+TURN = [*PROMPT[:PREFIX], *[SAMPLED] * ANSWER, *OTHER]
+
+
+@pytest.mark.parametrize("stages", [2, 3])
+def test_what_a_pause_makes_a_pipeline_spoil_is_not_stored(start, second_runner, stages):
+    engine = start(ranks=stages, stages=stages)
+    request = engine.add(PROMPT[:PREFIX], ANSWER)
+    engine.run(until=lambda: request.num_computed_tokens == PREFIX + BLOCK + 3)
+    engine.end_open_steps()
+    engine.run()
+    with mock.patch.object(engine, "_born_under", mock.MagicMock()):  # vLLM's own hit is wrong
+        assert engine.generate(TURN) == PREFIX + 4 * BLOCK
+    assert start(ranks=stages, stages=stages).generate(TURN) == PREFIX + BLOCK
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_a_pipeline_that_keeps_its_pace_stores_answers(start, second_runner, overlap):
+    options = {"stages": 2, "overlap": overlap, "engine": {"step_tokens": 4 * BLOCK}}
+    start(**options).generate(PROMPT[:PREFIX], ANSWER)
+    assert start(**options).generate(TURN) == PREFIX + 4 * BLOCK
+
+
+def test_what_such_a_pipeline_stored_unchecked_is_not_served(start, second_runner):
+    with mock.patch.object(identity, "steps_to_skip", lambda _: 0):
+        start(stages=2).generate(PROMPT)
+    assert start(stages=2).generate(PROMPT) == 0
 
 
 SWAPS = {

@@ -252,6 +252,9 @@ class Rank:
 class Engine:
     """`overlap` plans each step before the last one's output is in, as vLLM does on a GPU.
 
+    With `stages`, a step is planned while those of the later stages are open, and the first stage
+    has a sampled token only that many steps later.
+
     `wrap` is given the connector's configuration, and may put it inside a MultiConnector's.
     """
 
@@ -262,6 +265,7 @@ class Engine:
         ranks=2,
         blocks=200,
         overlap=False,
+        stages=1,
         role="kv_both",
         weights="first",
         cache=(),
@@ -273,8 +277,9 @@ class Engine:
         config = engine_config(
             wrap(transfer_config(settings, kv_role=role)), overlap=overlap, **dict(engine)
         )
-        config.parallel_config.tensor_parallel_size = ranks
+        config.parallel_config.tensor_parallel_size = ranks // stages
         scheduler_cache, worker_cache = cache_configs(config, blocks, **dict(cache))
+        config.parallel_config.pipeline_parallel_size = stages  # each has the same layers here
         addresses = [cluster.address() for _ in range(ranks)]
         windows = dict(cache).get("windows") or [None] * len(
             worker_cache.kv_cache_groups[0].layer_names
@@ -294,7 +299,10 @@ class Engine:
         self._watch_operations()
         self._aggregator = KVOutputAggregator(ranks)
         self._in_flight = deque()
-        self._overlap = overlap
+        self._open_steps = overlap + stages - 1
+        self._stages = stages
+        self._token_due = {}  # by life of a request: the step in which the first stage has it
+        self._steps = 0
         self._ids = itertools.count()
         self._born_under = {}
 
@@ -402,9 +410,14 @@ class Engine:
             scheduled = self.scheduler.schedule()
             self._in_flight.append(self.execute(scheduled))
             tokens = scheduled.total_num_scheduled_tokens
-        while len(self._in_flight) > (self._overlap and self.scheduler.has_requests()):
+        while len(self._in_flight) > self._open_steps * self.scheduler.has_requests():
             self.scheduler.update_from_output(*self._in_flight.popleft())
         return tokens
+
+    def end_open_steps(self):
+        """Take in their outputs and plan no other, as in a pause that keeps the requests."""
+        while self._in_flight:
+            self.scheduler.update_from_output(*self._in_flight.popleft())
 
     def load_weights(self, weights):
         """As a trainer does that goes straight to the workers."""
@@ -432,6 +445,7 @@ class Engine:
             os.kill(self.ranks[rank].executor.stats().executor_pid, number)
 
     def execute(self, scheduled):
+        self._steps += 1
         for rank in self.ranks:
             rank.outer.bind_connector_metadata(sent(scheduled.kv_connector_metadata))
         for request_id, inputs in scheduled.scheduled_encoder_inputs.items():
@@ -466,6 +480,11 @@ class Engine:
         # A request that was running when the weights changed keeps its old blocks, as in vLLM.
         life = request_id, request.num_preemptions
         checked = start if self._born_under.setdefault(life, self.weights) == self.weights else 0
+        if self._steps < self._token_due.get(life, 0):
+            marks[start:] += 1
+            self._born_under[life] = None  # vLLM itself goes on from the wrong block
+        if stop >= request.num_tokens:
+            self._token_due[life] = self._steps + self._stages
         layers = (
             (100 * rank.shard + number, *layer)
             for rank in self.ranks

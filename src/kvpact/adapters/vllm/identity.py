@@ -26,6 +26,7 @@ from kvpact.adapters.identity import (
     shown_settings,
 )
 from kvpact.adapters.vllm.settings import Settings, has_draft_model
+from kvpact.adapters.vllm.stages import steps_to_skip
 from kvpact.identity import digest
 
 logger = logging.getLogger("vllm.kvpact")
@@ -110,6 +111,8 @@ def namespace_of(config: VllmConfig, settings: Settings, rank: object) -> Namesp
         # A draft model's layers are part of each block.
         "speculative_config": config.speculative_config if has_draft_model(config) else None,
     }
+    if steps := steps_to_skip(config):  # releases without this line stored such stages' mistakes
+        everything["steps_to_skip"] = steps
     listed = list_settings(everything, [*_harmless_paths(), *settings.harmless])
     save_settings("engine's", listed, logger)
     model = config.model_config

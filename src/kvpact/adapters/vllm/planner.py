@@ -27,6 +27,7 @@ from kvpact.adapters.vllm.pace import Pace
 from kvpact.adapters.vllm.provenance import Provenance
 from kvpact.adapters.vllm.resting import Resting
 from kvpact.adapters.vllm.settings import Settings
+from kvpact.adapters.vllm.stages import TokensUnderWay
 from kvpact.adapters.vllm.weights import Weights
 
 PAUSE_S = 2.0  # for this much of a pause, finished requests' blocks are still offloaded
@@ -48,7 +49,11 @@ class Planner:
         self._alone = len(connectors_of(scheduler)) == 1
         self._layout = layout
         self._weights = weights
-        self._provenance = Provenance(scheduler.kv_cache_manager, self.inputs.sound_tokens)
+        self._provenance = Provenance(
+            scheduler.kv_cache_manager,
+            self.inputs.sound_tokens,
+            TokensUnderWay(config, scheduler.requests),
+        )
         self._waiting = WaitingRequests(scheduler, self.take_back_reloads, self._holds)
         self._pace = Pace(settings.deadline_margin_s)
         self._operations = OpenOperations(weights.ranks, self.counts, weights.doubt)

@@ -4,7 +4,7 @@ vLLM gives a block its hash when it plans to fill it, and later requests take it
 is *sound* only if the connector saw it filled, by a planned step or by its own reload, for a
 request whose earlier blocks are sound too. Nothing is offloaded from the first other block on.
 Such a block may have been loaded by another connector, rewritten by streamed input, or
-computed with an adapter that was swapped.
+computed with an adapter that was swapped, or from a token that a pipeline had not passed on yet.
 """
 
 import functools
@@ -15,6 +15,8 @@ from typing import Any, NamedTuple
 
 from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.request import Request
+
+from kvpact.adapters.vllm.stages import TokensUnderWay
 
 
 @dataclass(slots=True)
@@ -35,7 +37,13 @@ class _Hashed(NamedTuple):
 class Provenance:
     """`sound_tokens` counts a request's leading tokens that are computed as they are hashed."""
 
-    def __init__(self, cache: KVCacheManager, sound_tokens: Callable[[Request], float]) -> None:
+    def __init__(
+        self,
+        cache: KVCacheManager,
+        sound_tokens: Callable[[Request], float],
+        under_way: TokensUnderWay,
+    ) -> None:
+        self._under_way = under_way
         self._managers = cache.coordinator.single_type_managers
         self._pool = cache.block_pool
         self._sound_tokens = sound_tokens
@@ -61,6 +69,7 @@ class Provenance:
     def note_start(self, request: Request) -> None:
         """It may have been preempted, and then starts from other blocks."""
         self._sound_prefixes.pop(request.request_id, None)
+        self._under_way.note_start(request.request_id)
 
     def note_question(self, request: Request, local_tokens: int) -> None:
         self._asked[request.request_id] = _Admission(request, local_tokens)
@@ -77,6 +86,9 @@ class Provenance:
 
     def end_step(self, scheduled_tokens: Mapping[str, int]) -> None:
         """In vLLM's order, since a request can hit the blocks of one just before it."""
+        for request in self._under_way.plan_step(scheduled_tokens):
+            sound = min(self.sound_prefix(request.request_id), request.num_computed_tokens)
+            self._sound_prefixes[request.request_id] = sound
         for request, hashed in self._unfilled:
             self._judge(request.request_id)
             filled = request.num_computed_tokens + scheduled_tokens.get(request.request_id, 0)
