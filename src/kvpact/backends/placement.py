@@ -23,8 +23,11 @@ class Maps(Protocol):
     def is_behind(self) -> bool:
         """Whether an earlier executor has seen a later map than that."""
 
+    def lacks(self, map_ids: bytes) -> bool:
+        """Whether one of them is later than that."""
+
     def awaits(self, map_ids: bytes) -> bool:
-        """Whether one of them is later than that, and may be learned in a moment."""
+        """Whether it lacks one of them, and may learn it in a moment."""
 
     def unmoved(self, map_ids: bytes, places: Iterable[int]) -> list[bool]:
         """For each place, whether its owner is the one that it had in all those maps."""

@@ -29,6 +29,7 @@ from kvpact.wire.store_messages import OF_ANOTHER_STORE, PURPOSE, AskMap, MapNew
 
 MAX_FAILURES = 20  # nodes in a row that do not answer, before etcd is asked
 MAX_WANTED = 64
+NEXT_SOURCE_S = NODE_SILENCE_S / 8  # tasks that wait for a map wait this long for one node alone
 NOBODYS_TENURE = 1 << 32
 
 _decode = msgpack.Decoder(MapNews).decode
@@ -53,6 +54,7 @@ class Follower:
         self._wanted: dict[int, float] = {}  # later versions that keys have named, and until when
         self._sources: list[tuple[str, bytes]] = []  # nodes and their stores' ids, next one first
         self._source: _Source | None = None
+        self._overdue: list[_Source] = []  # asked for a wanted map before that one, and still open
         self._ask_s = 0.0
         self._failures = self._unconfirmed = 0  # nodes in a row with no answer, and with no lease
         self._finder = Finder(location, network.loop, self._found, self._not_found)
@@ -75,10 +77,13 @@ class Follower:
         assert self._map
         return self._map.unmoved(map_ids, places)
 
+    def lacks(self, map_ids: bytes) -> bool:
+        return _latest_version(map_ids) > self.version
+
     def awaits(self, map_ids: bytes) -> bool:
-        version, now = max(MAP_ID.iter_unpack(map_ids))[0], self._network.loop.now
-        if self._map is None or version <= self._map.version:
+        if self._map is None or not self.lacks(map_ids):
             return False
+        version, now = _latest_version(map_ids), self._network.loop.now
         if version not in self._wanted and len(self._wanted) < MAX_WANTED:
             self._wanted[version] = now + CALL_TIMEOUT_S  # every node has read it by then
             self._move_on(0)
@@ -86,17 +91,35 @@ class Follower:
         return now < self._wanted.get(version, -inf)
 
     def tick(self) -> None:
-        now, source = self._network.loop.now, self._source
-        if source:
-            if now - max(source.asked_s, source.attempt.started_s) > NODE_SILENCE_S:
+        self._pass_over_silent_source()
+        if source := self._source:
+            if source.silent_s > NODE_SILENCE_S:
                 self._lost_source()
         elif not self._sources:
             self._finder.look()
-        elif now >= self._ask_s:
+        elif self._network.loop.now >= self._ask_s:
             address, store_id = self._sources.pop(0)
             self._sources.append((address, store_id))
             self._source = _Source(address, self._network, store_id, self._heard, self._lost_source)
             self._source.ask(self.id, self._latest)
+
+    def _pass_over_silent_source(self) -> None:
+        """A wanted map is due before a silent node would be given up, so the next one is asked too.
+        The first may only be far away, so its answer still counts."""
+        for source in self._overdue[:]:
+            if not self._is_wanting or source.silent_s > NODE_SILENCE_S:
+                source.close()
+                self._overdue.remove(source)
+        another_is_left = len(self._overdue) + 1 < len(self._sources)
+        asked = self._source
+        if asked and asked.silent_s > NEXT_SOURCE_S and self._is_wanting and another_is_left:
+            asked.heard, asked.lost = self._read_map, lambda _: None
+            self._overdue.append(asked)
+            self._source = None
+
+    @property
+    def _is_wanting(self) -> bool:
+        return self._network.loop.now < max(self._wanted.values(), default=-inf)
 
     @property
     def _latest(self) -> Trail:
@@ -105,21 +128,24 @@ class Follower:
     # What nodes say.
 
     def _heard(self, news: MapNews) -> None:
-        now, self._failures = self._network.loop.now, 0
-        if news.packed_map and news.map_id != self.id:
-            try:
-                self._consider(unpack_map(news.packed_map), news.leased)
-            except ValueError as error:
-                raise ProtocolError(f"a map that cannot be read: {error}") from None
+        self._failures = 0
+        self._read_map(news)
         if news.leased:
             self._unconfirmed = 0
-        if now < max(self._wanted.values(), default=-inf):
+        if self._is_wanting:
             self._move_on(0)
         elif news.leased and self._source:
             self._source.ask(self.id, self._latest)
         else:
             self._unconfirmed += 1
             self._move_on(self._network.rng.uniform(ALIVE_TTL_S / 2, ALIVE_TTL_S))
+
+    def _read_map(self, news: MapNews) -> None:
+        if news.packed_map and news.map_id != self.id:
+            try:
+                self._consider(unpack_map(news.packed_map), news.leased)
+            except ValueError as error:
+                raise ProtocolError(f"a map that cannot be read: {error}") from None
 
     def _consider(self, heard: StoreMap, confirmed: bool) -> None:
         own = self._map
@@ -137,7 +163,7 @@ class Follower:
         if cause == OF_ANOTHER_STORE:  # as all are after a restore of etcd
             self._finder.look()
         self._failures, self._unconfirmed = self._failures + 1, self._unconfirmed + 1
-        self._move_on(self._network.rng.uniform(ROUND_S / 4, ROUND_S))
+        self._move_on(0 if self._is_wanting else self._network.rng.uniform(ROUND_S / 4, ROUND_S))
 
     def _move_on(self, gap_s: float) -> None:
         if self._source:
@@ -185,6 +211,10 @@ class Follower:
             self._sources = self._network.rng.sample(sources, len(sources))
 
 
+def _latest_version(map_ids: bytes) -> int:
+    return int(max(MAP_ID.iter_unpack(map_ids))[0])
+
+
 class _Source:
     """The link to the node that is being asked."""
 
@@ -197,11 +227,15 @@ class _Source:
         lost: Callable[[str], None],
     ) -> None:
         self.asked_s = network.loop.now  # it always owes an answer
-        self._loop, self._heard, self._lost = network.loop, heard, lost
+        self._loop, self.heard, self.lost = network.loop, heard, lost
         self._link: Link | None = None
         self._question = b""
         self._closed = False
         self.attempt = network.dial(address, PURPOSE, store_id, self._opened, self._failed)
+
+    @property
+    def silent_s(self) -> float:
+        return self._loop.now - max(self.asked_s, self.attempt.started_s)
 
     def ask(self, known_map_id: bytes, trail: Trail) -> None:
         question = AskMap(known_map_id, msgpack.encode(trail))
@@ -214,11 +248,11 @@ class _Source:
         self.attempt.abandon()
 
     def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
-        self._heard(_decode(message))
+        self.heard(_decode(message))
 
     def on_close(self, cause: str) -> None:
         if not self._closed:
-            self._lost(cause)
+            self.lost(cause)
 
     def _opened(self, link: Link, _: bytes) -> None:
         self._link, link.handler, link.max_message = link, self, MAX_NEWS_BYTES

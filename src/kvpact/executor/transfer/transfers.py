@@ -388,14 +388,15 @@ class Transfers:
             return task.stretches
         size = len(NO_MAP)
         ids = task.map_ids * len(task.stretches) if len(task.map_ids) == size else task.map_ids
-        unmoved = [
-            maps.unmoved(ids[size * n : size * (n + 1)], [place])[0]
-            for n, (place, _, _) in enumerate(task.stretches)
-        ]
-        for (_, start, stop), kept in zip(task.stretches, unmoved, strict=True):
-            if not (kept or task.offload):
-                task.fail(range(start, stop), codes.ABSENT)
-        return list(compress(task.stretches, unmoved))
+        reachable = []
+        for n, (place, start, stop) in enumerate(task.stretches):
+            map_id = ids[size * n : size * (n + 1)]
+            if maps.unmoved(map_id, [place])[0]:
+                reachable.append((place, start, stop))
+            elif not task.offload:  # without that map, this rank cannot say that the block is gone
+                unknown = maps.lacks(map_id)
+                task.fail(range(start, stop), codes.NODE_UNHEALTHY if unknown else codes.ABSENT)
+        return reachable
 
     def _note_tenures(self, task: Task, nodes: Iterable[str]) -> None:
         """A placed key that names no map needs the node's lease, as a plain key does."""
