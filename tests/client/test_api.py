@@ -5,6 +5,7 @@ import select
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 from cluster import NAMESPACE, agreed, eventually
@@ -39,6 +40,7 @@ def test_misuse_raises_and_changes_nothing(cluster):
         (executor.offload, (6, ["a"], [2]), "not str"),
         (executor.offload, (6, b"ab", [2, 3]), "sequence of keys"),
         (executor.offload, (6, [b"a"], [2, 3]), "need 1 slots"),
+        (partial(executor.offload, generation=b"g"), (6, [b"a"], [2]), "not bytes"),
         (executor.lookup, (6, [b"a"] * 4097), "1 to 4096 keys"),
         (executor.lookup, (2**63, [b"a"]), "64-bit"),
         (executor.lookup, (-(2**63), [b"a"]), "above -2"),
@@ -229,3 +231,14 @@ def test_a_rank_waits_a_moment_for_the_port_that_its_last_run_still_holds(cluste
     threading.Timer(0.2, holder.close).start()
     replica.ranks[0] = replica.open_rank(0)
     replica.wait_ready()
+
+
+def test_a_wait_that_no_float_can_hold_is_a_long_one(cluster):
+    [executor] = cluster.replica(1).ranks
+    assert executor.offload(1, [b"a"], [0], deadline_s=10**400).result(10**400).ok == (True,)
+
+
+@pytest.mark.parametrize("blocks", [0, 2**62, 2**64])
+def test_a_queue_of_an_impossible_size_is_an_error(cluster, blocks):
+    with pytest.raises(ValueError, match="max_queued_blocks"):
+        cluster.replica(1, max_queued_blocks=blocks)

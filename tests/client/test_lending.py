@@ -58,3 +58,12 @@ def test_a_reload_that_outlasts_its_loan_writes_into_no_later_one(cluster, endin
                     assert [pool[slot][-1:] for slot in slots] == [b"M"] * 16
 
     asyncio.run(main())
+
+
+def test_a_slot_that_is_no_integer_is_not_taken_back(cluster):
+    allocator = SlotAllocator(cluster.replica(1, slots=2).pools[0])
+    assert allocator.take(2) == [0, 1]
+    with pytest.raises(TypeError):
+        allocator.give([1, 0.0])
+    allocator.give([0, 1])
+    assert allocator.take(2) == [0, 1]

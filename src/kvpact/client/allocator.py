@@ -1,5 +1,6 @@
 """Which of a pool's slots are free, for a scheduler that has no allocator of its own."""
 
+import operator
 import threading
 from collections.abc import Iterable
 
@@ -27,7 +28,7 @@ class SlotAllocator:
 
     def take(self, count: int) -> list[int] | None:
         """That many slots, or None if too few are free now."""
-        if not 0 <= count <= self.slots:
+        if not 0 <= operator.index(count) <= self.slots:
             raise ValueError(f"cannot take {count} slots from a pool of {self.slots}")
         with self._lock:
             slots: list[int] = []
@@ -46,7 +47,7 @@ class SlotAllocator:
 
     def give(self, slots: Iterable[int]) -> None:
         """Raises ValueError, with nothing freed, unless each slot is taken and is named once."""
-        slots = list(slots)
+        slots = list(map(operator.index, slots))
         with self._lock:
             if len(self._taken.intersection(slots)) < len(slots):
                 raise ValueError("a slot is given back that is not taken, or is named twice")

@@ -13,7 +13,8 @@ from kvpact.identity import digest
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
 MAX_ID = (1 << 63) - 1  # either way, since -2**63 stands for the id before the first
-MAX_DEADLINE_NS = 1 << 62
+MAX_WAIT_S = 1 << 32  # a longer wait is cut to this, so that its end fits 64 bits in nanoseconds
+MAX_QUEUED_BLOCKS = 1 << 32
 PLACED_HASH = "a chain is block hashes, not the placed keys that a match gave"
 
 
@@ -137,7 +138,13 @@ def checked_deadline(deadline_s: float, now_ns: int) -> int:
         raise TypeError(f"deadline_s is a number of seconds, not {type(deadline_s).__name__}")
     if not deadline_s >= 0:
         raise ValueError(f"deadline_s counts from the submit, so it cannot be {deadline_s}")
-    return max(now_ns + int(min(float(deadline_s) * 1e9, MAX_DEADLINE_NS)), 1)
+    return max(now_ns + int(float(min(deadline_s, MAX_WAIT_S)) * 1e9), 1)
+
+
+def checked_queue_limit(blocks: int) -> int:
+    if not 1 <= operator.index(blocks) <= MAX_QUEUED_BLOCKS:
+        raise ValueError(f"max_queued_blocks must be at least 1 and at most 2**32, not {blocks}")
+    return int(blocks)
 
 
 def checked_cpus(cpus: Iterable[int] | None) -> set[int] | None:

@@ -18,6 +18,7 @@ from msgspec import msgpack
 from kvpact import codes
 from kvpact.chains import Plan
 from kvpact.client._collector import hold_collections, release_collections
+from kvpact.client.arguments import MAX_WAIT_S
 from kvpact.client.generations import Generations
 from kvpact.client.results import KINDS, Completion, GenerationError, Kind, Pressure, Submission
 from kvpact.client.slots import SlotClaims
@@ -303,7 +304,8 @@ class OpenCalls:
 
     def wait(self, condition: Callable[[], bool], timeout_s: float | None) -> bool:
         """Collect results until `condition`, which runs under the lock, holds."""
-        deadline_ns = self._now_ns() + (math.inf if timeout_s is None else timeout_s * 1e9)
+        wait_s = math.inf if timeout_s is None else min(timeout_s, MAX_WAIT_S)
+        deadline_ns = self._now_ns() + wait_s * 1e9
         with self.lock:
             # Another thread may take our result and the doorbell with it; it then rings this one.
             bell = self._spare_bells.pop() if self._spare_bells else self._system.new_bell()

@@ -23,6 +23,7 @@ from kvpact.client.arguments import (
     checked_id,
     checked_keys,
     checked_label,
+    checked_queue_limit,
     checked_slots,
 )
 from kvpact.client.calls import OpenCalls
@@ -115,9 +116,9 @@ class Executor:
             raise TypeError("namespace must be a Namespace(model=..., dtype=...)")
         if not 0 < peer_timeout_s < math.inf:
             raise ValueError(f"peer_timeout_s must be above 0, not {peer_timeout_s}")
-        self._limit = max(pool.slots, MAX_KEYS) if max_queued_blocks is None else max_queued_blocks
-        if self._limit < 1:
-            raise ValueError(f"max_queued_blocks must be at least 1, not {max_queued_blocks}")
+        self._limit = checked_queue_limit(
+            max(pool.slots, MAX_KEYS) if max_queued_blocks is None else max_queued_blocks
+        )
         if shard is not None and not 0 <= operator.index(shard) < MAX_RANKS:
             raise ValueError(f"shard is 0 to {MAX_RANKS - 1}, not {shard}")
         self.pool, self.rank = pool, operator.index(rank)
@@ -236,6 +237,8 @@ class Executor:
         try:
             hold_collections()
             checked = checked_keys(keys)
+            if generation is not None and not isinstance(generation, str):
+                raise TypeError(f"a generation is a str or None, not {type(generation).__name__}")
             if_absent = bool(if_absent or checked.pieces)  # a placed key is written once
             return self._submit(
                 OFFLOAD, op_id, label, deadline_s, checked, slots, if_absent, generation
