@@ -9,9 +9,9 @@ BLOCKS = 8
 
 
 class CopiedPrompt:
-    def __init__(self, writer, reader):
+    def __init__(self, writer, reader, name=b"prompt a"):
         self._writer, self._reader, self._chats = writer, reader, count()
-        self._hashes = [b"prompt a%d" % n for n in range(BLOCKS)]
+        self._hashes = [name + b"%d" % n for n in range(BLOCKS)]
         self._keys = writer.run("match", self._hashes).keys
         assert all(agreed(list(map(self._offload, writer.ranks))).ok)
         self.wait_for_a_copy()
@@ -29,6 +29,9 @@ class CopiedPrompt:
         if done.leading_hits:
             self._found.add(done.keys[: done.leading_hits])
         return done.leading_hits
+
+    def keeps_its_copies(self):
+        return all(all(self._reader.run("reload", keys, range(BLOCKS)).ok) for keys in self._found)
 
     def repeat(self):
         with pytest.raises(ValueError, match="new label"):

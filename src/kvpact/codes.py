@@ -29,7 +29,7 @@ REFUSED: Final = 19
 OVERLOADED: Final = 20  # a node shed the operation before its bytes moved
 DEADLINE: Final = 21  # the caller's deadline came first, so no node or peer is to blame
 WITHDRAWN: Final = 22  # for its nodes only: a write that was `stored` is to be dropped
-PURGED: Final = 23  # likewise, and for all nodes: so are all copies
+PURGED: Final = 23  # likewise, and for all nodes: so are its copies
 
 
 def any_yes(codes: bytes | bytearray) -> bool:

@@ -105,7 +105,7 @@ ORPHANED_S: Final = 7.0
 EXPIRY_S: Final = 15.0
 """After this long readers stop waiting for it, and its offload's incomplete writes are dropped."""
 PURGE_S: Final = 1.0
-"""A node takes no copies for this long after it has dropped them all, and after its start."""
+"""A node takes no copies for this long after a purge, and after its start."""
 
 assert HEARTBEAT_S < MAX_STEP_S < OVERDUE_S, "a sleep counts in full, and a pause as no lateness"
 assert OVERDUE_S < GOSSIP_S < SUSPECT_S, "one late heartbeat makes no rank stale or suspect"

@@ -64,7 +64,8 @@ def test_a_withdrawal_that_is_routed_by_an_old_map_leaves_no_copy_and_no_sick_no
 @pytest.mark.parametrize("joins", [0, 2])
 def test_a_shared_prompts_copies_go_with_it_on_nodes_that_the_repeater_has_not_met(store, joins):
     store.nodes(2)
-    prompt = CopiedPrompt(writer := store.replica(), store.replica())
+    prompt = CopiedPrompt(writer := store.replica(), reader := store.replica())
+    sound = CopiedPrompt(writer, reader, b"sound")
     os.kill(pid := writer.ranks[0].stats().executor_pid, signal.SIGSTOP)
     try:
         prompt.repeat()
@@ -75,5 +76,6 @@ def test_a_shared_prompts_copies_go_with_it_on_nodes_that_the_repeater_has_not_m
     finally:
         os.kill(pid, signal.SIGCONT)
     eventually(prompt.is_gone)
+    assert joins or sound.keeps_its_copies()  # a join ends earlier keys
     eventually(prompt.store_again)
     prompt.wait_for_a_copy()

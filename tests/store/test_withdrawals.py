@@ -14,7 +14,7 @@ from kvpact.store.purges import Purges
 from kvpact.store.staging import NOT_SERVED
 from kvpact.store.terms import SavedTerm, Terms
 from kvpact.timing import PURGE_S
-from kvpact.wire.stamps import copy_tag, first_stamp
+from kvpact.wire.stamps import EVERY_BLOCK, copy_tag, first_stamp
 from kvpact.wire.store_messages import (
     FIXED_LIST,
     PLACED_IN_LIST,
@@ -62,33 +62,38 @@ def put_copy(client, block, given_pass):
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_a_purge_drops_copies_in_every_state_and_nothing_else(cluster, tmp_path, restarts):
+@pytest.mark.parametrize("full", [False, True])
+def test_a_purge_drops_copies_in_every_state_and_nothing_else(cluster, tmp_path, restarts, full):
     node = cluster.node("64MiB", "--data-dir", str(tmp_path))
     stored, in_doubt, late = blocks = [block_id(name) for name in "xyz"]
     client = cluster.enter_context(RawClient(node.address))
     client.store(BLOCK, b"kept")
     eventually(lambda: copy_pass(client))
     client.settle(put_copy(client, stored, old_pass := copy_pass(client)))
+    client.settle(put_copy(client, sound := block_id("sound"), old_pass))
     tag = put_copy(client, in_doubt, old_pass)
     if restarts:
         node.kill()
         node.start()
         client = cluster.enter_context(RawClient(node.address))
     assert client.get(stored, 4) == b"copy"
-    client.ask(Purge(1, 0))
+    elsewhere = b"".join(b"else" + block[4:] for block in (BLOCK, *blocks))
+    client.ask(Purge(1, 0, EVERY_BLOCK if full else elsewhere))
+    assert client.get(sound, 4) == (None if full else b"copy")
     client.settle(tag)
     client.settle(put_copy(client, late, old_pass))
     assert [client.get(block, 4) for block in (BLOCK, *blocks)] == [b"kept", None, None, None]
 
 
 @pytest.mark.parametrize("purged", [False, True])
-def test_a_node_that_has_purged_is_handed_no_copy_with_a_range(purged):
+def test_a_node_that_has_purged_a_block_is_handed_no_copy_of_it_with_a_range(purged):
     giver, taker, copy = Side(), Side(), block_id("copy")
     giver.store([BLOCK, copy], 10)
     [(_, segment, at, _)] = giver.index.published.stretches([copy])
     segment.stamps[at] = first_stamp(copy_tag(os.urandom(16), 1))
-    if purged:
-        taker.index.purge()
+    taker.purges, taker.placed_salts = Purges(taker.index, b"p", 0), {salt := block_id("salt")}
+    unsalted = (int.from_bytes(copy) ^ int.from_bytes(salt)).to_bytes(16)
+    taker.purges.purge([unsalted if purged else BLOCK], {bytes(16)}, 0)  # under an earlier map
     list(copying(giver, taker))
     assert held(taker.index, [BLOCK, copy]) == [True, not purged]
 
@@ -96,5 +101,5 @@ def test_a_node_that_has_purged_is_handed_no_copy_with_a_range(purged):
 def test_a_node_takes_no_copy_just_after_a_purge_or_its_start():
     purges = Purges(Disk().open(1 << 20), b"p" * 16, 0)
     assert not purges.pass_to_give(0.9 * PURGE_S) and purges.pass_to_give(PURGE_S)
-    purges.purge(10)
+    purges.purge([BLOCK], (), 10)
     assert not purges.pass_to_give(10 + 0.9 * PURGE_S) and purges.pass_to_give(10 + PURGE_S)

@@ -24,9 +24,11 @@ def test_a_repeat_on_one_rank_withdraws_the_blocks(cluster, start, servers):
 
 def test_the_copies_of_a_shared_prompt_go_with_it_and_its_next_write_is_copied(cluster, start):
     url = start(3).url
-    prompt = CopiedPrompt(cluster.replica(2, store=url), cluster.replica(2, store=url))
+    replicas = cluster.replica(2, store=url), cluster.replica(2, store=url)
+    prompt, sound = CopiedPrompt(*replicas), CopiedPrompt(*replicas, b"sound")
     prompt.repeat()
     eventually(prompt.is_gone)
+    assert sound.keeps_its_copies()
     eventually(prompt.store_again)
     prompt.wait_for_a_copy()
 
@@ -45,3 +47,11 @@ def test_no_copy_comes_back_with_a_hash_slot_that_moves(cluster, start, moves_fi
         prompt.repeat()
     time.sleep(3)
     assert prompt.is_gone()
+
+
+@pytest.mark.xfail(reason="K341", strict=True, raises=AssertionError)
+def test_a_sound_copy_follows_its_hash_slot(cluster, start):
+    taker, _, leaving = store = start(3, "--repl-diskless-sync-delay", 0)
+    prompt = CopiedPrompt(cluster.replica(2, store=store.url), cluster.replica(2, store=store.url))
+    migrate(leaving, taker, store)
+    eventually(prompt.keeps_its_copies, 10)

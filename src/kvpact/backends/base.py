@@ -263,7 +263,7 @@ class NodeClient(Protocol):
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         """Publish or abort an offload's writes, and call `done` once the node has. Any rank may
         repeat it. For UNDECIDED, see `Abstain`.
-        PURGED names no writes, and is not `done` while the store may have nodes besides `nodes`."""
+        PURGED is for all its blocks, and is not `done` while the store may have other nodes."""
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         """Keep these offloads' staged writes from expiring. `done` is told, for each, whether

@@ -271,7 +271,7 @@ class NativeClient:
                 done()
 
         if verdict[0] == codes.PURGED:
-            return self.tell(Purge(self._expect(acknowledged), task.map_version))
+            return self.tell(Purge(self._expect(acknowledged), task.map_version, task.packed_ids))
         if verdict[0] == codes.UNDECIDED:
             return self.tell(Abstain(self._expect(acknowledged), task.offload.tag, *task.abstainer))
         if verdict[0] == codes.WITHDRAWN:

@@ -126,6 +126,10 @@ class MapFence:
     def map_version(self) -> int:
         return int(MAP_ID.unpack(self.map_id)[0]) if self.map_id else 0
 
+    @property
+    def placed_salts(self) -> set[bytes]:
+        return set(self.permit.salts)
+
     def news(self, known_map_id: bytes) -> MapNews:
         map_id, packed_map = self.permit.map_id, self.permit.packed_map
         return MapNews(self.leased, map_id, b"" if map_id == known_map_id else packed_map)

@@ -495,13 +495,12 @@ class Index:
                 self._abandon(self._by_tag[writes.tag])
                 return self.withdraw([])
 
-    def purge(self) -> None:
-        """Drop all copies, and those that are being written."""
+    def purge(self, is_meant: Callable[[bytes], bool]) -> None:
+        """Drop the copies of some blocks, and all that are being written."""
         self.purges += 1
         for staging in [each for tag, each in self._by_tag.items() if pass_of(tag)]:
             self._abandon(staging)
-        self.published.drop_copies()
-        self.withdraw([])
+        self.withdraw(list(filter(is_meant, [b for s in self.published._copies for b in s.ids])))
 
     def retire(self, generation: bytes, most: float = MAX_RETIRED) -> bool:
         """False if the node can remember no more retired generations."""

@@ -85,6 +85,10 @@ class Fence(Source, Protocol):
     @property
     def map_version(self) -> int: ...
 
+    @property
+    def placed_salts(self) -> set[bytes]:
+        """One of these is mixed into the id of each placed block that it serves."""
+
     def names(self, blocks: list[bytes], tenure: Tenure) -> list[bytes]:
         """What the index calls each block, or NOT_SERVED."""
 
@@ -163,6 +167,10 @@ class Node:
     @property
     def serving(self) -> bool:
         return not self._obstacle()
+
+    @property
+    def placed_salts(self) -> set[bytes]:
+        return self.fence.placed_salts if self.fence else {bytes(ID_BYTES)}
 
     @property
     def offload_wait_s(self) -> float:

@@ -112,7 +112,7 @@ class Reloads:
 
     def purge(self, purge: Purge) -> None:
         node, index = self._node, self._index
-        node.purges.purge(index.clock_s)
+        node.purges.purge(unpack_ids(purge.blocks), node.placed_salts, index.clock_s)
         if index.published.is_reading:  # so the purge comes again, on another link
             return self._session.link.close("the node has yet to read which copies it holds")
         knows_later = node.fence is not None and node.fence.map_version > purge.map_version

@@ -129,7 +129,9 @@ class Shelf:
     def _wants(self, names: list[bytes], piece: Piece) -> Callable[[bytes], bool]:
         """A purge that this node has made may have reached the giver later, or never."""
         stamps = array("Q", piece.stamps)
-        purged = set(compress(names, map(is_copy, stamps))) if self._index.purges else set()
+        copies = list(compress(names, map(is_copy, stamps))) if self._index.purges else []
+        salts = self._node.placed_salts if copies else set()
+        purged = {name for name in copies if self._node.purges.has_purged(name, salts)}
         return lambda name: name not in purged and self._is_wanted(name)
 
     def _is_wanted(self, name: bytes) -> bool:

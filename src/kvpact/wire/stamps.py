@@ -1,12 +1,15 @@
 """How a write is named, and how its name shows that it is a copy of a block that is read a lot.
 
-A withdrawal cannot name such copies, so it has every node *purge* all that it holds. A node takes
-a copy only with its present *pass*, which a walk hands out and which each purge and restart
-changes. So a copy that was on its way is refused. For PURGE_S it then hands out none, so that no
-node refills it which has yet to hear. `executor/transfer/verdicts.py` sees to it that all hear
-within that time.
+A withdrawal cannot tell where such copies are, so it has every node *purge* its blocks: drop their
+copies at any place. A node takes a copy only with its present *pass*, which a walk hands out and
+which each purge and restart changes. So a copy that was on its way is refused. For PURGE_S it then
+hands out none, so that no node refills it which has yet to hear. `executor/transfer/verdicts.py`
+sees to it that all hear within that time.
 """
 
+from kvpact.identity import ID_BYTES
+
+EVERY_BLOCK = bytes(ID_BYTES)  # as the one id that a purge names
 PASSES = 1 << 23  # a pass is below this, and 0 stands for none
 _PASS_BYTES = 3
 _COPY_MARK = b"a copy"

@@ -255,11 +255,12 @@ class Drop(Tagged, tag=5):
 
 
 class Purge(Tagged, tag=33):
-    """Drop all copies; see `stamps.py`. The answer has a code if the node knows a later map, which
-    may have nodes that the sender has not told."""
+    """Drop these blocks' copies; see `stamps.py`. The answer has a code if the node knows a later
+    map, which may have nodes that the sender has not told."""
 
     id: int
     map_version: int
+    blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
 
 
 class Ping(Tagged, tag=6):

@@ -52,7 +52,8 @@ local function parse_state(block, state)
   -- A block that was on its way between two servers has escaped the sweep of `retire`.
   if retired_list[1] and retired[call('HGET', block, 'generation')] then return NO_STAMP, '' end
   local published = sub(state, STAMP + 1, 2 * STAMP)
-  return purges.have_dropped(published) and NO_STAMP or published, sub(state, 2 * STAMP + 1)
+  if purges.have_dropped(block, published) then published = NO_STAMP end
+  return published, sub(state, 2 * STAMP + 1)
 end
 
 local function read_state(block)

@@ -99,7 +99,8 @@ class ValkeyClient:
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         if verdict[0] == codes.PURGED:
-            return self.links[0].add(purge := Purge(), partial(self._purged, purge, done))
+            purge = Purge(task.packed_ids)
+            return self.links[0].add(purge, partial(self._purged, purge, done))
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
         for position in task.nodes[self.node]:
             code = verdict[min(position, len(verdict) - 1)]

@@ -74,10 +74,12 @@ class Open(LinkJob):
 
 
 class Purge(LinkJob):
-    cluster_nodes = ""  # as CLUSTER NODES gives them, in a cluster
+    def __init__(self, packed_ids: bytes) -> None:
+        self.cluster_nodes = ""  # as CLUSTER NODES gives them, in a cluster
+        self._packed_ids = packed_ids
 
     def send(self, stream: Stream) -> None:
-        stream.send([_call(b"purge")])
+        stream.send([_call(b"purge", hexlify(self._packed_ids))])
 
     def receive(self, stream: Stream) -> bool:
         self.cluster_nodes = stream.read(stream.number(b"$") + 2)[:-2].decode()

@@ -7,9 +7,9 @@ An offload is entered in a table in shared memory before its first slice is sent
 before anybody hears of that from this rank. A successor finds there what it has yet to report to
 the scheduler, and to tell the nodes. After the last executor, a courier does the telling.
 
-Placed blocks may have been copied, so their withdrawal leads to a purge (see `wire/stamps.py`). One
-is owed at most. It begins again whenever such a block has been dropped, a node has answered late,
-or the nodes have changed. So at the end of its last round no node has a copy, or can be given one.
+Placed blocks may have been copied, so their withdrawal leads to a purge (see `wire/stamps.py`).
+That begins again whenever such a block has been dropped, a node has answered late, or the nodes
+have changed. So at the end of its last round no node has a copy, or can be given one.
 """
 
 from array import array
@@ -27,10 +27,12 @@ from kvpact.identity import ID_BYTES
 from kvpact.ipc.table import Table
 from kvpact.timing import CLOSING_S, NODE_SILENCE_S
 from kvpact.wire.links import EventLoop
+from kvpact.wire.stamps import EVERY_BLOCK
 from kvpact.wire.store_messages import NEEDS_LEASE, Offload, Part
 
 _SOME_NODE = ""  # stands for nodes that are yet to be worked out
-_PURGE = b"purge".ljust(ID_BYTES)  # its tag
+MAX_PURGES = 256  # that are owed, as to a dead node. One of every block then stands for the rest
+_FULL_PURGE = b"purge".ljust(ID_BYTES)  # that one's tag
 
 
 class _Entry(Struct, array_like=True, gc=False):
@@ -127,8 +129,8 @@ class Verdicts:
 
     def tick(self) -> None:
         self._knows_nodes = self._knows_nodes or any(n.linked for n in self._nodes.in_use.values())
-        if self._knows_nodes and any(map(self._needs_purge, self._unsent)):
-            self._purge()
+        for tag in list(filter(self._needs_purge, self._unsent)) if self._knows_nodes else ():
+            self._purge(tag)
         for tag in list(filter(self._is_outdated, self._provisional)):
             self._nodes.take_back(self._provisional.pop(tag).task)
             self._unsent.append(tag)
@@ -185,12 +187,12 @@ class Verdicts:
     def acknowledged(self, node: str, task: Task) -> None:
         assert task.offload
         debt = self._debts.get(tag := task.offload.tag)
-        if tag == _PURGE and (sent := self._provisional.get(tag)):
+        if (sent := self._provisional.get(tag)) and self._is_purge(tag):
             sent.spoiled |= self._nodes.clock() > sent.until_s
         if debt is None or self._is_outdated(tag):
             return
         if self._needs_purge(tag):
-            self._purge()
+            self._purge(tag)
         debt.nodes.discard(node)
         if not debt.nodes:
             del self._debts[tag]
@@ -236,13 +238,19 @@ class Verdicts:
         entry = self._entries[tag]
         return entry.placed and entry.verdict[0] == codes.WITHDRAWN
 
-    def _purge(self) -> None:
-        if _PURGE not in self._entries:
-            self._enter_debt(_PURGE, codes.PURGED, bytes(ID_BYTES), placed=True)
-            self._unsent.append(_PURGE)
-        elif sent := self._provisional.get(_PURGE):
+    def _is_purge(self, tag: bytes) -> bool:
+        return self._entries[tag].verdict[0] == codes.PURGED
+
+    def _purge(self, withdrawal: bytes) -> None:
+        tag, ids = withdrawal[:-1] + bytes([withdrawal[-1] ^ 2]), self._entries[withdrawal].ids
+        if tag not in self._entries and sum(map(self._is_purge, self._debts)) >= MAX_PURGES:
+            tag, ids = _FULL_PURGE, EVERY_BLOCK
+        if tag not in self._entries:
+            self._enter_debt(tag, codes.PURGED, ids, placed=True)
+            self._unsent.append(tag)
+        elif sent := self._provisional.get(tag):
             sent.spoiled = True
-        self._debts[_PURGE] = replace(self._debts.pop(_PURGE), since_s=self._loop.now)
+        self._debts[tag] = replace(self._debts.pop(tag), since_s=self._loop.now)
 
     def _enter_debt(self, tag: bytes, code: int, ids: bytes, placed: bool) -> None:
         count = len(ids) // ID_BYTES
@@ -311,19 +319,19 @@ class Verdicts:
         entry, maps, members = self._entries[tag], self._nodes.backend.maps, self._nodes.members
         self._debts[tag].nodes = {_SOME_NODE} if maps and maps.is_behind else set()
         sent = _Round(task := self._routed(entry), maps.id if maps else b"", members)
-        if tag == _PURGE:
+        if is_purge := self._is_purge(tag):
             task.nodes = dict.fromkeys(sorted(members), ())
             task.map_version = maps.version if maps else 0
             sent.until_s = self._nodes.clock() + NODE_SILENCE_S
         self._send(tag, task, list(task.nodes))
-        if (maps or tag == _PURGE) and tag in self._debts:
+        if (maps or is_purge) and tag in self._debts:
             self._provisional[tag] = sent
 
     def _is_outdated(self, tag: bytes) -> bool:
         """Whether it must be sent again, as after a new map, whose other nodes may need it."""
         if (sent := self._provisional.get(tag)) is None:
             return False
-        if tag == _PURGE and (sent.spoiled or sent.members != self._nodes.members):
+        if self._is_purge(tag) and (sent.spoiled or sent.members != self._nodes.members):
             return True
         maps = self._nodes.backend.maps
         return maps is not None and sent.map_id != maps.id
