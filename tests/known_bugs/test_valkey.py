@@ -11,8 +11,9 @@ from proxy import Proxy
 from kvpact import Reason, codes
 from kvpact.timing import RECOVERY_S, TERM_S
 from tests.known_bugs.test_under_load import kvpact
-from tests.valkey.conftest import binary, start  # noqa: F401
+from tests.valkey.conftest import binary, start, version  # noqa: F401
 from tests.valkey.test_departures import fail, migrate, remove
+from tests.valkey.test_migration_model import rig  # noqa: F401
 from tests.valkey.test_moves import Address, forget_on_this_machine
 from tests.valkey.test_retirements import retire_old
 from tests.valkey.test_terms import Earlier
@@ -212,6 +213,20 @@ def test_a_member_that_is_marked_as_failed_during_the_upgrade_keeps_its_blocks(c
     eventually(lambda: b"cluster_state:ok" in away.ask("CLUSTER", "INFO"))
     away.connect()
     assert away.ask("FCALL", old, 0, "get", SLOT_KEYS[0], "")[0] == codes.HIT
+
+
+@open_bug("K365")
+def test_a_target_that_takes_over_unheard_and_falls_silent_gets_every_stored_write(rig):
+    source, target, _ = rig.servers
+    (key,) = rig.blocks(source)
+    rig.deafen(source)
+    rig.export(source, target, key)
+    rig.wait_for(target, b"success")
+    target.pause()
+    source.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
+    stored = rig.write(source, key)
+    target.resume()
+    assert rig.settled_read(target, key) == stored
 
 
 @open_bug("K164")

@@ -45,6 +45,7 @@ def test_the_promises_hold_through_faults_evictions_and_old_snapshots(binary, se
     )
     broken = {name: check for name, check in result["checks"].items() if check["violations"]}
     if broken and broken.keys() <= {"replica_stuck", "node_unused", "failed", "taken_for_sick"}:
+        assert result["hit_per_s"] > 0  # the waits after its two restarts span the rest of the run
         raise LateTermError(broken)
     assert result["violations"] == 0, broken
     assert result["hit_per_s"] > 10

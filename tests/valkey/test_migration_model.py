@@ -641,3 +641,20 @@ def test_no_sequence_of_migrations_brings_a_replaced_write_back(rig):
         scenario.run()
         inherited_hits += scenario.inherited_hits
     assert inherited_hits > SEEDS / 10
+
+
+def test_a_cancel_that_comes_too_late_loses_no_stored_write(rig):
+    a, b, _ = rig.servers
+    earlier, awaiting, later = rig.blocks(a, 3)
+    assert rig.write(a, earlier)
+    a.ask("HSET", write_key(awaiting, 1), "slice", 1)
+    assert rig.call(a, "put", awaiting, f"{1:016x}", 1, "g")[0] == codes.STORED
+    rig.latest[awaiting] = 1
+    rig.deafen(a)
+    rig.export(a, b, earlier)
+    rig.wait_for(b, b"success")
+    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
+    rig.call(a, "publish", awaiting, f"{1:016x}")
+    stored = rig.write(a, later)
+    assert rig.settled_read(b, earlier) and rig.read(b, awaiting)
+    assert rig.read(b, later) == stored

@@ -24,7 +24,7 @@ local function check_once()
   check_setup()
   checked = true
   for slot, verdicts in pairs(deferred) do
-    for name, verdict in pairs(owned[slot] and verdicts or {}) do
+    for name, verdict in pairs(owned[slot] and not cancels.hold_up(slot) and verdicts or {}) do
       if pcall(steps[verdict[1]], verdict[2], verdict[3]) then verdicts[name] = nil end
     end
     if not next(verdicts) then deferred[slot] = nil end
@@ -239,6 +239,7 @@ local function for_each_block(arguments)
   local codes, found, i = {}, {}, 0
   checked = false
   if arguments[5] ~= TRIAL then hear_replica() end
+  if step ~= steps.get then cancels.changing_call = calls end
   for block in string.gmatch(keys, '%S+') do
     i = i + 1
     local own = sub(stamps, (i - 1) * STAMP + 1, i * STAMP)

@@ -8,6 +8,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass, replace
 from math import inf
 
+from kvpact.backends.valkey.cancels import ask_targets
 from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.retirements import Retirements
@@ -37,6 +38,7 @@ class _Member:
 def take_slots(taker: Server, retirements: Retirements, locate: Locate = lambda seen: seen) -> None:
     """Raises only if the server is left with no slot at all."""
     holds_any, epoch, *wanted = taker.call("wanted")
+    ask_targets(taker, locate)
     if not wanted:
         return
     topology, process = taker.topology(), taker.process()

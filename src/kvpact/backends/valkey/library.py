@@ -5,7 +5,7 @@ from importlib.resources import files
 
 # Each may use the names that earlier ones define.
 _FILES = (
-    *("era", "restores", "term", "witness", "retired", "rivals", "labels", "slots"),
+    *("era", "restores", "term", "witness", "retired", "rivals", "labels", "cancels", "slots"),
     *("handover", "upgrade", "purges", "blocks", "links", "walk"),
 )
 

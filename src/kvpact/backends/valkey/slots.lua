@@ -18,6 +18,7 @@ local seen_states, any_running, exporting -- of atomic migrations; the last read
 
 local function is_elsewhere(block)
   local slot = slot_of(block)
+  if cancels.changing_call == calls and cancels.hold_up(slot) then return true end
   return clustered and not (owned[slot] and labels[slot])
 end
 
@@ -32,6 +33,7 @@ local function read_migrations()
   local jobs, states, ranges = redis.pcall('CLUSTER', 'GETSLOTMIGRATIONS'), {}, {''}
   -- Before Valkey 9 there is neither the command nor such a migration.
   if jobs.err and not find(string.lower(jobs.err), 'unknown', 1, true) then error(jobs) end
+  local unsuccessful = {}
   any_running = false
   for i, job in ipairs(jobs) do
     local fields = {}
@@ -40,8 +42,11 @@ local function read_migrations()
     if not ENDED[fields.state] then
       any_running = true
       if fields.operation == 'EXPORT' then ranges[#ranges + 1] = fields.slot_ranges end
+    elseif fields.operation == 'EXPORT' and fields.state ~= 'success' then
+      unsuccessful[#unsuccessful + 1] = fields
     end
   end
+  cancels.note(unsuccessful)
   exporting = table.concat(ranges, ' ')
   return table.concat(states)
 end
