@@ -141,3 +141,30 @@ def test_a_rank_that_restarts_an_update_ahead_is_not_taken_for_level(seed, check
         assert not stream.call()
         stream.vouch()
         assert stream.call()
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("held_up_by", ["a cut", "a pause"])
+def test_the_word_makes_no_base_with_a_pledge_whose_rank_has_since_updated(seed, held_up_by):
+    with running(Clock(seed), Setup(3, private_replicas=1)) as world:
+        world.wait_healthy()
+        stream, (restarted, late, third) = Updates(world), world.ranks
+        late.vouch()  # that pledge stays open
+        stream.pause(1)
+        stream.update(restarted), stream.update(third)
+        restarted.crash(0.1)
+        stream.pause(3)
+        if held_up_by == "a pause":
+            stream.faults.pause(late, 0.2)
+        for peer in (restarted, third) if held_up_by == "a cut" else ():
+            world.network.cut(late.name, peer.name, 0.2)
+        late.soon(world.clock.now, late.switch, 1)
+        stream.held[late] = stream.taken[late] = 1
+        stream.pause(0.05)
+        for rank in (third, late, restarted):
+            rank.soon(world.clock.now, rank.vouch)
+            stream.pause(1)
+        stream.update(restarted), stream.update(third)
+        assert not stream.call()
+        stream.update(late)
+        assert stream.call()

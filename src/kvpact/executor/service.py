@@ -246,6 +246,7 @@ class Service:
         elif isinstance(message, Leaving):
             self._break_log.closing(peer)
         else:
+            self._read_token()  # so that the answer has every switch that was made before
             self._names.receive(peer, message)
 
     def _idle(self) -> bool:

@@ -46,6 +46,7 @@ class PrivateNames:
         self._joined: Pledges = ()
         self._company = company
         self._ended = False
+        self._announced = b""  # the last own token for which the name was known
         self._warned = False
         self._published: PrivateName | None = None
         self._retell_s = 0.0
@@ -83,10 +84,10 @@ class PrivateNames:
 
     def receive(self, peer: int, news: TokenNews) -> None:
         last, self._news[peer] = self._news.get(peer), news
-        had_met_all = all(self._company.openings)
+        had_met_all, joined = all(self._company.openings), self._joined
         self._company.met(peer, 0 if news.ended else news.token.opening)
         self._update()  # first, so that a rank whose switch has returned finds its peers ready
-        if all(self._company.openings) and not had_met_all:
+        if self._joined != joined or (all(self._company.openings) and not had_met_all):
             self._tell_all()
         elif last is None or last.token.own != news.token.own:
             self.tell(peer)
@@ -109,16 +110,21 @@ class PrivateNames:
         ranks.insert(self._rank, self.token)
         companies = [each.company for each in news if each]
         companies.insert(self._rank, self._company.openings)
-        levels = self._levels(ranks, companies)
+        is_seen = all(each and each.seen == own for each in news)
+        levels = self._levels(ranks, companies, is_seen)
         have_met = len(ranks) == self._size and all(map(all, companies))
-        if have_met and own and all(each and each.seen == own for each in news):
+        # A switch returns once the name is known, and its peers must be ready by then.
+        pledges = [(each.token.level.pledge, each.joined) for each in self._news.values()]
+        all_told = all(pledge in joined for pledge, joined in pledges if pledge in self._joined)
+        if have_met and own and is_seen and (all_told or self._announced == own):
+            self._announced = own
             self._add_up(name, ranks, levels)
         name.joined = self._joined
         if name != self._published:
             self._published = name
             self._publish(msgpack.encode(name))
 
-    def _levels(self, ranks: list[Token], companies: list[Openings]) -> list[Level]:
+    def _levels(self, ranks: list[Token], companies: list[Openings], is_seen: bool) -> list[Level]:
         """With each pledge that has gone into a base, or does so now, replaced by that."""
         known = [self._joined, *(news.joined for news in self._news.values())]
         known += [token.level.base for token in ranks]
@@ -127,8 +133,12 @@ class PrivateNames:
         knows_all = [company == openings for company in companies]
         if not all(knows_all):
             levels = [structs.replace(x, base=()) if x.counts_from_name else x for x in levels]
-        vouched = any(knows and x.vouched for knows, x in zip(knows_all, ranks, strict=True))
-        if (vouched or all(knows_all)) and (base := new_base(levels)):
+        if any(token.vouched for token in ranks):
+            # Only news that answers the word shows that a peer had no update before it.
+            may_join = self.token.vouched and is_seen and knows_all[self._rank]
+        else:
+            may_join = all(knows_all)
+        if may_join and (base := new_base(levels)):
             known, levels = [base], [level.joining(base) for level in levels]
         self._joined = joined_by(self.token.level.pledge, known) or self._joined
         return levels
