@@ -1,6 +1,7 @@
 """Blocks are shared exactly where the weights are equal. The rig's model fails on a wrong block."""
 
 import threading
+import time
 from unittest import mock
 
 import pytest
@@ -9,6 +10,7 @@ from engines.vllm_rig import BLOCK, SAMPLED, image
 
 from kvpact import Kind
 from kvpact.adapters.vllm import model
+from kvpact.adapters.vllm.transfers import WorkerTransfers
 
 PROMPT = list(range(100, 100 + 20 * BLOCK + 5))
 OTHER = PROMPT[::-1]
@@ -52,6 +54,21 @@ def test_sharing_follows_the_weights_there_and_back(start, sign, overlap):
     engine.weights = "first"
     SIGNS[sign](engine)
     assert engine.generate(PROMPT + [2] * BLOCK) == engine.generate(OTHER) == PREFIX
+
+
+def test_a_match_tells_of_an_update_whose_report_is_still_on_its_way(start):
+    engine, stepped, match = start(overlap=True), threading.Event(), WorkerTransfers._match
+    engine.generate(PROMPT)
+    engine.load_weights("second")
+    with mock.patch.object(WorkerTransfers, "_match", lambda *a: (stepped.wait(60), match(*a))):
+        request = engine.add(LONGER)
+        engine.step()  # in which the workers see the update
+        stepped.set()
+        while not engine.is_matched(request):
+            engine.planner._operations.collect()
+            time.sleep(0.001)
+    engine.run()
+    assert engine.reused[request.request_id] == 0
 
 
 @pytest.mark.parametrize("sign", SIGNS)

@@ -63,6 +63,7 @@ class UpdateFlag:
         self.raised = False
         self.shared_store: Any = None  # torch's, among the workers that divide the experts
         self.known_count = 0
+        self._taken_step = 0
 
     def count_updates(self) -> int:
         return 0 if self.shared_store is None else self.shared_store.add(_ANNOUNCE, 0)
@@ -71,9 +72,16 @@ class UpdateFlag:
         if (count := self.count_updates()) != self.known_count:
             self.raised, self.known_count = True, count
 
-    def take(self) -> bool:
-        raised, self.raised = self.raised, False
+    def take(self, step: int = 0) -> bool:
+        """The report of `step` is to tell the scheduler."""
+        if raised := self.raised:
+            self._taken_step = step  # first, since another thread reads both
+            self.raised = False
         return raised
+
+    def is_news(self, reported_step: int) -> bool:
+        """Whether there is an update that the reports up to that step do not tell of."""
+        return self.raised or self._taken_step > reported_step
 
     def watch(self, config: VllmConfig) -> None:
         worker = _worker_class(config)

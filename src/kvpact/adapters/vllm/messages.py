@@ -33,6 +33,7 @@ class Match(Struct):
     hashes: Sequence[bytes]
     after: ChainEnd | None
     deadline_s: float | None
+    reported_step: int = 0  # the last whose report the scheduler had
 
 
 class PlannedReload(NamedTuple):

@@ -64,6 +64,7 @@ class OpenOperations:
 
     def __init__(self, ranks: int, counts: Counter[str], on_doubt: Callable[[], None]) -> None:
         self.step = 1  # the one being planned
+        self.reported_step = 0
         self.stalled = False
         self.match_room = MAX_MATCH_BLOCKS
         self._ranks = ranks
@@ -116,7 +117,7 @@ class OpenOperations:
         on_answer: OnAnswer,
     ) -> None:
         """It leaves at once. `on_answer` is called once, when the outcome holds for every rank."""
-        match = Match(self._take_ids(1), generation, hashes, after, deadline_s)
+        match = Match(self._take_ids(1), generation, hashes, after, deadline_s, self.reported_step)
         self.match_room -= len(hashes)
         self._add(match, len(hashes), on_answer)
         self._line.send(match)

@@ -161,6 +161,7 @@ class Planner:
             self._weights.doubt()
         for fingerprint in report.fingerprints:
             self._weights.note_fingerprint(fingerprint)
+        self._operations.reported_step = report.step
         self._operations.collect()
         return self._reloads.take_arrived(report.step)
 

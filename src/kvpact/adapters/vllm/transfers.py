@@ -123,7 +123,7 @@ class WorkerTransfers:
         return generation == self._newest
 
     def _match(self, match: Match) -> None:
-        if self._updates.raised:
+        if self._updates.is_news(match.reported_step):
             self._line.send(Doubt(self._executor.rank))
         if not self._enter(match.generation):
             self._line.send(Outcome(match.op_id))

@@ -35,7 +35,7 @@ class Worker:
         if self._updates.raised:
             transfers.reloads.stop()
             transfers.wake()
-        self._usable = self._check_weights(plan, model, saw_update=self._updates.take())
+        self._usable = self._check_weights(plan, model, saw_update=self._updates.take(plan.step))
         if not self._usable or plan.abandoned:
             transfers.reloads.stop(plan.abandoned if self._usable else None)
         for reload in plan.reloads:
