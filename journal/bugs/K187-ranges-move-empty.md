@@ -36,7 +36,7 @@ nodes to 13, a match asks 2.15 homes of a run in place of 2.13.
 
 **What is left.** A block misses until its copy has come, and keys that were matched before the move stay refused. To hit
 at once, the taker would have to pass reads on to the giver, or the copies would have to precede the move. That has a test
-in `tests/membership/test_handover.py`, marked as expected to fail. A taker that restarts, or loses 262,144 blocks while it
-copies, takes no more copies. An independent test found [K321](K321-copies-that-nobody-can-ask-for.md),
+in `tests/membership/test_handover.py`, marked as expected to fail. A taker that restarts
+takes no more copies. An independent test found [K321](K321-copies-that-nobody-can-ask-for.md),
 [K322](K322-drain-waits-for-hopeless-copies.md), [K323](K323-deep-homes-after-growth.md) and
 [K324](K324-leaver-restarts.md).

@@ -25,7 +25,14 @@ from kvpact.wire.store_messages import PIECE_BYTES
 from simulation.membership import simulate
 from simulation.membership.node import NAME
 from simulation.membership.shelf import Shelf
-from simulation.membership.stories import FAILOVER_S, FORMED_S, comeback, handovers, planned
+from simulation.membership.stories import (
+    FAILOVER_S,
+    FORMED_S,
+    RECOVERY_S,
+    comeback,
+    handovers,
+    planned,
+)
 
 
 @pytest.mark.parametrize("story", [planned, handovers])
@@ -184,6 +191,67 @@ def test_the_wait_for_a_leaver_that_has_stopped_ends(why, after_s):
         world.clock.run(world.clock.now + FAILOVER_S + RESTART_S * (why == "time is up"))
         assert world.everywhere(world.write)
         assert leaver.address not in world.snapshot().nodes and not world.snapshot().copying
+
+    simulate(0, story=story)
+
+
+def evict_one(world):
+    """And then write many blocks, which will be slow to copy."""
+    world.join()
+    world.join()
+    world.clock.run(FORMED_S)
+    (evicted := world.nodes[-1]).alive = False
+    world.clock.run(FORMED_S + FAILOVER_S)
+    world.piece_s, world.blocks = 0.9, [world.rng.randbytes(16) for _ in range(4000)]
+    assert world.everywhere(world.write)
+    return evicted
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_node_that_is_back_from_an_eviction_cuts_no_drain_short(seed):
+    def story(world):
+        evicted, leaver = (
+            evict_one(world),
+            min(world.living(), key=lambda n: n.applicant.capacity_bytes),
+        )
+        world.drain(leaver, gone=False)
+        world.clock.run(world.clock.now + 3)
+        world.start(evicted, with_blocks=False)
+        world.clock.run(world.clock.now + RECOVERY_S)
+        assert world.snapshot().map.shares()[evicted.address]
+        world.clock.run(200)
+        assert world.everywhere(world.read) and not leaver.alive
+
+    simulate(seed, story=story)
+
+
+@pytest.mark.xfail(reason="K350", strict=True, raises=AssertionError)
+def test_a_node_that_is_back_from_an_eviction_costs_a_newcomer_no_block():
+    def story(world):
+        evicted = evict_one(world)
+        world.join()
+        world.clock.run(world.clock.now + 3)
+        world.start(evicted, with_blocks=False)
+        world.clock.run(200)
+        assert world.everywhere(world.read)
+
+    simulate(0, story=story)
+
+
+def test_an_outage_of_etcd_before_the_giver_has_read_the_map_loses_no_block():
+    def story(world):
+        world.clock.run(FORMED_S)
+        world.blocks = [world.rng.randbytes(16) for _ in range(200)]
+        assert world.everywhere(world.write)
+        leaver = world.nodes[0]
+        world.drain(leaver, gone=False)
+        while not world.snapshot().copying:
+            world.clock.run(world.clock.now + 0.001)
+        leaver.pause(1)
+        world.clock.run(world.clock.now + 0.9)
+        world.etcd.down_until_s = world.clock.now + 30
+        world.clock.run(90)
+        assert world.everywhere(world.read) and not leaver.alive
 
     simulate(0, story=story)
 

@@ -351,8 +351,14 @@ def there_is_no_probation():
 
 
 def first_to_return_takes_the_others_shares():
-    def greedy(real, old, capacities, silent, rng, expected):
-        return real(old, {n: c for n, c in capacities.items() if n not in expected}, silent, rng)
+    def greedy(real, old, capacities, silent, rng, expected, spared):
+        return real(
+            old,
+            {n: c for n, c in capacities.items() if n not in expected},
+            silent,
+            rng,
+            spared=spared,
+        )
 
     return around(storemap, "step", greedy)
 

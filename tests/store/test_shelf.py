@@ -11,7 +11,7 @@ from msgspec import structs
 from raw import RawClient, block_id
 
 from kvpact import codes
-from kvpact.store import shelf
+from kvpact.store import losses
 from kvpact.store.rewinds import Leads, Rewinds
 from kvpact.store.shelf import Shelf
 from kvpact.timing import EXPIRY_S, RECOVERY_S
@@ -123,15 +123,30 @@ def test_a_copy_that_was_withdrawn_before_it_came_is_refused():
     assert held(taker.index, blocks) == [False, True]
 
 
-def test_a_taker_that_cannot_note_all_that_it_lost_takes_no_copy(monkeypatch):
-    monkeypatch.setattr(shelf, "MAX_LOST", 2)
-    giver, taker, blocks = Side(), Side(), run_of(Random(0), 5)
+def test_a_taker_that_cannot_name_all_that_it_lost_refuses_only_those_copies(monkeypatch):
+    monkeypatch.setattr(losses, "MAX_NAMED", 2)
+    giver, taker, rng = Side(), Side(), Random(0)
+    blocks, others = run_of(rng, 5), run_of(rng, 5)
+    giver.store(others, 10)
     for side in giver, taker:
         side.store(blocks, 10)
     for block in blocks:
         taker.index.withdraw([block])
     list(copying(giver, taker))
-    assert not any(held(taker.index, blocks))
+    assert not any(held(taker.index, blocks)) and all(held(taker.index, others))
+
+
+def test_the_retirement_of_many_blocks_costs_a_taker_no_copy(monkeypatch):
+    monkeypatch.setattr(losses, "MAX_NAMED", 2)
+    monkeypatch.setattr(losses, "BITS", 8)
+    giver, taker, rng = Side(), Side(), Random(0)
+    giver.store(blocks := run_of(rng, 200), 10)
+    for retired in (run_of(rng, 100) for _ in range(2)):
+        for side in giver, taker:
+            store(side.index, retired, generation=b"r" * 16)
+    taker.index.retire(b"r" * 16)
+    list(copying(giver, taker))
+    assert all(held(taker.index, blocks)) and not any(held(taker.index, retired))
 
 
 @pytest.mark.parametrize(("noticed_s", "taken"), [(5, True), (15, False)])

@@ -69,9 +69,10 @@ class MapEditor:
         if state == self._at_rest or now < self._step_s:
             return None
         capacities = snapshot.capacities([*takers, *expected])
-        new = storemap.step(current, capacities, silent, self._rng, expected)
         # Promise 6 gives a node that is back from an eviction no time to wait for copies.
         is_urgent = not (wanted.keys() - silent).isdisjoint((*current.returning, *current.lost))
+        spared = copying if is_urgent else ()
+        new = storemap.step(current, capacities, silent, self._rng, expected, spared)
         if new and (is_urgent or all(map(new.leaves_alone, copying))):
             new = structs.replace(new, moves=(*filter(new.stands, snapshot.copying), *new.moves))
             return _publish_step(snapshot, current, new, _purpose(current, new, wanted))

@@ -29,6 +29,7 @@ from kvpact.membership.registry import Snapshot
 from kvpact.membership.storemap import Era, Move, StoreMap
 from kvpact.membership.timing import (
     HURRIED_ROUND_S,
+    LEASE_S,
     LONGEST_ROUND_S,
     PIECE_S,
     ROUND_S,
@@ -134,6 +135,8 @@ class Handover:
         if snapshot.is_from_etcd:
             self._shelf.note_map()
             self._taking.restarting = snapshot.restarting.keys()
+        if serves:
+            self._taking.leased_until_s = self._clock() + LEASE_S
         if serves and not self._serves:
             self._serves = True
             self._serve(current, snapshot.records[self._address].contents_id)
@@ -292,6 +295,7 @@ class _Taking:
         # Spent in vain since each giver last answered, and since any did. A pause hardly counts.
         self._silent_s, self._all_silent_s = defaultdict[str, float](float), 0.0
         self.restarting: Container[str] = ()  # so etcd's map says when to give up on them
+        self.leased_until_s = -inf
 
     @property
     def moves(self) -> list[Move]:
@@ -355,6 +359,8 @@ class _Taking:
             rest_s = self._gap_s
         if isinstance(answer, Copies) and answer.ready:
             self._silent_s[giver] = self._all_silent_s = 0.0
+        elif self._clock() > self.leased_until_s:  # a giver needs etcd too, to serve by that map
+            self._silent_s, self._all_silent_s = defaultdict(float), 0.0
         elif giver not in self.restarting:
             self._silent_s[giver] += took_s + rest_s
             self._all_silent_s += took_s + rest_s

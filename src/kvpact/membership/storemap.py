@@ -268,16 +268,20 @@ def step(
     silent: Collection[str],
     rng: Random,
     expected: Collection[str] = (),
+    spared: Collection[Move] = (),
 ) -> StoreMap | None:
     """One step towards fair shares, or None if none can be made without the `silent` nodes.
 
     A newcomer owns nothing in its first map, so that executors can connect before it does. A
     leaver stays for one map after its last range, in which it lets go of that range. The
-    `expected` nodes are not let in yet, but their shares are not given to other newcomers.
+    `expected` nodes are not let in yet, but their shares are not given to other newcomers. The
+    givers of the `spared` moves stay, and their ranges are the last to move on.
     """
     draft = _Draft(old, capacities, max(len(old.owners), _ranges_for(capacities)))
+    draft.give_last(spared)
+    staying = {*capacities, *(move.giver for move in spared)}
     for leaver in old.nodes:
-        if leaver not in capacities and not draft.held[leaver]:
+        if leaver not in staying and not draft.held[leaver]:
             del draft.held[leaver]
     draft.even_out([node for node in old.nodes if node in draft.held and node not in silent])
     for node in expected:
@@ -315,6 +319,12 @@ class _Draft:
         # The range that a node gives up first is its newest, which holds the fewest blocks.
         for index in sorted(range(ranges), key=self._since.__getitem__):
             self.held[old.nodes[owners[index]]].append(index)
+
+    def give_last(self, moves: Collection[Move]) -> None:
+        count = len(self._since)
+        last = {half for m in moves for index in m.ranges for half in range(index, count, m.of)}
+        for taker in self.held.keys() & {move.taker for move in moves}:
+            self.held[taker].sort(key=lambda index: index not in last)
 
     def surplus(self, node: str) -> float:
         return len(self.held[node]) - self._fair.get(node, 0)

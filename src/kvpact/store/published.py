@@ -452,7 +452,7 @@ class Published:
 
     def _remove(self, segment: Segment, remember: bool, evicted: bool = False) -> None:
         origin, count = segment.origin, segment.count
-        if self.on_loss:
+        if self.on_loss and origin.generation not in self.retired:  # no copy of that is taken
             self.on_loss(segment.ids)
         if self._persistence:
             self._persistence.remove(segment.entries)

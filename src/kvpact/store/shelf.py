@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 from kvpact import codes
 from kvpact.identity import ID_BYTES, split_ids
 from kvpact.store.index import Arrival
+from kvpact.store.losses import Losses
 from kvpact.store.segment import Segment
 from kvpact.timing import RECOVERY_S, SUSPECT_S
 from kvpact.wire._pump import gather, scatter
@@ -22,7 +23,6 @@ from kvpact.wire.store_messages import PIECE_BYTES, Offload, Piece
 if TYPE_CHECKING:
     from kvpact.store.node import Node
 
-MAX_LOST = 1 << 18  # blocks, of about 100 bytes of the node's own memory each
 SCANNED_BLOCKS = 2048  # at a time
 UNSURE_S = RECOVERY_S + 2 * SUSPECT_S  # for a caller to end a suspicion, even after a short break
 
@@ -31,7 +31,7 @@ class Shelf:
     def __init__(self, node: "Node", rng: Random) -> None:
         self._node, self._index, self._rng = node, node.index, rng
         self._published = node.index.published
-        self._lost: set[bytes] = set()
+        self._lost = Losses()
         self._map_s = self._watched_from_s = 0.0  # the last `note_map`, and that before `watch`
         self._arrival: Arrival | None = None  # of a block that is longer than a piece
         self._expected: tuple[list[bytes], bytes, int] = [], b"", 0  # its name, stamp and offset
@@ -39,7 +39,7 @@ class Shelf:
     @property
     def has_lost_track(self) -> bool:
         """A machine that was put back from a snapshot has forgotten the writes that it took."""
-        return len(self._lost) > MAX_LOST or self._node.rewinds.suspected_s > self._watched_from_s
+        return self._node.rewinds.suspected_s > self._watched_from_s
 
     @property
     def is_unsure(self) -> bool:
@@ -97,8 +97,8 @@ class Shelf:
 
     def watch(self, watching: bool) -> None:
         self._give_up()
-        self._lost, self._watched_from_s = set(), self._map_s
-        self._published.on_loss = self._note_lost if watching else None
+        self._lost, self._watched_from_s = Losses(), self._map_s
+        self._published.on_loss = self._lost.note if watching else None
 
     def write(self, names: list[bytes], piece: Piece) -> int | None:
         index, now = self._index, self._node.loop.now
@@ -137,10 +137,6 @@ class Shelf:
     def _is_wanted(self, name: bytes) -> bool:
         was_here = name in self._lost or self._published.holds_any([name])
         return not (was_here or self.has_lost_track)
-
-    def _note_lost(self, names: list[bytes]) -> None:
-        if len(self._lost) <= MAX_LOST:
-            self._lost.update(names)
 
     def _stage(self, names: list[bytes], piece: Piece) -> Arrival | None:
         """As an offload whose positions give its blocks their stamps."""
