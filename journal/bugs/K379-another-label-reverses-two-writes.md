@@ -15,5 +15,8 @@ in one order. A rank sorts when a new offload belongs before one that shares its
 **Test.** `tests/client/test_offload_order.py` has the case on real ranks, and draws orders for two ranks and the
 leader. 20,000 of those seeds pass; about one in six failed before.
 
-**Cost.** If ranks order two labelled offloads of one key differently, with an id between them on some rank, the one
-that is paired first may now wait until every rank has made the other.
+An independent test of the first form found that a label which one rank had skipped then held up the next one of its key. So a pairing
+also has the lowest id of its ranks, which no later pairing can be before. That has a test in the same file.
+
+**Cost.** One number in each pairing. If ranks put two labelled offloads of one key on different sides of an id, the one that is paired
+first may wait until every rank has made the other.

@@ -68,7 +68,7 @@ def test_ranks_start_offloads_in_one_order_that_keeps_what_all_of_them_submitted
         elif step < 0.8 and heard[rank] < len(pairer.pairings):
             pairing = pairer.pairings[heard[rank]]
             heard[rank] += 1
-            order.paired(pairing.handles[rank], pairing.after, inf)
+            order.paired(pairing.handles[rank], pairing.after, inf, pairing.all_after)
             known[rank].add(pairing.handles[rank])
         elif busy := [handle for handle in starts[rank] if (rank, handle) not in ended]:
             ended.add((rank, handle := rng.choice(busy)))
@@ -102,6 +102,14 @@ def test_an_offload_of_another_key_does_not_reverse_a_label_and_an_id(cluster):
             calls += [rank.offload(*call, label=label) for *call, label in own]
         assert all(all(call.result(10).ok) for call in calls)
         assert all(replica.run("reload", [key], [3]).ok) and replica.holds(3, "new")
+
+
+def test_a_label_that_a_rank_skipped_does_not_hold_up_the_next_one_after_an_id(cluster):
+    replica = cluster.replica(2, peer_timeout_s=15)
+    replica.ranks[0].offload(None, [b"key"], [0], label="skipped")
+    assert all(replica.run("offload", [b"other"], [1]).ok)
+    calls = [rank.offload(None, [b"key"], [2], label="next") for rank in replica.ranks]
+    assert all(agreed(calls, timeout_s=8).ok)
 
 
 def test_a_line_gets_further_only_while_its_first_offload_does():

@@ -79,7 +79,7 @@ class Calls:
         else:
             series, op_id = call
             self.last_taken[series] = op_id
-            self._start(handle, call)
+            self._start(Started(handle, call))
 
     def paired(self, pairing: Pairing) -> None:
         if pairing.code == codes.PEER_LATE:
@@ -94,7 +94,8 @@ class Calls:
         elif pairing.operation:
             due = self._unpaired.pop(handle)
             del self._names[handle]
-            self._start(handle, pairing.operation, pairing.after, pairing.left_s)
+            place = pairing.after, pairing.left_s, pairing.all_after
+            self._start(Started(handle, pairing.operation, *place))
             if due:
                 self.hasten(handle)
         else:
@@ -216,9 +217,8 @@ class Calls:
         self._due_early.clear()
         self._withdrawn.clear()
 
-    def _start(
-        self, handle: int, operation: Operation, after: int = NO_ID, left_s: float = 0.0
-    ) -> None:
+    def _start(self, started: Started) -> None:
+        handle, operation = started.handle, started.operation
         self.pass_over(operation)
         if operation in self._handles:
             return self._decide(Decided(handle, codes.whole(codes.PEER_MISMATCH)))
@@ -227,7 +227,7 @@ class Calls:
         self._handles[operation] = handle
         self._operations[handle] = operation
         self._unvoted[operation[0]][operation[1]] = None
-        self._events.append(Started(handle, operation, after, left_s))
+        self._events.append(started)
         if operation in self._due_early:
             self._events.append(Due(handle))
 

@@ -81,6 +81,7 @@ class Pairing(Plain):
     code: int = 0  # why they failed
     after: int = NO_ID  # the highest of these offers'
     left_s: float = 0.0  # of the peer timeout, for a rank to get as far as that id
+    all_after: int = NO_ID  # the lowest of these offers', which any later pairing is after too
 
 
 class Tail(Plain):
@@ -204,6 +205,7 @@ class Started(Plain):
     operation: Operation
     after: int = NO_ID  # as in `Pairing`
     left_s: float = 0.0  # likewise
+    all_after: int = NO_ID  # likewise
 
 
 class Due(Plain):

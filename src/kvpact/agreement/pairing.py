@@ -8,7 +8,7 @@ from collections import OrderedDict
 from dataclasses import dataclass, field
 
 from kvpact import codes
-from kvpact.agreement.messages import NO_ID, PAIRED_SERIES, Offer, Pairing
+from kvpact.agreement.messages import PAIRED_SERIES, Offer, Pairing
 from kvpact.agreement.missed import MAX_MISSED
 
 MAX_FAILED = 2 * MAX_MISSED  # of this epoch, and of earlier ones
@@ -21,7 +21,7 @@ class _Attempt:
     first_s: float  # when the first rank made the call
     handles: dict[int, int | None] = field(default_factory=dict)  # by rank; None if it refused
     code: int = 0  # why it has failed
-    after: int = NO_ID
+    afters: dict[int, int] = field(default_factory=dict)  # by rank; as in `Offer`
 
 
 class Pairer:
@@ -48,7 +48,7 @@ class Pairer:
                 self._fail(name, codes.PEER_LATE)
         attempt.handles[rank] = offer.handle
         attempt.first_s = min(attempt.first_s, called_s)
-        attempt.after = max(attempt.after, offer.after)
+        attempt.afters[rank] = offer.after
         if attempt.code:
             self._tell_failure({rank: offer.handle}, attempt.code)
             if len(attempt.handles) == self._size:
@@ -58,9 +58,9 @@ class Pairer:
             self._last_id += 1
             operation = (PAIRED_SERIES + offer.kind, self._last_id)
             left_s, handles = attempt.first_s + self._peer_timeout_s - now, attempt.handles
-            self.pairings.append(
-                Pairing(operation, self._by_rank(handles), 0, attempt.after, left_s)
-            )
+            after, all_after = max(attempt.afters.values()), min(attempt.afters.values())
+            by_rank = self._by_rank(handles)
+            self.pairings.append(Pairing(operation, by_rank, 0, after, left_s, all_after))
 
     def expire(self, now: float) -> None:
         for name in [name for name, each in self.waiting.items() if self._overdue(each, now)]:

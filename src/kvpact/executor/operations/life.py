@@ -177,7 +177,7 @@ class Operations:
         if isinstance(call, Submit) and call.op_id is None:
             operation.moved_s = self._loop.now
             until_s = self._loop.now + min(self._peer_timeout_s, started.left_s)
-            self._order.paired(operation.handle, started.after, until_s)
+            self._order.paired(operation.handle, started.after, until_s, started.all_after)
             self._deliver(Named(operation.handle, (operation.epoch, *operation.id)))
         if operation.vote:
             self._cast(operation, operation.vote)

@@ -38,6 +38,7 @@ class OffloadOrder:
         self._offloads: dict[int, _Offload] = {}  # by handle, the oldest first
         self._latest: dict[bytes, _Offload] = {}  # for each key
         self._unpaired: dict[int, None] = {}  # handles of those with names
+        self._all_after = NO_ID  # of the last to be paired
         self._pairings = count(1)
         self._seen_id = NO_ID  # no call up to this one is still to come, whatever its keys
         # For which id each waits, and until when. The lowest id comes first.
@@ -55,16 +56,19 @@ class OffloadOrder:
         if any(earlier.place > offload.place for earlier in self._append(offload)):
             self._sort()
 
-    def paired(self, handle: int, after: int, until_s: float) -> None:
+    def paired(self, handle: int, after: int, until_s: float, all_after: int = NO_ID) -> None:
         """It follows the id `after`, and passes the unpaired ones that do too. If this rank has
-        yet to make that call, it may share a key, and is waited for until that time."""
+        yet to make that call, it may share a key, and is waited for until that time.
+
+        Every rank had got as far as `all_after`, so no offload that is still unpaired is before it.
+        """
         if (offload := self._offloads.get(handle)) is None:
             return
         self._unpaired.pop(handle, None)
         if after > self._seen_id:
             self._await_id(handle, after, until_s)
         moves = after != offload.place[0] or next(iter(self._unpaired), handle) < handle
-        offload.place = after, next(self._pairings)
+        self._all_after, offload.place = all_after, (after, next(self._pairings))
         if moves and (offload.earlier or offload.later):
             self._sort()
 
@@ -87,6 +91,9 @@ class OffloadOrder:
             self.freed.append(handle)
 
     def _sort(self) -> None:
+        for handle in self._unpaired:
+            offload = self._offloads[handle]
+            offload.place = max(offload.place, (self._all_after, inf))
         offloads = [offload for offload in self._offloads.values() if not offload.ended]
         offloads.sort(key=attrgetter("place"))
         self._offloads, self._latest = {}, {}
