@@ -11,7 +11,10 @@ answers came from the old weights' pages.
 one's end. [K371](K371-open-prefetch-holds-the-flush.md) needs this too: SGLang's flush ends the server if a storage
 thread does not stop in 60 s.
 
-**Test.** `test_open_backups_keep_no_update_from_flushing` and
+An independent test of that found that the update hung if the executor's keeper was frozen too. A keeper that has not noticed
+its executor's death after `peer_timeout_s` and 2 s is now killed as well.
+
+**Test.** `test_an_update_outlasts_a_frozen_keeper_too`, `test_open_backups_keep_no_update_from_flushing` and
 `test_an_update_outlasts_a_query_that_a_frozen_executor_holds` in `tests/engines/test_sglang_stretches.py`.
 
 **Cost.** With a frozen executor, an update starts as late as an open call's deadline, `peer_timeout_s` and 2 s.

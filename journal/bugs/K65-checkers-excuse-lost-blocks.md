@@ -31,6 +31,7 @@ A third pass, by an independent review, narrowed these in `kvpact check`:
 
 A fourth pass narrowed two more. An eviction excused every block of a call that had one on that node, and now only that block.
 One rank's fault of 10 s counted as its replica's, though every rank tells the node; now it takes half of them.
+A restarted rank counts among those while another's fault lasts, as an independent review showed that it must.
 A join or drain still excuses too much: [K339](K339-a-move-excuses-misses-for-good.md).
 
 Two excuses stay, because promise 7 states them: it covers no call with a deadline, and no load above 90% of

@@ -7,6 +7,7 @@ import time
 from array import array
 from contextlib import suppress
 
+import psutil
 import pytest
 import torch
 from engines import sglang_rig as rig
@@ -214,3 +215,20 @@ def test_an_update_outlasts_a_query_that_a_frozen_executor_holds(monkeypatch):
         finally:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGCONT)
+
+
+def test_an_update_outlasts_a_frozen_keeper_too():
+    with store_node() as node, Replica(node.address, ranks=1, rank_class=Rank) as replica:
+        executor = psutil.Process(replica.executor_pid()[0])
+        frozen = [executor.parent(), executor]
+        for process in frozen:
+            process.suspend()
+        try:
+            replica.queue_backups(2)
+            time.sleep(0.2)
+            update = "update_weights_from_disk", "UpdateWeightFromDiskReqInput"
+            assert all(replica.update(*update, to="second", model_path="next"))
+        finally:
+            for process in frozen:
+                with suppress(psutil.NoSuchProcess):
+                    process.resume()

@@ -74,6 +74,8 @@ def test_a_lost_verdict_excuses_only_the_blocks_that_it_was_about(story, fault, 
         ("9 pause rank:0.1 for=11", 8.9, False),
         ("9 pause scheduler:0.1 for=11; 9 pause executor:0.1 for=11", 8.9, False),
         ("9 pause rank:0.1 for=6; 15 pause rank:0.2 for=6", 8.9, False),
+        ("9 restart rank:0.0; 9 pause rank:0.1 for=20", 8.9, True),
+        ("9 restart rank:0.0; 12 pause rank:0.1 for=20", 8.9, False),
         ("9 pause rank:0.0 for=11; 11 partition node:0 for=9", 8.9, True),
     ],
 )

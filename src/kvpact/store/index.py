@@ -500,7 +500,7 @@ class Index:
         self.purges += 1
         for staging in [each for tag, each in self._by_tag.items() if pass_of(tag)]:
             self._abandon(staging)
-        self.withdraw(list(filter(is_meant, [b for s in self.published._copies for b in s.ids])))
+        self.withdraw(list(filter(is_meant, self.published.copies())))
 
     def retire(self, generation: bytes, most: float = MAX_RETIRED) -> bool:
         """False if the node can remember no more retired generations."""

@@ -246,9 +246,8 @@ class Published:
         for segment in self._isolate(blocks):
             self._remove(segment, remember=False)
 
-    def drop_copies(self) -> None:
-        for segment in list(self._copies):
-            self._remove(segment, remember=False)
+    def copies(self) -> list[bytes]:
+        return [block for segment in self._copies for block in segment.ids]
 
     def retire(self, generation: bytes) -> None:
         self._note_retired(generation)

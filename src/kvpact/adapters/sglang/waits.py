@@ -2,11 +2,12 @@
 
 import logging
 import os
-import signal
 import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+
+import psutil
 
 from kvpact import Completion, Executor, GenerationError, Pressure, Submission
 from kvpact.adapters.deadlines import ANSWER_S
@@ -45,9 +46,17 @@ class Waits:
             return read.result(max(due_at - time.monotonic(), 0) + self._frozen_s)
         except TimeoutError:
             log.warning("kvpact replaces its executor, which holds a call past its end")
+        keeper = None
         if pid := self._executor.stats().executor_pid:
-            with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
+            with suppress(psutil.NoSuchProcess):
+                keeper = (frozen := psutil.Process(pid)).parent()
+                frozen.kill()
+        with suppress(TimeoutError):
+            return read.result(self._frozen_s)
+        with suppress(psutil.NoSuchProcess):
+            # The keeper has yet to notice that death, so it is frozen too. The rank starts another.
+            if keeper and keeper.pid != os.getpid() and frozen.status() == psutil.STATUS_ZOMBIE:
+                keeper.kill()
         return read.result()
 
     def for_write(self, call: Submission, is_wanted: Callable[[], bool]) -> Completion:

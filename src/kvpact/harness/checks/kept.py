@@ -124,11 +124,15 @@ def _losses(history: History) -> Iterator[_Loss]:
 
 def _verdicts_held(faults: list[Fault], ranks: int) -> Iterator[Span]:
     """Every rank tells the node. So only faults on half of them hold a verdict up for longer than
-    the others take to notice."""
+    the others take to notice. A restarted rank has no vote on what was open, so it counts as out
+    for as long as any fault that meets its own."""
     half = math.ceil(ranks / 2)
     out_until_s = [-math.inf] * ranks
     for fault in sorted(faults, key=lambda fault: fault.at_s):
-        out_until_s[fault.rank] = max(out_until_s[fault.rank], fault.until_s)
+        until_s = fault.until_s
+        if ACTIONS[fault.action].fatal:
+            until_s = max(other.until_s for other in faults if other.at_s <= until_s + SETTLE_S)
+        out_until_s[fault.rank] = max(out_until_s[fault.rank], until_s)
         noticed_s = min(fault.until_s, fault.at_s + SETTLE_S)
         yield fault.at_s, max(noticed_s, sorted(out_until_s)[-half])
 
