@@ -3,7 +3,8 @@
 A review of release 0.3 (10c6a28) found 45 places where a document promised less than the brief or the design's
 contract, or contradicted another document. This page says what became of each. The [index of bugs](bugs/README.md)
 says which of the ids are fixed, and the README lists the others. A *limit* is a place that was judged to break no
-promise; the reason is given, so that a reader can disagree.
+promise; the reason is given, so that a reader can disagree. An independent review agreed with those that are left, and made
+known issues of parts of 32, 36 and 40.
 
 | Place | What the manual said | Outcome |
 |---|---|---|
@@ -34,19 +35,19 @@ promise; the reason is given, so that a reader can disagree.
 | 25 | Deadlines are overrun, and Valkey keeps slots past them | K30, K23 |
 | 26 | A submit can take over 1 ms | K31 |
 | 27 | A step of vLLM waits for matches | K184 |
-| 28 | Memory has allowances | Limit: each has a bound that does not depend on a fault's length. Growth without one was K67, K69, K70, K192 and K25 |
+| 28 | Memory has allowances | Limit: each has a bound. That on staged writes rises with a silence, for at most 15 s. Growth without one was K67, K69, K70, K192 and K25 |
 | 29 | Offloads are shed where replicas' links are the limit | K17 |
 | 30 | Nodes are taken for sick in large fleets, and on full cores | K18, K19 |
 | 31 | Healthy operations fail | K34, K37 |
-| 32 | Placed keys need etcd after all | K33, K103. Limit: a process with no file from before has no other source of the map |
+| 32 | Placed keys need etcd after all | K33, K103, K383 |
 | 33 | Recovery takes over 10 s | K32 |
 | 34 | A private generation stalls after a rank's restart | K8, K22 |
 | 35 | A recovering node gets more than its share | K39 |
-| 36 | Work is refused only while all nodes are sick | Limit: work for a sick node fails at once, with its reason, and the rest goes on |
-| 37 | The checker excuses more than the promises do | K65 |
+| 36 | Work is refused only while all nodes are sick | K384. Limit: work for one sick node fails at once, with its reason, and the rest goes on |
+| 37 | The checker excuses more than the promises do | K65, K339 |
 | 38 | Hits under overload differ between documents | No promise: these are figures of different runs |
 | 39 | The fleet was measured at a smaller scale | No promise: the manual says what was run |
-| 40 | The secret does not cover Valkey, metrics or other local users | K26. Limit: Valkey has its own passwords, and metrics hold no block |
+| 40 | The secret does not cover Valkey, metrics or other local users | K26, K389. Limit: metrics hold no block |
 | 41 | `layout_parts` reach the nodes, though text is said to be digested | No conflict: the adapters digest their text before they pass it as `layout_parts` |
 | 42 | The adapters have not run on a GPU | Limit, in the README |
 | 43 | `status` does not apply to Valkey, the bench needs 32 bytes a slice, and ids have 64 bits | Limits of those tools, each with a clear error |

@@ -40,3 +40,5 @@ in `tests/membership/test_handover.py`, marked as expected to fail. A taker that
 takes no more copies. An independent test found [K321](K321-copies-that-nobody-can-ask-for.md),
 [K322](K322-drain-waits-for-hopeless-copies.md), [K323](K323-deep-homes-after-growth.md) and
 [K324](K324-leaver-restarts.md).
+
+The keys that stay refused have a test in `tests/membership/test_open_bugs.py`, expected to fail.

@@ -15,3 +15,7 @@ can ask for. Those, and blocks that it had handed over before, were copied on at
 
 **What is left.** A node whose blocks date from release 0.5 or earlier must keep its salts, and so still offers such
 copies, until it is replaced or starts empty. That test is marked as expected to fail.
+
+**A later attempt.** A block's checksum holds the start of its id, so a giver can work out which copy a caller could
+ask for. Built that way, real tests passed with one slice, three and long ones. It did not cover slices of unequal
+sizes, a first form hung on long blocks, and it had no wider test, so it was left out.

@@ -238,9 +238,9 @@ The ids have gaps.
 | [K230](K230-retire-and-a-half-moved-slot.md) | Fixed | `retire` failed on a Valkey server that was importing a slot |
 | [K231](K231-slot-moved-twice.md) | Fixed | A Valkey slot that moved on before it was taken lost its blocks |
 | [K232](K232-upgrade-after-old-replication.md) | Fixed | An upgrade emptied and refused a Valkey server that once had a replica |
-| [K233](K233-relabelling-fails-offloads.md) | Open | Relabelling Valkey's slots failed offloads as `rival_write` |
+| [K233](K233-relabelling-fails-offloads.md) | Fixed | Relabelling Valkey's slots failed offloads as `rival_write` |
 | [K234](K234-stopped-unit-loses-blocks.md) | Fixed | A graceful stop of a replica's unit loses blocks that others stored |
-| [K235](K235-copy-outlives-withdrawal.md) | Open | A copy of mixed blocks outlives their withdrawal |
+| [K235](K235-copy-outlives-withdrawal.md) | Fixed | A copy of mixed blocks outlived their withdrawal |
 | [K236](K236-two-repeats-withdraw.md) | Fixed | Blocks are withdrawn although every rank repeats the call |
 | [K237](K237-label-waits-for-an-old-id.md) | Fixed | After a restart, a labelled offload waited for an id from before it |
 | [K238](K238-cancelled-switch-counted-twice.md) | Fixed | A cancelled private switch that is made again lets two sets of weights share a name |
@@ -250,7 +250,7 @@ The ids have gaps.
 | [K260](K260-late-first-term-on-valkey.md) | Open | Plain keys on a lone Valkey server behind a name or a proxy begin after 12 s |
 | [K261](K261-swap-of-0-5.md) | Fixed | A swap of 0.5's library would have lost blocks and retirements |
 | [K270](K270-starved-node-taken-for-sick.md) | Open | A starved node is taken for sick in one simulated seed |
-| [K280](K280-repeat-then-close.md) | Open | Blocks are withdrawn although every rank repeats, if the ranks then close |
+| [K280](K280-repeat-then-close.md) | Fixed | Blocks were withdrawn although every rank repeated, if the ranks then closed |
 | [K281](K281-word-without-a-barrier.md) | Open | `same_weights=True` on every rank leaves work refused if one rank lags |
 | [K282](K282-repeat-counts-die.md) | Fixed | After an executor's restart, a repeat on every rank withdraws a sound block |
 | [K300](K300-another-connector-answers-first.md) | Fixed | In a MultiConnector, a request could still defeat the clearing |
@@ -266,13 +266,47 @@ The ids have gaps.
 | [K320](K320-overflowing-slow-links.md) | Open | On a shared link of 4 or 10 Mbit/s, healthy nodes fail |
 | [K321](K321-copies-that-nobody-can-ask-for.md) | Open | Handovers bred useless copies, which evicted stored blocks |
 | [K322](K322-drain-waits-for-hopeless-copies.md) | Fixed | A drain waited minutes for copies that could never come |
-| [K323](K323-deep-homes-after-growth.md) | Open | After a small store has grown, matches miss some chains |
-| [K324](K324-leaver-restarts.md) | Open | A draining node that restarts slowly loses the rest of its blocks |
+| [K323](K323-deep-homes-after-growth.md) | Fixed | After a small store had grown, matches missed some chains |
+| [K324](K324-leaver-restarts.md) | Fixed | A draining node that restarted slowly lost the rest of its blocks |
 | [K330](K330-fixed-address-ignored.md) | Fixed | `?fixed-address` was ignored after a rolling change |
 | [K331](K331-old-acl-gets-terms.md) | Fixed | Under 0.5's ACL rules, a server at its own IP address got terms |
 | [K332](K332-upgrade-loses-moved-slots.md) | Fixed | An upgrade from 0.5 lost the slots that were moving, or had moved while no replica ran |
 | [K333](K333-lone-restore-asking.md) | Fixed | A lone Valkey server served replaced writes that came back by `RESTORE-ASKING` |
-| [K334](K334-upgraded-on-its-return.md) | Open | A lone Valkey server that is upgraded only when its address returns serves replaced writes |
-| [K336](K336-removed-server-is-silent.md) | Open | A removed Valkey server that is silent for a moment loses its moved blocks |
-| [K337](K337-limit-left-raised.md) | Open | A pause in the swap of a full Valkey server left `maxmemory` raised |
-| [K338](K338-move-during-a-suspicion.md) | Open | A join or drain just after all dates have stepped forward loses moved blocks |
+| [K334](K334-upgraded-on-its-return.md) | Open | A lone Valkey server that is upgraded only when its address returns served replaced writes |
+| [K336](K336-removed-server-is-silent.md) | Fixed | A removed Valkey server that was silent for a moment lost its moved blocks |
+| [K337](K337-limit-left-raised.md) | Fixed | The swap of a full Valkey server left `maxmemory` raised, and trial keys behind |
+| [K338](K338-move-during-a-suspicion.md) | Fixed | A join or drain just after all dates had stepped forward lost moved blocks |
+| [K339](K339-a-move-excuses-misses-for-good.md) | Open | `kvpact check` lets a join or drain excuse every later miss |
+| [K340](K340-purge-drops-sound-copies.md) | Fixed | One withdrawal dropped the last instance of a sound prompt |
+| [K341](K341-copy-lost-with-its-slot.md) | Open | On Valkey, a copy of a shared prompt does not follow its hash slot |
+| [K345](K345-word-meets-an-outdated-pledge.md) | Fixed | The word makes a base with a pledge that an update has outdated |
+| [K350](K350-return-cuts-a-drain-short.md) | Open | A node that was back from an eviction cut another node's drain short |
+| [K351](K351-outage-during-a-handover.md) | Fixed | An outage of etcd just after a drain's map lost the moved blocks |
+| [K352](K352-retire-ends-a-handover.md) | Fixed | A retirement during a drain ended the handover |
+| [K355](K355-standby-skips-its-wait.md) | Fixed | A lone Valkey server in use at its own address served or caused replaced writes behind a proxy |
+| [K356](K356-passed-over-member-takes-labels.md) | Fixed | A Valkey member that had been passed over lost the blocks of a later reshard |
+| [K357](K357-nofailover-hides-a-member.md) | Fixed | With `cluster-replica-no-failover yes`, a scale-in lost the moved blocks |
+| [K358](K358-upgrade-in-a-reshard.md) | Fixed | An upgrade during a reshard lost most blocks of the source server |
+| [K359](K359-failed-member-at-an-upgrade.md) | Open | A Valkey member that is marked as failed during an upgrade is emptied on its return |
+| [K360](K360-late-requests-pass-for-a-snapshot.md) | Fixed | Two pauses of ranks passed for a snapshot, and stored plain keys were dropped |
+| [K365](K365-cancel-comes-too-late.md) | Open | A Valkey migration that was cancelled too late lost stored blocks |
+| [K370](K370-buffered-backups-hold-the-flush.md) | Fixed | In SGLang's buffer mode, open backups still kept an update from flushing |
+| [K371](K371-open-prefetch-holds-the-flush.md) | Fixed | An open prefetch kept a paused SGLang from flushing after an update |
+| [K372](K372-relative-imports-not-counted.md) | Fixed | A helper's relative import was not in the fingerprint |
+| [K373](K373-places-of-files-not-counted.md) | Fixed | The fingerprint did not say where a plugin's files lay |
+| [K374](K374-version-does-not-name-code.md) | Fixed | An edit of a library that kept its version was not in the fingerprint |
+| [K375](K375-frozen-executor-holds-a-backup.md) | Fixed | A frozen executor that held a backup blocked SGLang's `/flush_cache` |
+| [K376](K376-large-file-of-a-plugin.md) | Fixed | Each worker read a plugin's largest file whole into memory |
+| [K377](K377-failures-behind-rivals.md) | Open | In rare seeds, an offload that no fault touches fails behind its rivals |
+| [K378](K378-update-gives-up-on-a-frozen-executor.md) | Fixed | With a long `peer_timeout_s`, an update of SGLang gave up on a frozen executor |
+| [K379](K379-another-label-reverses-two-writes.md) | Fixed | An offload of another key could reverse two offloads of one key |
+| [K380](K380-lowest-id.md) | Open | The lowest signed 64-bit id is refused |
+| [K381](K381-second-upgrade.md) | Open | After going back to 0.5, the next upgrade empties nodes again |
+| [K382](K382-offloads-fail-at-a-join.md) | Open | Some offloads fail at each step of a join |
+| [K383](K383-new-ranks-need-etcd.md) | Open | New ranks and rebooted nodes need etcd for placed keys |
+| [K384](K384-plain-keys-fail-without-etcd.md) | Open | While etcd is down, plain keys fail and are not refused |
+| [K385](K385-pipeline-pause-spoils-blocks.md) | Fixed | Blocks that a pipeline spoils at a pause reach other replicas |
+| [K386](K386-silent-node-hides-new-map.md) | Fixed | A silent node hides a new map, and stored blocks are called `absent` |
+| [K387](K387-odd-arguments.md) | Fixed | Some odd arguments get an obscure error, or none |
+| [K388](K388-update-missed-by-a-match.md) | Fixed | A request hits vLLM's own blocks of the old weights, just after an update in the workers |
+| [K389](K389-secret-and-other-servers.md) | Open | The secret does not cover Valkey or etcd |

@@ -53,3 +53,15 @@ def test_a_node_in_a_session_of_its_own_ends_if_its_parent_ended_before_it_began
     finally:
         with suppress(psutil.NoSuchProcess):
             orphan.kill()
+
+
+@pytest.mark.xfail(reason="K377", strict=False, raises=Violation)
+@pytest.mark.parametrize("seed", [405172, 429434])
+def test_an_offload_that_no_fault_touches_succeeds_behind_its_rivals(seed):
+    simulate(seed)
+
+
+@pytest.mark.xfail(reason="K380", strict=True, raises=ValueError)
+def test_the_lowest_signed_64_bit_id_is_taken(cluster):
+    (rank,) = cluster.replica(ranks=1).ranks
+    assert rank.lookup(-(2**63), [b"key"]).accepted

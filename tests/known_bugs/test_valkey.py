@@ -1,5 +1,6 @@
 """Open bugs with Valkey as the store. The README describes each."""
 
+import contextlib
 import json
 import re
 import time
@@ -8,7 +9,7 @@ import pytest
 from cluster import eventually
 from proxy import Proxy
 
-from kvpact import Reason, codes
+from kvpact import Reason, ReplicaError, codes
 from kvpact.timing import RECOVERY_S, TERM_S
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey.conftest import binary, start, version  # noqa: F401
@@ -236,3 +237,11 @@ def test_one_dead_server_of_two_does_not_stop_the_other(cluster, start):
     dead.kill()
     eventually(lambda: b"cluster_state:fail" in kept.ask("CLUSTER", "INFO"))
     assert any(replica.run("lookup", KEYS).ok)
+
+
+@open_bug("K389")
+def test_a_rank_with_a_secret_stores_nothing_on_a_server_that_proves_nothing(cluster, start):
+    (rank,) = cluster.replica(ranks=1, store=start().url, secret="secret" * 4, ready=False).ranks
+    with contextlib.suppress(TimeoutError, ReplicaError):
+        rank.wait_ready(timeout_s=5)
+    assert not any(rank.offload(None, [b"key"], [0]).result(10).ok)

@@ -1,0 +1,12 @@
+# K377: In rare seeds, an offload that no fault touches fails behind its rivals
+
+**Open.** Found by the simulation. No fix has been tried.
+
+**How it shows.** Of 30,000 seeds from 400,000 at a01c66e, seeds 418818, 424545 and 429434 failed an offload as
+`rival_write`, and 405172 as `peer_late`. Seeds 405172 and 429434 still fail at 560dc57.
+
+**Cause, as far as it is known.** Only seed 429434 was read. The offload waits for a healthy rival's complete write,
+and gives up once that has stood still for 1.3 s. The rival seems to wait, for another of its keys, on a write whose
+rank has died. The check excuses such chains only where it sees the middle write as complete. It was not widened.
+
+**Test.** `tests/known_bugs/test_by_design.py`, expected to fail.
