@@ -310,3 +310,5 @@ The ids have gaps.
 | [K387](K387-odd-arguments.md) | Fixed | Some odd arguments get an obscure error, or none |
 | [K388](K388-update-missed-by-a-match.md) | Fixed | A request hits vLLM's own blocks of the old weights, just after an update in the workers |
 | [K389](K389-secret-and-other-servers.md) | Open | The secret does not cover Valkey or etcd |
+| [K390](K390-old-replicas-wait-for-a-term.md) | Open | On a lone Valkey server, a new replica can stop the plain offloads of 0.6 for 12 s |
+| [K391](K391-cluster-without-config.md) | Fixed | An ACL user could not open a Valkey cluster that has no `CONFIG` |

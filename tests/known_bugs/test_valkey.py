@@ -245,3 +245,18 @@ def test_a_rank_with_a_secret_stores_nothing_on_a_server_that_proves_nothing(clu
     with contextlib.suppress(TimeoutError, ReplicaError):
         rank.wait_ready(timeout_s=5)
     assert not any(rank.offload(None, [b"key"], [0]).result(10).ok)
+
+
+@open_bug("K390")
+def test_a_replica_of_0_6_behind_a_proxy_goes_on_when_a_fixed_address_upgrades(cluster, start):
+    (server,) = store = start()
+    old = load(server, "0.6")
+
+    def wait_for_plain_keys_ms(newcomer_s):
+        now_ms, lengths = int(time.time() * 1000), (int(TERM_S * 1000), newcomer_s * 1000)
+        return server.ask("FCALL", old, 0, "dialled", now_ms, "1", *lengths)[0]
+
+    if wait_for_plain_keys_ms(0):
+        pytest.fail("the scene could not be set")
+    cluster.replica(ranks=1, store=f"{store.url}?fixed-address")
+    assert not wait_for_plain_keys_ms(12)

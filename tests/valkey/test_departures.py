@@ -59,6 +59,13 @@ def test_an_acl_user_that_may_change_settings_keeps_that_server_a_primary(cluste
     eventually(lambda: finds(replica), 10)
 
 
+def test_an_acl_user_can_use_a_cluster_that_has_no_config_command(cluster, start):
+    store = start(3, "--rename-command", "CONFIG", "HIDDEN")
+    for server in store:
+        server.ask("ACL", "SETUSER", "ranks", "on", ">word", "~*", "+@all")
+    assert stores(cluster.replica(ranks=1, store=f"valkey://ranks:word@{store[0].address}"))
+
+
 @pytest.mark.parametrize("no_failover", ["no", "yes"])
 def test_a_server_that_is_removed_before_any_replica_has_looked_hands_its_blocks_on(
     cluster, start, no_failover

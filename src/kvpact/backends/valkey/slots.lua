@@ -69,7 +69,8 @@ end
 -- Answers 1 if the user may change the server's settings. Trying it would fill the log of denials.
 function requests.may_configure()
   local may = redis.acl_check_cmd
-  return may('CONFIG', 'GET', 'name') and may('CONFIG', 'SET', 'name', 'value') and 1 or 0
+  local exists, may_read = pcall(may, 'CONFIG', 'GET', 'name') -- a renamed command raises
+  return exists and may_read and may('CONFIG', 'SET', 'name', 'value') and 1 or 0
 end
 
 local function count_each(used, commands)
