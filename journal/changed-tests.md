@@ -112,3 +112,11 @@ Its author's own change, a second case in K124's open test, had no second reader
 | `kvpact check` | Evictions count by block, and one rank's fault holds no verdict up | Stricter. The cases that were excused must now be flagged |
 | The simulation | A branch for an operation that is gone; a planted bug follows its line | As strict. Its faults only grew |
 | A plugin's files, SGLang's flush, Valkey's upgrade and model, and the marks of fixed bugs | More cases, or no longer allowed to fail | Stricter |
+
+## After that review
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_verdict_that_was_lost_in_a_socket...` | It holds the link once a slice has come, not once a write is staged | It failed once on a busy machine, with nothing stored. A write is staged before its slice is read, so the hold could catch the slices and not the verdict. Its checks are the same. No second reader |
+| `kvpact check`: a restarted rank | It counts as out while another's fault lasts | A reviewer asked for it. Narrower than 0.6's excuse |
+| K124's, `test_shelf.py`, `greedy`, `test_keys_of_several_maps.py` | More cases, or another argument | Read by an independent test: as strict or stricter |

@@ -8,3 +8,5 @@
 although it answers.
 
 **Test.** `tests/simulated/test_starved.py`, expected to fail.
+
+Seed 404639 at a01c66e and seed 99306 at 560dc57 fail the same check in `starved`. They were not traced.

@@ -16,3 +16,6 @@ also dropped every leaver that had no range left, and moved the newest ranges fi
 
 **What is left.** A newcomer has no other ranges, so those that it passes on lose their uncopied blocks. That test is
 marked as expected to fail.
+
+An independent test of the fix lost about 200 of 600 blocks when a node returned during a join and a drain together,
+and the drain exited 0. Release 0.6 lost 331. An urgent step does not wait for the copies.

@@ -14,3 +14,7 @@ as a newcomer does, while links by other addresses go on writing. If it comes ba
 
 **Cost.** Where replicas use both kinds of address, plain keys go when those that use the name return after 10.8 s.
 A replica of 0.6 does not say that its address is the server's own. So it keeps a term going as before, and shares the wait.
+
+A further cost: a replica that reaches the server by a name, and is away for 13 s, drops the plain keys of replicas
+that used its own address throughout. The README has that under K15. See also
+[K390](K390-old-replicas-wait-for-a-term.md).

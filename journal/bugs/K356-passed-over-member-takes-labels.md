@@ -12,3 +12,7 @@ first, and was told afterwards.
 **Test.** `tests/valkey/test_departures.py`.
 
 **Cost.** One call in such a handover.
+
+**Still open.** An independent test of the fix lost all moved blocks in 2 of 13 runs. A rank draws its ticket again
+only if its own check emptied the server, so a second rank keeps the void one. Drawing again whenever the server was
+displaced should mend it. No fix has been tried, and it has no test of its own.

@@ -14,3 +14,7 @@ The target likewise lost the slots that it gained just after the swap had read i
 **Test.** `tests/valkey/test_upgrade.py`.
 
 **Cost.** The swap's answer holds a line for each slot.
+
+**Still open.** An independent test of the fix lost pieces of 200 slots in 4 of 19 upgrades during a reshard. The
+swap voids a ticket that an old replica has drawn, and the source then yields its labels to that ticket. No fix has
+been tried, and it has no test of its own.

@@ -284,9 +284,9 @@ The ids have gaps.
 | [K351](K351-outage-during-a-handover.md) | Fixed | An outage of etcd just after a drain's map lost the moved blocks |
 | [K352](K352-retire-ends-a-handover.md) | Fixed | A retirement during a drain ended the handover |
 | [K355](K355-standby-skips-its-wait.md) | Fixed | A lone Valkey server in use at its own address served or caused replaced writes behind a proxy |
-| [K356](K356-passed-over-member-takes-labels.md) | Fixed | A Valkey member that had been passed over lost the blocks of a later reshard |
+| [K356](K356-passed-over-member-takes-labels.md) | Open | A Valkey member that had been passed over lost the blocks of a later reshard |
 | [K357](K357-nofailover-hides-a-member.md) | Fixed | With `cluster-replica-no-failover yes`, a scale-in lost the moved blocks |
-| [K358](K358-upgrade-in-a-reshard.md) | Fixed | An upgrade during a reshard lost most blocks of the source server |
+| [K358](K358-upgrade-in-a-reshard.md) | Open | An upgrade during a reshard lost most blocks of the source server |
 | [K359](K359-failed-member-at-an-upgrade.md) | Open | A Valkey member that is marked as failed during an upgrade is emptied on its return |
 | [K360](K360-late-requests-pass-for-a-snapshot.md) | Fixed | Two pauses of ranks passed for a snapshot, and stored plain keys were dropped |
 | [K365](K365-cancel-comes-too-late.md) | Open | A Valkey migration that was cancelled too late lost stored blocks |
@@ -312,3 +312,5 @@ The ids have gaps.
 | [K389](K389-secret-and-other-servers.md) | Open | The secret does not cover Valkey or etcd |
 | [K390](K390-old-replicas-wait-for-a-term.md) | Open | On a lone Valkey server, a new replica can stop the plain offloads of 0.6 for 12 s |
 | [K391](K391-cluster-without-config.md) | Fixed | An ACL user could not open a Valkey cluster that has no `CONFIG` |
+| [K392](K392-restart-just-before-an-upgrade.md) | Open | A Valkey server that restarted just after a link opened is emptied at the upgrade |
+| [K393](K393-late-completion-in-one-seed.md) | Open | In one simulated seed, a completion takes over 2 s |
