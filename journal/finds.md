@@ -134,7 +134,7 @@ flagged, the eight seeds of `short_return_stale` passed, and `short_return`, whi
 | valkey/k3_replaced_write | K3 | 0 | 0 |  |
 | valkey/k6_retirement_forgotten | K6 | 0 | 0 |  |
 | valkey/late_duplicate | K110 | 0 | 0 |  |
-| valkey/many_retirements | K152 | 2 | 2 | It times a command that is no longer sent. Without that, and with more time: 0 at a01c66e. Another run at 560dc57 failed its set-up under load |
+| valkey/many_retirements | K152 | 2 | 2 | It times a command that is no longer sent. Without that, and with more time: 0 at a01c66e, 0 at 560dc57. Another run at 560dc57 failed its set-up under load |
 | valkey/migration_log | K153 | 0 | 1 | Under load. Again with a higher priority: 0 |
 | valkey/mixed_releases_split | K134 | 0 | 0 |  |
 | valkey/mixed_releases_stale | K111 | 0 | 0 |  |
