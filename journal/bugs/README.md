@@ -313,4 +313,4 @@ The ids have gaps.
 | [K390](K390-old-replicas-wait-for-a-term.md) | Open | On a lone Valkey server, a new replica can stop the plain offloads of 0.6 for 12 s |
 | [K391](K391-cluster-without-config.md) | Fixed | An ACL user could not open a Valkey cluster that has no `CONFIG` |
 | [K392](K392-restart-just-before-an-upgrade.md) | Open | A Valkey server that restarted just after a link opened is emptied at the upgrade |
-| [K393](K393-late-completion-in-one-seed.md) | Open | In one simulated seed, a completion takes over 2 s |
+| [K393](K393-late-completion-in-one-seed.md) | Open | In rare simulated seeds, a completion takes over 2 s |
