@@ -117,6 +117,6 @@ Its author's own change, a second case in K124's open test, had no second reader
 
 | Test | Change | Verdict |
 |---|---|---|
-| `a_verdict_that_was_lost_in_a_socket...` | It holds the link once a slice has come, not once a write is staged | It failed once on a busy machine, with nothing stored. A write is staged before its slice is read, so the hold could catch the slices and not the verdict. Its checks are the same. No second reader |
+| `a_verdict_that_was_lost_in_a_socket...` | None | It failed once on a busy machine, with nothing stored. A write is staged before its slice is read, so its hold may catch the slices and not the verdict. Waiting for `slices_in` passed 18 of 18, but had no second reader, and was taken back |
 | `kvpact check`: a restarted rank | It counts as out while another's fault lasts | A reviewer asked for it. Narrower than 0.6's excuse |
 | K124's, `test_shelf.py`, `greedy`, `test_keys_of_several_maps.py` | More cases, or another argument | Read by an independent test: as strict or stricter |

@@ -38,7 +38,7 @@ def test_a_verdict_that_was_lost_in_a_socket_is_sent_again(cluster):
     replica = cluster.replica(ranks=1, slots=len(KEYS), store=f"{proxy.address},{slow.address}")
     slow.pause()  # which holds the verdict back for a timeout
     offloads = replica.submit("offload", KEYS, SLOTS)
-    eventually(lambda: healthy.stats().slices_in)  # a write is staged before its slice has come
+    eventually(lambda: healthy.stats().staged_writes)
     proxy.hold(UP)
     stored = list(agreed(offloads).ok)
     eventually(lambda: proxy.held_bytes)
