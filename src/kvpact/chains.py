@@ -140,6 +140,7 @@ class Plan(Struct, array_like=True, gc=False):
     pieces: list[Piece]  # they cover every block of the chain, in order
     tail: Tail
     miss: int  # the code that says why the first block after the hits was not found
+    stamps: bytes = b""  # array("Q"): the write of each hit
 
 
 def deal(start: int, stop: int, width: int) -> list[tuple[int, int, int]]:

@@ -88,6 +88,7 @@ class Task(Struct, eq=False, gc=False):
     map_ids: bytes = b""  # that its keys name: one, or one a stretch. Empty for the executor's own
     operation: tuple[int, int, int] = (0, 0, 0)  # an offload's epoch, series and id
     successors: bytes = b""  # for a walk
+    wanted: Sequence[int] = ()  # of a read: the one write that will do for each block, or 0 for any
     map_version: int = 0  # for a purge: of the map whose nodes are all told
 
     # The rest belongs to `executor.transfer`.

@@ -39,6 +39,7 @@ class Submit(RingRecord, tag=0):
     visit: int = 0  # that a match's keys will carry, so it must be the same on all ranks
     deadline_ns: int = 0  # on the scheduler's clock; 0 for none
     map_ids: bytes = b""  # that placed keys name
+    wanted: bytes = b""  # array("Q"): each exact key's stamp, or 0. Empty if no key is exact
 
 
 class Refused(RingRecord, tag=1):
@@ -70,6 +71,7 @@ class Done(RingRecord, tag=10):
     handle: int
     codes: bytes  # one a block, or one negative code for all
     plan: Plan | None = None  # of a match, which then has one positive code
+    stamps: bytes = b""  # array("Q"): the agreed write of each block whose code is positive
 
 
 class Named(RingRecord, tag=11):

@@ -6,6 +6,7 @@ from msgspec import Meta, Struct, msgpack
 
 from kvpact.identity import ID_BYTES
 from kvpact.layout_parts import MAX_PACKED_BYTES
+from kvpact.revocations import ENTRY, PAGE_ENTRIES
 from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
 from kvpact.wire.stamps import PASSES
 
@@ -43,6 +44,7 @@ Address = Annotated[str, Meta(max_length=300)]
 Age = Annotated[float, Meta(ge=0, le=1e12)]  # seconds; no two machines' clocks are compared
 Time = Annotated[float, Meta(ge=-1e12, le=1e12)]  # seconds
 RetiredPage = Annotated[bytes, Meta(max_length=RETIRED_A_PAGE * ID_BYTES)]
+LogEntries = Annotated[bytes, Meta(max_length=PAGE_ENTRIES * ENTRY.size)]
 
 
 class Plain(Struct, array_like=True, gc=False):
@@ -138,6 +140,7 @@ class Put(Tagged, tag=0):
     blocks: Blocks
     if_absent: bool = False
     start: int = 0  # among the slices that were asked for; the answer repeats it
+    stamps: Stamps = b""  # only for copies, which keep those of their originals
 
 
 class Ask(Tagged, tag=22):
@@ -203,6 +206,7 @@ class Lookup(Tagged, tag=26):
     tenure: Tenure
     blocks: Blocks
     patient: bool  # wait a little for the verdict on a write that hides a block
+    wanted: Stamps = b""  # as in `Get`. The answer has stamps
 
 
 class Get(Tagged, tag=2):
@@ -217,6 +221,7 @@ class Get(Tagged, tag=2):
     patient: bool
     counts: bool = False  # one rank of a replica sets this, and its reload counts as a use
     awaited_bytes: int = 0  # of the link's earlier gets
+    wanted: Stamps = b""  # for each block the one write that will do, or 0 for any
 
 
 class Settle(Tagged, tag=3):
@@ -272,6 +277,29 @@ class Retire(Tagged, tag=7):
     generation: Id
 
 
+class Revoke(Tagged, tag=34):
+    """Adds to the log of the link's store. The answer comes once the entries are saved and in
+    force. It has a code only if the node could not take them."""
+
+    id: int
+    entries: LogEntries
+
+
+class AskLog(Tagged, tag=35):
+    """For the log of the link's store. The answer is a `LogPage`."""
+
+    id: int
+    known_sum: Id  # of the caller's copy
+    skip: Annotated[int, Meta(ge=0, le=1 << 32)] = 0
+
+
+class LogPage(Tagged, tag=36):
+    id: int
+    sum: Id
+    total: int
+    entries: LogEntries  # those after `skip`, unless the sums are equal
+
+
 class AskStats(Tagged, tag=8):
     id: int
 
@@ -319,6 +347,8 @@ class Reach(Tagged, tag=13):
     hot: bool = False  # they are read again and again, and this walker may copy them
     capacity_blocks: int = 0  # of the sizes that the node holds; 0 if it cannot tell
     copy_pass: Annotated[int, Meta(ge=0, lt=PASSES)] = 0  # 0 while it takes no copies
+    stamps: Stamps = b""  # of the HELD blocks only, in order
+    map_version: int = 0  # the node's
 
 
 class Working(Tagged, tag=14):
@@ -480,6 +510,7 @@ class Answer(Tagged, tag=10):
     rival_still_s: float = 1e12  # of a claim: since a rival that it waits for got any further
     rival_long_s: float | None = None  # likewise, since one had a long transfer under way
     state: State | None = None
+    map_version: int = 0  # the node's
 
 
 class NodeStats(Struct, tag=11, array_like=True):
@@ -538,4 +569,5 @@ ListRequest = AskState | Retired | Seen | Displaced
 NodeRequest = (
     Ping | Echo | Clocks | Identify | Retire | AskStats | AskIdentities | AskMap | AskCopies
 )
-Request = BlockRequest | ListRequest | NodeRequest
+LogRequest = Revoke | AskLog
+Request = BlockRequest | ListRequest | NodeRequest | LogRequest
