@@ -12,7 +12,7 @@ from kvpact.harness.cluster import local_store
 from kvpact.sizes import parse_size
 
 TIMEOUT_S = 60
-WAYS = ("plain", "if_absent", "placed")
+WAYS = ("plain", "placed")
 
 
 def open_replica(stack, store, args):
@@ -51,7 +51,7 @@ def race(replicas, way, blocks):
         for replica in replicas
     ]
     racing = [
-        [e.offload(op_id, own, range(blocks), if_absent=way != "plain") for e in replica]
+        [e.offload(op_id, own, range(blocks), if_absent=True) for e in replica]
         for replica, own in zip(replicas, keys, strict=True)
     ]
     return [verdict for submissions in racing for verdict in finish(submissions).verdicts]

@@ -14,6 +14,7 @@ import os
 import signal
 import time
 from collections import Counter
+from functools import partial
 from statistics import median, quantiles
 
 import psutil
@@ -84,6 +85,7 @@ def killed(executor, barrier, seconds):
 def spinning(executor, barrier, seconds):
     """One block an operation. Between calls the scheduler holds the GIL and never sleeps."""
     pool, free, submits_s, polls_s = executor.pool, list(range(SLOTS)), [], []
+    offload = partial(executor.offload, if_absent=True)
     counts = dict.fromkeys(("offloads", "reloads", "stored", "hit", "refused", "wrong"), 0)
     start_s = time.monotonic()
     while (now_s := time.monotonic() - start_s) < seconds or len(free) < SLOTS:
@@ -95,7 +97,7 @@ def spinning(executor, barrier, seconds):
         if not free:  # the system is behind, which the counts will show
             continue
         if now_s < seconds and counts["offloads"] < now_s * OFFLOADS_PER_S:
-            kind, call, block = "offloads", executor.offload, counts["offloads"]
+            kind, call, block = "offloads", offload, counts["offloads"]
         elif now_s < seconds and counts["reloads"] < (now_s - 0.5) * RELOADS_PER_S:
             kind, call = "reloads", executor.reload
             block = counts["reloads"] * OFFLOADS_PER_S // RELOADS_PER_S
@@ -146,13 +148,14 @@ def longest(executor, barrier, seconds):
 
 def idle(executor, barrier, seconds):
     waits_s, failures = {"offload": [], "reload": []}, 0
+    calls = {"offload": partial(executor.offload, if_absent=True), "reload": executor.reload}
     start_s = time.monotonic() // 0.5 * 0.5 + 1
     for op_id in range(400):
         for turn, kind in enumerate(waits_s):
             due_s = start_s + (2 * op_id + turn) * 0.005
             while time.monotonic() < due_s:
                 pass
-            failures += not getattr(executor, kind)(op_id, [b"%d" % op_id], [0]).result().ok[0]
+            failures += not calls[kind](op_id, [b"%d" % op_id], [0]).result().ok[0]
             waits_s[kind].append(time.monotonic() - due_s)
     process = psutil.Process(executor.stats().executor_pid)
     before_s = sum(process.cpu_times()[:2])

@@ -6,7 +6,8 @@ import itertools
 import random
 import time
 
-from kvpact import Executor, HostPool, Namespace
+from kvpact import Executor, HostPool, Namespace, Verdict
+from kvpact.chains import is_placed
 from kvpact.harness.cluster import Context, LocalStore, Node, reserve_port
 
 NAMESPACE = Namespace(model="test-model", dtype="bfloat16")
@@ -39,6 +40,11 @@ class StoreNode(Node):
         self.start()
 
 
+class _OfNewKeys(list):
+    """Submissions of an offload that must not end as `hit`. That would move no bytes, and a test
+    which meant to write would pass without having tested anything."""
+
+
 class Replica:
     def __init__(self, addresses, slots, slice_bytes, **options):
         self.addresses = addresses
@@ -68,8 +74,16 @@ class Replica:
         )
 
     def submit(self, kind, *arguments, **options):
-        op_id = next(self.ids)
-        return [getattr(e, kind)(op_id, *arguments, **options) for e in self.ranks]
+        """An offload of plain keys that does not name `if_absent` claims that they are new."""
+        op_id, submissions = next(self.ids), []
+        if (
+            kind == "offload"
+            and "if_absent" not in options
+            and not any(map(is_placed, arguments[0]))
+        ):
+            options, submissions = options | {"if_absent": True}, _OfNewKeys()
+        submissions += [getattr(e, kind)(op_id, *arguments, **options) for e in self.ranks]
+        return submissions
 
     def run(self, kind, *arguments, **options):
         """The operation's completion on rank 0, checked to be every rank's verdict."""
@@ -83,6 +97,8 @@ class Replica:
 def agreed(submissions, timeout_s=20):
     completions = [submission.result(timeout_s) for submission in submissions]
     assert len({completion.verdicts for completion in completions}) == 1, completions
+    if isinstance(submissions, _OfNewKeys):
+        assert Verdict.HIT not in completions[0].verdicts, "use new keys, or pass if_absent=True"
     return completions[0]
 
 

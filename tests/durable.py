@@ -1,19 +1,21 @@
 """Nodes with a data directory, for tests."""
 
 import os
+from pathlib import Path
 
 from kvpact.identity import digest
-from kvpact.store import seats
+
+FOLDER = Path("/dev/shm")
 
 
 def witness_of(address):
     host, port = address.split(":")
-    return seats.FOLDER / f"kvpact-witness-{port}-{host}"
+    return FOLDER / f"kvpact-witness-{port}-{host}"
 
 
 def retired_copy_of(address):
     host, port = address.split(":")
-    return seats.FOLDER / f"kvpact-retired-{port}-{host}"
+    return FOLDER / f"kvpact-retired-{port}-{host}"
 
 
 def durable_node(cluster, data, capacity="1MiB", **options):
@@ -26,7 +28,7 @@ def files_of(address):
     """Those in /dev/shm, of all its seats."""
     host, port = address.split(":")
     endings = ("", "[+@]*")
-    return [p for end in endings for p in seats.FOLDER.glob(f"kvpact-*-{port}-{host}{end}")]
+    return [p for end in endings for p in FOLDER.glob(f"kvpact-*-{port}-{host}{end}")]
 
 
 def remove_files_of(address):

@@ -38,17 +38,18 @@ def test_a_reload_of_1500_blocks(cluster):
     assert all(replica.holds(1499 - i, i) for i in range(1500))
 
 
-def test_an_offload_replaces_the_earlier_write_unless_if_absent(cluster):
+def test_a_stored_block_never_changes(cluster):
     replica = cluster.replica()
-    for label in ("old", "new"):
-        replica.fill(0, label)
-        assert replica.run("offload", [b"a"], [0]).verdicts == (STORED,)
+    replica.fill(0, "first")
+    assert replica.run("offload", [b"a"], [0]).verdicts == (STORED,)
     replica.fill(0, "unwanted")
+    with pytest.raises(ValueError, match="if_absent=True"):
+        replica.submit("offload", [b"a"], [0], if_absent=False)
     sent = cluster.nodes[0].stats().slices_in
     assert replica.run("offload", [b"a", b"b"], [0, 0], if_absent=True).verdicts == (HIT, STORED)
     assert cluster.nodes[0].stats().slices_in == sent + 3
     assert all(replica.run("reload", [b"a", b"b"], [1, 2]).ok)
-    assert replica.holds(1, "new") and replica.holds(2, "unwanted")
+    assert replica.holds(1, "first") and replica.holds(2, "unwanted")
 
 
 def test_a_full_store_evicts_whole_blocks(cluster):
@@ -68,9 +69,10 @@ def test_a_full_store_evicts_whole_blocks(cluster):
 def test_calls_without_ids_pair_by_their_names(cluster):
     replica = cluster.replica()
     replica.fill(0, "x")
-    first = [e.offload(None, [b"a"], [0], label=0) for e in replica.ranks[:2]]
-    second = [e.offload(None, [b"b"], [0], label=0) for e in replica.ranks]
-    first.append(replica.ranks[2].offload(None, [b"a"], [0], label=0))
+    named = {"label": 0, "if_absent": True}
+    first = [e.offload(None, [b"a"], [0], **named) for e in replica.ranks[:2]]
+    second = [e.offload(None, [b"b"], [0], **named) for e in replica.ranks]
+    first.append(replica.ranks[2].offload(None, [b"a"], [0], **named))
     assert {s.result(10).verdicts for s in first + second} == {(STORED,)}
     assert {
         s.result(10).verdicts for s in [e.reload(None, [b"a"], [1], label=0) for e in replica.ranks]

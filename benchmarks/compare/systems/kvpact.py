@@ -75,8 +75,10 @@ class PlainClient:
         self._executor.close()
 
     def _move(self, operation: Operation, keys: list[bytes]) -> bool:
-        call = self._executor.offload if operation.kind == OFFLOAD else self._executor.reload
-        return call(operation.index, keys, operation.slots).accepted
+        arguments = operation.index, keys, operation.slots
+        if operation.kind == OFFLOAD:
+            return self._executor.offload(*arguments, if_absent=True).accepted
+        return self._executor.reload(*arguments).accepted
 
 
 class MatchingClient(PlainClient):

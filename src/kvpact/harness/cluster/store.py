@@ -62,7 +62,7 @@ class LocalStore(contextlib.ExitStack):
             join = ["--join", self.etcd.url] if self.etcd and "--join" not in flags else []
             node = Node(address, capacity, *flags, *join, context=self.context)
         self.nodes.append(node)
-        self.callback(node.discard)
+        self.callback(node.kill)
         return node
 
     def start(self) -> None:

@@ -188,7 +188,7 @@ class Driver:
         self._release(operation.kind, operation.slots)
 
     def _call(self, operation: Operation, computed_under: str | None = None) -> Submission:
-        executor, slots, if_absent = self._executor, operation.slots, self._plan.if_absent
+        executor, slots = self._executor, operation.slots
         op_id = operation.op_id if self._has_id(operation.kind) else None
         label = operation.op_id if op_id is None else None  # the request and its part
         keys = operation.keys or list(map(block_hash, operation.blocks))
@@ -198,7 +198,7 @@ class Driver:
         self._meter.start()
         if operation.kind == t.OFFLOAD:
             submission = executor.offload(
-                op_id, keys, slots, if_absent=if_absent, generation=computed_under, label=label
+                op_id, keys, slots, if_absent=True, generation=computed_under, label=label
             )
         elif operation.kind == t.RELOAD:
             submission = executor.reload(op_id, keys, slots, **reading)
