@@ -24,22 +24,27 @@ from kvpact.backends.serials import Serials
 from kvpact.chains import Groups
 from kvpact.identity import ID_BYTES, split_ids
 from kvpact.memory import Region
+from kvpact.sizes import MAX_KEYS
 from kvpact.timing import QUIET_S, STILL_S
 from kvpact.wire.links import Network
-from kvpact.wire.store_messages import Identify, Offload, Part, Reach
+from kvpact.wire.stamps import first_stamp, stamps_from
+from kvpact.wire.store_messages import Identify, LogPage, Offload, Part, Reach
 from kvpact.wire.transfer import Payload, pack_spans
 
 NOTES_BYTES = 64 << 10
 
 T = TypeVar("T")
 
+_NUMBERS = array("Q", range(MAX_KEYS))  # a stretch is copied in one step, unlike one of a range
+
 
 class Step(IntEnum):
-    """What a batch asks of its node. Each comment gives the answers that are not negative."""
+    """What a batch asks of its node. Each comment gives the answers that are not negative. A HIT
+    always comes with the stamp of its write."""
 
-    CLAIM = auto()  # HIT with the write's stamp, STAGED to send the slice, RIVAL_WRITE to ask again
-    PUT = auto()  # STAGED; for the last slice STORED, or HIT if an `if_absent` rival was first
-    GET = auto()  # HIT with the write's stamp, once the slice is in its slot and its checksum good
+    CLAIM = auto()  # HIT, STAGED to send the slice, RIVAL_WRITE to ask again
+    PUT = auto()  # STAGED; for the last slice STORED, or HIT if a rival was first
+    GET = auto()  # HIT, once the slice is in its slot and its checksum good
     LOOKUP = auto()  # HIT
     OFFER = auto()  # a claim that brings its slices: as CLAIM, but STAGED and STORED as for PUT
     WALK = auto()  # a Reach for all the task's blocks
@@ -88,7 +93,9 @@ class Task(Struct, eq=False, gc=False):
     map_ids: bytes = b""  # that its keys name: one, or one a stretch. Empty for the executor's own
     operation: tuple[int, int, int] = (0, 0, 0)  # an offload's epoch, series and id
     successors: bytes = b""  # for a walk
-    wanted: Sequence[int] = ()  # of a read: the one write that will do for each block, or 0 for any
+    # Empty, or a stamp for each block. A read wants that one write, or with 0 any. An offload
+    # makes a copy of that write, which keeps the stamp.
+    wanted: Sequence[int] = ()
     map_version: int = 0  # for a purge: of the map whose nodes are all told
 
     # The rest belongs to `executor.transfer`.
@@ -179,6 +186,16 @@ def put_at(
             target[position] = value
 
 
+def own_stamps(task: Task, positions: Sequence[int]) -> "array[int]":
+    """Of the writes that an offload makes at these positions."""
+    assert task.offload
+    if not positions:
+        return array("Q")
+    if task.wanted:
+        return array("Q", pick(task.wanted, positions))
+    return stamps_from(first_stamp(task.offload.tag), pick(_NUMBERS, positions))
+
+
 def salts(
     task: Task, positions: Sequence[int], stamps: Sequence[int], first_stamp: int = 0
 ) -> "array[int]":
@@ -199,8 +216,8 @@ class Listener(Protocol):
     def finished(
         self, batch: Batch, block_codes: bytes, stamps: Sequence[int], start: int = 0
     ) -> None:
-        """A code for each of the batch's blocks, or for some from `start` on. CLAIM, OFFER and GET
-        also have a stamp for each."""
+        """A code for each of the batch's blocks, or for some from `start` on. If any is HIT there
+        is a stamp for each, and only those of the hits count."""
 
     def shed(self, batch: Batch, code: int) -> None:
         """The node will move none of its slices: OVERLOADED, or DEADLINE."""
@@ -250,6 +267,17 @@ class NodeClient(Protocol):
     def has_unsent(self) -> bool:
         """Whether the node's machine lacks some message that gets no answer."""
 
+    @property
+    def log_sum(self) -> bytes:
+        """`Log.sum` of the node's revocations when the link opened. Empty if it did not say."""
+
+    def read_log(self, known_sum: bytes, skip: int, done: Callable[[LogPage], None]) -> None:
+        """As `AskLog`. The node's entries must keep their order, and new ones come last."""
+
+    def revoke(self, entries: bytes, done: Callable[[], None]) -> None:
+        """As `Revoke`. They are in force for every batch that is sent after this call. `done` is
+        called once the node has saved them. If it cannot, the client fails."""
+
     def probe(self) -> None:
         """Open the links that are lacking, and make a round trip. It may be called again while one
         is under way, which a client can take as a reason to try a second path."""
@@ -263,8 +291,7 @@ class NodeClient(Protocol):
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         """Publish or abort an offload's writes, and call `done` once the node has. Any rank may
-        repeat it. For UNDECIDED, see `Abstain`.
-        PURGED is for all its blocks, and is not `done` while the store may have other nodes."""
+        repeat it. For UNDECIDED, see `Abstain`."""
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         """Keep these offloads' staged writes from expiring. `done` is told, for each, whether

@@ -7,6 +7,9 @@ hands out none, so that no node refills it which has yet to hear. `executor/tran
 sees to it that all hear within that time.
 """
 
+from array import array
+from collections.abc import Sequence
+
 from kvpact.identity import ID_BYTES
 
 EVERY_BLOCK = bytes(ID_BYTES)  # as the one id that a purge names
@@ -29,6 +32,13 @@ def first_stamp(tag: bytes) -> int:
     A copy's has its highest bit set, and then the pass, into which no position carries."""
     number = int.from_bytes(tag[:8])
     return (number | 1 << 63) & ~(1 << 39) if pass_of(tag) else number >> 2 | 1 << 62
+
+
+def stamps_from(first: int, positions: Sequence[int]) -> "array[int]":
+    """`first` plus each position. They are added as two long numbers, so there is no loop."""
+    firsts, offsets = array("Q", [first]) * len(positions), array("Q", positions)
+    total = int.from_bytes(firsts, "little") + int.from_bytes(offsets, "little")
+    return array("Q", total.to_bytes(8 * len(positions), "little"))
 
 
 def is_copy(stamp: int) -> bool:

@@ -116,6 +116,7 @@ class NodeGreeting(Plain):
 
     server: Id  # names its blocks: kept across a restart only if they are
     process: Id  # new at every start, which loses the staged writes
+    log_sum: bytes = b""  # of its log for the caller's store
 
 
 class Tagged(Plain, tag=True):
@@ -199,6 +200,7 @@ class Claim(Tagged, tag=1):
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
     patience_s: Age  # it waits for no rival for longer, nor for all this time if that stands still
     ticket: Ticket = TICKETS
+    stamps: Stamps = b""  # as in `Put`
 
 
 class Lookup(Tagged, tag=26):
