@@ -1,11 +1,10 @@
 """The promises that need a run's whole history: which write a hit may be, and when one may miss."""
 
 from collections import defaultdict
-from graphlib import CycleError, TopologicalSorter
 from math import inf
 
 from kvpact import Kind, Reason, Verdict
-from kvpact.chains import hash_of, is_placed
+from kvpact.chains import hash_of
 from simulation.checks import Violation, showing
 from simulation.excuses import Excuses
 from simulation.history import Write
@@ -26,7 +25,6 @@ class Audit:
 
     def run(self):
         self._check_hits_were_stored()
-        self._check_order()
         for operation in self._history.operations:
             if operation.first and operation.unanimous and _one_generation(operation):
                 with showing(operation):
@@ -45,31 +43,6 @@ class Audit:
                 detail = f"{reload} got {write} of another generation"
                 raise Violation("no old weights", detail, reload)
 
-    def _check_order(self):
-        """A block's writes must have one order, which agrees with time and with each replica's
-        own order, and in which no hit is earlier than a write reported before its reload."""
-        reloads = defaultdict(list)
-        for (reload, position), write in self._history.hits.items():
-            if not is_placed(key := reload.keys[position]):  # those are written once
-                reloads[_generation(reload), key].append((reload, write))
-        for (generation, key), hits in reloads.items():
-            known_s = {w: w.operation.first.ended_s for w in self._stored(generation, key)}
-            for reload, write in hits:
-                known_s[write] = min(known_s.get(write, inf), reload.first.ended_s)
-            if len(known_s) < 2:
-                continue
-            earlier = {w: [e for e in known_s if _precedes(e, known_s[e], w)] for w in known_s}
-            for reload, write in hits:
-                began_s = reload.joined_s
-                earlier[write] += [e for e in known_s if e != write and known_s[e] < began_s]
-            try:
-                TopologicalSorter(earlier).prepare()
-            except CycleError as error:
-                cycle = error.args[1]
-                readers = [reload.number for reload, write in hits if write in cycle]
-                detail = f"a replaced write of {key} was served: {cycle}, to one of {readers}"
-                raise Violation("one write", detail) from None
-
     def _check_answers(self, operation):
         done = operation.first.completion
         for key, verdict, reason in zip(operation.keys, done.verdicts, done.reasons, strict=True):
@@ -84,7 +57,7 @@ class Audit:
                 reason is Reason.ABSENT or self._undisturbed(operation)
             ):
                 self._check_may_be_gone(operation, key, reason)
-            elif verdict is Verdict.STORED and operation.if_absent and self._undisturbed(operation):
+            elif verdict is Verdict.STORED and self._undisturbed(operation):
                 self._check_may_be_gone(operation, key, "absent for an offload")
 
     def _check_present(self, operation, key):
@@ -195,14 +168,3 @@ def _generation(operation):
 def _one_generation(operation):
     calls = operation.calls.values()
     return len({(call.weights, call.generation) for call in calls}) == 1
-
-
-def _precedes(first, known_s, second):
-    one, other = first.operation, second.operation
-    # Once every rank has been replaced, the old ones are a replica of their own while they live.
-    ranks = {call.rank for call in one.calls.values()}
-    if one.number < other.number and any(call.rank in ranks for call in other.calls.values()):
-        return True
-    # A write is complete no sooner than the last rank sends its slice, if every rank sends one.
-    shared = other.replica.world.setup.ranks_a_shard > 1
-    return known_s < (other.began_s if shared else other.joined_s) and one is not other

@@ -24,7 +24,6 @@ from kvpact.client.generations import Generations
 from kvpact.client.names import UsedNames
 from kvpact.executor.matching.answers import Answers
 from kvpact.executor.matching.walk import Walk
-from kvpact.executor.operations.offload_order import OffloadOrder
 from kvpact.executor.replica.peers import Peers
 from kvpact.executor.replica.roll_call import RollCall
 from kvpact.executor.scheduler import SchedulerLink
@@ -34,7 +33,6 @@ from kvpact.executor.transfer.transfers import Transfers
 from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.records import Cancel, Inherited, Named
 from kvpact.store import eviction
-from kvpact.store.claims import Claims
 from kvpact.store.clients import Clients
 from kvpact.store.index import Index
 from kvpact.store.turns import Turns
@@ -145,16 +143,6 @@ def ids_repeat_across_epochs():
     return _wrap(SchedulerLink, "deliver", forget_epoch)
 
 
-def private_names_are_counted():
-    """Each rank names its private generation by the count of its own switches."""
-
-    def count(switch, generations, name, may_return=False):
-        generations.switches = getattr(generations, "switches", 0) + 1
-        switch(generations, name or f"private-{generations.switches}", may_return)
-
-    return _wrap(Generations, "switch", count)
-
-
 def current_name_is_accepted():
     return _disable(Generations, "check_fresh")
 
@@ -176,17 +164,6 @@ def submit_sleeps():
 
 
 # The way to the store.
-
-
-@contextmanager
-def offloads_overtake():
-    """An `if_absent` offload can then overwrite a later one of the same replica. Either safeguard
-    prevents that: the executor's order, and the node's second look at a claimed write."""
-    with (
-        patch.object(OffloadOrder, "enter", lambda *args: None),
-        patch.object(Claims, "objections", lambda c, s, blocks, now: [codes.STAGED] * len(blocks)),
-    ):
-        yield
 
 
 def long_offload_is_not_held():
@@ -312,8 +289,8 @@ def every_placed_reload_is_shed():
     )
 
 
-def every_if_absent_offload_fails():
-    return _failing(codes.RIVAL_WRITE, lambda _, submit: submit.if_absent)
+def every_offload_meets_a_rival():
+    return _failing(codes.RIVAL_WRITE, lambda call, _: call.kind is Kind.OFFLOAD)
 
 
 # The node.
@@ -329,13 +306,6 @@ def served_before_publish():
         return outcome
 
     return _wrap(Index, "staged", eager)
-
-
-def expiry_uncovers_old_write():
-    def abort(index, staging):
-        index.settle(staging.offload.tag, codes.whole(codes.CANCELLED))
-
-    return patch.object(Index, "_orphan", abort)
 
 
 def restart_forgets_writes_in_doubt():

@@ -39,8 +39,7 @@ class Conversations(Traffic):
     """Each rank goes from a match to the calls that follow it by itself, under one label."""
 
     def __init__(self, replica, chains, until_s):
-        super().__init__(replica, [], until_s)
-        self.rivals = []  # of other replicas, which may be asked for the same chain at once
+        super().__init__(replica, None, until_s)
         self._chains = chains
         self._labels = (f"request {number}" for number in count())
         self._split_share = self._clock.draw("split_share", (0, 0.2, 0.8))
@@ -62,8 +61,7 @@ class Conversations(Traffic):
         parts = {end: self._clock.chance(0.7) for end in ends}
         if answer:
             parts[len(chain + answer)] = False
-        op_id = None if self._clock.chance(self._without_id) else next(self._replica.ids)
-        match = self.new(Kind.MATCH, op_id, chain[:first], label=label)
+        match = self.new(Kind.MATCH, self.next_id(), chain[:first], label=label)
         match.chain = match.keys
         request = _Request(self, chain + answer, parts, rng.choice((0, 0, 0.02, 0.1)), label)
         self.spread(match, request.matched, slips=("skip", "cancel", "late"))
@@ -99,7 +97,7 @@ class _Request:
 
     def _follow(self, call, kind, keys, length=0, basis=None, pause_s=0, after=None):
         if (kind, keys) not in self._operations:
-            operation = self._source.new(kind, None, keys, kind is Kind.OFFLOAD, self._label)
+            operation = self._source.new(kind, None, keys, self._label)
             operation.chain, operation.basis = self._chain[:length], basis
             operation.match = call.operation
             self._operations[kind, keys] = operation

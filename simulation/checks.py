@@ -13,7 +13,7 @@ MAX_LOG_ENTRIES = 500
 MIN_CALLS_TO_JUDGE_WAITING = 10
 
 _POSSIBLE = {
-    Kind.OFFLOAD: {Verdict.STORED, Verdict.FAILED},
+    Kind.OFFLOAD: {Verdict.STORED, Verdict.HIT, Verdict.FAILED},
     Kind.RELOAD: {Verdict.HIT, Verdict.MISS},
     Kind.MATCH: {Verdict.HIT, Verdict.MISS},
     Kind.LOOKUP: {Verdict.HIT, Verdict.MISS},
@@ -83,11 +83,7 @@ class Checks:
             counts["undecided"] += 1
             self._check_undecided(call)
             return
-        if (
-            set(verdicts)
-            - _POSSIBLE[operation.kind]
-            - ({Verdict.HIT} if operation.if_absent else set())
-        ):
+        if set(verdicts) - _POSSIBLE[operation.kind]:
             self.fail("one outcome", f"{done} cannot end {operation}")
         first = operation.first = operation.first or call
         if verdicts != first.verdicts:

@@ -61,12 +61,13 @@ def _match_again(world, chains):
 
 
 def _fail_a_rival(world):
-    """A block is readable as soon as one rank has reported it, and a failed rewrite leaves it."""
+    """A block is readable as soon as one rank has reported it, and a failed rival leaves it."""
     rng = world.clock.rng
     writer = rng.choice(world.replicas)
     sharing = [writer] if writer.private else [r for r in world.replicas if not r.private]
     reader, rival = rng.choice(sharing), rng.choice(sharing)
     keys = world.fresh_keys(3)
+    world.run(rival, Kind.OFFLOAD, keys[:1], refuser=rng.choice(rival.ranks))
     offload = world.run(writer, Kind.OFFLOAD, keys)
     reload = world.run(reader, Kind.RELOAD, keys)
     world.finish(reload)

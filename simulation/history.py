@@ -32,7 +32,6 @@ class Operation:
     kind: Kind
     op_id: int | None
     keys: tuple[bytes, ...]
-    if_absent: bool = False
     label: int | str | None = None
     deadline_s: float | None = None
     # For a match, or an offload of its keys: the whole chain up to the last key, and the operation
@@ -71,7 +70,7 @@ class Operation:
         keys = b" ".join(map(_short, self.keys[:KEYS_SHOWN])).decode()
         if len(self.keys) > KEYS_SHOWN:
             keys += f" and {len(self.keys) - KEYS_SHOWN} more"
-        name = f"{self.kind}{' if absent' * self.if_absent} {self.op_id}"
+        name = f"{self.kind} {self.op_id}"
         name += f" within {self.deadline_s} s" * (self.deadline_s is not None)
         return f"operation {self.number} ({self.replica.name}: {name} of {keys})"
 
@@ -152,10 +151,10 @@ class History:
         self.calm_from_s = inf  # when all had healed, and was seen to work again
         self.evicting_hosts = set()  # nodes that have evicted a block
 
-    def new(self, replica, kind, op_id, keys, if_absent=False):
+    def new(self, replica, kind, op_id, keys):
         number = len(self.operations)
         label = number if op_id is None else None
-        operation = Operation(number, replica, kind, op_id, tuple(keys), if_absent, label)
+        operation = Operation(number, replica, kind, op_id, tuple(keys), label)
         self.operations.append(operation)
         return self.operations[-1]
 

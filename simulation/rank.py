@@ -25,13 +25,12 @@ class _Executor(Executor):
 
 class Replica:
     def __init__(self, world, name, private=False):
-        """With `private`, its ranks name no generation, and agree on private ones."""
+        """With `private`, its one rank names no generation."""
         self.world = world
         self.name = name
         self.size = world.setup.ranks
         self.private = private
         self.weights = 0  # the latest, which its ranks switch to one by one
-        self.unsettled = False  # a rank has restarted or switched since all opened
         self.ids = count(1)
         self.used_names = set()  # under which a call was made while all held the same weights
         self.knowers = defaultdict(dict)  # for each offload, when each executor had its verdict
@@ -149,15 +148,6 @@ class Rank:
         if self._calls_before_switch:
             self._catch_up()
 
-    def vouch(self):
-        """For when all ranks hold the same weights."""
-        self._world.history.counts["vouches"] += 1
-        self._block(self._switch, True)
-
-    def vouch_if_asked(self):
-        if self.up and "same_weights=True" in self.api.stats().obstacle:
-            self.vouch()
-
     def crash(self, down_s, silent=False):
         """With `silent` the machine goes, so no peer is told."""
         self._leave(down_s if silent else 0)
@@ -189,9 +179,8 @@ class Rank:
         self.calls = {}  # by submission
         self.rosters, self.in_epoch = [], False  # the epochs that its executors have been in
         self.slots = Slots(self._checks, setup.slots, setup.slice_sizes[self.shard], setup.split)
-        checkpoint = setup.checkpoint if replica.private else None
-        self._weights = 0 if checkpoint else self._latest_weights
-        self.names_held = {checkpoint or self._generation_name()}
+        self._weights = 0 if setup.from_checkpoint else self._latest_weights
+        self.names_held = {generation := self._name_of(self._weights)}
         self._blocked = self._poll_due = self._polling = False
         self._calls_before_switch = 0
         self._system = System(self, self._world.network, self._checks)
@@ -202,14 +191,14 @@ class Rank:
             ranks=replica.addresses,
             rank=self.index,
             namespace=NAMESPACE,
-            generation=checkpoint or self._generation_name(),
+            generation=generation,
             max_queued_blocks=setup.max_queued_blocks,
             secret=b"simulated",
             shard=self.shard,
         )
 
-    def _generation_name(self):
-        return None if self.replica.private else f"weights-{self._latest_weights}"
+    def _name_of(self, weights):
+        return None if self.replica.private else f"weights-{weights}"
 
     def _make(self, operation, slots, refuse, after):
         arguments, options = (operation.op_id, operation.keys, slots), {}
@@ -221,7 +210,7 @@ class Rank:
             size = self.slots.pool.slice_bytes
             for position, slot in enumerate(slots):
                 self.slots.write(slot, Write(operation, position).slice(self.shard, size))
-            options = {"if_absent": operation.if_absent, "generation": "other" if refuse else None}
+            options = {"if_absent": True, "generation": "other" if refuse else None}
         options |= {"label": operation.label, "deadline_s": operation.deadline_s}
         return self._at_once("submit", getattr(self.api, operation.kind), *arguments, **options)
 
@@ -278,17 +267,16 @@ class Rank:
 
     def _catch_up(self):
         self._calls_before_switch = 0
-        if self.up and (self.replica.private or self._weights != self._latest_weights):
-            self.replica.unsettled = True
+        if self.up and self._weights != self._latest_weights:
             self._block(self._switch)
 
-    def _switch(self, system, api, vouching=False):
+    def _switch(self, system, api):
         self._clock.note(self.name, "switches to weights", self._latest_weights)
         self._switches += 1
         for call in self.calls.values():
             call.cancelled = True
-        name = self._generation_name()
-        same_weights = name in self.names_held if name else vouching
+        name = self._name_of(self._latest_weights)
+        same_weights = bool(name) and name in self.names_held
         while system.alive:
             try:
                 completions = api.switch_generation(name, same_weights=same_weights)
@@ -316,7 +304,7 @@ class Rank:
                 self._clock.after(down_s, self._boot)
 
     def _leave(self, silent_s):
-        self.up, self.replica.unsettled = False, True
+        self.up = False
         self.slots.check_untouched()
         for call in self.calls.values():
             call.ended_s = self._clock.now

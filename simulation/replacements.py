@@ -7,7 +7,7 @@ from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import Faults
 from simulation.history import Fault
 from simulation.rank import Rank
-from simulation.workload import Traffic
+from simulation.workload import SharedKeys, Traffic
 from simulation.world import RECOVERY_BOUND_S, Setup, running
 
 
@@ -26,7 +26,7 @@ def replacements(clock, ranks):
         faults.disarm()
         world.wait_healthy()
         began_s, until_s = clock.now, clock.now + rng.uniform(5, 7)
-        traffic = Traffic(replica, [b"key%d" % i for i in range(3)], until_s)
+        traffic = Traffic(replica, SharedKeys(clock, 3), until_s)
         clock.run(clock.now + rng.uniform(0.1, 0.5))
         for _ in range(5):
             traffic.call()

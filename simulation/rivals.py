@@ -17,7 +17,7 @@ def stuck_replica(clock, ranks):
         world.wait_healthy()
         chain, placed = world.fresh_keys(rng.randint(1, 40)), clock.draw("placed", (True, False))
         keys = world.match(stuck, chain).first.completion.keys if placed else chain
-        offload = world.history.new(stuck, Kind.OFFLOAD, next(stuck.ids), keys, if_absent=True)
+        offload = world.history.new(stuck, Kind.OFFLOAD, next(stuck.ids), keys)
         lost = rng.sample(stuck.ranks, rng.randint((ranks + 1) // 2, ranks - 1))
         for rank in lost:  # they send their slices and vote yes, and then their machines go silent
             rank.submit(offload)
@@ -33,7 +33,7 @@ def stuck_replica(clock, ranks):
         def store():
             if placed:
                 return world.store_chain(well, chain)
-            return world.finish(world.run(well, Kind.OFFLOAD, chain, if_absent=True))
+            return world.finish(world.run(well, Kind.OFFLOAD, chain))
 
         if clock.chance(0.5):  # attempts that fail must not renew the stuck write's rights
             while clock.now < free_s - 2:
@@ -50,18 +50,17 @@ def stuck_replica(clock, ranks):
 
 
 def failed_rival(clock, ranks):
-    """Ranks share a shard, so one alone makes a rewrite complete. It or its executor dies at that
-    moment, however late the others are, and they fail the rewrite. The node must hear of that."""
+    """Ranks share a shard, so one alone makes a write complete. It or its executor dies at that
+    moment, however late the others are, and they fail the write. The node must hear of that."""
     rng, ranks = clock.rng, min(max(ranks, 3), 8)
     setup = Setup(ranks, replicas=2, nodes=clock.draw("nodes", (1, 2)), ranks_a_shard=ranks)
     with running(clock, setup) as world:
         (writer, reader), faults = world.replicas, Faults(world)
         faults.disarm()
         world.wait_healthy()
-        keys = world.fresh_keys(3)
-        world.store_plain(rng.choice(world.replicas), keys)
         death = clock.draw("death", ("crash_executor_now", "crash_now"))
         for early in writer.ranks:
+            keys = world.fresh_keys(3)
             rival = world.history.new(writer, Kind.OFFLOAD, next(writer.ids), keys)
             early.submit(rival)
             late_s = clock.now + rng.choice((0.02, 0.3))
@@ -75,7 +74,9 @@ def failed_rival(clock, ranks):
                 world.history.counts["failed rivals"] += 1
                 break
             world.wait_healthy()
-        for pause_s in (2, 8, 9):  # the last is after a write without a verdict has expired
+        clock.run(clock.now + 2)
+        _require_ok(world, world.store_plain(reader, keys), "a failed rival keeps its blocks")
+        for pause_s in (0, 8, 9):  # the last is after a write without a verdict has expired
             clock.run(clock.now + pause_s)
             reload = world.finish(world.run(reader, Kind.RELOAD, keys))
             _require_ok(world, reload, "a failed rival hides the stored write")

@@ -49,7 +49,7 @@ def rollbacks(clock, ranks):
 
 
 def _switch(world, replica, weights):
-    Traffic(replica, [], until_s=-1).switch(weights)
+    Traffic(replica, None, until_s=-1).switch(weights)
     world.clock.run(world.clock.now + SWITCH_S)
 
 
@@ -67,7 +67,7 @@ def _reuse_a_name(world, replica):
 
 def _use_old_keys(world, replica, match):
     kind = world.clock.rng.choice((Kind.OFFLOAD, Kind.RELOAD))
-    operation = world.start(replica, kind, match.first.completion.keys, if_absent=True)
+    operation = world.start(replica, kind, match.first.completion.keys)
     operation.match = match
     world.finish(operation)
     world.checks.require(not operation.unanimous, "no old weights", f"{operation} spans a switch")

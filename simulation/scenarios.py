@@ -16,7 +16,7 @@ from simulation.replacements import replacements
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
 from simulation.starved import starved
-from simulation.workload import Traffic
+from simulation.workload import SharedKeys, Traffic
 from simulation.world import RECOVERY_BOUND_S, Setup, running
 
 RANK_COUNTS = (1, 2, 3, 8, 16)
@@ -31,11 +31,11 @@ def race(clock, ranks):
     setup = _draw_setup(
         clock, ranks, clock.draw("capacity", (3, 1000, 1000)), SLICE_SIZES[: 6 if ranks < 8 else 5]
     )
-    setup.private_replicas = clock.draw("private_replicas", (0, 1), (4, 1))
+    setup.private_replicas = clock.draw("private_replicas", (0, int(ranks == 1)))
     setup.max_queued_blocks = clock.draw("queue", (None, None, 4, 12))
     with running(clock, setup) as world:
         until_s = rng.uniform(1, 4)
-        keys = [b"key%d" % i for i in range(clock.draw("keys", (1, 3, 8)))]
+        keys = SharedKeys(clock, clock.draw("keys", (1, 3, 8)))
         traffic = [Traffic(replica, keys, until_s) for replica in world.replicas]
         _disturb(world, traffic, until_s)
         return conclude(world)
@@ -51,8 +51,6 @@ def conversations(clock, ranks):
     with running(clock, setup) as world:
         until_s, chains = rng.uniform(1, 3), Chains(clock)
         traffic = [Conversations(replica, chains, until_s) for replica in world.replicas]
-        for source in traffic:
-            source.rivals = [other for other in traffic if other is not source]
         _disturb(world, traffic, until_s)
         return conclude(world, chains.asked)
 
@@ -70,7 +68,7 @@ def full(clock, ranks):
             reload = world.run(replica, Kind.RELOAD, chain)
             world.finish(reload)
             if not reload.ok:
-                world.finish(world.run(replica, Kind.OFFLOAD, chain, if_absent=True))
+                world.finish(world.run(replica, Kind.OFFLOAD, chain))
             # Blocks that nobody reloads, which the node learns to think little of.
             new = [world.fresh_keys(rng.randint(1, capacity // 25)) for _ in range(2)]
             for keys in new:
@@ -193,6 +191,8 @@ def _disturb(world, traffic, until_s):
     """Run traffic and faults, until the last fault is over and all ranks hold the same weights."""
     clock, rng = world.clock, world.clock.rng
     faults = Faults(world)
+    for source in traffic:
+        source.rivals = [other for other in traffic if other is not source]
     for _ in range(clock.draw("fault_clusters", (0, 1, 2, 3, 5))):
         start_s = rng.uniform(0, until_s)
         # Faults come in clusters and among calls, to land inside verdicts and seals.
@@ -214,14 +214,5 @@ def _disturb(world, traffic, until_s):
     )
     weights = max(replica.weights for replica in world.replicas)
     for replica, source in zip(world.replicas, traffic, strict=True):
-        if replica.unsettled if replica.private else replica.weights != weights:
+        if replica.weights != weights:
             source.switch(weights)
-        for check in range(2, 8) if replica.private else ():
-            clock.after(check * AFTERSHOCK_S / 2, _vouch_if_asked, replica)
-
-
-def _vouch_if_asked(replica):
-    """A restart, or updates that overlapped, leave the ranks in doubt, and they ask the caller."""
-    if all(rank.up and not rank.scripted for rank in replica.ranks):
-        for rank in replica.ranks:
-            rank.vouch_if_asked()

@@ -145,7 +145,6 @@ class Success:
             or any(
                 self._rival_is_stuck(Write(offload, position), victim, passed)
                 for offload in offloads
-                if offload.if_absent
                 for position in range(len(offload.keys))
             )
         )

@@ -11,11 +11,40 @@ LATE_S = 1.5
 DEADLINES_S = (0, 0.002, 0.01, 0.05, 0.3)
 
 
+class SharedKeys:
+    """The few plain keys that all replicas race on. A stored block is not written again, so each
+    key gives way to a fresh one after a few offloads. Now and then an old one comes back, whose
+    block may have been evicted or lost meanwhile."""
+
+    def __init__(self, clock, number):
+        self._clock = clock
+        self._names = (b"key%d" % n for n in count())
+        self._current = [next(self._names) for _ in range(number)]
+        self._earlier = []
+        self._turnover = clock.draw("turnover", (0.15, 0.4, 0.8))
+
+    def for_offload(self):
+        keys = _some(self._clock.rng, self._current + self._earlier[-8:] * self._clock.chance(0.2))
+        for at, key in enumerate(self._current):
+            if key in keys and self._clock.chance(self._turnover):
+                self._earlier.append(key)
+                self._current[at] = next(self._names)
+        return keys
+
+    def for_read(self):
+        return _some(self._clock.rng, self._current + self._earlier[-len(self._current) :])
+
+
+def _some(rng, keys):
+    return tuple(rng.sample(keys, rng.randint(1, min(3, len(keys)))))
+
+
 class Traffic:
     """Bursts of calls, mostly on a few keys that all replicas share. Now and then a rank skips a
     call, strays, is refused, cancels, falls behind or puts off a switch of generation."""
 
     def __init__(self, replica, keys, until_s):
+        self.rivals = []  # of other replicas, which may be asked for the same blocks at once
         self._replica = replica
         self._world = replica.world
         self._clock = clock = replica.world.clock
@@ -31,7 +60,7 @@ class Traffic:
         self._slips = clock.draw("slips", [SLIPS])
         self._longest_gap_s = clock.draw("longest_gap_s", (0.1, inf, inf, inf))
         self._deadlines = clock.draw("deadlines", (0, 0, 0, 0.3))  # the share of calls with one
-        self._written = []  # keys that no other call rewrites
+        self._written = []  # keys that no other call offloads
         self._fresh = count()
         self._strays = {}  # by the operation meant and their keys, since ranks may stray alike
         clock.after(rng.uniform(0, 0.1), self._next)
@@ -42,9 +71,7 @@ class Traffic:
         gap_s = self._rng.expovariate(self._rng.choice((4, 300, 300)))
         self._clock.after(min(gap_s, self._longest_gap_s), self._next)
         if self._clock.chance(self._switching):
-            # Under private names, a switch without new weights brings a restarted rank back in.
-            same = self._replica.private and self._clock.chance(0.5)
-            self.switch(self._replica.weights + (not same), may_put_off=True)
+            self.switch(self._replica.weights + 1, may_put_off=True)
         else:
             self.call()
 
@@ -57,9 +84,13 @@ class Traffic:
 
     def call(self):
         kind = self._rng.choice(KINDS)
-        op_id = None if self._clock.chance(self._without_id) else next(self._replica.ids)
-        if_absent = kind is Kind.OFFLOAD and self._clock.chance(0.25)
-        self.spread(self.new(kind, op_id, self._some_keys(kind), if_absent))
+        keys = self._some_keys(kind)
+        rivals = self.rivals if kind is Kind.OFFLOAD else ()
+        for source in (self, *(rival for rival in rivals if self._clock.chance(0.3))):
+            source.spread(source.new(kind, source.next_id(), keys))
+
+    def next_id(self):
+        return None if self._clock.chance(self._without_id) else next(self._replica.ids)
 
     def spread(self, operation, then=None, slips=None):
         for rank in self._replica.ranks:
@@ -78,7 +109,7 @@ class Traffic:
         keys = self._some_keys(meant.kind)
         if keys != meant.keys:
             if (meant, keys) not in self._strays:
-                stray = self.new(meant.kind, meant.op_id, keys, meant.if_absent, meant.label)
+                stray = self.new(meant.kind, meant.op_id, keys, meant.label)
                 self._strays[meant, keys], stray.passed = stray, self._replica.size
                 if meant.op_id is not None:
                     stray.same_id = meant.same_id = meant.same_id or [meant]
@@ -87,8 +118,8 @@ class Traffic:
             stray.passed -= 1
             rank.soon(when_s, self._make, rank, stray, "")
 
-    def new(self, kind, op_id, keys, if_absent=False, label=None):
-        operation = self._world.history.new(self._replica, kind, op_id, keys, if_absent)
+    def new(self, kind, op_id, keys, label=None):
+        operation = self._world.history.new(self._replica, kind, op_id, keys)
         if op_id is None and label is not None:
             operation.label = label
         if self._clock.chance(self._deadlines):
@@ -96,15 +127,15 @@ class Traffic:
         return operation
 
     def _some_keys(self, kind):
-        rng, keys = self._rng, self._keys
-        if self._clock.chance(self._own_keys):
-            if kind is Kind.OFFLOAD:
-                names = (f"{self._replica.name}-{next(self._fresh)}" for _ in range(3))
-                keys = [name.encode() for name in names]
-                self._written += keys
-            else:
-                keys = self._written[-6:] or keys
-        return tuple(rng.sample(keys, rng.randint(1, min(3, len(keys)))))
+        own = self._clock.chance(self._own_keys)
+        if kind is Kind.OFFLOAD and own:
+            self._written += (f"{self._replica.name}-{next(self._fresh)}".encode() for _ in "abc")
+            return _some(self._rng, self._written[-3:])
+        if kind is Kind.OFFLOAD:
+            return self._keys.for_offload()
+        if own and self._written:
+            return _some(self._rng, self._written[-6:])
+        return self._keys.for_read()
 
     def _make(self, rank, operation, slip, then=None, after=None):
         if slip in ("skip", "other keys"):

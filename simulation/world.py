@@ -42,8 +42,8 @@ HASTY = {
 class Setup:
     ranks: int = 2
     replicas: int = 1
-    private_replicas: int = 0  # of those
-    checkpoint: str | None = None  # the name of weights 0, if their ranks always open with those
+    private_replicas: int = 0  # of those; only a lone rank may leave its weights unnamed
+    from_checkpoint: bool = False  # a rank always opens with weights 0, and not with the latest
     nodes: int = 1
     durable: bool = False  # nodes keep their blocks across restarts
     capacity_blocks: int = 1000  # of each node
@@ -136,20 +136,18 @@ class World:
             keys += key * (node.stats().misses > before)
         return keys
 
-    def start(
-        self, replica, kind, keys, refuser=None, if_absent=False, with_id=True, deadline_s=None
-    ):
+    def start(self, replica, kind, keys, refuser=None, with_id=True, deadline_s=None):
         """Have every rank make a call at once."""
         op_id = next(replica.ids) if with_id else None
-        operation = self.history.new(replica, kind, op_id, keys, if_absent)
+        operation = self.history.new(replica, kind, op_id, keys)
         operation.deadline_s = deadline_s
         for rank in replica.ranks:
             rank.submit(operation, refuse=rank is refuser)
         return operation
 
-    def run(self, replica, kind, keys, refuser=None, if_absent=False):
+    def run(self, replica, kind, keys, refuser=None):
         """The same, until the first rank has reported, or with a `refuser` until all have."""
-        operation = self.start(replica, kind, keys, refuser, if_absent)
+        operation = self.start(replica, kind, keys, refuser)
         while not (refuser or operation.first) and operation.ended_s > self.clock.now:
             self.clock.step()
         return self.finish(operation) if refuser else operation
@@ -175,7 +173,7 @@ class World:
         match = self.match(replica, chain)
         keys = match.first.completion.keys
         keys = moved_to(node, keys, match) if node else keys
-        offload = self.start(replica, Kind.OFFLOAD, keys, if_absent=True)
+        offload = self.start(replica, Kind.OFFLOAD, keys)
         offload.chain, offload.match = match.chain, match
         return self.finish(offload)
 

@@ -97,10 +97,10 @@ def test_a_question_outlasts_a_long_slice_on_its_connection(ahead, kind):
     with running(Clock(0), Setup(ranks=2, slice_sizes=(128 << 10,))) as world:
         world.wait_healthy()
         [replica], keys = world.replicas, world.fresh_keys(2)
-        world.store_plain(replica, keys)
+        world.store_plain(replica, keys[ahead is Kind.OFFLOAD :])
         world.checks.throttled_until_s = 60
         world.network.throttle([world.nodes[0].name], 140e3)
         slow = world.start(replica, ahead, keys[:1])
         world.clock.run(world.clock.now + 0.1)
-        behind = world.start(replica, kind, keys[1:], if_absent=kind is Kind.OFFLOAD)
+        behind = world.start(replica, kind, keys[1:])
         assert world.finish(slow).ok and world.finish(behind).ok

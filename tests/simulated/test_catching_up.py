@@ -36,15 +36,15 @@ def test_callers_that_wait_for_each_labelled_call_catch_up(fault, ranks, victim)
         assert all(operation.ok for operation in operations[-20:-2])
 
 
-def test_a_private_name_forms_soon_after_a_cut_between_followers():
+def test_a_switch_takes_effect_soon_after_a_cut_between_followers():
     clock = Clock(0)
-    with running(clock, Setup(3, private_replicas=1)) as world:
+    with running(clock, Setup(3)) as world:
         world.wait_healthy()
         [replica] = world.replicas
         assert world.store_plain(replica, world.fresh_keys(1)).ok
         names = [rank.name for rank in replica.ranks[1:]]
         world.network.cut(*names, 28), world.network.cut(*reversed(names), 28)
         for rank in replica.ranks:
-            rank.soon(clock.now, rank.switch, 0)
+            rank.soon(clock.now, rank.switch, 1)
         clock.run(clock.now + 28 + RECOVERY_BOUND_S)
         assert world.store_plain(replica, world.fresh_keys(1)).ok

@@ -17,7 +17,7 @@ def test_ranks_may_make_labelled_offloads_of_shared_keys_in_any_order(seed):
         world.wait_healthy()
         [replica], shared = world.replicas, world.fresh_keys(4)
         chains = [rng.sample(shared, 3) + world.fresh_keys(1) for _ in range(6)]
-        offloads = [world.history.new(replica, Kind.OFFLOAD, None, keys, True) for keys in chains]
+        offloads = [world.history.new(replica, Kind.OFFLOAD, None, keys) for keys in chains]
         for rank in replica.ranks:
             for offload in rng.sample(offloads, len(offloads)):
                 rank.submit(offload)
@@ -35,21 +35,20 @@ def test_a_rank_may_be_late_for_stored_blocks_by_all_of_a_long_peer_timeout(monk
         [replica], keys = world.replicas, world.fresh_keys(3)
         assert world.store_plain(replica, keys).ok
         world.checks.throttled_until_s = 60
-        offload = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), keys, True)
+        offload = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), keys)
         replica.ranks[0].submit(offload)
         world.clock.run(world.clock.now + 25)
         replica.ranks[1].submit(offload)
         assert world.finish(offload).ok
 
 
-@pytest.mark.parametrize("if_absent", [False, True])
-def test_a_burst_of_offloads_that_share_keys_keeps_its_tail(if_absent):
+def test_a_burst_of_offloads_that_share_keys_keeps_its_tail():
     with running(Clock(0), Setup(ranks=2, slots=600, delay_s=0.02)) as world:
         world.wait_healthy()
         world.checks.throttled_until_s = 60
         [replica], keys = world.replicas, world.fresh_keys(301)
         pairs = [keys[n : n + 2] for n in range(300)]
-        offloads = [world.start(replica, Kind.OFFLOAD, p, if_absent=if_absent) for p in pairs]
+        offloads = [world.start(replica, Kind.OFFLOAD, p) for p in pairs]
         assert all(world.finish(offload).ok for offload in offloads)
         assert offloads[-1].ended_s - offloads[-1].began_s > 3
 
@@ -71,9 +70,7 @@ def test_a_long_line_of_healthy_writers_is_waited_for(line, replicas, ranks):
         world.checks.throttled_until_s = 60
         keys, offloads = world.fresh_keys(900), []
         for n, replica in enumerate(world.replicas):
-            offloads.append(
-                world.start(replica, Kind.OFFLOAD, LINES[line](keys, n), if_absent=True)
-            )
+            offloads.append(world.start(replica, Kind.OFFLOAD, LINES[line](keys, n)))
             world.clock.run(world.clock.now + 0.005)
         assert all(world.finish(offload).ok for offload in offloads)
 
@@ -87,7 +84,7 @@ def test_many_writers_of_overlapping_keys_all_succeed_and_store_each_once(seed):
         keys, offloads = world.fresh_keys(60), []
         for n, replica in enumerate(world.replicas):
             own = keys[max(2 * n - rng.choice((1, 2, 8, 60)), 0) : 2 * n + rng.randint(2, 4)]
-            offloads.append(world.start(replica, Kind.OFFLOAD, own, if_absent=True))
+            offloads.append(world.start(replica, Kind.OFFLOAD, own))
             world.clock.run(world.clock.now + rng.choice((0.002, 0.02)))
         assert all(world.finish(offload).ok for offload in offloads)
         stored = [
@@ -104,7 +101,7 @@ def test_ranks_may_make_an_offload_with_an_id_and_a_labelled_one_in_opposite_ord
         world.wait_healthy()
         [replica], keys = world.replicas, world.fresh_keys(1)
         ids = (next(replica.ids), None)
-        offloads = [world.history.new(replica, Kind.OFFLOAD, n, keys, True) for n in ids]
+        offloads = [world.history.new(replica, Kind.OFFLOAD, n, keys) for n in ids]
         for rank, order in zip(replica.ranks, (1, -1), strict=True):
             for offload in offloads[::order]:
                 rank.submit(offload)
@@ -121,7 +118,7 @@ def test_ranks_may_mix_offloads_with_ids_and_labels_in_any_order(seed):
         ids = [rng.choice((None, next(replica.ids))) for _ in range(6)]
         chains = [rng.sample(shared, 2) + world.fresh_keys(1) for _ in ids]
         calls = zip(ids, chains, strict=True)
-        offloads = [world.history.new(replica, Kind.OFFLOAD, *call, True) for call in calls]
+        offloads = [world.history.new(replica, Kind.OFFLOAD, *call) for call in calls]
         for rank in replica.ranks:
             rising = (offload for offload in offloads if offload.op_id)
             at_s = world.clock.now
@@ -136,7 +133,7 @@ def test_an_offload_that_a_plain_one_passes_waits_for_its_slow_verdict():
     with running(Clock(0), Setup(ranks=3, replicas=2)) as world:
         world.wait_healthy()
         (plain, passed), keys = world.replicas, world.fresh_keys(1)
-        offload = world.history.new(passed, Kind.OFFLOAD, next(passed.ids), keys, True)
+        offload = world.history.new(passed, Kind.OFFLOAD, next(passed.ids), keys)
         for rank in passed.ranks[:2]:
             rank.submit(offload)
         world.clock.run(world.clock.now + 0.05)
@@ -153,7 +150,7 @@ def test_slices_that_a_plain_offload_has_passed_wait_as_long_as_a_claim_does():
         world.wait_healthy()
         world.checks.throttled_until_s = 60
         (plain, passed), keys = world.replicas, world.fresh_keys(2)
-        offload = world.history.new(passed, Kind.OFFLOAD, next(passed.ids), keys, True)
+        offload = world.history.new(passed, Kind.OFFLOAD, next(passed.ids), keys)
         for rank in passed.ranks[:2]:
             rank.submit(offload)
         world.clock.run(world.clock.now + 0.01)

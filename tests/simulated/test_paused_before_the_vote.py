@@ -20,7 +20,7 @@ def test_an_absent_block_is_not_stored_by_a_paused_replica_and_its_rival(
         (paused, rival), (first, last) = world.replicas, world.nodes
         keys = world.keys_on(first, 1) + world.keys_on(last, 1) * answer_read
         last.process.pause(0.2)  # keeps the vote back
-        offload = world.start(paused, Kind.OFFLOAD, keys, if_absent=True)
+        offload = world.start(paused, Kind.OFFLOAD, keys)
         while not world.history.deliveries.hosts_of(offload):
             clock.step()
         clock.run(clock.now + 0.1 * answer_read)
@@ -28,7 +28,7 @@ def test_an_absent_block_is_not_stored_by_a_paused_replica_and_its_rival(
             rank.executor.pause(pause_s)
         world.checks.throttled_until_s = clock.now + pause_s
         clock.run(clock.now + pause_s - 0.5)
-        assert world.finish(world.start(rival, Kind.OFFLOAD, keys[:1], if_absent=True)).ok
+        assert world.finish(world.start(rival, Kind.OFFLOAD, keys[:1])).ok
         assert not world.finish(offload).first.ok[0]
 
 
@@ -38,12 +38,12 @@ def test_an_absent_block_is_not_stored_by_a_rival_of_a_replica_that_is_cut_off_a
     with running(clock, Setup(ranks=1, replicas=2)) as world:
         world.wait_healthy()
         (silent, rival), keys = world.replicas, world.fresh_keys(1)
-        offload = world.start(silent, Kind.OFFLOAD, keys, if_absent=True)
+        offload = world.start(silent, Kind.OFFLOAD, keys)
         while not world.history.deliveries.hosts_of(offload):
             clock.step()
         world.network.cut(silent.ranks[0].name, world.nodes[0].name, 9)
         clock.run(clock.now + 8)
-        second = world.finish(world.start(rival, Kind.OFFLOAD, keys, if_absent=True))
+        second = world.finish(world.start(rival, Kind.OFFLOAD, keys))
         assert offload.first.verdicts != second.first.verdicts
 
 
@@ -54,13 +54,13 @@ def test_no_reader_can_tell_a_write_that_was_overtaken_from_one_that_was_evicted
     with running(clock, Setup(ranks=1, replicas=3, backs_off=False)) as world:
         world.wait_healthy()
         (silent, rival, reader), keys = world.replicas, world.fresh_keys(1)
-        first = world.start(silent, Kind.OFFLOAD, keys, if_absent=True)
+        first = world.start(silent, Kind.OFFLOAD, keys)
         while not world.history.deliveries.hosts_of(first):
             clock.step()
         world.network.cut(silent.ranks[0].name, world.nodes[0].name, healed_after_s)
         offloads, began_s = [first], clock.now
         while clock.now < began_s + 13:
-            offloads.append(world.start(rival, Kind.OFFLOAD, keys, if_absent=True))
+            offloads.append(world.start(rival, Kind.OFFLOAD, keys))
             world.start(reader, Kind.RELOAD, keys)
             clock.run(clock.now + 0.2)
         clock.run(clock.now + 2)

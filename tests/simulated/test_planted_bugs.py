@@ -69,15 +69,10 @@ CASES = {
         CALM | {"without_id": 1, "mischief": 0.3, "slips": ["skip"]},
     ),
     bugs.ids_repeat_across_epochs: ("one write", {"scenario": stragglers}),
-    bugs.private_names_are_counted: ("recovery", under("crash_rank", private_replicas=1)),
     bugs.current_name_is_accepted: ("no old weights", {"scenario": rollbacks}),
     bugs.return_forgets_the_visit: ("no old weights", {"scenario": rollbacks}),
     bugs.restarted_rank_keeps_its_own_visit: ("saved means readable", {"scenario": rollbacks}),
     bugs.submit_sleeps: ("no waiting", CALM),
-    bugs.offloads_overtake: (
-        "one write",
-        CALM | FAR | {"switching": 0.15, "keys": 3, "longest_gap_s": 0.1},
-    ),
     bugs.long_offload_is_not_held: ("recovery", {"scenario": long, "ranks": 1}),
     bugs.verdict_is_sent_once: ("saved means readable", under("reset_at_verdict")),
     bugs.only_the_leader_publishes: ("saved means readable", under("crash_at_verdict")),
@@ -106,7 +101,6 @@ CASES = {
         under("restart_node", durable=True, keys=8, replicas=2),
     ),
     bugs.served_before_publish: ("one write", CALM | {"mischief": 0.3, "replicas": 2}),
-    bugs.expiry_uncovers_old_write: ("one write", under("crash_after_report", keys=8, replicas=2)),
 }
 
 

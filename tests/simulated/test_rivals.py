@@ -35,7 +35,7 @@ def far_apart(hop_s, keys_a_node, **setup):
 
 
 def offload(world, replica, keys):
-    return world.start(replica, Kind.OFFLOAD, keys, if_absent=True)
+    return world.start(replica, Kind.OFFLOAD, keys)
 
 
 @pytest.mark.parametrize("healthy_from_s", [1.24, 1.28, 1.32])

@@ -1,6 +1,6 @@
 """One rank sends a shard's slices for all, and must not complete a write that no other knows of."""
 
-from kvpact import Kind
+from kvpact import Kind, Verdict
 from simulation.clock import Clock
 from simulation.world import Setup, running
 
@@ -13,17 +13,17 @@ def test_a_sender_that_dies_before_its_twins_begin_leaves_no_write_behind():
         world.wait_healthy()
         [replica], [node] = world.replicas, world.nodes
         sender, *others = replica.ranks
-        world.finish(world.run(replica, Kind.OFFLOAD, KEYS))
+        world.finish(world.run(replica, Kind.OFFLOAD, world.fresh_keys(1)))
         clock.run(clock.now + 0.1)
-        rewrite = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), KEYS)
+        offload = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), KEYS)
         for rank in others:
             rank.executor.pause(0.2)
         for rank in replica.ranks:
-            rank.submit(rewrite)
+            rank.submit(offload)
         clock.run(clock.now + 0.1)
         assert node.stats().staged_writes == 0
         sender.crash(0.5)
-        world.finish(rewrite)
-        assert all(rewrite.calls[rank.index].accepted for rank in others) and not rewrite.ok
+        world.finish(offload)
+        assert all(offload.calls[rank.index].accepted for rank in others) and not offload.ok
         world.wait_healthy()
-        assert world.run(replica, Kind.RELOAD, KEYS).ok
+        assert world.store_plain(replica, KEYS).first.verdicts == (Verdict.STORED,)

@@ -34,7 +34,7 @@ def test_a_silent_node_costs_a_starved_rank_no_block_on_the_others():
         replica.ranks[0].executor.starve(0.001, 1 / 40)
         world.checks.throttled_until_s = 60
         min(world.nodes, key=lambda node: node.address).process.pause(60)  # it is claimed first
-        offload = world.finish(world.start(replica, Kind.OFFLOAD, keys, if_absent=True))
+        offload = world.finish(world.start(replica, Kind.OFFLOAD, keys))
         assert set(offload.first.completion.reasons) == {None, Reason.NODE_UNHEALTHY}
 
 

@@ -23,7 +23,7 @@ FAILURES = [
     bugs.every_call_without_an_id_fails,
     bugs.every_placed_offload_fails,
     bugs.every_placed_reload_is_shed,
-    bugs.every_if_absent_offload_fails,
+    bugs.every_offload_meets_a_rival,
 ]
 
 
@@ -67,8 +67,8 @@ def test_only_a_recent_fault_of_its_own_ranks_links_or_nodes_excuses_a_failure(
         keys = world.keys_on(world.nodes[0], 1)
         at_s = world.clock.now - ago_s
         world.history.faults.append(Fault(set(hosts.split()), at_s, at_s))
-        with bugs.every_if_absent_offload_fails():
-            world.finish(world.run(world.replicas[0], Kind.OFFLOAD, keys, if_absent=True))
+        with bugs.every_offload_meets_a_rival():
+            world.finish(world.run(world.replicas[0], Kind.OFFLOAD, keys))
         if excused:
             world.judge_work()
         else:
@@ -129,13 +129,13 @@ def test_calls_with_deadlines_get_what_had_come_and_blame_no_node():
 def test_work_on_a_healthy_node_goes_on_while_most_nodes_are_away():
     with healthy(nodes=3) as world:
         *away, left = world.nodes
-        keys = world.keys_on(left, 1)
+        keys = world.keys_on(left, 20)
         for node in away:
             node.crash()
             world.history.faults.append(Fault({node.name}, world.clock.now, 60))
-        for _ in range(20):
+        for key in keys:
             world.clock.run(world.clock.now + 0.1)
-            world.store_plain(world.replicas[0], keys)
+            world.store_plain(world.replicas[0], [key])
         world.judge_work()
 
 
@@ -157,11 +157,11 @@ def test_a_writer_waits_for_a_rival_that_is_only_just_in_time():
     with healthy(replicas=2, ranks_a_shard=2) as world:
         slow, other = world.replicas
         for key in world.fresh_keys(8):  # which of two writers waits for longer is drawn
-            rival = world.history.new(slow, Kind.OFFLOAD, next(slow.ids), [key], if_absent=True)
+            rival = world.history.new(slow, Kind.OFFLOAD, next(slow.ids), [key])
             slow.ranks[0].submit(rival)
             world.clock.after(0.8, slow.ranks[1].submit, rival)
             world.clock.run(world.clock.now + 0.05)
-            world.start(other, Kind.OFFLOAD, [key], if_absent=True)
+            world.start(other, Kind.OFFLOAD, [key])
             world.clock.run(world.clock.now + 2)
         world.judge_work()
 
@@ -174,9 +174,7 @@ def test_a_chain_of_writers_waits_for_as_long_as_the_first_gets_further():
         world.network.throttle([world.nodes[-1].name], 10 * world.setup.block_bytes)
         world.checks.throttled_until_s, offloads = 60, []
         for n, replica in reversed(list(enumerate(world.replicas))):
-            offloads.append(
-                world.start(replica, Kind.OFFLOAD, keys[n] + keys[n + 1], if_absent=True)
-            )
+            offloads.append(world.start(replica, Kind.OFFLOAD, keys[n] + keys[n + 1]))
             world.clock.run(world.clock.now + 0.05)
         assert all(world.finish(offload).ok for offload in offloads)
         assert offloads[-1].ended_s - offloads[-1].began_s > 3

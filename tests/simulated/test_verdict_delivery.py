@@ -16,22 +16,26 @@ from simulation.history import Write
 from simulation.world import Setup, running
 
 KEYS = (b"key",)
+NOTHING, IN_DOUBT = "nothing", "a write that awaits its verdict"
 
 
 @contextmanager
-def key_stored(seed=0, **setup):
-    """Yields the world, the replica that is to write the key again, and the first write."""
+def about_to_write(seed=0, **setup):
+    """Yields the world, and the replica that is to write the key. The node has met both."""
     with running(Clock(seed, given={"seal_ambushes": 0}), Setup(replicas=2, **setup)) as world:
         world.wait_healthy()
-        first = world.store_plain(world.replicas[1], KEYS)
+        world.store_plain(world.replicas[1], world.fresh_keys(1))
         world.clock.run(world.clock.now + 0.1)
-        yield world, world.replicas[0], first
+        yield world, world.replicas[0]
 
 
-def served(world):
-    """The offload whose write the other replica gets."""
-    reload = world.finish(world.start(world.replicas[1], Kind.RELOAD, KEYS))
-    return reload.ok and world.history.hits[reload, 0].operation
+def served(world, keys=KEYS):
+    """The offload whose write the other replica gets by the plain key, which needs the verdict."""
+    reload = world.finish(world.start(world.replicas[1], Kind.RELOAD, keys))
+    if reload.ok:
+        return world.history.hits[reload, 0].operation
+    in_doubt = any(writes.order for node in world.nodes for writes in node.staged())
+    return IN_DOUBT if in_doubt else NOTHING
 
 
 def until(world, condition):
@@ -54,18 +58,18 @@ def cut_from_node(world, replica, seconds):
 
 
 def test_a_reload_right_after_stored_hits_though_a_rank_hears_the_verdict_late():
-    with key_stored(ranks=3, backs_off=False) as (world, writer, _):
+    with about_to_write(ranks=3, backs_off=False) as (world, writer):
         for _ in range(6):  # whichever rank the log's position would choose
             world.network.cut(writer.ranks[0].name, writer.ranks[2].name, 0.45)
-            offload = world.run(writer, Kind.OFFLOAD, KEYS)
-            assert offload.ok and served(world) is offload
+            offload = world.run(writer, Kind.OFFLOAD, world.fresh_keys(1))
+            assert offload.ok and served(world, offload.keys) is offload
             world.finish(offload)
             world.clock.run(world.clock.now + 0.5)
 
 
 @pytest.mark.parametrize("ranks_a_shard", [1, 3])
 def test_a_replica_that_dies_as_it_reports_stored_loses_nothing(ranks_a_shard):
-    with key_stored(ranks=3, ranks_a_shard=ranks_a_shard, poll_lags_s=(0,)) as (world, writer, _):
+    with about_to_write(ranks=3, ranks_a_shard=ranks_a_shard, poll_lags_s=(0,)) as (world, writer):
         at_first_verdict(world, lambda: cut_from_node(world, writer, 0.1))
         offload = world.run(writer, Kind.OFFLOAD, KEYS)
         for rank in writer.ranks:
@@ -80,7 +84,7 @@ def test_an_executor_killed_at_any_step_leaves_the_reported_write_readable(ranks
     outcomes = set()
     steps = count(1, 12)
     while True:
-        with key_stored(ranks=ranks) as (world, writer, first):
+        with about_to_write(ranks=ranks) as (world, writer):
             step = next(steps)
             executors = [rank.executor for rank in writer.ranks]
             faults = Faults(world)
@@ -90,14 +94,14 @@ def test_an_executor_killed_at_any_step_leaves_the_reported_write_readable(ranks
             if executors[0].alive:
                 break
             world.clock.run(world.clock.now + 2)
-            assert served(world) is (offload if offload.ok else first), step
+            assert served(world) is (offload if offload.ok else NOTHING), step
             outcomes.add(offload.ok)
     assert outcomes == {False, True}
 
 
 @pytest.mark.parametrize("point", [p for p in crashpoints.EXECUTOR_POINTS if p != "taken"])
 def test_a_lone_successor_tells_a_node_that_was_cut_off(point):
-    with key_stored(ranks=1) as (world, writer, first):
+    with about_to_write(ranks=1) as (world, writer):
         faults, [rank] = Faults(world), writer.ranks
         offload = world.start(writer, Kind.OFFLOAD, KEYS)
         until(world, lambda: world.history.deliveries.hosts_of(offload))
@@ -105,13 +109,13 @@ def test_a_lone_successor_tells_a_node_that_was_cut_off(point):
         rank.executor.doom = point, lambda: faults.crash_executor_now(rank, 0)
         world.clock.run(world.clock.now + 4)
         assert rank.api.stats().executor_restarts == 1
-        assert served(world) is (offload if Write(offload, 0).stored else first)
+        assert served(world) is (offload if Write(offload, 0).stored else NOTHING)
 
 
 @pytest.mark.parametrize("broken_s", [1, 9.5, 60])
 @pytest.mark.parametrize("ranks", [1, 3])
 def test_a_verdict_outlasts_close_and_a_broken_link(ranks, broken_s):
-    with key_stored(ranks=ranks) as (world, writer, _):
+    with about_to_write(ranks=ranks) as (world, writer):
         at_first_verdict(world, lambda: cut_from_node(world, writer, broken_s))
         offload = world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
         for rank in writer.ranks:
@@ -123,7 +127,7 @@ def test_a_verdict_outlasts_close_and_a_broken_link(ranks, broken_s):
 
 
 def test_close_gives_up_on_a_node_that_stays_away():
-    with key_stored(ranks=1) as (world, writer, _):
+    with about_to_write(ranks=1) as (world, writer):
         at_first_verdict(world, lambda: cut_from_node(world, writer, 60))
         world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
         writer.ranks[0].restart(None)
@@ -132,7 +136,7 @@ def test_close_gives_up_on_a_node_that_stays_away():
 
 
 def test_a_rank_that_outlives_the_prober_tells_the_node():
-    with key_stored(ranks=3) as (world, writer, _):
+    with about_to_write(ranks=3) as (world, writer):
         at_first_verdict(world, lambda: cut_from_node(world, writer, 6))
         offload = world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
         world.clock.run(world.clock.now + 4)
@@ -145,7 +149,7 @@ def test_a_rank_that_outlives_the_prober_tells_the_node():
 
 @pytest.mark.parametrize("pause_s", [35, 100])
 def test_a_verdict_waits_for_a_paused_node_however_long(pause_s):
-    with key_stored() as (world, writer, _):
+    with about_to_write() as (world, writer):
 
         def pause():
             world.nodes[0].process.pause(pause_s)
@@ -159,7 +163,7 @@ def test_a_verdict_waits_for_a_paused_node_however_long(pause_s):
 
 @pytest.mark.parametrize("how", ["deadline", "cancel"])
 def test_a_caller_can_end_the_wait_for_the_nodes(how):
-    with key_stored(ranks=1) as (world, writer, _):
+    with about_to_write(ranks=1) as (world, writer):
         at_first_verdict(world, lambda: world.nodes[0].process.pause(0.7))
         deadline_s = 0.05 if how == "deadline" else None
         offload = world.start(writer, Kind.OFFLOAD, KEYS, deadline_s=deadline_s)
@@ -170,7 +174,7 @@ def test_a_caller_can_end_the_wait_for_the_nodes(how):
 
 @pytest.mark.parametrize("bug", [None, bugs.walk_leaves_a_home_that_awaits_a_verdict])
 def test_a_match_waits_for_a_verdict_that_was_reported_before_its_node_had_it(bug):
-    with (bug or nullcontext)(), key_stored(ranks=1) as (world, writer, _):
+    with (bug or nullcontext)(), about_to_write(ranks=1) as (world, writer):
         chain = world.fresh_keys(3)
         keys = world.match(writer, chain).first.completion.keys
         at_first_verdict(world, lambda: cut_from_node(world, writer, 0.15))
@@ -179,7 +183,7 @@ def test_a_match_waits_for_a_verdict_that_was_reported_before_its_node_had_it(bu
 
 
 def test_the_ranks_of_a_reload_that_waits_for_a_verdict_share_one_echo_to_each_writer():
-    with key_stored(ranks=4) as (world, writer, _):
+    with about_to_write(ranks=4) as (world, writer):
         echoes = []
 
         def count_echoes(link, frame):
@@ -195,8 +199,8 @@ def test_the_ranks_of_a_reload_that_waits_for_a_verdict_share_one_echo_to_each_w
 
 
 @pytest.mark.parametrize("twice", [False, True])
-def test_a_rewrite_that_all_ranks_report_undecided_leaves_the_stored_write(twice):
-    with key_stored(ranks=3) as (world, writer, first):
+def test_a_write_that_all_ranks_report_undecided_leaves_nothing_in_doubt(twice):
+    with about_to_write(ranks=3) as (world, writer):
         faults, offload = Faults(world), world.start(writer, Kind.OFFLOAD, KEYS)
         until(world, lambda: world.history.deliveries.hosts_of(offload))
         faults.crash_executor_now(writer.ranks[0], 0)
@@ -207,11 +211,11 @@ def test_a_rewrite_that_all_ranks_report_undecided_leaves_the_stored_write(twice
         if twice:
             faults.crash_executor_now(writer.ranks[2], 0)
         world.clock.run(world.clock.now + 2)
-        assert served(world) is first
+        assert served(world) is NOTHING
 
 
 def test_a_successor_that_outlives_the_prober_tells_the_only_node():
-    with key_stored(ranks=3) as (world, writer, _):
+    with about_to_write(ranks=3) as (world, writer):
         at_first_verdict(world, lambda: cut_from_node(world, writer, 8))
         offload = world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
         world.clock.run(world.clock.now + 4)
@@ -227,7 +231,7 @@ def test_a_successor_that_outlives_the_prober_tells_the_only_node():
 
 
 def test_ranks_that_all_close_in_a_signal_handler_leave_no_write_in_doubt():
-    with key_stored(ranks=3) as (world, writer, _):
+    with about_to_write(ranks=3) as (world, writer):
         world.network.slow(writer.ranks[0].name, 1, 0.02)
         offload = world.start(writer, Kind.OFFLOAD, KEYS)
         until(world, lambda: world.history.deliveries.hosts_of(offload))
@@ -239,7 +243,7 @@ def test_ranks_that_all_close_in_a_signal_handler_leave_no_write_in_doubt():
 
 
 def test_ranks_that_share_a_shard_keep_no_verdicts_for_a_node_that_was_sent_nothing():
-    with key_stored(ranks=3, ranks_a_shard=3, nodes=2) as (world, writer, _):
+    with about_to_write(ranks=3, ranks_a_shard=3, nodes=2) as (world, writer):
         node, clock = world.nodes[0], world.clock
         node.process.pause(20.5)
         healed_s, owed = clock.now + 20.5, []
@@ -266,12 +270,12 @@ def test_ranks_that_close_while_cut_off_at_any_step_leave_the_reported_write_rea
 ):
     outcomes = set()
     for step in range(40):
-        with key_stored(ranks=ranks, ranks_a_shard=ranks_a_shard) as (world, writer, first):
+        with about_to_write(ranks=ranks, ranks_a_shard=ranks_a_shard) as (world, writer):
             offload = world.start(writer, Kind.OFFLOAD, KEYS)
             world.clock.run(world.clock.now + step / 4000)
             close_while_cut_off(world, writer)
             verdicts = frozenset(call.verdicts[0] for call in offload.calls.values())
-            assert served(world) is (offload if Verdict.STORED in verdicts else first), step
+            assert served(world) is (offload if Verdict.STORED in verdicts else NOTHING), step
             outcomes.add(verdicts)
     assert {Verdict.STORED} in outcomes and {Verdict.UNDECIDED} in outcomes
 
@@ -279,7 +283,7 @@ def test_ranks_that_close_while_cut_off_at_any_step_leave_the_reported_write_rea
 @pytest.mark.parametrize("ranks", [2, 3, 4])
 def test_ranks_that_close_together_with_no_fault_all_get_their_verdicts_at_once(ranks):
     for seed in range(60):
-        with key_stored(seed, ranks=ranks) as (world, writer, _):
+        with about_to_write(seed, ranks=ranks) as (world, writer):
             clock, rng = world.clock, world.clock.rng
             offloads = [world.start(writer, Kind.OFFLOAD, world.fresh_keys(1)) for _ in range(3)]
             for rank in writer.ranks:
@@ -291,8 +295,8 @@ def test_ranks_that_close_together_with_no_fault_all_get_their_verdicts_at_once(
 
 
 @pytest.mark.parametrize("lacking", ["a rank lives on", "the node restarts"])
-def test_a_rewrite_that_all_ranks_end_undecided_always_leaves_the_stored_write(lacking):
-    with key_stored(ranks=3, durable=True) as (world, writer, first):
+def test_a_write_that_all_ranks_end_undecided_always_leaves_nothing_in_doubt(lacking):
+    with about_to_write(ranks=3, durable=True) as (world, writer):
         clock, [node], (*others, last) = world.clock, world.nodes, writer.ranks
         offload = world.start(writer, Kind.OFFLOAD, KEYS)
         until(world, lambda: world.history.deliveries.hosts_of(offload))
@@ -307,12 +311,12 @@ def test_a_rewrite_that_all_ranks_end_undecided_always_leaves_the_stored_write(l
         clock.run(clock.now + 20)
         if not all(call.completion.undecided for call in offload.calls.values()):
             pytest.fail("the scene could not be set")
-        assert served(world) is first
+        assert served(world) is NOTHING
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K181: the courier gives up")
 def test_a_verdict_outlasts_close_however_long_its_node_is_away():
-    with key_stored(ranks=1) as (world, writer, _):
+    with about_to_write(ranks=1) as (world, writer):
         at_first_verdict(world, lambda: cut_from_node(world, writer, COURIER_S + 20))
         offload = world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
         if not offload.ok:

@@ -1,4 +1,4 @@
-"""Ranks take private updates at their own pace while calls go on. The checks judge each hit."""
+"""Ranks take new weights at their own pace while calls go on. The checks judge each hit."""
 
 import pytest
 
@@ -15,7 +15,7 @@ UPDATES = 4
 def test_no_block_mixes_weights_however_far_ranks_are_apart(seed, restarts):
     clock = Clock(seed)
     rng = clock.rng
-    with running(clock, Setup(2 + seed % 2, private_replicas=1)) as world:
+    with running(clock, Setup(2 + seed % 2)) as world:
         [replica], faults = world.replicas, Faults(world)
         faults.disarm()
         world.wait_healthy()
@@ -33,8 +33,6 @@ def test_no_block_mixes_weights_however_far_ranks_are_apart(seed, restarts):
                 keys = world.fresh_keys(1)
                 world.store_plain(replica, keys)
                 world.finish(world.start(replica, Kind.RELOAD, keys))
-        for rank in replica.ranks:
-            rank.vouch_if_asked()
         world.wait_healthy()
         assert world.store_plain(replica, world.fresh_keys(1)).ok
 
@@ -43,20 +41,19 @@ class Updates:
     """A stream of updates, which each rank takes in its own time. One that is down misses some."""
 
     def __init__(self, world, barrier=True):
-        """Without a `barrier`, calls go on while the ranks vouch."""
+        """Without a `barrier`, calls go on while the ranks catch up."""
         self.barrier = barrier
         self.world, self.clock = world, world.clock
         [self.replica], self.faults = world.replicas, Faults(world)
         self.faults.disarm()
         self.taken = dict.fromkeys(self.replica.ranks, 0)
-        self.held = dict(self.taken)
 
     def pause(self, seconds):
         self.clock.run(self.clock.now + seconds)
 
     def update(self, rank):
-        self.held[rank] = self.taken[rank] = self.taken[rank] + 1
-        rank.switch(self.held[rank])
+        self.taken[rank] += 1
+        rank.switch(self.taken[rank])
         self.pause(1)
 
     def restart(self, rank):
@@ -69,7 +66,6 @@ class Updates:
         if not rank.up and self.clock.chance(0.5):
             self.taken[rank] += 1
             rank.switch(self.taken[rank])
-        self.held[rank] = 0 if self.world.setup.checkpoint else self.taken[rank]
         self.pause(4)
 
     def lose_executor(self, rank):
@@ -85,37 +81,32 @@ class Updates:
         self.world.finish(self.world.start(self.replica, Kind.RELOAD, keys))
         return stored
 
-    def vouch(self, _=None):
-        """Every rank catches up, and then all vouch."""
+    def level(self, _=None):
+        """Every rank takes the latest update."""
         latest = max(self.taken.values())
-        for rank in self.replica.ranks:
-            while self.taken[rank] < latest:
-                self.update(rank)
-        if set(self.held.values()) != {latest}:
-            for rank in self.replica.ranks:
-                self.update(rank)
         for rank in self.clock.rng.sample(self.replica.ranks, self.replica.size):
-            rank.vouch()
+            self.taken[rank] = latest
+            rank.switch(latest)
             self.pause(1)
             if not self.barrier:
                 self.call()
 
 
-@pytest.mark.parametrize("checkpoint", [None, "checkpoint"])
+@pytest.mark.parametrize("checkpoint", [False, True])
 @pytest.mark.parametrize("seed", [*range(24), 164, 214, 274, 280])
 @pytest.mark.parametrize("barrier", [True, False])
-def test_no_restart_mixes_weights_and_the_word_always_makes_a_name(seed, checkpoint, barrier):
+def test_no_restart_mixes_weights_and_level_ranks_store_again(seed, checkpoint, barrier):
     clock = Clock(seed)
-    with running(clock, Setup(2 + seed % 2, private_replicas=1, checkpoint=checkpoint)) as world:
+    with running(clock, Setup(2 + seed % 2, from_checkpoint=checkpoint)) as world:
         world.wait_healthy()
         stream = Updates(world, barrier)
-        steps = [stream.update, stream.restart, stream.vouch, stream.call]
+        steps = [stream.update, stream.restart, stream.level, stream.call]
         steps += [stream.lose_executor, stream.cut_off]
         for step in clock.rng.choices(steps, (4, 2, 1, 3, 1, 1), k=12):
             step(clock.rng.choice(world.ranks))
         stream.call()
         stream.pause(4)
-        stream.vouch()
+        stream.level()
         world.wait_healthy()
         assert stream.call()
 
@@ -124,47 +115,20 @@ def test_no_restart_mixes_weights_and_the_word_always_makes_a_name(seed, checkpo
 @pytest.mark.parametrize(
     ("checkpoint", "story"),
     [
-        (None, "call 0, restart 1, vouch 0, update 0, restart 0"),
-        (None, "call 0, restart 1, vouch 0, update 0, lose_executor 1, restart 0"),
-        (None, "call 0, restart 1, cut_off 0, vouch 0, update 0, restart 0"),
-        ("checkpoint", "update 1, restart 1, update 0, update 1"),
-        ("checkpoint", "update 1, update 0, restart 1, lose_executor 0, call 0, update 1"),
+        (False, "call 0, restart 1, update 0, restart 0"),
+        (False, "call 0, restart 1, update 0, lose_executor 1, restart 0"),
+        (False, "call 0, restart 1, cut_off 0, update 0, restart 0"),
+        (True, "update 1, restart 1, update 0, update 1"),
+        (True, "update 1, update 0, restart 1, lose_executor 0, call 0, update 1"),
     ],
 )
 def test_a_rank_that_restarts_an_update_ahead_is_not_taken_for_level(seed, checkpoint, story):
-    with running(Clock(seed), Setup(2, private_replicas=1, checkpoint=checkpoint)) as world:
+    with running(Clock(seed), Setup(2, from_checkpoint=checkpoint)) as world:
         world.wait_healthy()
         stream = Updates(world)
         for step, rank in map(str.split, story.split(", ")):
             getattr(stream, step)(world.ranks[int(rank)])
         stream.pause(4)
         assert not stream.call()
-        stream.vouch()
-        assert stream.call()
-
-
-@pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize("held_up_by", ["a cut", "a pause"])
-def test_the_word_makes_no_base_with_a_pledge_whose_rank_has_since_updated(seed, held_up_by):
-    with running(Clock(seed), Setup(3, private_replicas=1)) as world:
-        world.wait_healthy()
-        stream, (restarted, late, third) = Updates(world), world.ranks
-        late.vouch()  # that pledge stays open
-        stream.pause(1)
-        stream.update(restarted), stream.update(third)
-        restarted.crash(0.1)
-        stream.pause(3)
-        if held_up_by == "a pause":
-            stream.faults.pause(late, 0.2)
-        for peer in (restarted, third) if held_up_by == "a cut" else ():
-            world.network.cut(late.name, peer.name, 0.2)
-        late.soon(world.clock.now, late.switch, 1)
-        stream.held[late] = stream.taken[late] = 1
-        stream.pause(0.05)
-        for rank in (third, late, restarted):
-            rank.soon(world.clock.now, rank.vouch)
-            stream.pause(1)
-        stream.update(restarted), stream.update(third)
-        assert not stream.call()
-        stream.update(late)
+        stream.level()
         assert stream.call()
