@@ -1,0 +1,35 @@
+"""What a node asks of the map that it is in. A node of a fixed list has none, and owns all."""
+
+from collections.abc import Collection
+from typing import Protocol
+
+from msgspec import Struct
+
+
+class Asker(Protocol):
+    """A link to the node."""
+
+    def send(self, message: Struct) -> None: ...
+
+
+class Member(Protocol):
+    """The node calls it on its own loop."""
+
+    @property
+    def map_version(self) -> int: ...
+
+    @property
+    def obstacle(self) -> str:
+        """Why the node may serve no block now, if so. It still answers about its map and log."""
+
+    def elsewhere(self, blocks: list[bytes]) -> Collection[bytes]:
+        """Those of these blocks that the map gives to other nodes."""
+
+    def answer(self, asker: Asker, request: Struct) -> None:
+        """A request about the map, or of a handover. It may be answered later."""
+
+    def forget(self, asker: Asker) -> None:
+        """Its link has closed."""
+
+    def turn(self, now: float) -> None:
+        """After every batch of the node's input, and at least every TICK_S."""
