@@ -88,9 +88,13 @@ class Log:
         return b"".join(self.entries[skip : skip + PAGE_ENTRIES])
 
     def is_withdrawn(self, stamp: int) -> bool:
-        at = bisect_right(self._withdrawn, (stamp, 1 << 65))
-        while at and stamp - self._withdrawn[at - 1][0] < MAX_KEYS:
+        return self.withdraws_any(stamp, stamp)
+
+    def withdraws_any(self, first: int, last: int) -> bool:
+        """Of the stamps from `first` to `last`."""
+        at = bisect_right(self._withdrawn, (last, 1 << 65))
+        while at and first - self._withdrawn[at - 1][0] < MAX_KEYS:
             at -= 1
-            if stamp < self._withdrawn[at][1]:
+            if first < self._withdrawn[at][1]:
                 return True
         return False
