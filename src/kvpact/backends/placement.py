@@ -1,41 +1,31 @@
 """Which node holds a block. All of a block's slices live on one node."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Protocol
 
 
 class Maps(Protocol):
-    """Keeps a placed key to the node that owned its place in the map that the key names."""
-
-    @property
-    def id(self) -> bytes:
-        """Of the map that `owners` comes from."""
+    """The latest map that a rank has heard of, in a store whose nodes come and go."""
 
     @property
     def version(self) -> int:
-        """Of that map."""
+        """Of the map that `owners` comes from. Nodes name theirs in their answers."""
 
     @property
     def since(self) -> Sequence[int]:
         """For each entry of `owners`, the version of the map that assigned it."""
 
     @property
-    def is_behind(self) -> bool:
-        """Whether an earlier executor has seen a later map than that."""
+    def is_moving(self) -> bool:
+        """Whether any place has `holders`. Usually none has."""
 
-    def lacks(self, map_ids: bytes) -> bool:
-        """Whether one of them is later than that."""
+    def holders(self, place: int) -> Sequence[str]:
+        """The earlier owners that may still have blocks of this place, oldest first. All are among
+        `nodes`. Blocks move only from them to the owner, so ask them first and the owner last."""
 
-    def awaits(self, map_ids: bytes) -> bool:
-        """Whether it lacks one of them, and may learn it in a moment."""
-
-    def unmoved(self, map_ids: bytes, places: Iterable[int]) -> list[bool]:
-        """For each place, whether its owner is the one that it had in all those maps."""
-
-    def tenure(self, node: str) -> int: ...
-
-    def leased(self) -> int:
-        """What a request that needs the node's lease names in place of a tenure."""
+    def awaits(self, version: int, node: str = "") -> bool:
+        """Whether that map is later than this one, and may be known in a moment. It is fetched,
+        first from the `node` that named it."""
 
     def tick(self) -> None: ...
 

@@ -80,7 +80,14 @@ class Follower:
     def lacks(self, map_ids: bytes) -> bool:
         return _latest_version(map_ids) > self.version
 
-    def awaits(self, map_ids: bytes) -> bool:
+    is_moving = False
+
+    def holders(self, place: int) -> Sequence[str]:
+        return ()
+
+    def awaits(self, map_ids: bytes | int, node: str = "") -> bool:
+        if isinstance(map_ids, int):
+            map_ids = MAP_ID.pack(map_ids, 0)
         if self._map is None or not self.lacks(map_ids):
             return False
         version, now = _latest_version(map_ids), self._network.loop.now
