@@ -4,7 +4,7 @@ from collections import defaultdict
 from math import inf
 
 from kvpact import Kind, Reason, Verdict
-from kvpact.chains import hash_of
+from kvpact.keys import hash_of
 from simulation.checks import Violation, showing
 from simulation.excuses import Excuses
 from simulation.history import Write

@@ -17,7 +17,6 @@ from kvpact.agreement import log, member, tally
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Phase, Tail
 from kvpact.agreement.seal import Seal
-from kvpact.chains import is_placed
 from kvpact.client import executor
 from kvpact.client.calls import OpenCalls
 from kvpact.client.generations import Generations
@@ -32,6 +31,7 @@ from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.records import Cancel, Inherited, Named
+from kvpact.keys import is_placed
 from kvpact.store import eviction
 from kvpact.store.clients import Clients
 from kvpact.store.index import Index

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from math import inf
 
 from kvpact import Kind, Reason, Verdict
-from kvpact.chains import hash_of
+from kvpact.keys import hash_of
 
 COMPLETION_BOUND_S = 2.0
 PEER_TIMEOUT_S = 1.0

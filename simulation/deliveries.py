@@ -9,8 +9,8 @@ from math import inf
 from msgspec import msgpack
 
 from kvpact import codes
-from kvpact.chains import hash_of
 from kvpact.identity import ID_BYTES
+from kvpact.keys import hash_of
 from kvpact.wire.store_messages import PURPOSE, Answer, Claim, Hold, Put, Settle, Shed
 
 PUT_TAG, SETTLE_TAG, ANSWER_TAG = (kind.__struct_config__.tag for kind in (Put, Settle, Answer))

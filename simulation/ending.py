@@ -1,7 +1,7 @@
 """How a run ends: all heals, and then comes the proof that nothing is lost or left over."""
 
 from kvpact import Kind
-from kvpact.chains import is_placed
+from kvpact.keys import is_placed
 from kvpact.store.index import EXPIRY_S
 from simulation.checks import PEER_TIMEOUT_S
 from simulation.history import Write

@@ -8,7 +8,7 @@ from random import Random
 from typing import NamedTuple
 
 from kvpact import Kind, Verdict
-from kvpact.chains import hash_of, is_placed
+from kvpact.keys import hash_of, is_placed
 from kvpact.sizes import MAX_KEY_BYTES
 
 MAX_SLICE_BYTES = 256 << 10

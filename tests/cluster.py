@@ -7,8 +7,8 @@ import random
 import time
 
 from kvpact import Executor, HostPool, Namespace, Verdict
-from kvpact.chains import is_placed
 from kvpact.harness.cluster import Context, LocalStore, Node, reserve_port
+from kvpact.keys import is_placed
 
 NAMESPACE = Namespace(model="test-model", dtype="bfloat16")
 

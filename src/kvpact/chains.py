@@ -1,7 +1,7 @@
-"""Where the blocks of a chain live, and the keys that say so. Pure: no I/O and no clock.
+"""Where the blocks of a chain live. Pure: no I/O and no clock.
 
 A *place* is a 32-bit number that chooses a node: the entry `place % len(owners)` of the store's
-table of owners. A *placed key* is a block's hash with its place and its generation.
+table of owners. A *placed key* carries its block's place (see `keys.py`).
 
 A *run* is a stretch of one chain that is kept on one group of nodes. It is dealt out to them in
 *pieces* of 16 blocks, so that a reload uses all their links at once. With four nodes, the run's
@@ -20,9 +20,6 @@ from typing import TypeVar
 
 from msgspec import Struct
 
-from kvpact.identity import ID_BYTES
-from kvpact.sizes import MAX_KEY_BYTES
-
 # These three decide where a block lies, so after a change to one, stored chains are not found.
 # journal/width.md has the trials.
 WIDTH = 4  # nodes in a group
@@ -30,18 +27,7 @@ PIECE_BLOCKS = 16
 LANE_BLOCKS = 256  # that each node gets of a run of full length
 PLACES = 1 << 32
 
-# A placed key has five parts, in this order:
-#   MARK    pads all before the hash to MAX_KEY_BYTES, so a placed key is longer than any plain one
-#   map id  the store's map at the time of the match (see `membership/storemap.py`)
-#   origin  the visit's number (see `client/generations.py`) and the generation's id
-#   place   four bytes
-#   hash    the caller's own
-NO_MAP = bytes(8)  # for a store that is not in etcd
-VISIT_BYTES = 4
-ORIGIN_BYTES = VISIT_BYTES + ID_BYTES
-MARK = b"kvpact placed key 1".ljust(MAX_KEY_BYTES - len(NO_MAP) - ORIGIN_BYTES - 4, b"\0")
-NO_ORIGIN = bytes(ORIGIN_BYTES)
-"""The origin in the keys of a match that was refused or failed. Calls with them are refused."""
+NO_MAP = bytes(8)
 
 Piece = tuple[int, int]
 """A place and a count of consecutive blocks."""
@@ -84,7 +70,6 @@ class Tail(Struct, array_like=True, gc=False):
     # may cross the last boundary: the blocks from its head to there.
     overhang: int = 0
     away: tuple[int, ...] = ()  # entries of the table whose nodes take no offloads
-    map_id: bytes = NO_MAP  # that the chain's keys name
     # Empty unless the run is spread over both its homes. Its pieces after the first LANE_BLOCKS
     # blocks then cycle through these places, and not through `lanes`.
     later: tuple[int, ...] = ()
@@ -103,7 +88,7 @@ class Tail(Struct, array_like=True, gc=False):
             at, in_run, offset = at + count, in_run + count, offset + count
             if offset == groups.run_blocks:
                 lanes, later, in_run, offset, overhang = (), (), 0, 0, 0
-        return pieces, Tail(groups, lanes, in_run, offset, overhang, self.away, self.map_id, later)
+        return pieces, Tail(groups, lanes, in_run, offset, overhang, self.away, later)
 
     def _new_lanes(self, head: bytes) -> tuple[int, ...]:
         """The lanes of the run's first home. One whose node is away is taken from the second."""
@@ -179,12 +164,3 @@ def homes(head: bytes, owners: Sequence[object]) -> list[int]:
         if owner(owners, place) != owner(owners, first):
             return [first, place]
     return [first]
-
-
-def is_placed(key: bytes) -> bool:
-    return MAX_KEY_BYTES < len(key) <= 2 * MAX_KEY_BYTES and key.startswith(MARK)
-
-
-def hash_of(key: bytes) -> bytes:
-    """The block hash in a placed key. A plain key is its own."""
-    return key[MAX_KEY_BYTES:] if is_placed(key) else key

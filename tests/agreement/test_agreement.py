@@ -364,9 +364,12 @@ def test_a_block_is_positive_exactly_when_all_say_yes_to_one_complete_write(rank
         Vote((0, 1), b"keys", bytes(c for c, _ in rank), b"".join(w * 8 for _, w in rank))
         for rank in ranks
     ]
-    for code, block in zip(combine(votes), zip(*ranks, strict=True), strict=True):
-        said, writes = zip(*block, strict=True)
-        agreed = codes.ABSENT not in said and len(set(writes)) == 1 and set(said) != {codes.STAGED}
+    verdict, stamps = combine(votes)
+    for at, (code, block) in enumerate(zip(verdict, zip(*ranks, strict=True), strict=True)):
+        said = {c for c, _ in block}
+        writes = {write for c, write in block if c == codes.HIT or codes.HIT not in said}
+        agreed = codes.ABSENT not in said and len(writes) == 1 and said != {codes.STAGED}
+        assert not agreed or stamps[8 * at : 8 * at + 8] == writes.pop() * 8
         assert (code <= codes.HIT) == agreed
 
 

@@ -9,7 +9,8 @@ from cluster import agreed, eventually
 from racing import Race
 
 from kvpact import Kind, Pressure, Verdict
-from kvpact.chains import LANE_BLOCKS, WIDTH, hash_of
+from kvpact.chains import LANE_BLOCKS, WIDTH
+from kvpact.keys import hash_of
 
 RUN_BLOCKS = WIDTH * LANE_BLOCKS
 

@@ -11,10 +11,11 @@ import numpy
 import pytest
 
 from kvpact import HostPool, Namespace, Span, derive_key
-from kvpact.chains import ORIGIN_BYTES, PIECE, hash_of
+from kvpact.chains import PIECE
 from kvpact.client.arguments import checked_keys, checked_slots, placed_keys
 from kvpact.client.slots import SlotClaims
 from kvpact.ipc.ring import Ring
+from kvpact.keys import ORIGIN_BYTES, hash_of, inexact, place_of, stamp_of
 from kvpact.linux import memfd_create
 from kvpact.sizes import parse_size
 
@@ -114,7 +115,7 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
     cuts = sorted({0, len(keys), *rng.choices(range(len(keys)), k=3)})
     runs = [(rng.getrandbits(32), end - start) for start, end in pairwise(cuts)]
     generation = rng.randbytes(ORIGIN_BYTES)
-    placed = placed_keys(map_id := rng.randbytes(8), generation, runs, tuple(keys))
+    placed = placed_keys(generation, runs, tuple(keys))
     packed_runs = b"".join(PIECE.pack(*run) for run in runs)
     assert checked_keys(map(kind, placed)) == (
         tuple(placed),
@@ -122,18 +123,19 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
         joined,
         packed_runs,
         generation,
-        map_id,
+        b"",
     )
-    later, cut = placed_keys(b"\xff" * 8, generation, runs, tuple(keys)), rng.randrange(len(keys))
-    mixed = checked_keys([*placed[:cut], *later[cut:]])
+    stamps, cut = rng.randbytes(8 * len(keys)), rng.randrange(len(keys))
+    exact = placed_keys(generation, runs, tuple(keys), stamps)
+    mixed = checked_keys(map(kind, [*placed[:cut], *exact[cut:]]))
     assert (mixed.lengths, mixed.joined, mixed.origin) == (lengths, joined, generation)
-    counts = [count for _, count in PIECE.iter_unpack(mixed.pieces)]
-    ids = mixed.map_ids if cut else mixed.map_ids * len(counts)
-    each = b"".join(ids[8 * n : 8 * n + 8] * count for n, count in enumerate(counts))
-    assert each == map_id * cut + b"\xff" * 8 * (len(keys) - cut)
+    assert mixed.wanted == bytes(8 * cut) + stamps[8 * cut :]
+    assert array("Q", map(stamp_of, exact)).tobytes() == stamps
+    assert tuple(map(inexact, exact)) == placed
     places = [place for place, count in PIECE.iter_unpack(mixed.pieces) for _ in range(count)]
     assert places == [place for place, count in runs for _ in range(count)]
-    assert list(map(hash_of, placed)) == keys
+    assert list(map(place_of, exact)) == places
+    assert list(map(hash_of, placed)) == list(map(hash_of, exact)) == keys
     with pytest.raises(ValueError, match="not both"):
         checked_keys([*placed[:5], b"plain"])
     expected = (tuple(slots), array("I", slots).tobytes())
@@ -146,7 +148,7 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
 @pytest.mark.parametrize("placed", [False, True])
 def test_keys_that_are_not_bytes_are_copied_at_the_call(placed):
     keys = (b"a", b"bcd", b"e" * 64)
-    keys = placed_keys(bytes(8), bytes(ORIGIN_BYTES), [(1, 3)], keys) if placed else keys
+    keys = placed_keys(bytes(ORIGIN_BYTES), [(1, 3)], keys) if placed else keys
     spread = bytearray(2 * len(keys[2]))
     spread[::2] = keys[2]
     given = [keys[0], bytearray(keys[1]), memoryview(spread)[::2]]

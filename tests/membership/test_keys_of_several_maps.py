@@ -7,8 +7,9 @@ from health.stand_in import Rank
 
 from kvpact import codes
 from kvpact.backends.base import GET, Task
-from kvpact.chains import ORIGIN_BYTES, PIECE
+from kvpact.chains import PIECE
 from kvpact.client.arguments import checked_keys, placed_keys
+from kvpact.keys import ORIGIN_BYTES
 from kvpact.membership.storemap import MAP_ID
 from kvpact.wire.store_messages import Part
 

@@ -10,8 +10,9 @@ from membership.blocks import KEYS, SLOTS, hits, store_all
 from proxy import DOWN, UP, Proxy
 
 from kvpact import Reason
-from kvpact.chains import MARK, NO_MAP
+from kvpact.chains import NO_MAP
 from kvpact.cli import main
+from kvpact.keys import MARK
 from kvpact.membership.timing import LEASE_S
 
 pytestmark = pytest.mark.etcd

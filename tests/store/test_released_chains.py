@@ -22,8 +22,8 @@ from released_chains import (
     serve,
 )
 
-from kvpact.chains import hash_of
 from kvpact.identity import digest
+from kvpact.keys import hash_of
 from kvpact.store.witness import TOKEN_BYTES
 
 

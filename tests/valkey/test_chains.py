@@ -9,7 +9,7 @@ from racing import Race
 from kvpact import Verdict
 from kvpact.backends.valkey.keys import block_keys, key_in_slot, write_key
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
-from kvpact.chains import hash_of
+from kvpact.keys import hash_of
 from kvpact.store.forks import Branches
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]

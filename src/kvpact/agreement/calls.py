@@ -179,9 +179,8 @@ class Calls:
             if len(self._closed) > MAX_CLOSED:
                 self._closed.popitem(last=False)
         if operation in self._handles:
-            self._decide(
-                Decided(self._close(operation), entry.codes, index, entry.plan, entry.digest)
-            )
+            agreed = entry.codes, index, entry.plan, entry.digest, entry.stamps
+            self._decide(Decided(self._close(operation), *agreed))
 
     def report(self, epoch: int, accepted: int, applied: int) -> Report:
         floors = self._seen[:]

@@ -58,6 +58,7 @@ class Entry(Plain):
     codes: Codes
     plan: bytes = b""
     digest: bytes = b""  # of the no vote that ended it, whose reason is true only of that call
+    stamps: bytes = b""  # the write that each positive code speaks of
 
     def without_blocks(self) -> "Entry":
         """A failure, as it is remembered."""
@@ -220,6 +221,7 @@ class Decided(Plain):
     index: int | None = None  # of its log entry; None if this rank failed it alone
     plan: bytes = b""
     digest: bytes = b""  # as in `Entry`
+    stamps: bytes = b""  # likewise
 
 
 class Learned(Plain):

@@ -22,22 +22,39 @@ from kvpact.agreement.messages import (
 _UNPROVEN = bytes.maketrans(codes.whole(codes.STAGED), codes.whole(codes.INCOMPLETE_WRITE))
 
 
-def combine(votes: list[Vote]) -> bytes:
-    """The verdict on each block, given every rank's vote."""
+def combine(votes: list[Vote]) -> tuple[bytes, bytes]:
+    """The verdict on each block and the write that it speaks of, given every rank's vote."""
     first = votes[0]
     if any(v.digest != first.digest or len(v.codes) != len(first.codes) for v in votes):
-        return codes.whole(codes.PEER_MISMATCH)
+        return codes.whole(codes.PEER_MISMATCH), b""
     distinct = {v.codes for v in votes}
     verdict = bytes(map(max, *distinct)) if len(distinct) > 1 else first.codes
     verdict = verdict.translate(_UNPROVEN)
-    verdict = _require_equal(verdict, {v.stamps for v in votes if v.stamps}, codes.RIVAL_WRITE)
+    verdict, stamps = _name_writes(verdict, [v for v in votes if v.stamps])
     for shard in sorted({v.shard for v in votes if v.checksums}):
         checksums = {v.checksums for v in votes if v.checksums and v.shard == shard}
-        verdict = _require_equal(verdict, checksums, codes.PEER_MISMATCH)
-    return verdict
+        verdict = _require_equal(verdict, checksums)
+    return verdict, stamps
 
 
-def _require_equal(verdict: bytes, lists: set[bytes], otherwise: int) -> bytes:
+def _name_writes(verdict: bytes, votes: list[Vote]) -> tuple[bytes, bytes]:
+    """All ranks must name one write. But an offload's block is a hit once any rank has met a
+    stored write of it, and the slices that the others have staged are then dropped."""
+    if len({v.stamps for v in votes}) <= 1:
+        return verdict, votes[0].stamps if votes else b""
+    named, stamps = bytearray(verdict), bytearray(STAMP_BYTES * len(verdict))
+    for block, code in enumerate(verdict):
+        if code <= codes.HIT:
+            at = slice(block * STAMP_BYTES, (block + 1) * STAMP_BYTES)
+            writes = {v.stamps[at] for v in votes if code in (codes.STORED, v.codes[block])}
+            if len(writes) == 1:
+                stamps[at] = writes.pop()
+            else:
+                named[block] = codes.RIVAL_WRITE
+    return bytes(named), bytes(stamps)
+
+
+def _require_equal(verdict: bytes, lists: set[bytes]) -> bytes:
     """Fail each block for which the ranks' lists, of one number a block, differ."""
     if len(lists) <= 1:
         return verdict
@@ -46,7 +63,8 @@ def _require_equal(verdict: bytes, lists: set[bytes], otherwise: int) -> bytes:
         return len({s[block * STAMP_BYTES : (block + 1) * STAMP_BYTES] for s in lists}) > 1
 
     return bytes(
-        otherwise if code <= codes.HIT and differ(i) else code for i, code in enumerate(verdict)
+        codes.PEER_MISMATCH if code <= codes.HIT and differ(i) else code
+        for i, code in enumerate(verdict)
     )
 
 
@@ -98,9 +116,10 @@ class Tally:
         if len(votes) < self._size:
             return None
         del self.open[operation]
-        verdict = combine(list(votes.values()))
-        plan = max(v.plan for v in votes.values()) if codes.any_yes(verdict) else b""
-        return Entry(operation, verdict, plan)
+        verdict, stamps = combine(list(votes.values()))
+        if not codes.any_yes(verdict):
+            return Entry(operation, verdict)
+        return Entry(operation, verdict, max(v.plan for v in votes.values()), stamps=stamps)
 
     def close_hopeless(self, now: float) -> list[Entry]:
         """Fail what a rank has skipped or is late for. One that is at work may take its time."""

@@ -9,35 +9,39 @@
 #include <string.h>
 
 #define CACHE_LINE_BYTES 64
-#define PLACE_BYTES 4
 #define MAX_KEYS 4096
 #define MAX_KEY_BYTES 64
-#define MAX_COPIED_BYTES (2 * MAX_KEY_BYTES) /* which a placed key fits */
+#define MAX_COPIED_BYTES (2 * MAX_KEY_BYTES) /* which a key with a header fits */
 #define KEYS_AHEAD 8
 
-/* What follows the mark in a placed key, as in chains.py. The hash comes last. */
+/* As in keys.py. The caller's own bytes follow it. */
+#define MARK "kvpact placed key 1"
+enum { PLACED, OF_PLAIN };
 typedef struct {
-    char map[8], visit[4], generation[16], place[PLACE_BYTES];
-} Placing;
+    char mark[sizeof MARK - 1], form, stamp[8], reserved[12], visit[4], generation[16], place[4];
+} Header;
+_Static_assert(sizeof(Header) == MAX_KEY_BYTES, "a key with a header is longer than any plain one");
 #define DIFFER(one, other, part) memcmp((one)->part, (other)->part, sizeof (one)->part)
+#define STAMP_BYTES 8
+#define HIT 3 /* the highest positive code, as in codes.py */
 
 /* One pass, since the keys are seldom in a cache. The GIL guards the buffers. */
 static PyObject *pack_keys(PyObject *module, PyObject *args) {
     static PyObject *items[MAX_KEYS + KEYS_AHEAD];
-    static char lengths[MAX_KEYS], joined[MAX_KEYS * MAX_KEY_BYTES], maps[MAX_KEYS][8];
+    static char lengths[MAX_KEYS], joined[MAX_KEYS * MAX_KEY_BYTES];
     static uint32_t runs[MAX_KEYS][2]; /* a place and a count */
+    static uint64_t stamps[MAX_KEYS];
     PyObject *keys;
-    unsigned char longest;
-    const char *mark, *copy = NULL, *copy_lengths = NULL;
-    Py_ssize_t mark_bytes, copy_bytes = 0, count = 0, total = 0, run_count = 0, run_start = 0;
-    if (!PyArg_ParseTuple(args, "O!by#|y#y#", &PyTuple_Type, &keys, &longest, &mark, &mark_bytes,
-                          &copy_lengths, &count, &copy, &copy_bytes))
+    const char *copy = NULL, *copy_lengths = NULL;
+    Py_ssize_t copy_bytes = 0, count = 0, total = 0, placed = 0, run_count = 0, run_start = 0;
+    if (!PyArg_ParseTuple(args, "O!|y#y#", &PyTuple_Type, &keys, &copy_lengths, &count, &copy,
+                          &copy_bytes))
         return NULL;
     if (!copy) count = PyTuple_Size(keys);
-    Py_ssize_t header = mark_bytes ? mark_bytes + sizeof(Placing) : 0;
-    const Placing *last = NULL, *oldest = NULL;
-    int one_map = 1, one_generation = 1;
-    if (count > MAX_KEYS || longest > MAX_KEY_BYTES) Py_RETURN_NONE;
+    const Header *last = NULL, *oldest = NULL;
+    int one_generation = 1;
+    uint64_t any_stamp = 0;
+    if (count > MAX_KEYS) Py_RETURN_NONE;
     for (Py_ssize_t i = 0; i < count && !copy; i++) items[i] = PyTuple_GetItem(keys, i);
     for (Py_ssize_t i = 0; i < count; i++) {
         const char *data = copy;
@@ -45,42 +49,44 @@ static PyObject *pack_keys(PyObject *module, PyObject *args) {
         if (copy) {
             size = (unsigned char)copy_lengths[i];
             if ((copy_bytes -= size) < 0) Py_RETURN_NONE;
-            copy += size, size -= header;
+            copy += size;
         } else {
             for (int line = 0; line < 3; line++)
                 __builtin_prefetch((const char *)items[i + KEYS_AHEAD] + line * CACHE_LINE_BYTES);
             data = PyBytes_CheckExact(items[i]) ? PyBytes_AsString(items[i]) : NULL;
-            size = data ? Py_SIZE(items[i]) - header : 0;
+            size = data ? Py_SIZE(items[i]) : 0;
         }
-        if (size < 1 || size > longest || (header && memcmp(data, mark, mark_bytes)))
-            Py_RETURN_NONE;
+        if (size < 1 || size > MAX_COPIED_BYTES) Py_RETURN_NONE;
+        const Header *header = size > MAX_KEY_BYTES ? (const Header *)data : NULL;
+        if (header) data += sizeof *header, size -= sizeof *header;
         /* An inlined copy of a length that is known to be short is slower than the library's. */
         volatile size_t bytes = size;
-        memcpy(joined + total, data + header, bytes);
+        memcpy(joined + total, data, bytes);
         total += lengths[i] = size;
+        stamps[i] = 0;
         if (!header) continue;
-        const Placing *placing = (const Placing *)(data + mark_bytes);
-        if (!last || memcmp(placing, last, sizeof *last)) {
-            if (!last || DIFFER(placing, last, place) || DIFFER(placing, last, map)) {
-                memcpy(maps[run_count], placing->map, sizeof *maps);
-                memcpy(runs[run_count++], placing->place, PLACE_BYTES);
+        if (memcmp(header->mark, MARK, sizeof header->mark)) Py_RETURN_NONE;
+        if (header->form != PLACED && header->form != OF_PLAIN) Py_RETURN_NONE;
+        memcpy(&stamps[i], header->stamp, STAMP_BYTES);
+        any_stamp |= stamps[i];
+        if (last && DIFFER(header, last, generation)) one_generation = 0;
+        if (!oldest || DIFFER(header, oldest, visit) < 0) oldest = header;
+        if (header->form == PLACED) {
+            if (!placed++ || DIFFER(header, last, place)) {
+                memcpy(runs[run_count++], header->place, sizeof header->place);
                 run_start = i;
             }
-            if (last && DIFFER(placing, last, map)) one_map = 0;
-            if (last && DIFFER(placing, last, generation)) one_generation = 0;
-            if (!oldest || DIFFER(placing, oldest, visit) < 0) oldest = placing;
-            last = placing;
+            runs[run_count - 1][1] = htole32(i + 1 - run_start);
         }
-        runs[run_count - 1][1] = htole32(i + 1 - run_start);
+        last = header;
     }
-    if (!one_generation) run_count = 0;
-    Py_ssize_t origin_bytes = run_count ? sizeof last->visit + sizeof last->generation : 0;
-    Py_ssize_t map_count = one_map && run_count ? 1 : run_count;
+    if (placed && placed < count) Py_RETURN_NONE;
+    Py_ssize_t origin_bytes = one_generation ? sizeof last->visit + sizeof last->generation : 0;
     return Py_BuildValue(
         "y#y#y#y#y#", lengths, count, joined, total,
         (char *)runs, run_count * (Py_ssize_t)sizeof *runs,
         oldest ? oldest->visit : NULL, origin_bytes,
-        (char *)maps, map_count * (Py_ssize_t)sizeof *maps);
+        (char *)stamps, any_stamp ? count * STAMP_BYTES : 0);
 }
 
 /* The key's size. 0 for what is no key or is too long, and -1 with an error set. It runs no Python
@@ -123,29 +129,49 @@ static PyObject *copy_keys(PyObject *module, PyObject *keys) {
     return Py_BuildValue("y#y#n", lengths, count, joined, total, longest);
 }
 
-static PyObject *prefix_keys(PyObject *module, PyObject *args) {
-    PyObject *hashes, *keys;
-    const char *prefix;
-    Py_ssize_t prefix_bytes, size;
-    if (!PyArg_ParseTuple(args, "y#O!", &prefix, &prefix_bytes, &PyTuple_Type, &hashes)) return NULL;
-    Py_ssize_t count = PyTuple_Size(hashes);
-    if (!(keys = PyTuple_New(count))) return NULL;
-    /* The hashes were last touched when the match was submitted, so they have left the caches. */
-    for (Py_ssize_t i = 0; i < count; i++) {
-        const char *hash = (const char *)PyTuple_GetItem(hashes, i);
-        __builtin_prefetch(hash), __builtin_prefetch(hash + CACHE_LINE_BYTES);
+/* They were last touched when their call was submitted, so they have left the caches. */
+static void prefetch_keys(PyObject *keys) {
+    for (Py_ssize_t i = 0, count = PyTuple_Size(keys); i < count; i++) {
+        const char *key = (const char *)PyTuple_GetItem(keys, i);
+        __builtin_prefetch(key), __builtin_prefetch(key + CACHE_LINE_BYTES);
     }
+}
+
+/* `key` with a header: its own if it has one, and otherwise `header`. */
+static PyObject *headed_key(PyObject *key, const char *header, const char *stamp) {
+    char *data;
+    Py_ssize_t size;
+    if (PyBytes_AsStringAndSize(key, &data, &size)) return NULL;
+    if (size > MAX_KEY_BYTES) header = data, data += sizeof(Header), size -= sizeof(Header);
+    PyObject *made = PyBytes_FromStringAndSize(NULL, sizeof(Header) + size);
+    if (!made) return NULL;
+    Header *to = (Header *)PyBytes_AsString(made);
+    memcpy(to, header, sizeof *to), memcpy(to + 1, data, size);
+    if (stamp) memcpy(to->stamp, stamp, STAMP_BYTES);
+    return made;
+}
+
+static PyObject *make_keys(PyObject *module, PyObject *args) {
+    PyObject *keys, *made;
+    const char *header, *stamps, *codes = NULL;
+    Py_ssize_t header_bytes, stamp_bytes, code_count = 0;
+    if (!PyArg_ParseTuple(args, "y#O!y#|y#", &header, &header_bytes, &PyTuple_Type, &keys, &stamps,
+                          &stamp_bytes, &codes, &code_count))
+        return NULL;
+    Py_ssize_t count = PyTuple_Size(keys);
+    if (header_bytes != sizeof(Header) || (codes && code_count != count))
+        return PyErr_Format(PyExc_ValueError, "no whole header, or not one code for each key");
+    if (!(made = PyTuple_New(count))) return NULL;
+    prefetch_keys(keys);
     for (Py_ssize_t i = 0; i < count; i++) {
-        char *data;
-        PyObject *key = NULL;
-        if (!PyBytes_AsStringAndSize(PyTuple_GetItem(hashes, i), &data, &size))
-            key = PyBytes_FromStringAndSize(NULL, prefix_bytes + size);
-        if (!key) return Py_DECREF(keys), NULL;
-        char *to = PyBytes_AsString(key);
-        memcpy(to, prefix, prefix_bytes), memcpy(to + prefix_bytes, data, size);
-        PyTuple_SetItem(keys, i, key);
+        const char *stamp = i < stamp_bytes / STAMP_BYTES ? stamps + i * STAMP_BYTES : NULL;
+        PyObject *key = codes && (codes[i] > HIT || !stamp)
+                            ? Py_NewRef(Py_None)
+                            : headed_key(PyTuple_GetItem(keys, i), header, stamp);
+        if (!key) return Py_DECREF(made), NULL;
+        PyTuple_SetItem(made, i, key);
     }
-    return keys;
+    return made;
 }
 
 static PyObject *pack_slots(PyObject *module, PyObject *args) {
@@ -205,7 +231,7 @@ static PyObject *first_in_use(PyObject *module, PyObject *args) {
 
 static PyMethodDef functions[] = {
     {"pack_keys", pack_keys, METH_VARARGS}, {"pack_slots", pack_slots, METH_VARARGS},
-    {"prefix_keys", prefix_keys, METH_VARARGS}, {"count_users", count_users, METH_VARARGS},
+    {"make_keys", make_keys, METH_VARARGS}, {"count_users", count_users, METH_VARARGS},
     {"first_in_use", first_in_use, METH_VARARGS},
     {"copy_keys", copy_keys, METH_O}, {0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvpact.client._pack", NULL, -1, functions};

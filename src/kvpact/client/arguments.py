@@ -6,16 +6,17 @@ from collections.abc import Iterable, Sequence
 from numbers import Real
 from typing import NamedTuple
 
-from kvpact.chains import MARK, Piece, is_placed
-from kvpact.client._pack import copy_keys, pack_keys, pack_slots, prefix_keys
+from kvpact.chains import Piece
+from kvpact.client._pack import copy_keys, make_keys, pack_keys, pack_slots
 from kvpact.client.copied_keys import CopiedKeys
 from kvpact.identity import digest
+from kvpact.keys import PLACED, STAMP_BYTES, has_header, header
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
 MAX_ID = (1 << 63) - 1  # either way, since -2**63 stands for the id before the first
 MAX_WAIT_S = 1 << 32  # a longer wait is cut to this, so that its end fits 64 bits in nanoseconds
 MAX_QUEUED_BLOCKS = 1 << 32
-PLACED_HASH = "a chain is block hashes, not the placed keys that a match gave"
+PLACED_HASH = "a chain is block hashes, not the placed keys or exact keys that a completion gave"
 
 
 Label = bytes | str | int | None
@@ -31,11 +32,11 @@ class Keys(NamedTuple):
     keys: Sequence[bytes]
     lengths: bytes
     joined: bytes
-    pieces: bytes
-    # Of placed keys, and empty if their generations differ. Each replica counts its own visits, so
-    # keys that came from several are judged by the oldest.
+    pieces: bytes  # empty unless they are placed
+    # None if no key has a header, and empty if their generations differ. Each replica counts its
+    # own visits, so keys that came from several are judged by the oldest.
     origin: bytes | None
-    map_ids: bytes = b""  # that placed keys name: one, or else one for each piece
+    wanted: bytes  # each key's stamp, or 0. Empty if no key is exact
 
 
 def checked_keys(keys: Iterable[bytes]) -> Keys:
@@ -48,7 +49,10 @@ def checked_keys(keys: Iterable[bytes]) -> Keys:
         return packed
     for key in keys:
         _checked_key(key)
-    raise ValueError("an operation takes placed keys or plain ones, not both")
+    raise ValueError(
+        "an operation takes placed keys or plain ones, not both. An exact key counts as the key "
+        "that it came from"
+    )
 
 
 def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
@@ -57,31 +61,29 @@ def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
         raise TypeError("hashes is a sequence of hashes; write [hash] for one")
     hashes = tuple(hashes)
     parts = (hashes[start : start + MAX_KEYS] for start in range(0, len(hashes), MAX_KEYS))
-    if not all(pack_keys(part, MAX_KEY_BYTES, b"") for part in parts):
+    if not all((packed := _pack(part)) and packed.origin is None for part in parts):
         hashes = tuple(map(_checked_key, hashes))
-        if any(map(is_placed, hashes)):
+        if any(map(has_header, hashes)):
             raise ValueError(PLACED_HASH)
     return hashes
 
 
 def placed_keys(
-    map_id: bytes, origin: bytes, pieces: Sequence[Piece], hashes: tuple[bytes, ...]
+    origin: bytes, pieces: Sequence[Piece], hashes: tuple[bytes, ...], stamps: bytes = b""
 ) -> tuple[bytes, ...]:
-    """Build placed keys from the parts that `checked_keys` takes them apart into."""
+    """Build placed keys from the parts that `checked_keys` takes them apart into. Those that have
+    a stamp, which are the first ones, are exact."""
     keys: list[bytes] = []
+    placeless = header(PLACED, origin)[:-4]
     for place, count in pieces:
-        prefix = MARK + map_id + origin + place.to_bytes(4, "little")
-        if count == len(hashes):
-            return prefix_keys(prefix, hashes)
-        keys += prefix_keys(prefix, hashes[len(keys) : len(keys) + count])
+        start, stop = len(keys), len(keys) + count
+        own = stamps[start * STAMP_BYTES : stop * STAMP_BYTES]
+        keys += make_keys(placeless + place.to_bytes(4, "little"), hashes[start:stop], own)
     return tuple(keys)
 
 
 def _pack(keys: tuple[bytes, ...]) -> Keys | None:
-    first = keys[0]
-    packed = pack_keys(
-        keys, MAX_KEY_BYTES, MARK if type(first) is bytes and is_placed(first) else b""
-    )
+    packed = pack_keys(keys)
     return Keys(keys, *packed) if packed else None
 
 
@@ -90,10 +92,10 @@ def _pack_copy(keys: tuple[bytes, ...]) -> Keys | None:
         return None
     lengths, joined, longest = copied
     copy = CopiedKeys(lengths, joined)
-    if is_placed(copy[0]):
-        packed = pack_keys((), MAX_KEY_BYTES, MARK, lengths, joined)
-        return Keys(copy, *packed) if packed else None
-    return Keys(copy, lengths, joined, b"", None) if longest <= MAX_KEY_BYTES else None
+    if longest <= MAX_KEY_BYTES:
+        return Keys(copy, lengths, joined, b"", None, b"")
+    packed = pack_keys((), lengths, joined)
+    return Keys(copy, *packed) if packed else None
 
 
 def _checked_key(key: object) -> bytes:
@@ -102,7 +104,7 @@ def _checked_key(key: object) -> bytes:
     view = memoryview(key)
     if 0 < view.nbytes <= 2 * MAX_KEY_BYTES:
         data = view.tobytes()
-        if len(data) <= MAX_KEY_BYTES or is_placed(data):
+        if len(data) <= MAX_KEY_BYTES or has_header(data):
             return data
     raise ValueError(
         f"a key is 1 to {MAX_KEY_BYTES} bytes, not {view.nbytes}; derive_key shortens one"

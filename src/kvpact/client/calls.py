@@ -52,6 +52,7 @@ from kvpact.ipc.records import (
     Repeated,
     Request,
     Result,
+    Stamps,
     Stop,
     Submit,
 )
@@ -442,7 +443,10 @@ class OpenCalls:
 
     def _on_result(self, result: Result) -> None:
         if isinstance(result, Done):
-            self._decide(result.handle, result.codes, result.plan)
+            self._decide(result.handle, result.codes, result.plan, result.stamps)
+        elif isinstance(result, Stamps):
+            if submission := self.undecided.get(result.handle):
+                submission._stamps = result.stamps
         elif isinstance(result, Named):
             if submission := self.undecided.get(result.handle):
                 submission._operation = result.operation
@@ -462,11 +466,13 @@ class OpenCalls:
         if submission.op_id is not None:
             operation = (0, _KIND_INDEX[submission.kind], submission.op_id)
         if operation and (learned := self._learned.get(operation)):
-            self._decide(submission._handle, learned.codes, learned.plan)
+            self._decide(submission._handle, learned.codes, learned.plan, learned.stamps)
         else:
             self._decide(submission._handle, codes.whole(recovered.code))
 
-    def _decide(self, handle: int, verdict: bytes, plan: Plan | None = None) -> None:
+    def _decide(
+        self, handle: int, verdict: bytes, plan: Plan | None = None, stamps: bytes = b""
+    ) -> None:
         submission = self.undecided.get(handle)
         if submission is None:
             return
@@ -480,6 +486,7 @@ class OpenCalls:
             submission._retry_after_s = self._retry_after_s(Pressure.OVERLOADED)
         if codes.RETIRED in verdict:
             self.words[GENERATION_RETIRED] = 1
+        submission._stamps = stamps or submission._stamps
         submission._codes = verdict if len(verdict) == count else verdict[:1] * count
         self._make_ready(submission)
 

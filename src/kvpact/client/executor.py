@@ -11,7 +11,7 @@ from typing import Self
 
 from msgspec import msgpack
 
-from kvpact.chains import NO_ORIGIN, Cursor
+from kvpact.chains import Cursor
 from kvpact.client._collector import hold_collections, release_all, release_collections
 from kvpact.client.arguments import (
     MAX_ID,
@@ -58,6 +58,7 @@ from kvpact.ipc.records import (
     Submit,
     keys_digest,
 )
+from kvpact.keys import NO_ORIGIN
 from kvpact.layout_parts import pack
 from kvpact.sizes import MAX_KEYS, MAX_RANKS
 from kvpact.store_option.locator import normalize_store
@@ -236,7 +237,7 @@ class Executor:
         """Store the slots' slices. `generation`, if given, is the one they were computed under."""
         try:
             hold_collections()
-            checked = checked_keys(keys)
+            checked = checked_keys(keys)._replace(wanted=b"")  # as the keys that they came from
             if generation is not None and not isinstance(generation, str):
                 raise TypeError(f"a generation is a str or None, not {type(generation).__name__}")
             if_absent = bool(if_absent or checked.pieces)  # a placed key is written once
@@ -390,7 +391,8 @@ class Executor:
         computed_under: str | None = None,
         after: Cursor | None = None,
     ) -> Submission:
-        keys, lengths, joined, pieces, placed_under, map_ids = checked
+        keys, lengths, joined, pieces, origin, wanted = checked
+        placed = bool(pieces or after)
         slots, packed = checked_slots(slots, len(keys) if kind <= RELOAD else 0, self.pool.slots)
         deadline_ns = (
             0 if deadline_s is None else checked_deadline(deadline_s, self._system.now_ns())
@@ -422,9 +424,9 @@ class Executor:
                 )
                 pressure = self._pressure() or (None if generation else Pressure.REPLICA_INCOMPLETE)
                 if pressure is None:
-                    pressure = self._objection(placed_under, computed_under)
+                    pressure = self._objection(origin, placed, computed_under)
                 # Under overload new requests are turned away, so that those begun are served whole.
-                if words[TURNED_AWAY] and placed_under is None:
+                if words[TURNED_AWAY] and not placed:
                     block = self._conversations.identify(keys) if kind == MATCH else None
                     if lot(block or name or b"%d" % (op_id or 0)) < words[TURNED_AWAY]:
                         pressure = pressure or Pressure.OVERLOADED
@@ -437,7 +439,7 @@ class Executor:
                         *call,
                         visit if kind == MATCH else 0,
                         deadline_ns,
-                        map_ids,
+                        wanted=wanted,
                     )
                     if calls.accept(submission, submit):
                         return submission
@@ -459,7 +461,7 @@ class Executor:
         if abs(op_id or 0) <= MAX_ID:
             self._calls.cancel_offload(op_id, name, keys.keys)
             call = (self._generations.id, keys.lengths, keys.joined, keys.pieces, b"", if_absent)
-            self._calls.send(Repeated(Submit(OFFLOAD, op_id, name, *call, map_ids=keys.map_ids)))
+            self._calls.send(Repeated(Submit(OFFLOAD, op_id, name, *call)))
 
     def _name(self, kind: int, op_id: int | None, label: Label, keys: Keys) -> bytes:
         """A digest of the kind, the keys and the label. It is empty for a call with an id."""
@@ -473,14 +475,16 @@ class Executor:
                 "request's name, that is the same on every rank"
             )
         origin = (keys.origin or b"") if keys.pieces else b""  # is part of a placed key
-        rest = kind.to_bytes() + checked_label(label) + keys.map_ids + origin
+        rest = kind.to_bytes() + checked_label(label) + origin + keys.wanted
         return keys_digest(keys.lengths, keys.joined, keys.pieces, rest)
 
-    def _objection(self, placed_under: bytes | None, computed_under: str | None) -> Pressure | None:
+    def _objection(
+        self, origin: bytes | None, placed: bool, computed_under: str | None
+    ) -> Pressure | None:
         generations = self._generations
-        if placed_under == NO_ORIGIN:
+        if origin == NO_ORIGIN:
             return Pressure.NOT_PLACED
-        current = placed_under is None or generations.is_current(placed_under)
+        current = origin is None or generations.is_current(origin, placed)
         if current and computed_under in (None, generations.in_use):
             return None
         return Pressure.WRONG_GENERATION

@@ -43,7 +43,6 @@ from collections.abc import Callable
 
 from msgspec import msgpack, structs
 
-from kvpact.chains import VISIT_BYTES
 from kvpact.identity import ID_BYTES, digest, generation_id
 from kvpact.ipc.channel import (
     COMPANY,
@@ -54,6 +53,7 @@ from kvpact.ipc.channel import (
     Channel,
 )
 from kvpact.ipc.records import Level, Openings, PrivateName, Token
+from kvpact.keys import VISIT_BYTES
 from kvpact.sizes import MAX_RANKS
 
 MAX_NAME_CHARS = 1024
@@ -67,11 +67,6 @@ def check_name(name: str | None) -> None:
         raise TypeError(f"a generation is a str or None, not {type(name).__name__}")
     if name is not None and not 0 < len(name) <= MAX_NAME_CHARS:
         raise ValueError(f"a generation's name has 1 to {MAX_NAME_CHARS} characters")
-
-
-def origin_of(name: str, visit: int) -> bytes:
-    """What a placed key says of when it was matched."""
-    return visit.to_bytes(VISIT_BYTES) + generation_id(name)
 
 
 class Generations:
@@ -129,10 +124,10 @@ class Generations:
     def has_left(self, name: str, visit: int) -> bool:
         return visit <= self._left_in.get(name, -1)
 
-    def is_current(self, origin: bytes) -> bool:
-        """Whether placed keys with this origin may be used."""
+    def is_current(self, origin: bytes, placed: bool) -> bool:
+        """Whether keys with this origin may be used. Only placed ones come from a visit."""
         visit, named = int.from_bytes(origin[:VISIT_BYTES]), origin[VISIT_BYTES:]
-        return named == self.id and not self.has_left(self.in_use or "", visit)
+        return named == self.id and (not placed or not self.has_left(self.in_use or "", visit))
 
     def check_fresh(self, name: str | None) -> None:
         if name is not None and (name == self.in_use or name in self._left_in):

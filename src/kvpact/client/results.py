@@ -7,9 +7,10 @@ from functools import lru_cache
 from typing import TYPE_CHECKING, NoReturn
 
 from kvpact import codes
-from kvpact.chains import NO_MAP, NO_ORIGIN, Cursor, Piece, Plan
+from kvpact.chains import Cursor, Piece, Plan
+from kvpact.client._pack import make_keys
 from kvpact.client.arguments import checked_hashes, placed_keys
-from kvpact.client.generations import origin_of
+from kvpact.keys import NO_ORIGIN, OF_PLAIN, header, origin_of
 
 if TYPE_CHECKING:
     from kvpact.client.calls import OpenCalls
@@ -134,14 +135,22 @@ class ChainEnd:
         return origin_of(self.generation, self._visit) if self.placed else NO_ORIGIN
 
     def _keys(self, hashes: tuple[bytes, ...], pieces: list[Piece]) -> tuple[bytes, ...]:
-        map_id = self._cursor.tail.map_id if self._cursor else NO_MAP
-        return placed_keys(map_id, self._origin, pieces or [(0, len(hashes))], hashes)
+        return placed_keys(self._origin, pieces or [(0, len(hashes))], hashes)
 
 
 class Completion:
     """An operation's agreed outcome, with one entry for each key."""
 
-    __slots__ = ("_codes", "_keys", "generation", "kind", "op_id", "slots", "submission")
+    __slots__ = (
+        "_codes",
+        "_exact_keys",
+        "_keys",
+        "generation",
+        "kind",
+        "op_id",
+        "slots",
+        "submission",
+    )
 
     def __init__(self, submission: "Submission") -> None:
         self.submission = submission
@@ -151,25 +160,35 @@ class Completion:
         self.generation = submission.generation
         self._codes = submission._codes
         self._keys: tuple[bytes, ...] | None = None
+        self._exact_keys: tuple[bytes | None, ...] | None = None
 
     @property
     def keys(self) -> tuple[bytes, ...]:
-        """The keys that were submitted. For a match, a placed key for each hash."""
+        """The keys that were submitted. For a match, a placed key for each hash, which for a
+        hit is exact."""
         if self.kind is not Kind.MATCH:
             return self.submission.keys
         if self._keys is None:
             hashes, plan = self.submission.keys, self.submission._plan
-            self._keys = (
-                placed_keys(
-                    plan.tail.map_id,
-                    origin_of(self.generation, self.submission._visit),
-                    plan.pieces,
-                    hashes,
-                )
-                if plan
-                else self.end.extend(hashes)
-            )
+            if plan:
+                origin = origin_of(self.generation, self.submission._visit)
+                self._keys = placed_keys(origin, plan.pieces, hashes, plan.stamps)
+            else:
+                self._keys = self.end.extend(hashes)
         return self._keys
+
+    @property
+    def exact_keys(self) -> tuple[bytes | None, ...]:
+        """For each `stored` or `hit` block a key that names that very write, and otherwise None."""
+        if self._exact_keys is None:
+            if self.kind is Kind.MATCH:
+                hits = self.leading_hits
+                self._exact_keys = self.keys[:hits] + (None,) * (len(self._codes) - hits)
+            else:
+                of_plain = header(OF_PLAIN, origin_of(self.generation, 0))
+                stamps = self.submission._stamps
+                self._exact_keys = make_keys(of_plain, self.keys, stamps, self._codes)
+        return self._exact_keys
 
     @property
     def end(self) -> "ChainEnd":
@@ -249,6 +268,7 @@ class Submission:
         "_packed_slots",
         "_plan",
         "_retry_after_s",
+        "_stamps",
         "_visit",
         "generation",
         "kind",
@@ -282,6 +302,7 @@ class Submission:
         self._packed_slots = b""
         self._operation: tuple[int, int, int] | None = None  # as `Named` gave it
         self._codes = b""  # one a block, once there is a verdict
+        self._stamps = b""  # of the write that each positive code speaks of
         self._after: Cursor | None = None  # the end of the chain that a match continues
         self._plan: Plan | None = None
         self._retry_after_s = 0.0

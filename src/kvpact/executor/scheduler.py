@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from msgspec import msgpack
 
 from kvpact.ipc.channel import REQUESTS_READ, RESULTS_READ, STATE, Channel
-from kvpact.ipc.records import Named, Readiness, Recovered, Repeated, Request, Result, Token
+from kvpact.ipc.records import Named, Readiness, Recovered, Repeated, Request, Result, Stamps, Token
 
 MAX_REQUESTS_A_TURN = 256
 
@@ -51,7 +51,7 @@ class SchedulerLink:
         end = self._channel.results.write(self._written, _encode(result), self._words[RESULTS_READ])
         assert end is not None, "the ring has room for the results of every open call"
         self._written = end
-        self._must_ring |= type(result) is not Named
+        self._must_ring |= not isinstance(result, Named | Stamps)
 
     def recover(self, code: int) -> None:
         """End the calls that a predecessor took."""

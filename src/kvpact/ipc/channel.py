@@ -28,7 +28,7 @@ CODES = 32
 PRESENT = 256  # by rank, the opening that it met last; 0 if none, or if that has said it has ended
 COMPANY = PRESENT + MAX_RANKS  # by rank
 COMPANY_OF_VOUCH = COMPANY + MAX_RANKS  # the `Token.vouches` that it goes with
-MAX_RECORD_BYTES = MAX_KEYS * (MAX_KEY_BYTES + 16)
+MAX_RECORD_BYTES = MAX_KEYS * (MAX_KEY_BYTES + 24)
 
 _WORDS_BYTES = 4 << 10
 _SMALL_CELL_BYTES = 4 << 10
@@ -41,10 +41,10 @@ _PARTS = (_WORDS_BYTES, *_CELLS, _NOTES_BYTES, OFFLOADS_BYTES, _WRITES_BYTES)
 RINGS_AT = sum(_PARTS)
 _REQUEST_BYTES_A_BLOCK = 128
 _MATCH_REQUEST_BYTES = 1200  # for the sixteen hashes that matches have for a block of the limit
-# Three kinds can each have a call open for every block of the limit, and a call has up to three
-# results. So can matches, whose plans take the rest.
-_RESULT_BYTES_A_BLOCK = 4 * 128 + 512
-_MIN_RESULT_BYTES = 32 * MAX_KEYS
+# Three kinds can each have a call open for every block of the limit, and a call has up to four
+# results. So can matches, whose plans and stamps take the rest.
+_RESULT_BYTES_A_BLOCK = 4 * 176 + 768
+_MIN_RESULT_BYTES = 128 * MAX_KEYS
 
 
 def _request_bytes(queue_blocks: int) -> int:

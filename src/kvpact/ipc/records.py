@@ -87,6 +87,7 @@ class Inherited(RingRecord, tag=12):
     operation: tuple[int, int, int]  # as in `Named`; the epoch is 0 for a scheduler's own id
     codes: bytes
     plan: Plan | None
+    stamps: bytes
 
 
 class Recovered(RingRecord, tag=13):
@@ -96,8 +97,16 @@ class Recovered(RingRecord, tag=13):
     code: int
 
 
+class Stamps(RingRecord, tag=14):
+    """An offload's `Done.stamps`. They go ahead, since its `Done` may wait for the nodes, and then
+    come from a successor that has only the codes."""
+
+    handle: int
+    stamps: bytes
+
+
 Request = Submit | Refused | Cancel | Stop | TokenChanged | Repeated
-Result = Done | Named | Inherited | Recovered
+Result = Done | Stamps | Named | Inherited | Recovered
 
 
 class Config(Struct):

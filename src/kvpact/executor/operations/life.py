@@ -38,7 +38,7 @@ from kvpact.agreement import messages
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, RUNNING, Decided, Offer, Operation, Started, Vote
 from kvpact.backends.base import Slots, Step, Task
-from kvpact.chains import NO_MAP, Plan
+from kvpact.chains import Plan
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import Walk
@@ -59,6 +59,7 @@ from kvpact.ipc.records import (
     Inherited,
     Named,
     Result,
+    Stamps,
     Submit,
 )
 from kvpact.ipc.writes import Write, Writes
@@ -320,8 +321,6 @@ class Operations:
 
     def _walked(self, operation: _Operation, result: MatchResult) -> None:
         del self._walks[operation.handle]
-        maps = self._transfers.backend.maps
-        result.plan.tail.map_id = maps.id if maps else NO_MAP
         crashpoints.reach("transferred")
         self._cast(operation, Vote(operation.id, operation.digest, _YES, plan=_encode(result)))
 
@@ -424,7 +423,7 @@ class Operations:
         if series != COPY_SERIES:
             epoch = learned.epoch if series > COPY_SERIES else 0
             plan = decode_match_result(entry.plan).plan if entry.plan else None
-            self._deliver(Inherited((epoch, series, op_id), entry.codes, plan))
+            self._deliver(Inherited((epoch, series, op_id), entry.codes, plan, entry.stamps))
 
     def _finish(self, operation: _Operation, verdict: Decided) -> None:
         call, task = operation.call, operation.task
@@ -432,6 +431,8 @@ class Operations:
         if isinstance(call, Submit) and codes.any_yes(verdict.codes):
             crashpoints.reach("committed")
         if task and task.offload:
+            if verdict.stamps and isinstance(call, Submit):
+                self._deliver(Stamps(verdict.handle, verdict.stamps))
             self._transfers.settle(task, verdict.codes)
         if (until_s := self._wait_for_nodes_until_s(operation, verdict)) > self._loop.now:
             self._unacknowledged[verdict.handle] = until_s
@@ -471,7 +472,8 @@ class Operations:
         if not self.open:
             self._deadlines.clear()
         if isinstance(operation.call, Submit):
-            self._deliver(Done(verdict.handle, verdict.codes, plan))
+            stamps = b"" if operation.call.kind == OFFLOAD else verdict.stamps
+            self._deliver(Done(verdict.handle, verdict.codes, plan, stamps))
             if codes.any_yes(verdict.codes):
                 crashpoints.reach("reported")
         if operation.task and operation.task.offload:
@@ -479,6 +481,6 @@ class Operations:
 
 
 def _digest(submit: Submit) -> bytes:
-    keys = submit.name or (submit.lengths, submit.keys, submit.pieces, submit.map_ids)
+    keys = submit.name or (submit.lengths, submit.keys, submit.pieces, submit.wanted)
     call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after, submit.visit)
     return xxh3_128_digest(_encode(call))

@@ -153,7 +153,7 @@ class Repeats:
 def _attempt(call: Submit) -> bytes:
     """What two calls with one id or name, and the same keys and options, have in common. A switch
     of generation may lie between them."""
-    keys = call.name or (call.lengths, call.keys, call.pieces, call.map_ids)
+    keys = call.name or (call.lengths, call.keys, call.pieces)
     return xxh3_128_digest(_encode(("repeat", call.op_id, call.if_absent, keys)))
 
 

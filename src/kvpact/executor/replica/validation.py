@@ -3,6 +3,7 @@
 from kvpact import codes
 from kvpact.agreement.messages import (
     PAIRED_SERIES,
+    STAMP_BYTES,
     Accept,
     Append,
     Entry,
@@ -59,6 +60,6 @@ def _coded(items: list[Vote] | list[Entry], allowed: bytes) -> bool:
     for item in items:
         if item.plan:
             decode_match_result(item.plan)  # a failure here closes the link too
-        if item.codes.strip(allowed):
+        if item.codes.strip(allowed) or len(item.stamps) not in (0, STAMP_BYTES * len(item.codes)):
             return False
     return True
