@@ -5,29 +5,27 @@ which of them are shown, and which are fork points. Its mark, one byte, says whi
 that the record does not. A change is written to the other copy, or into free cells, before the
 mark is set, so a kill leaves each change whole or absent.
 
-A record is written when its writes become complete, and is *in doubt* until their verdict. So a
-restart keeps both them and the earlier writes that they hide.
+A record is written when its writes become complete, and is *in doubt* until their verdict.
 
 A full ledger rewrites the records that have lost half of their blocks. The shorter one is marked as
 a *draft*, the old one is unmarked, and then the draft is marked. A draft that a kill has left
 counts exactly if the ledger digest does not match without it.
 
-The *ledger digest* covers all that counts, and is kept apart from the data. Both its old and its
-new value are kept while a mark changes, and only the new one afterwards. So a ledger that is
-damaged, or behind by even one change, does not match it.
+The *ledger digest* covers all that counts. Both its old and its new value are kept while a mark
+changes, and only the new one afterwards. So a ledger that is damaged, or of which a power cut has
+left pages of different ages, does not match it.
 
 The format. Numbers are little-endian. The ledger is N marks and then N cells of 128 bytes, where N
-is 5 * (capacity / 4,096) + 16,384. In version 4 the factor was 1, and before that N was the larger
-of the two terms; small_ledgers.py enlarges those. A cell is the next cell's number (u32, all ones
-at the end) and 124 bytes of a record, which is padded with zeros. The mark of a record's first cell
-is 2 if its first state counts, 3 if its second does, 4 or 5 for the same in doubt, 6 for a draft,
-and otherwise 0.
+is 5 * (capacity / 4,096) + 16,384. A cell is the next cell's number (u32, all ones at the end) and
+124 bytes of a record, which is padded with zeros. The mark of a record's first cell is 2 if its
+first state counts, 3 if its second does, 4 or 5 for the same in doubt, 6 for a draft, and
+otherwise 0.
 
     blocks                  u8
     two states              each a bitmap of the shown blocks and one of the fork points
     generation, identity    16 bytes each; the body begins here
     block bytes, ranks      u64, u16
-    when it was written     f64, in seconds since the machine booted
+    when it was written     f64, in seconds
     scattered extents       u32
     ids                     16 bytes a block
     starts in the arena     u64 a block
@@ -37,23 +35,16 @@ and otherwise 0.
     the offload's tag       16 bytes; this and the next matter only while it is in doubt
     order * 65,536 + keys   u64: its place among complete writes, and the keys of its offload
 
-Mark 1 is a record of version 1, which is still read. It has one block: id and generation (16 bytes
-each); stamp, block bytes and order (u64); position, blocks in its offload and ranks (u16); extents
-(u32); a checksum a rank (u64); and each extent's offset and length (u64).
-
-The ledger digest is the XOR of an XXH3-64 for each retired id, for the time of the node's
-displacement unless that is 0 (u64, in milliseconds), and for each record that counts. A record's is
-that of its state, seeded with that of its body, which is seeded with `first cell * 256 + blocks`.
-In doubt, the lowest bit of the body's digest is inverted. In version 1 it is that of the whole
-record, seeded with `first cell * 256 + 1`. native/ledger.c checks it at a start.
+The ledger digest is the XOR of an XXH3-64 for each record that counts: that of its state, seeded
+with that of its body, which is seeded with `first cell * 256 + blocks`. In doubt, the lowest bit of
+the body's digest is inverted. native/ledger.c checks it at a start.
 """
 
 import struct
 from array import array
 from collections.abc import Callable, Iterable, Iterator
 from itertools import count as counter
-from itertools import groupby, takewhile
-from math import ceil
+from itertools import groupby
 from mmap import mmap
 from typing import NamedTuple
 
@@ -72,9 +63,9 @@ from kvpact.store._native import (
 )
 from kvpact.store.arena import Arena, Numbers
 from kvpact.store.forks import Branches
-from kvpact.store.segment import NO_IDENTITY, Doubt, Origin, Saved, Segment
+from kvpact.store.segment import Doubt, Origin, Saved, Segment
 
-LEDGER_WORDS = 3  # that are kept apart: the ledger digest twice, and the time of displacement
+LEDGER_WORDS = 2  # that are kept apart: the ledger digest twice
 CELL_BYTES = 128
 EXTRA_CELLS = 1 << 14
 CAPACITY_BYTES_A_CELL = 4096
@@ -86,18 +77,17 @@ RECORD_BLOCKS = 128  # so that both copies of the state lie in the first cell
 
 SPARE_SHARE, MOST_SPARE_CELLS = 1 / 32, 512  # of the cells stay free, for drafts
 
-_UNMARKED, _VERSION_1, _FIRST_COPY, _SECOND_COPY, _FIRST_IN_DOUBT, _, _DRAFT = range(7)
+_UNMARKED, _FIRST_COPY, _FIRST_IN_DOUBT, _DRAFT = 0, 2, 4, 6  # a second copy's mark is one more
 _LAST = 0xFFFF_FFFF
 _PIECE_BYTES = CELL_BYTES - 4  # of a record, in one cell
 _STATES_AT = 1  # after the number of blocks
 _BODY = struct.Struct("<16s16sQHdI")  # an Origin, and the number of scattered extents
 _DOUBT = struct.Struct("<16sQ")
 _SCATTERED_BYTES = 24  # a block's start, and one of its extents
-_VERSION_1_HEAD = struct.Struct("<16s16sQQQHHHI")
 
 
 class Unproven(Exception):
-    """Why the data cannot be shown to be current."""
+    """Why the data cannot be trusted."""
 
 
 class Backing(NamedTuple):
@@ -112,7 +102,7 @@ class _Record(Struct, gc=False):
 
     number: int  # never used again in this process
     cells: Numbers
-    blocks: int  # 0 for a record of version 1, which has one block and no state but its mark
+    blocks: int
     body_digest: int
     shown: int = 0  # as bits, like the next; the cells are free once no block is shown
     forks: int = 0
@@ -134,50 +124,29 @@ class _Record(Struct, gc=False):
         """Its part in the ledger digest."""
         if not self.shown:
             return 0
-        if not self.blocks:
-            return self.body_digest
         return xxh3_64_intdigest(self.state(), self.body_digest ^ self.in_doubt)
 
 
-def ledger_cells(capacity_bytes: int, version: int) -> int:
-    """Of a directory that began in that format."""
-    cells = capacity_bytes // CAPACITY_BYTES_A_CELL * (MOST_GROWTH if version >= 5 else 1)
-    return min(cells + EXTRA_CELLS if version >= 4 else max(cells, EXTRA_CELLS), _LAST)
-
-
-def ledger_bytes(capacity_bytes: int, version: int = 5) -> int:
-    return ledger_cells(capacity_bytes, version) * (1 + CELL_BYTES)
+def ledger_bytes(capacity_bytes: int) -> int:
+    cells = capacity_bytes // CAPACITY_BYTES_A_CELL * MOST_GROWTH + EXTRA_CELLS
+    return min(cells, _LAST) * (1 + CELL_BYTES)
 
 
 def first_cells(capacity_bytes: int) -> int:
     """Those that have memory from the start."""
-    return ledger_cells(capacity_bytes, version=4)
-
-
-def digest_retired(generations: Iterable[bytes]) -> int:
-    digest = 0
-    for generation in generations:
-        digest ^= xxh3_64_intdigest(generation)
-    return digest
+    return min(capacity_bytes // CAPACITY_BYTES_A_CELL + EXTRA_CELLS, _LAST)
 
 
 class Ledger:
-    """The `Persistence` of a node. `memory` is one mark a cell and then the cells; `words` are
-    LEDGER_WORDS of 64 bits; `append_retired` adds a generation to the list that `load` is given.
-    `count_write` is called after each change whose undoing could make an answer wrong."""
+    """The `Persistence` of a node. `memory` is one mark a cell and then the cells, and `words` are
+    LEDGER_WORDS of 64 bits."""
 
     def __init__(
-        self,
-        memory: memoryview,
-        words: memoryview,
-        append_retired: Callable[[bytes], None] | None,
-        count_write: Callable[[], None] = lambda: None,
-        backing: Backing | None = None,
+        self, memory: memoryview, words: memoryview, backing: Backing | None = None
     ) -> None:
         self._count = len(memory) // (1 + CELL_BYTES)
         self._marks, self._cells = memory[: self._count], memory[self._count :]
-        self._append_retired, self._count_write = append_retired, count_write
-        self._ledger_digest, self._displaced_ms = words[:2], words[2:]
+        self._ledger_digest = words
         self._memory = memory
         self._records: IdTable[_Record] = IdTable()  # by the key of their number
         self._numbers = counter()
@@ -193,6 +162,11 @@ class Ledger:
         return 2 * self._cells_in_doubt > self._usable
 
     @property
+    def used_bytes(self) -> int:
+        """Of the marks and the cells that are taken."""
+        return self._count + (self._count - self._free_cells.free_bytes) * CELL_BYTES
+
+    @property
     def _cells_left(self) -> int:
         """The lowest free cells are taken first, so none beyond the usable ones ever is."""
         return self._free_cells.free_bytes - (self._count - self._usable)
@@ -205,26 +179,22 @@ class Ledger:
         self._usable += cells
         return True
 
-    def load(self, retired: list[bytes]) -> Saved:
-        """Raises Unproven unless the records and `retired` are what the ledger digest says."""
+    def load(self) -> Saved:
+        """Raises Unproven unless the records are what the ledger digest says."""
         self._free_cells = Space(self._count, 1)
         try:
             found = survey_records(self._memory, self._free_cells)
         except ValueError:
             raise Unproven("the directory was damaged") from None
         digest, records, blocks, oldest_s, doubts, drafts = found
-        digest ^= digest_retired(retired) ^ _digest_displaced(self._displaced_ms[0])
         if drafts:
             for draft in drafts:
                 self._marks[draft] = _UNMARKED if digest in self._ledger_digest else _FIRST_COPY
-            return self.load(retired)
+            return self.load()
         if digest not in self._ledger_digest:
-            raise Unproven("the directory was damaged, or restored from an earlier copy")
+            raise Unproven("the directory was damaged, or copied while it was in use")
         self._ledger_digest[0] = self._ledger_digest[1] = digest
-        displaced_s = self._displaced_ms[0] / 1000
-        cells = array("I", records)
-        undated = takewhile(lambda cell: self._marks[cell] == _VERSION_1, cells)  # so the oldest
-        return Saved(cells, blocks, oldest_s, retired, doubts, displaced_s, len(list(undated)))
+        return Saved(array("I", records), blocks, oldest_s, doubts=doubts)
 
     def list_blocks(self, saved: Saved, hints: mmap, arena: Arena) -> None:
         list_records(self._memory, saved.records, hints, arena.space)
@@ -257,7 +227,6 @@ class Ledger:
             record = self._write(next(self._numbers), data)
             self._change(record, (1 << record.blocks) - 1, 0, in_doubt=True)
             entries += _entries(record)
-        self._count_write()
         return entries
 
     def publish(self, entries: Numbers) -> None:
@@ -279,23 +248,6 @@ class Ledger:
         for record, bit in self._by_record([entry]):
             self._change(record, record.shown, record.forks | bit, record.in_doubt)
 
-    def retire(self, generation: bytes) -> None:
-        if self._append_retired:  # or they are kept elsewhere
-            self.begin_change(digest_retired([generation]))
-            self._append_retired(generation)
-            self.end_change()
-            self._count_write()
-
-    def displace(self, clock_s: float) -> None:
-        old_ms, new_ms = self._displaced_ms[0], ceil(clock_s * 1000)
-        self.begin_change(_digest_displaced(old_ms) ^ _digest_displaced(new_ms))
-        self._displaced_ms[0] = new_ms
-        self.end_change()
-        self._count_write()
-
-    def count_write(self) -> None:
-        self._count_write()
-
     def begin_change(self, digest: int) -> None:
         """The ledger digest is about to change by this digest."""
         self._ledger_digest[1] = self._ledger_digest[0] ^ digest
@@ -307,10 +259,6 @@ class Ledger:
         """As `_decode`."""
         packed_cells, data = read_cells(self._memory, cell)
         number, cells, mark = next(self._numbers), array("Q", packed_cells), self._marks[cell]
-        if mark == _VERSION_1:
-            digest = xxh3_64_intdigest(data, cell << 8 | mark)
-            self._records.put(_key(number), _Record(number, cells, 0, digest, 1))
-            return [_decode_version_1(number, data, arena)], b""
         blocks, size = data[0], _mask_bytes(data[0])
         at = _STATES_AT + mark % 2 * 2 * size
         shown = int.from_bytes(data[at : at + size], "little")
@@ -378,8 +326,6 @@ class Ledger:
             return
         if not shown:
             mark = _UNMARKED
-        elif not record.blocks:
-            mark = _VERSION_1
         else:
             copy = int(self._marks[cell] in (_FIRST_COPY, _FIRST_IN_DOUBT))
             mark = (_FIRST_IN_DOUBT if in_doubt else _FIRST_COPY) + copy
@@ -392,10 +338,6 @@ class Ledger:
         state = record.state()
         at = record.cells[0] * CELL_BYTES + 4 + _STATES_AT + copy * len(state)
         self._cells[at : at + len(state)] = state
-
-
-def _digest_displaced(milliseconds: int) -> int:
-    return milliseconds and xxh3_64_intdigest(milliseconds.to_bytes(8, "little"))
 
 
 def _key(number: int) -> bytes:
@@ -478,19 +420,3 @@ def _decode_scattered(numbers: Numbers, starts: Numbers, shown: int, arena: Aren
         del extents[::3]
         if shown >> starts.index(start) & 1:
             arena.scattered[start] = extents
-
-
-def _decode_version_1(number: int, body: bytes, arena: Arena) -> Segment:
-    block, generation, stamp, size, _, _, _, ranks, count = _VERSION_1_HEAD.unpack_from(body)
-    at = _VERSION_1_HEAD.size + 8 * ranks
-    extents = array("Q", body[at : at + 16 * count])
-    if count > 1:
-        arena.scattered[extents[0]] = extents
-    return Segment(
-        Origin(generation, NO_IDENTITY, size, ranks, written_s=0.0),
-        block,
-        extents[:1],
-        array("Q", [stamp]),
-        array("Q", body[_VERSION_1_HEAD.size : at]),
-        array("Q", [number * RECORD_BLOCKS]),
-    )

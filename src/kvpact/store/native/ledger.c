@@ -12,9 +12,9 @@
 #define LAST UINT32_MAX
 #define RECORD_BLOCKS 128
 #define BODY_HEAD_BYTES 54
-#define VERSION_1_HEAD_BYTES 66
 #define DOUBT_BYTES 24
-enum { UNMARKED, VERSION_1, FIRST_COPY, SECOND_COPY, FIRST_IN_DOUBT, SECOND_IN_DOUBT, DRAFT };
+#define EXTENT_BYTES 24 /* a block's start, and the offset and length of a part of it */
+enum { UNMARKED, FIRST_COPY = 2, SECOND_COPY, FIRST_IN_DOUBT, SECOND_IN_DOUBT, DRAFT };
 
 typedef struct {
     Py_buffer memory; /* the marks, and then the cells */
@@ -24,7 +24,7 @@ typedef struct {
 } Reader;
 
 typedef struct {
-    size_t blocks, extents, extent_bytes; /* an extent's offset and length are its last 16 bytes */
+    size_t blocks, extents;
     uint64_t block_bytes, first_stamp, digest;
     double written_s;
     const char *shown, *ids, *starts, *scattered;
@@ -81,29 +81,18 @@ static int read_record(Reader *reader, uint64_t cell, Record *record, int with_d
     const char *data = reader->data;
     size_t size = reader->cell_count * PIECE_BYTES, end;
     int mark = ((unsigned char *)reader->memory.buf)[cell];
-    if (mark == VERSION_1) {
-        size_t extents_at = VERSION_1_HEAD_BYTES + 8 * number_at(data + 60, 2);
-        *record = (Record){
-            .blocks = 1, .extents = number_at(data + 62, 4), .extent_bytes = 16,
-            .block_bytes = number_at(data + 40, 8), .first_stamp = number_at(data + 32, 8),
-            .shown = "\1", .ids = data, .starts = data + extents_at, .scattered = data + extents_at,
-        };
-        if (!record->extents || extents_at + 16 * record->extents > size) return damaged();
-        if (with_digest) record->digest = XXH3_64bits_withSeed(data, size, cell << 8 | 1);
-        return 0;
-    }
     size_t blocks = (unsigned char)data[0], mask_bytes = (blocks + 7) / 8;
     if (mark < FIRST_COPY || mark > SECOND_IN_DOUBT || !blocks || blocks > RECORD_BLOCKS)
         return damaged();
     const char *body = data + 1 + 4 * mask_bytes, *ids = body + BODY_HEAD_BYTES;
     size_t ranks = number_at(body + 40, 2), block_fields = ID_BYTES + 16 + 8 * ranks;
     *record = (Record){
-        .blocks = blocks, .extents = number_at(body + 50, 4), .extent_bytes = 24,
+        .blocks = blocks, .extents = number_at(body + 50, 4),
         .block_bytes = number_at(body + 32, 8),
         .shown = data + 1 + mark % 2 * 2 * mask_bytes,
         .ids = ids, .starts = ids + blocks * ID_BYTES, .scattered = ids + blocks * block_fields,
     };
-    end = ids - data + blocks * block_fields + 24 * record->extents;
+    end = ids - data + blocks * block_fields + EXTENT_BYTES * record->extents;
     int in_doubt = mark >= FIRST_IN_DOUBT;
     if (end + in_doubt * DOUBT_BYTES > size) return damaged();
     memcpy(&record->written_s, body + 42, 8);
@@ -207,12 +196,12 @@ static int list_blocks(const Record *record, uint32_t number, Hints *hints, Spac
         __builtin_prefetch(&hints->slots[hint_home(hints, hashes[block])], 1);
     }
     /* The scattered extents come in the order of their blocks. */
-    const char *extent = record->scattered, *end = extent + record->extents * record->extent_bytes;
+    const char *extent = record->scattered, *end = extent + record->extents * EXTENT_BYTES;
     for (size_t block = 0; block < record->blocks; block++) {
         uint64_t start = number_at(record->starts + 8 * block, 8);
         int shown = is_shown(record, block), whole = 1;
-        for (; extent < end && (record->blocks == 1 || number_at(extent, 8) == start); whole = 0) {
-            extent += record->extent_bytes;
+        for (; extent < end && number_at(extent, 8) == start; whole = 0) {
+            extent += EXTENT_BYTES;
             if (shown && space_occupy(space, number_at(extent - 16, 8), number_at(extent - 8, 8)))
                 return -1;
         }
