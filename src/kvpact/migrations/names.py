@@ -1,7 +1,7 @@
 """Gives the blocks of an old ledger their ids back.
 
 A slice's checksum has the first half of its block's id mixed into it. So hashing the first slice
-shows that half, and with it the block's range and which salt its name has, if any that still counts.
+shows that half. That gives the block's range, and the salt of its name if that one still counts.
 """
 
 from collections import Counter
@@ -17,7 +17,7 @@ from kvpact.sizes import MAX_SLICE_BYTES
 
 HALF_BYTES, PLACE_BYTES = 8, 4
 # The ledger does not say where a block's first slice ends if its slices differ in size. A search
-# costs a hash for each length that it tries, so it tries round ones first, and on a few blocks only.
+# costs a hash for each length that it tries, so it tries round ones first, and on few blocks.
 SEARCH_STEPS, MOST_SEARCHES = (512, 1), 3
 
 

@@ -60,7 +60,7 @@ class OldHeader(Versioned):
     capacity_bytes: int
     address: str
     nonce: str
-    first_stamps: list[int] = []
+    first_stamps: tuple[int, ...] = ()
     seat: int = 0
 
 

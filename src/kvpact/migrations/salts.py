@@ -36,7 +36,7 @@ class ListSalts:
     """In a fixed list only plain keys had one: that of the *term* at a name or a proxy, or one of
     the time at which the machine was given an IP address that it lacked at the node's start."""
 
-    def __init__(self, terms: bytes, first_stamps: list[int]) -> None:
+    def __init__(self, terms: bytes, first_stamps: tuple[int, ...]) -> None:
         salts = [digest("address added", n) for n in _address_stamps() if n not in first_stamps]
         with suppress(DecodeError, UnicodeDecodeError, RecursionError):
             saved = json.decode(terms, type=dict[str, tuple[bytes, float]]).values()
