@@ -7,6 +7,7 @@ from array import array
 from functools import lru_cache
 
 from kvpact.identity import ID_BYTES
+from kvpact.store.arena import Numbers
 from kvpact.store.segment import RECENT_BATCHES, shared_ids
 from kvpact.wire.links import ProtocolError
 
@@ -25,3 +26,12 @@ def unpack_batch(positions: bytes, blocks: bytes, count: int) -> tuple[list[int]
     if len(positions) != 2 * len(ids) or max(numbers := array("H", positions)) >= count:
         raise ProtocolError("positions that do not match their blocks")
     return numbers.tolist(), ids
+
+
+def unpack_stamps(packed: bytes, count: int) -> "Numbers | None":
+    """A stamp for each of `count` blocks, or None if the request has none."""
+    if not packed:
+        return None
+    if len(packed) != 8 * count:
+        raise ProtocolError("stamps that do not match their blocks")
+    return array("Q", packed)

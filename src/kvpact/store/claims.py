@@ -1,4 +1,4 @@
-"""Who writes a block that several `if_absent` offloads want to. Pure: no I/O and no clock.
+"""Who writes a block that several offloads want to. Pure: no I/O and no clock.
 
 Each position of an offload is decided once, so that all its ranks hear the same. Offloads line up
 for a block in the order in which they ask. The first writes it. The others await its verdict.
@@ -19,14 +19,17 @@ been reported `stored`, so those behind it fail. An overtaken writer may go on s
 is judged again when all its slices have come, and the first to get that far wins.
 
 If the first in line finds no room, the others get that answer without trying.
+
+A block that the map gives to another node is a HIT if it is still here, and a rival that is writing
+it here is awaited. Only then is it MOVED, so its new owner never takes a second write of it.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Collection, Mapping
 from itertools import repeat
 
 from kvpact import codes
 from kvpact.store.published import Published
-from kvpact.store.staging import NOT_SERVED, Staging, Writes
+from kvpact.store.staging import Staging, Writes
 from kvpact.timing import ORPHANED_S, OVERDUE_S, PEER_TIMEOUT_S, QUIET_S, STILL_S
 
 MAX_DEPTH = 4  # of a chain of offloads that wait for each other, with the first, which does not
@@ -41,6 +44,7 @@ class Claims:
         in_doubt: Mapping[bytes, tuple[Writes, ...]],
         stagings: Mapping[bytes, Staging],
     ) -> None:
+        self.elsewhere: Callable[[list[bytes]], Collection[bytes]] = lambda _: ()  # as in `Member`
         self._published = published
         self._in_doubt = in_doubt
         self._stagings = stagings
@@ -49,6 +53,11 @@ class Claims:
         # With the blocks that each wants, and the writers that it would wait for.
         self._standing_by: dict[Staging, tuple[list[bytes], set[Staging]]] = {}
 
+    @property
+    def lined_up(self) -> Collection[bytes]:
+        """The blocks that some offload may yet write here."""
+        return self._lines.keys()
+
     def decide(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
     ) -> tuple[bytes, list[bytes]]:
@@ -56,19 +65,19 @@ class Claims:
         answers, stood_by = staging.answers, self._standing_by.pop(staging, None) is not None
         self._awaited.pop(staging, None)
         outcome = bytes(map(answers.get, positions, repeat(0)) if answers else len(positions))
-        if NOT_SERVED not in blocks:
-            if 0 not in outcome:
-                return outcome, []
-            if outcome.count(0) == len(outcome) and self.all_unknown(blocks):
-                self._lines.update(dict.fromkeys(blocks, (staging,)))
-                staging.claimed += blocks
-                _grant(staging, positions, now)
-                return bytes([codes.STAGED]) * len(blocks), []
+        if 0 not in outcome and codes.MOVED not in outcome:
+            return outcome, []
+        elsewhere = set(self.elsewhere(blocks))
+        if outcome.count(0) == len(outcome) and not elsewhere and self.all_unknown(blocks):
+            self._lines.update(dict.fromkeys(blocks, (staging,)))
+            staging.claimed += blocks
+            _grant(staging, positions, now)
+            return bytes([codes.STAGED]) * len(blocks), []
         if stood_by:
             self._call_larger_ones(len(blocks), now)
         if self._stands_by(staging, blocks, now):
             return bytes([codes.RIVAL_WRITE]) * len(blocks), []
-        return self._decide_each(staging, positions, blocks, now)
+        return self._decide_each(staging, positions, blocks, elsewhere, now)
 
     def release(self, staging: Staging, blocks: list[bytes]) -> None:
         """The offload will not write these, so nobody need wait for it."""
@@ -121,13 +130,16 @@ class Claims:
         return stamps
 
     def _decide_each(
-        self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
+        self, staging: Staging, positions: list[int], blocks: list[bytes], elsewhere: set[bytes], now: float
     ) -> tuple[bytes, list[bytes]]:
         outcome, present, awaited = bytearray(), [], []
         for position, block, stamp in zip(positions, blocks, self._stamps(blocks), strict=True):
-            code = staging.answers.get(position) if block else codes.NODE_UNHEALTHY
-            if code is None:
+            code = staging.answers.get(position)
+            # The rank may have had a later map than the node, which has caught up since.
+            if code is None or (code == codes.MOVED and block not in elsewhere):
                 code = self._judge(staging, block, stamp > 0, now)
+                if code == codes.STAGED and block in elsewhere:
+                    code = codes.MOVED
                 self._line_up(staging, block, code)
                 if code == codes.STAGED:
                     _grant(staging, [position], now)
@@ -150,7 +162,7 @@ class Claims:
     def _stands_by(self, staging: Staging, blocks: list[bytes], now: float) -> bool:
         if len(self._awaited) < MAX_DEPTH - 1 or staging.claimed or staging.answers:
             return False
-        if NOT_SERVED in blocks or now >= staging.patient_until_s - OVERDUE_S:
+        if now >= staging.patient_until_s - OVERDUE_S:
             return False
         if self._is_too_deep(ahead := self._ahead_of(staging, blocks, now)):
             self._standing_by[staging], staging.waits = (blocks, ahead), True
@@ -181,13 +193,9 @@ class Claims:
 
     def _objection(self, staging: Staging, block: bytes, present: bool, now: float) -> int:
         """What the block's complete writes mean for another. STAGED if they allow it."""
-        if not (in_doubt := self._in_doubt.get(block)):
-            return codes.HIT if present else codes.STAGED
-        # A rival that is rewriting the block leaves it here whether it is stored or fails.
-        # But if the rival has gone quiet its verdict may never come, and then the block goes.
-        if present and now - self._stagings[in_doubt[0].tag].progress_s < QUIET_S:
+        if present:
             return codes.HIT
-        for writes in in_doubt:
+        for writes in self._in_doubt.get(block, ()):
             rival = self._stagings[writes.tag]
             if rival is not staging and now - rival.heard_s < ORPHANED_S:
                 return _WAIT if _is_worth_waiting_for(rival, staging, now) else codes.RIVAL_WRITE

@@ -92,9 +92,9 @@ class Policy:
             count = ghost.blocks_in(segment)
             rest = segment.split(count) if count < segment.count else None
             segment.tier, segment.used_at, segment.period = ghost.tier, ghost.used_at, ghost.period
-            self._count_return(segment, hit=not ghost.evicted)
+            self._count_return(segment, hit=False)
             new_blocks -= count
-            self._stats.missed_evicted += count * ghost.evicted
+            self._stats.missed_evicted += count
             if rest is None:
                 break
             parts.append(segment := rest)
@@ -130,13 +130,13 @@ class Policy:
         self._ranking.split(head, tail)
         self.held_segments += 1
 
-    def remove(self, segment: Segment, remember: bool, evicted: bool = False) -> None:
+    def remove(self, segment: Segment, remember: bool) -> None:
         """`remember` if its blocks may come back, and would then be worth more than new ones."""
         self._ranking.dequeue(segment)
         self.held_bytes -= segment.total_bytes
         self.held_segments -= 1
         if remember:
-            self.ghosts.add(segment, self._clock, evicted)
+            self.ghosts.add(segment, self._clock)
         else:
             self._lru.forget(segment.total_bytes, segment.period)
 

@@ -22,7 +22,6 @@ class Ghost(Struct, gc=False):
     used_at: int
     period: Period | None
     gone_at: int
-    evicted: bool  # or else replaced by another write
 
     def blocks_in(self, segment: Segment) -> int:
         """For a segment that begins with the same block."""
@@ -42,12 +41,12 @@ class Ghosts:
         self._by_age: deque[Ghost] = deque()  # those that have come back too
         self._bytes = 0
 
-    def add(self, segment: Segment, clock: int, evicted: bool) -> None:
+    def add(self, segment: Segment, clock: int) -> None:
         if (first_id := segment.first_id) in self.by_first_id:
             return
         last_bytes, by_age = _last_bytes(segment), self._by_age
         ghost = Ghost(
-            first_id, last_bytes, segment.tier, segment.used_at, segment.period, clock, evicted
+            first_id, last_bytes, segment.tier, segment.used_at, segment.period, clock
         )
         self.by_first_id.put(first_id, ghost)
         by_age.append(ghost)

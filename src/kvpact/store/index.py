@@ -1,14 +1,15 @@
 """Which write of each block a node serves. Pure: no I/O and no clock.
 
-Slices are staged under their offload's tag and never served. The writes of a block are ordered
-by when they became complete. A complete write hides all earlier ones until its verdict comes:
-publishing or evicting it drops them, and aborting it uncovers them. So a reader never gets a
-write that a later `stored` one replaced, even if that verdict never arrives.
+Slices are staged under their offload's tag. Once a write has them all it is *complete*, and until
+its verdict comes it is *in doubt*. Only a `stored` verdict publishes it. No write hides or
+replaces another.
 
-A complete write may have been agreed `stored`, so it is saved before any rank hears that it is
-complete, and no timer drops it. It goes only when its room is needed, as `room.py` allows.
-Persistence keeps the writes that it hides too. So that a kill never uncovers one, the writes of a
-block that go together leave persistence from the oldest to the newest.
+A write in doubt may have been agreed `stored`, so it is saved before any rank hears that it is
+complete, and no timer drops it. It goes only when its room is needed, as `room.py` allows. An exact
+key exists only for a `stored` write, so its holder is served one in doubt. Nobody else is.
+
+No revoked write is in doubt: a new entry of the log ends those that are, and no other becomes
+complete.
 
 Every call takes a batch of blocks. When they are all in the same state, which is the usual case,
 it decides once for all of them.
@@ -16,13 +17,15 @@ it decides once for all of them.
 
 from array import array
 from collections import ChainMap, OrderedDict
-from collections.abc import Callable, Container
-from itertools import compress, groupby, repeat
+from collections.abc import Callable, Collection, Container
+from itertools import groupby, repeat
 from math import inf
+from operator import itemgetter
 
 from msgspec import Struct
 
 from kvpact import codes
+from kvpact.identity import digest
 from kvpact.sizes import MAX_KEYS
 from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.claims import Claims
@@ -30,21 +33,17 @@ from kvpact.store.orphans import Orphans
 from kvpact.store.published import Published, Stretch
 from kvpact.store.ranking import depth_at
 from kvpact.store.room import Room
-from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved
-from kvpact.store.staging import NOT_SERVED, STAGING_POSITIONS, Abstentions, Staging, Writes
+from kvpact.store.segment import NO_IDENTITY, Origin, Persistence, Saved, Segment
+from kvpact.store.staging import STAGING_POSITIONS, Abstentions, Staging, Writes
 from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S
-from kvpact.wire.stamps import first_stamp, pass_of
+from kvpact.wire.stamps import first_stamp
 from kvpact.wire.store_messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload
 
 MAX_TOMBSTONES = 1 << 16
-MAX_RETIRED = 1 << 16
 MAX_OPEN_POSITIONS = 1 << 19
 MAX_ORPHAN_POSITIONS = 1 << 19
 MAX_RIVALS = 4096  # complete writes of one block that await their verdicts
 
-_HIDDEN = b"hidden"  # stands for the id of a block that a write in doubt hides
-_ORPHANED = b"orphaned"  # likewise, if only orphans hide it
-_MISS_CODES = {NOT_SERVED: codes.NODE_UNHEALTHY, _HIDDEN: codes.RIVAL_WRITE}
 _HOLDINGS = b"".join(
     {codes.HIT: HELD, codes.RIVAL_WRITE: PENDING}.get(c, b"\0") for c in range(256)
 )
@@ -60,7 +59,7 @@ class Arrival(Struct, gc=False):
     rank: int
     positions: list[int]
     outcome: bytearray  # STAGED for each slice that has room
-    stamps: bytes  # as from `claim`, for an `if_absent` offload
+    stamps: bytes  # as from `claim`
     starts: Numbers  # of the blocks whose slices have room
     # Its whole writes that a rival's complete one holds back, each with its index in `outcome`.
     held_back: tuple[tuple[int, Writes], ...] = ()
@@ -72,7 +71,6 @@ class Index:
         self.stats = NodeStats(capacity_bytes=capacity_bytes)
         self.published = Published(self.arena, self.stats, persistence)
         self.order = 0  # of the writes that last became complete
-        self.purges = 0  # so far
         self.clock_s = 0.0
         """The owner keeps this at the time on a clock that outlasts pauses and restarts. Every
         `now`, in contrast, stands still while the node does, so that a pause expires nothing."""
@@ -89,12 +87,11 @@ class Index:
             persistence,
             self._stagings.values(),
             self._orphans,
-            self._abandon,
+            self.abandon,
             self._evict,
         )
         self._tombstones: OrderedDict[bytes, int] = OrderedDict()  # with why each offload failed
-        self._oldest_s = inf  # nothing that it holds or stages was written before this
-        self._displaced_s = -inf
+        self._reservations = 0  # so far
 
     @property
     def awaits_verdicts(self) -> bool:
@@ -104,18 +101,24 @@ class Index:
         """Take up what a new index's persistence holds."""
         assert self._persistence
         doubts = sorted(self._persistence.read_doubts(saved, self.arena), key=lambda d: d[0].order)
-        self._oldest_s = min([saved.oldest_s, *(part.origin.written_s for _, part in doubts)])
         for (tag, order, keys), segment in doubts:
-            origin = segment.origin
+            origin, stamp = segment.origin, first_stamp(tag)
+            if not stamp <= min(segment.stamps) <= max(segment.stamps) < stamp + keys:
+                # Copies, whose stamps do not show their positions. Their originals still serve.
+                self._forget(segment.entries)
+                self.arena.give(segment.starts, origin.size)
+                continue
             if (staging := self._stagings.get(tag)) is None:
                 offload = Offload(tag, origin.generation, keys, origin.ranks, origin.size)
-                staging = self._stagings[tag] = Staging(offload, origin, first_stamp(tag), 0, -inf)
+                staging = self._stagings[tag] = Staging(offload, origin, stamp, 0, -inf)
             self._count_in(staging, writes := staging.restore(segment, order))
             self.published.policy.taken_bytes += len(writes.ids) * footprint(origin.size)
             self._begin_doubt(staging, writes)
-        self._displaced_s = saved.displaced_s
         self.published.restore(saved)
-        self._abandon_where(lambda origin: origin.generation in self.published.retired)
+
+    def follow(self, elsewhere: Callable[[list[bytes]], Collection[bytes]]) -> None:
+        """Begin no write of a block that the node's map gives to another; see `Member`."""
+        self._claims.elsewhere = elsewhere
 
     def start(self, now: float) -> None:
         """The node begins to serve, so the silence of restored offloads counts from now."""
@@ -123,7 +126,7 @@ class Index:
             staging.heard_s = now
 
     def tidy(self) -> bool:
-        """Call once a turn. It does a few milliseconds of the work that a restart or a retirement
+        """Call once a turn. It does a few milliseconds of the work that a restart or a revocation
         has left, and returns True if the next turn should follow at once."""
         return self.published.tidy(self.clock_s)
 
@@ -149,7 +152,7 @@ class Index:
             if staging.offload != offload:
                 return codes.PEER_MISMATCH
             self.hold(offload.tag, now)
-        elif offload.generation in self.published.retired:
+        elif offload.generation in self.published.revoked.retired:
             return codes.RETIRED
         elif offload.tag in self._tombstones:
             return self._tombstones[offload.tag]
@@ -160,7 +163,6 @@ class Index:
             origin = Origin(offload.generation, identity, size, ranks, self.clock_s)
             staging = Staging(offload, origin, first_stamp(offload.tag), now, now)
             self._stagings[offload.tag] = staging
-            self._oldest_s = min(self._oldest_s, self.clock_s)
         return staging
 
     def hold(self, tag: bytes, now: float) -> int:
@@ -192,8 +194,9 @@ class Index:
             self.progressed(tag, now, long_s=0 if staging.on_link_s > SHORT_WAIT_S else inf)
 
     def knows(self, tag: bytes, blocks: list[bytes]) -> bool:
-        """Whether the offload has begun, or any of these blocks is here or on its way."""
-        return tag in self._stagings or not self._claims.all_unknown(blocks)
+        """Whether the offload has begun, or any of these blocks is here, on its way or moved."""
+        claims = self._claims
+        return tag in self._stagings or not claims.all_unknown(blocks) or bool(claims.elsewhere(blocks))
 
     def must_wait(self, staging: Staging, block: bytes, now: float) -> bool:
         """Whether a claim of the block would get no answer yet."""
@@ -210,7 +213,7 @@ class Index:
     def claim(
         self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
     ) -> tuple[bytes, bytes]:
-        """Which `if_absent` writes are needed, and the packed stamps of blocks that are here."""
+        """Which writes are needed, and the packed stamps of blocks that are here."""
         self._open_positions -= len(staging.answers)
         outcome, present = self._claims.decide(staging, positions, blocks, now)
         self._open_positions += len(staging.answers)
@@ -226,8 +229,7 @@ class Index:
         positions: list[int],
         blocks: list[bytes],
         rank: int,
-        now: float,
-        if_absent: bool = False,
+        now: float
     ) -> Arrival | None:
         """`begin` and `stage` in one step, if another rank has sent this very batch and so had
         everything decided. That is so for all ranks but the first, most of the time."""
@@ -241,7 +243,7 @@ class Index:
         self._stagings.move_to_end(offload.tag)
         writes.begun |= bit
         writes.arriving |= bit
-        outcome, stamps = bytearray(_STAGED * count), bytes(8 * count * if_absent)
+        outcome, stamps = bytearray(_STAGED * count), bytes(8 * count)
         return Arrival(staging, rank, positions, outcome, stamps, writes.starts)
 
     def stage(
@@ -251,14 +253,14 @@ class Index:
         blocks: list[bytes],
         rank: int,
         now: float,
-        if_absent: bool = False,
+        originals: Numbers | None = None,
     ) -> Arrival:
-        """Find room for one rank's slices. It is held until `staged` or `broken_off`."""
+        """Find room for one rank's slices. It is held until `staged` or `broken_off`. Copies keep
+        the stamps of their `originals`."""
         staging.progress_s, bit = now, 1 << rank
-        if if_absent:
-            wanted, stamps = self.claim(staging, positions, blocks, now)
-        else:
-            wanted, stamps = staging.wanted(positions, blocks), b""
+        wanted, stamps = self.claim(staging, positions, blocks, now)
+        if originals:
+            staging.originals = dict(zip(positions, originals, strict=True)) | staging.originals
         outcome = bytearray(wanted)
         arrival = Arrival(staging, rank, positions, outcome, stamps, array("Q"))
         at = outcome.find(codes.STAGED)
@@ -301,7 +303,7 @@ class Index:
                 writes.sums[rank :: staging.origin.ranks] = sums[at:stop]
                 writes.missing -= 1
                 whole = not writes.missing
-                if whole and staging.claimed and not self._claims.none_written(writes.ids):
+                if whole and not self._claims.none_written(writes.ids):
                     arrival.held_back += ((at, writes),)
                 elif whole:
                     outcome[at:stop] = bytes([self._complete(staging, writes)]) * (stop - at)
@@ -345,27 +347,24 @@ class Index:
             return
         verdict = verdict.ljust(staging.offload.count, _ABSENT)
         all_stored = not verdict.strip(_STORED)
-        stored = []
+        stored, any_rival = [], False
         for writes in self._close(staging):
-            if writes.order and all_stored and not writes.replaced:
-                self._end_doubt(writes, writes.ids, writes.ids)
+            if writes.order:
+                any_rival |= self._end_doubt(writes, writes.ids)
+            if writes.order and all_stored:
                 stored.append(writes)
                 continue
-            kept = [
-                writes.order > 0 and verdict[at] == codes.STORED and block not in writes.replaced
-                for at, block in zip(writes.positions, writes.ids, strict=True)
-            ]
+            kept = [writes.order > 0 and verdict[at] == codes.STORED for at in writes.positions]
             lost = staging.select(writes, [not keep for keep in kept])
-            self.stats.aborted += len(lost.ids) - len(writes.replaced)
-            if writes.order:
-                self._end_doubt(writes, writes.ids, list(compress(writes.ids, kept)))
-                self._forget(lost.entries)
+            self.stats.aborted += len(lost.ids)
+            self._forget(lost.entries)
             self._room.free(staging, lost)
             if any(kept):
                 stored.append(staging.select(writes, kept))
-        if stored:
-            self.stats.published += sum([len(writes.ids) for writes in stored])
-            self.published.add(staging.segments(stored), self.clock_s)
+        self.stats.published += sum([len(writes.ids) for writes in stored])
+        # An offload that repeats a block is its own rival, and `add` takes an id only once.
+        for together in [[writes] for writes in stored] if any_rival else [stored]:
+            self.published.add(staging.segments(together), self.clock_s)
 
     def abstain(self, tag: bytes, rank: int, ranks: int) -> bool:
         """True if every rank has now given up on the verdict, and so the offload has failed."""
@@ -384,31 +383,68 @@ class Index:
             if staging := self._by_tag.get(tag):
                 staging.abstained = abstained
 
-    def adopt(self, arrival: Arrival, depth: int, is_wanted: Callable[[bytes], bool]) -> None:
-        """Publish another node's copies, which lie whole in the arena. They count as older than
-        every write in doubt. `is_wanted` is asked last, since making room may drop such a write."""
-        staging = arrival.staging
-        self.broken_off(arrival)
-        self.order += 1
+    def reserve(
+        self, origin: Origin, blocks: list[bytes], stamps: Numbers, now: float
+    ) -> tuple[Staging, Writes] | None:
+        """Room for `stored` writes from another node, as far as they fit, and are neither here
+        nor revoked. Of two writes of a block it takes one. `Writes.positions` says which.
+
+        The caller fills in their bytes and sums, for as long as `hold` says STAGED, and then calls
+        `adopt` or `abandon`."""
+        published, self._reservations = self.published, self._reservations + 1
+        wanted = {
+            blocks[at]: at
+            for at, held in enumerate(published.has(blocks, stamps))
+            if not (held or published.is_revoked(origin.generation, stamps[at : at + 1]))
+        }
+        tag = digest("reservation", self._reservations)
+        offload = Offload(tag, origin.generation, len(blocks), origin.ranks, origin.size)
+        if not wanted or isinstance(staging := self.begin(offload, now), int):
+            return None
+        staging.origin, staging.originals = origin, dict(enumerate(stamps))
+        if writes := self._allocate(staging, list(wanted.values()), list(wanted), now):
+            return staging, writes
+        self.abandon(staging)
+        return None
+
+    def adopt(self, staging: Staging, depth: int) -> None:
+        """Publish what was reserved, unless it has been revoked or the ledger has no room."""
+        if staging.closed:
+            return
         saved = [
             writes
             for writes in staging.distinct_writes()
-            if self._room.save(staging, writes, self.order, self.clock_s)
+            if self._room.save(staging, writes, self.order + 1, self.clock_s)
         ]
         for writes in self._close(staging):
-            kept = [writes in saved and is_wanted(block) for block in writes.ids]
-            lost = staging.select(writes, [not keep for keep in kept])
-            self._forget(lost.entries)
-            self._room.free(staging, lost)
-            if any(kept):
-                segment = staging.segment(staging.select(writes, kept))
+            if writes in saved:
+                segment = staging.segment(writes)
                 segment.depth = min(depth, depth_at(MAX_KEYS))
                 self.published.add([segment], self.clock_s)
+            else:
+                self._room.free(staging, writes)
 
-    def unsettled(self) -> set[bytes]:
-        """The blocks with a write that has begun, and has no verdict."""
-        stagings = self._by_tag.values()
-        return {block for each in stagings for w in each.distinct_writes() for block in w.ids}
+    def abandon(self, staging: Staging) -> None:
+        """Drop all its writes, with no verdict."""
+        if staging.closed:
+            return
+        self._revive(staging.offload.tag)
+        self._bury(staging.offload.tag, codes.INCOMPLETE_WRITE)
+        for writes in self._close(staging):
+            self.stats.expired += len(writes.ids)
+            self._give_up(staging, writes, writes)
+
+    def revoke(self, entries: list[bytes]) -> None:
+        """Drop what these entries of a log name, and take none of it from now on."""
+        self.published.revoke(entries)
+        for staging in [each for each in self._by_tag.values() if self._is_revoked(each)]:
+            self.abandon(staging)
+
+    def unsettled(self, orphans: bool = True) -> set[bytes]:
+        """The blocks with a write that has been granted or has begun, and has no verdict."""
+        stagings = (self._by_tag if orphans else self._stagings).values()
+        begun = {block for each in stagings for w in each.distinct_writes() for block in w.ids}
+        return begun.union(self._claims.lined_up)
 
     def expire(self, now: float) -> None:
         """Drop the incomplete writes of offloads that have long been silent."""
@@ -417,35 +453,55 @@ class Index:
             if now - staging.heard_s < EXPIRY_S:
                 break
             if not staging.any_complete:
-                self._abandon(staging)
+                self.abandon(staging)
             elif any(writes.arriving for writes in staging.writes.values()):
                 self.hold(staging.offload.tag, now)  # until that link stalls, and is closed
             else:
                 self._orphan(staging)
         while self._orphans.positions > MAX_ORPHAN_POSITIONS and (oldest := self._orphans.oldest):
-            self._abandon(oldest)
+            self.abandon(oldest)
 
     # Reading
 
-    def find(self, blocks: list[bytes], order: int) -> tuple[bytes, list[Stretch]]:
-        """For a reader that arrived when `self.order` was `order`: a code a block, and the hits."""
-        in_doubt = self._in_doubt
-        if in_doubt and not in_doubt.keys().isdisjoint(blocks):
-            blocks = [self._as_seen(b, order) if b in in_doubt else b for b in blocks]
-        stretches = list(self.published.stretches(blocks))
-        if len(stretches) == 1 and stretches[0][3] - stretches[0][2] == len(blocks):
-            return _HIT * len(blocks), stretches
-        outcome = bytearray(map(_MISS_CODES.get, blocks, repeat(codes.ABSENT)))
-        for at, _, start, stop in stretches:
+    def find(
+        self, blocks: list[bytes], order: int, wanted: Numbers | None = None
+    ) -> tuple[bytes, list[Stretch]]:
+        """For a reader that arrived when `self.order` was `order`: a code a block, and the hits.
+        `wanted` has for each the stamp of the one write that will do, or 0 for any."""
+        published, in_doubt = self.published, self._in_doubt
+        found = published.exactly(blocks, wanted) if wanted else list(published.stretches(blocks))
+        if len(found) == 1 and found[0][3] - found[0][2] == len(blocks):
+            return _HIT * len(blocks), found
+        outcome = bytearray(_ABSENT * len(blocks))
+        for at, _, start, stop in found:
             outcome[at : at + stop - start] = _HIT * (stop - start)
-        return bytes(outcome), stretches
+        if in_doubt and not in_doubt.keys().isdisjoint(blocks):
+            segments: dict[Writes, Segment] = {}
+            for at, block in enumerate(blocks):
+                if outcome[at] == codes.HIT or block not in in_doubt:
+                    continue
+                if not (wanted and wanted[at]):
+                    if any(self._is_awaited(writes, order) for writes in in_doubt[block]):
+                        outcome[at] = codes.RIVAL_WRITE
+                elif segment := self._in_doubt_with(block, wanted[at], segments):
+                    start, outcome[at] = segment.ids.index(block), codes.HIT
+                    found.append((at, segment, start, start + 1))
+            found.sort(key=itemgetter(0))
+        return bytes(outcome), found
+
+    def may_serve_any(self, blocks: list[bytes], wanted: Numbers | None) -> bool:
+        """False only if a read of these would miss."""
+        return not self._claims.none_written(blocks) or bool(wanted and self.published.exactly(blocks, wanted))
 
     def awaited(self, blocks: list[bytes], order: int) -> list[Staging]:
-        """The offloads without a verdict whose writes hide any of them from that reader."""
-        in_doubt = self._in_doubt
-        hiding = (writes for block in in_doubt.keys() & blocks for writes in in_doubt[block])
-        tags = sorted({writes.tag for writes in hiding if writes.order <= order})
-        return [self._stagings[tag] for tag in tags if tag in self._stagings]
+        """The offloads whose verdicts may turn a miss of that reader's into a hit."""
+        if not (doubted := list(self._in_doubt.keys() & blocks)):
+            return []
+        held = self.published.has(doubted, array("Q", [0]) * len(doubted))
+        missing = [block for block, is_held in zip(doubted, held, strict=True) if not is_held]
+        doubts = {writes for block in missing for writes in self._in_doubt[block]}
+        tags = sorted({writes.tag for writes in doubts if self._is_awaited(writes, order)})
+        return [self._stagings[tag] for tag in tags]
 
     def holdings(
         self, blocks: list[bytes], order: int, arriving: Container[bytes]
@@ -466,73 +522,20 @@ class Index:
             )
         return held, tags
 
-    def _as_seen(self, block: bytes, order: int) -> bytes:
-        """What stands for a block with writes in doubt, for that reader."""
-        seen = block
+    def _is_awaited(self, writes: Writes, order: int) -> bool:
+        """Nobody waits for an orphan, nor for a write that became complete after the question."""
+        return writes.order <= order and writes.tag in self._stagings
+
+    def _in_doubt_with(
+        self, block: bytes, stamp: int, segments: dict[Writes, Segment]
+    ) -> Segment | None:
+        """An unlisted segment with that write. `segments` has those that were made so far."""
         for writes in self._in_doubt[block]:
-            if writes.order > order:
-                break
-            if writes.tag in self._stagings:
-                return _HIDDEN
-            seen = _ORPHANED
-        return seen
-
-    # Dropping
-
-    def withdraw(self, blocks: list[bytes]) -> None:
-        """Unlike an eviction, this must not be undone by a backup."""
-        self.published.drop(blocks)
-        if self._persistence:
-            self._persistence.count_write()
-
-    def withdraw_in_doubt(self, block: bytes, stamp: int) -> None:
-        """A withdrawal may overtake the write's verdict, which must then publish nothing.
-        It may also overtake the write's copy, which must then be refused."""
-        if self.published.on_loss:
-            self.published.on_loss([block])
-        for writes in self._in_doubt.get(block, ()):
-            if first_stamp(writes.tag) + writes.positions[writes.ids.index(block)] == stamp:
-                self._abandon(self._by_tag[writes.tag])
-                return self.withdraw([])
-
-    def purge(self, is_meant: Callable[[bytes], bool]) -> None:
-        """Drop the copies of some blocks, and all that are being written."""
-        self.purges += 1
-        for staging in [each for tag, each in self._by_tag.items() if pass_of(tag)]:
-            self._abandon(staging)
-        self.withdraw(list(filter(is_meant, self.published.copies())))
-
-    def retire(self, generation: bytes, most: float = MAX_RETIRED) -> bool:
-        """False if the node can remember no more retired generations."""
-        if generation in self.published.retired:
-            return True
-        if len(self.published.retired) >= most or not any(generation):
-            return False
-        if self._persistence:
-            self._persistence.retire(generation)
-        self._abandon_where(lambda origin: origin.generation == generation)
-        self.published.retire(generation)
-        return True
-
-    def displace(self, clock_s: float) -> bool:
-        """Another server answered at the node's address then, so plain keys that were written
-        earlier may have been replaced. False if that concerns no block."""
-        if clock_s <= max(self._oldest_s, self._displaced_s):
-            return False
-        self._displaced_s = clock_s
-        if self._persistence:
-            self._persistence.displace(clock_s)
-        return True
-
-    def drop_displaced(self, blocks: list[bytes], suspected_s: float = 0.0) -> None:
-        """Call before each use of plain keys. Only a request says which keys are plain.
-        Those from before `suspected_s` go too (see rewinds.py)."""
-        if (before_s := max(self._displaced_s, suspected_s)) > self._oldest_s:
-            self.published.drop_written_before(before_s, blocks)
-
-    def _abandon_where(self, condition: Callable[[Origin], bool]) -> None:
-        for staging in [s for s in self._by_tag.values() if condition(s.origin)]:
-            self._abandon(staging)
+            if writes not in segments:
+                segments[writes] = self._by_tag[writes.tag].segment(writes)
+            if segments[writes].stamps[writes.ids.index(block)] == stamp:
+                return segments[writes]
+        return None
 
     # Staged writes
 
@@ -562,10 +565,11 @@ class Index:
 
     def _orphan(self, staging: Staging) -> None:
         for writes in staging.distinct_writes():
-            if not writes.order or len(writes.replaced) == len(writes.ids):
-                self.stats.expired += self._take_out(staging, writes, len(writes.ids))
+            if not writes.order:
+                self.stats.expired += len(writes.ids)
+                self._take_out(staging, writes, len(writes.ids))
         if not staging.writes:
-            return self._abandon(staging)
+            return self.abandon(staging)
         self._claims.release(staging, staging.claimed)
         staging.senders.clear()
         self._orphans.add(self._stagings.pop(staging.offload.tag))
@@ -578,13 +582,14 @@ class Index:
 
     def _evict(self, staging: Staging, writes: Writes, count: int) -> None:
         positions = staging.positions
-        self.stats.evicted += self._take_out(staging, writes, count)
+        self.stats.evicted += count
+        self._take_out(staging, writes, count)
         if staging.offload.tag in self._orphans.by_tag:
             self._orphans.positions += staging.positions - positions
             if not staging.writes:
-                self._abandon(staging)
+                self.abandon(staging)
 
-    def _take_out(self, staging: Staging, writes: Writes, count: int) -> int:
+    def _take_out(self, staging: Staging, writes: Writes, count: int) -> None:
         """As `_give_up`, for the first `count` of them. The others can still be published."""
         self._open_positions -= len(staging.answers) + count
         gone = staging.evict(writes, count)
@@ -592,9 +597,7 @@ class Index:
         self._claims.release(staging, gone.ids)
         self.stats.staged_writes -= count
         self.stats.staged_bytes -= count * staging.origin.size
-        lost = self._give_up(staging, writes, gone)
-        writes.replaced = writes.replaced.difference(gone.ids)
-        return lost
+        self._give_up(staging, writes, gone)
 
     def _let_go(self, arrival: Arrival, at: int) -> Writes:
         writes = arrival.staging.writes[arrival.positions[at]]
@@ -605,11 +608,15 @@ class Index:
 
     def _complete(self, staging: Staging, writes: Writes) -> int:
         in_doubt = self._in_doubt
+        if self.published.revoked.has_withdrawals and self.published.is_revoked(
+            staging.origin.generation, staging.stamps_at(writes.positions)
+        ):
+            return codes.INCOMPLETE_WRITE
         for block in sorted(in_doubt.keys() & writes.ids):
             if len(rivals := in_doubt.get(block, ())) >= MAX_RIVALS:
                 if not (orphan := self._orphans.by_tag.get(rivals[0].tag)):
                     return codes.RIVAL_WRITE
-                self._abandon(orphan)
+                self.abandon(orphan)
         if not self._room.save(staging, writes, self.order + 1, self.clock_s):
             return codes.STORE_FULL
         writes.order = self.order + 1
@@ -626,57 +633,40 @@ class Index:
         self.order = writes.order
         staging.any_complete, staging.taken_at = True, self.published.policy.taken_bytes
 
-    def _end_doubt(self, writes: Writes, ids: list[bytes], winning: list[bytes]) -> None:
-        """The writes of `ids` hide nothing any more. The `winning` ones replace earlier writes."""
-        in_doubt, beaten = self._in_doubt, dict[Writes, list[bytes]]()
-        ids = [b for b in ids if b not in writes.replaced] if writes.replaced else ids
-        all_rivals = list(map(in_doubt.pop, ids))
-        if sum(map(len, all_rivals)) == len(ids):
-            return
-        wins = set(winning)
-        for block, rivals in zip(ids, all_rivals, strict=True):
-            at = rivals.index(writes)
-            earlier, later = rivals[:at], rivals[at + 1 :]
-            if block in wins:
-                for rival in earlier:
-                    beaten.setdefault(rival, []).append(block)
-            if left := later if block in wins else earlier + later:
-                in_doubt[block] = left
-        for rival in sorted(beaten, key=lambda rival: rival.order):
-            rival.replaced = rival.replaced.union(beaten[rival])
-            replaced = map(rival.replaced.__contains__, rival.ids)
-            self._forget(array("Q", compress(rival.entries, replaced)))
+    def _end_doubt(self, writes: Writes, ids: list[bytes]) -> bool:
+        """For these of its blocks. True if any has other writes in doubt."""
+        all_doubts = list(map(self._in_doubt.pop, ids))
+        if sum(map(len, all_doubts)) == len(ids):
+            return False
+        for block, doubts in zip(ids, all_doubts, strict=True):
+            if others := tuple(other for other in doubts if other is not writes):
+                self._in_doubt[block] = others
+        return True
+
+    def _is_revoked(self, staging: Staging) -> bool:
+        stamps = staging.stamps_at(list(staging.writes) or [0])
+        return self.published.is_revoked(staging.origin.generation, stamps)
 
     def _forget(self, entries: Numbers) -> None:
         if self._persistence:
             self._persistence.remove(entries)
 
-    def _abandon(self, staging: Staging) -> None:
-        self._revive(staging.offload.tag)
-        self._bury(staging.offload.tag, codes.INCOMPLETE_WRITE)
-        for writes in self._close(staging):
-            self.stats.expired += self._give_up(staging, writes, writes)
-
-    def _give_up(self, staging: Staging, writes: Writes, part: Writes) -> int:
-        """No verdict came for this part of the writes. It may have been `stored`, so what they hid
-        must go too. Returns how many were not yet replaced."""
-        winning = [block for block in part.ids if block not in writes.replaced]
+    def _give_up(self, staging: Staging, writes: Writes, part: Writes) -> None:
+        """No verdict came for this part of the writes."""
         if writes.order:
-            self.published.drop(winning)
-            self._end_doubt(writes, winning, winning)
+            self._end_doubt(writes, part.ids)
             self._forget(part.entries)
         self._room.free(staging, part)
-        return len(winning)
 
     def _close(self, staging: Staging) -> list[Writes]:
-        """Its writes, the last to become complete first, since an offload may repeat a block."""
+        """Returns its writes."""
         del self._stagings[staging.offload.tag]
         staging.closed = True
         self._open_positions -= len(staging.answers) + len(staging.writes)
         self.stats.staged_writes -= len(staging.writes)
         self.stats.staged_bytes -= len(staging.writes) * staging.origin.size
         self._claims.release(staging, staging.claimed)
-        return sorted(staging.distinct_writes(), key=lambda writes: -writes.order)
+        return staging.distinct_writes()
 
     def _bury(self, tag: bytes, code: int) -> None:
         self._tombstones[tag] = code

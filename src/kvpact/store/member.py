@@ -22,6 +22,10 @@ class Member(Protocol):
     def obstacle(self) -> str:
         """Why the node may serve no block now, if so. It still answers about its map and log."""
 
+    @property
+    def trouble(self) -> str:
+        """For the operator: the obstacle, or anything lesser."""
+
     def elsewhere(self, blocks: list[bytes]) -> Collection[bytes]:
         """Those of these blocks that the map gives to other nodes."""
 
@@ -31,5 +35,5 @@ class Member(Protocol):
     def forget(self, asker: Asker) -> None:
         """Its link has closed."""
 
-    def turn(self, now: float) -> None:
-        """After every batch of the node's input, and at least every TICK_S."""
+    def turn(self, now: float) -> float:
+        """After every batch of the node's input. Returns how long the node may then sleep."""

@@ -2,16 +2,16 @@
 
 from functools import partial
 from math import inf
-from typing import TYPE_CHECKING
 
 from kvpact import codes, crashpoints
 from kvpact.health.pace import Pace, SlowFrames
 from kvpact.store.arena import Numbers
-from kvpact.store.batches import unpack_batch, unpack_ids
+from kvpact.store.batches import unpack_batch, unpack_ids, unpack_stamps
+from kvpact.store.channel import Channel
 from kvpact.store.extents import slice_extents
 from kvpact.store.index import Arrival
 from kvpact.store.segment import NO_IDENTITY
-from kvpact.store.staging import NOT_SERVED, Staging
+from kvpact.store.staging import Staging
 from kvpact.store.turns import Rank, Transfer, Turn
 from kvpact.timing import HEARTBEAT_S, LONGEST_QUEUE_S, QUIET_S, TICK_S
 from kvpact.wire.links import ProtocolError
@@ -25,19 +25,15 @@ from kvpact.wire.store_messages import (
     Job,
     Part,
     Put,
-    Tenure,
     Working,
 )
 from kvpact.wire.transfer import DISCARD, Extents, Payload
 
-if TYPE_CHECKING:
-    from kvpact.store.session import Session
-
 
 class Offloads:
-    def __init__(self, session: "Session") -> None:
-        self._session = session
-        self._node, self._index = session.node, session.node.index
+    def __init__(self, channel: Channel) -> None:
+        self._channel = channel
+        self._node, self._index = channel.node, channel.node.index
         self._transfers: dict[int, Transfer] = {}  # by the id of their `Ask`
         self._rank = Rank()
         self._arriving_tag = b""  # of the last put's offload
@@ -54,19 +50,19 @@ class Offloads:
 
     def claim(self, claim: Claim) -> None:
         if self._node.inbound.overloaded and self._would_be_shed(claim):
-            return self._session.shed(claim.id)
+            return self._channel.shed(claim.id)
         patient_until_s = self._node.loop.now + claim.patience_s
-        self._session.attempt(partial(self._claim, claim, patient_until_s, []))
+        self._channel.attempt(partial(self._claim, claim, patient_until_s, []))
 
     def ask(self, ask: Ask) -> None:
         if len(self._transfers) >= MAX_OPEN_REQUESTS or ask.id in self._transfers:
             raise ProtocolError("too many unfinished requests")
         on_turn = partial(self._grant, ask.id)
-        on_shed = partial(self._session.shed, ask.id)
+        on_shed = partial(self._channel.shed, ask.id)
         shape = ask.slices, ask.part.slice_bytes, ask.most_slices
         transfer = Transfer(*shape, on_turn, on_shed, self._rank)
         self._transfers[ask.id] = transfer
-        self._session.line_up(self._node.inbound, ask.id, transfer, ask.job)
+        self._channel.line_up(self._node.inbound, ask.id, transfer, ask.job)
 
     def withdraw(self, request_id: int) -> None:
         if transfer := self._transfers.pop(request_id, None):
@@ -81,7 +77,7 @@ class Offloads:
             raise ProtocolError("a hold that does not add up")
         now = [self._node.loop.now] * len(hold.tags)
         held = bytes(map(self._index.progressed, hold.tags, now, hold.still_s, hold.long_s))
-        self._session.answer(Answer(hold.id, held))
+        self._channel.answer(Answer(hold.id, held))
 
     def report_progress(self) -> None:
         """Slices are on their way in. While they move their offload is alive, and the sender must
@@ -90,7 +86,7 @@ class Offloads:
         Only the sender can tell a trickle from its share of a link, so it is for the sender to give
         up. Either way a rival would do better, and need not wait for it. And a paused sender
         cannot give up, so its writes are kept only while the slow frames together move."""
-        received, now = self._session.link.received, self._node.loop.now
+        received, now = self._channel.link.received, self._node.loop.now
         alone, together = self._paces = self._paces or (
             Pace(SlowFrames(), received, self._arriving_s),
             Pace(self._node.inbound.slow_frames, received, self._arriving_s),
@@ -102,8 +98,8 @@ class Offloads:
             if not alone.trickles(received, now):
                 self._index.on_link(self._arriving_tag, now, HEARTBEAT_S)
             self._node.slow_puts[self] = self._arriving_s
-            if self._session.use:
-                self._session.send(Working(received))
+            if self._channel.use:
+                self._channel.send(Working(received))
         else:
             self._node.slow_puts.pop(self, None)
 
@@ -119,19 +115,21 @@ class Offloads:
             and (transfer is None or (transfer.turns and transfer.turns[0].slices == count))
         ):
             raise ProtocolError("a put that does not match its frame or its turn")
-        names, now = self._names(blocks, put.tenure, put.if_absent), node.loop.now
-        answer, batch = Answer(put.id, start=put.start), (positions, names, part.rank, now)
-        if arrival := index.join(put.offload, *batch, put.if_absent):
+        if (originals := unpack_stamps(put.stamps, count)) and 0 in originals:
+            raise ProtocolError("a copy of no write")
+        now = node.loop.now
+        answer, batch = Answer(put.id, start=put.start), (positions, blocks, part.rank, now)
+        if arrival := None if node.stopping else index.join(put.offload, *batch):
             answer.stamps = arrival.stamps
             extents = slice_extents(index.arena, arrival.starts, part)
         elif isinstance(staging := self._begin(put), int):
-            answer.codes, answer.stamps = bytes([staging]) * count, bytes(8 * count * put.if_absent)
+            answer.codes, answer.stamps = bytes([staging]) * count, bytes(8 * count)
             extents = [(DISCARD, slice_bytes)] * count
         else:
-            arrival = index.stage(staging, *batch, put.if_absent)
+            arrival = index.stage(staging, *batch, originals)
             answer.stamps, extents = arrival.stamps, self._targets(arrival, part)
         if arrival:
-            arrival.staging.senders[part.rank] = self._session
+            arrival.staging.senders[part.rank] = self._channel
         node.receiving[self] = self._arriving_s = now
         self._clock_lead_s = index.clock_s - now
         self._arriving_tag, self._paces = put.offload.tag, None
@@ -140,29 +138,24 @@ class Offloads:
 
     def _grant(self, request_id: int, turn: Turn) -> None:
         if turn.timed:
-            self._session.time_round_trip(self._node.inbound)
-        self._session.send(Grant(request_id, turn.slices))
+            self._channel.time_round_trip(self._node.inbound)
+        self._channel.send(Grant(request_id, turn.slices))
 
     def _begin(self, request: Put | Claim) -> Staging | int:
-        offload, use, identity = request.offload, self._session.use, NO_IDENTITY
-        if self._node.purges.refuses(offload.tag):
-            return codes.INCOMPLETE_WRITE
+        offload, use, identity = request.offload, self._channel.use, NO_IDENTITY
+        if self._node.stopping:
+            return codes.NODE_UNHEALTHY
         if use and use.key[0] == offload.generation:
             identity = use.key[1]
         return self._index.begin(offload, self._node.loop.now, identity)
 
-    def _names(self, blocks: list[bytes], tenure: Tenure, to_claim: bool = True) -> list[bytes]:
-        if self._node.stopping:
-            return [NOT_SERVED] * len(blocks)
-        return self._session.names(blocks, tenure, to_claim=to_claim)
-
     def _would_be_shed(self, claim: Claim) -> bool:
         """Saying so now spares it a round trip, and its rivals a wait. An offload that has begun
         here is left alone, and so is one that may have less to send."""
-        offload, names = claim.offload, self._names(unpack_ids(claim.blocks), claim.tenure)
-        if self._index.knows(offload.tag, names):
+        offload, blocks = claim.offload, unpack_ids(claim.blocks)
+        if self._index.knows(offload.tag, blocks):
             return False
-        job = Job(offload.tag, len(names) * offload.block_bytes, inf, claim.ticket)
+        job = Job(offload.tag, len(blocks) * offload.block_bytes, inf, claim.ticket)
         return self._node.inbound.sheds(job)
 
     def _claim(
@@ -177,11 +170,11 @@ class Offloads:
         if isinstance(staging, int):
             answer.codes, answer.stamps = bytes([staging]) * len(blocks), bytes(8 * len(blocks))
         else:
-            names, staging.patient_until_s = self._names(blocks, claim.tenure), patient_until_s
-            answer.codes, answer.stamps = self._index.claim(staging, positions, names, now)
+            staging.patient_until_s = patient_until_s
+            answer.codes, answer.stamps = self._index.claim(staging, positions, blocks, now)
             if codes.RIVAL_WRITE in answer.codes:
-                pairs = zip(positions, names, strict=True)
-                awaited[:] = [name for at, name in pairs if name and at not in staging.answers]
+                pairs = zip(positions, blocks, strict=True)
+                awaited[:] = [block for at, block in pairs if at not in staging.answers]
                 answer.final = not awaited
                 idle = may_wait and awaited and codes.STAGED not in answer.codes
                 if idle and self._waits_in_silence(staging, awaited[0]):
@@ -191,7 +184,7 @@ class Offloads:
                 answer.rival_still_s = min(now - rivals_s, answer.rival_still_s)
                 if staging.long_transfer_s > -inf:
                     answer.rival_long_s = now - staging.long_transfer_s
-        self._session.answer(answer)
+        self._channel.answer(answer)
         return True
 
     def _waits_in_silence(self, staging: Staging | int, block: bytes) -> bool:
@@ -244,12 +237,12 @@ class Offloads:
             if until_s == inf:  # it came with no claim
                 until_s = now + QUIET_S
             if len(sums) > 1:  # or its sender would take the wait for a turn that drags on
-                self._session.send(Working(put=(answer.id, answer.start)))
-            return self._session.attempt(partial(self._judge_again, answer, arrival, now, until_s))
-        self._session.answer(answer)
+                self._channel.send(Working(put=(answer.id, answer.start)))
+            return self._channel.attempt(partial(self._judge_again, answer, arrival, now, until_s))
+        self._channel.answer(answer)
         node.keep_talking()
         if crashpoints.armed:
-            self._session.link.flush()
+            self._channel.link.flush()
             crashpoints.reach("completed" if codes.STORED in answer.codes else "staged")
 
     def _judge_again(
@@ -261,8 +254,8 @@ class Offloads:
         self._index.judge_again(arrival, now, (may_wait or now > since_s) and now < until_s)
         if arrival.held_back and now - max(since_s, self._working_s) >= HEARTBEAT_S:
             self._working_s = now
-            self._session.send(Working())
+            self._channel.send(Working())
         if not arrival.held_back:
             answer.codes = bytes(arrival.outcome)
-            self._session.answer(answer)
+            self._channel.answer(answer)
         return not arrival.held_back

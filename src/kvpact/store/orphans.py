@@ -7,7 +7,7 @@ and keeps them until its verdict comes or their room is needed. Nobody waits for
 The node cannot tell a dead replica from a broken link. After a death it must take offloads again
 within 10 s, and behind a broken link the writes may have been reported `stored`. So it treats them
 as it would if they were published: it evicts no more than it needs, the oldest first, and none
-until a tenth of its capacity has been written after it. The earlier write that one hid goes too.
+until a tenth of its capacity has been written after it.
 """
 
 from collections import OrderedDict

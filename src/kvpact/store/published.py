@@ -1,26 +1,30 @@
 """The blocks that a node holds, by id and by run. Pure: no I/O and no clock.
 
+A block never changes. If two writes of one are both `stored`, the node keeps both. The one that
+began later is listed by its id, and the other, which is *superseded*, only by its id and stamp.
+
 Two jobs are too long for one turn of a node, and `tidy` does them a little at a time: making
-segments of the saved records after a restart, and removing *stale* segments, which a retirement has
-made unfit to serve. No reader can tell, since all go through `stretches`, which does either job
-first for the blocks that it is asked about.
+segments of the saved records after a restart, and removing the blocks that the log has revoked.
+No reader can tell, since each search does either job first for the blocks that it is asked about.
 """
 
 from array import array
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from itertools import compress
+from itertools import compress, groupby
+from operator import itemgetter
 
-from kvpact.identity import ID_BYTES, digest
+from kvpact.identity import ID_BYTES
+from kvpact.revocations import Log
+from kvpact.sizes import MAX_KEYS
 from kvpact.store._native import IdTable, locate, untrack
 from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.eviction import Policy
 from kvpact.store.forks import Branches, Walks, successor
 from kvpact.store.loans import Loans
-from kvpact.store.segment import Origin, Persistence, Saved, Segment
+from kvpact.store.segment import Persistence, Saved, Segment
 from kvpact.store.unread import Unread
-from kvpact.wire.stamps import is_copy
 from kvpact.wire.store_messages import HELD, PENDING, NodeStats, Reach
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
@@ -45,6 +49,8 @@ TURN_WORK = 128  # in one turn, for each job that can wait
 SWEEP_WORK = 16
 BLOCKS_A_WORK = 32  # blocks that cost one more unit of work; so do this many segments looked at
 REQUEUED_A_WORK = 4  # and this many that are queued again
+
+_LATEST, _EARLIER, _REPEATED = range(3)  # what a new write is, beside those that the node holds
 
 Stretch = tuple[int, Segment, int, int]
 """Where in a request some blocks begin, their segment, and their start and stop in it."""
@@ -78,24 +84,21 @@ class Published:
     def __init__(self, arena: Arena, stats: NodeStats, persistence: Persistence | None) -> None:
         capacity_bytes = arena.capacity_bytes
         self.segments: IdTable[Segment] = IdTable()  # by the id of each of their blocks
-        self.retired: set[bytes] = set()
-        self.retired_sum = 0  # their XOR
+        self.revoked = Log()  # all that is in force on the node
+        self.loans = Loans(arena)
         self.work = 0  # so far
-        # Is told of each block that goes, or whose write goes before it was published.
-        self.on_loss: Callable[[list[bytes]], None] | None = None
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
         self.policy = Policy(capacity_bytes, int(memory_bytes * GHOSTS_SHARE), stats)
         self._arena = arena
-        self._loans = Loans(arena)
         self._stats = stats
         self._persistence = persistence
         self._runs: IdTable[list[Segment]] = IdTable()  # by place; each follows those it extends
         self._unread: Unread | None = None
         self._unread_bytes = self._unread_blocks = 0
-        self._sweep_cursor: int | None = None  # among the runs, while some segments may be stale
-        self._stale: list[Segment] = []  # that the sweep has found
-        self._copies: dict[Segment, None] = {}  # those that a purge drops
+        self._sweep_cursor: int | None = None  # among the runs, while some may be revoked
+        self._stale: list[Segment] = []  # with revoked blocks, that the sweep has found
+        self._superseded: dict[tuple[bytes, int], Segment] = {}  # by id and stamp
         self._walks = Walks()
         self._sums = 0
         self._limit_listing(int(memory_bytes * (1 - GHOSTS_SHARE)))
@@ -103,12 +106,7 @@ class Published:
 
     @property
     def blocks(self) -> int:
-        return len(self.segments) + self._unread_blocks
-
-    @property
-    def is_reading(self) -> bool:
-        """Whether some saved records have yet to become segments."""
-        return self._unread is not None
+        return len(self.segments) + len(self._superseded) + self._unread_blocks
 
     def limit_memory(self, most_bytes: int) -> None:
         """Where memory is short, hold fewer small blocks rather than be killed."""
@@ -120,11 +118,7 @@ class Published:
         assert self._persistence
         free_bytes = self._arena.free_bytes
         self._unread = Unread(saved, self._persistence, self._arena)
-        for generation in saved.retired:
-            self._note_retired(generation)
         self._unread_blocks = saved.blocks
-        lone_bytes = saved.lone_blocks * (SEGMENT_COST_BYTES + BLOCK_COST_BYTES)
-        self._limit_listing(self._listing_limit_bytes + lone_bytes)  # or an upgrade evicts them
         self._unread_bytes = free_bytes - self._arena.free_bytes
         self.policy.resume(self._unread_bytes)
         self._tidy_for(TURN_WORK)
@@ -135,24 +129,54 @@ class Published:
         return self._trim_listing(clock_s) | self._tidy_for(work)
 
     def holds_any(self, blocks: list[bytes]) -> bool:
-        """Stale ones may count."""
+        """Revoked ones may count."""
         if self._unread:
             self._read_early(self._unread, blocks)
         return self.segments.first(blocks) is not None
 
     def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
-        """The held ones among these blocks. The caller may split or remove each as it comes."""
+        """The latest write of each held one. The caller may split or remove each as it comes."""
         if self._unread:
             self._read_early(self._unread, blocks)
         at = 0
         while found := self.segments.first(blocks, at):
             at, segment = found
-            if self._sweep_cursor is not None and self._is_stale(segment.origin):
-                self._remove(segment, remember=False)
-            else:
+            if self._sweep_cursor is None or not self._drop_revoked(segment):
                 start, stop = locate(segment.packed_ids, blocks, at)
                 yield at, segment, start, stop
                 at += stop - start
+
+    def exactly(self, blocks: list[bytes], stamps: Numbers) -> list[Stretch]:
+        """The held ones among these writes. A stamp of 0 stands for the block's latest."""
+        found: list[Stretch] = []
+        for at, segment, start, stop in self.stretches(blocks):
+            wanted, held = stamps[at : at + stop - start], segment.stamps[start:stop]
+            if wanted == held or not any(wanted):
+                found.append((at, segment, start, stop))
+            else:
+                same = [n for n, stamp in enumerate(wanted) if stamp in (0, held[n])]
+                found += [(at + n, segment, start + n, start + n + 1) for n in same]
+        if self._any_superseded(zip(blocks, stamps, strict=True)):
+            found += self._superseded_among(zip(blocks, stamps, strict=True))
+            found.sort(key=itemgetter(0))
+        return found
+
+    def has(self, blocks: list[bytes], stamps: Numbers) -> list[bool]:
+        """For each of these writes."""
+        held = [False] * len(blocks)
+        for at, _, start, stop in self.exactly(blocks, stamps):
+            held[at : at + stop - start] = [True] * (stop - start)
+        return held
+
+    def is_revoked(self, generation: bytes, stamps: Numbers) -> bool:
+        """Whether any of these writes is."""
+        log = self.revoked
+        if generation in log.retired or not log.has_withdrawals:
+            return generation in log.retired
+        first, last = min(stamps), max(stamps)
+        if last - first < MAX_KEYS and not log.withdraws_any(first, last):
+            return False
+        return any(map(log.is_withdrawn, stamps))
 
     def scan(self) -> Iterator[list[Segment]]:
         """All that stay meanwhile, a few at a time. None while it still reads saved records."""
@@ -172,28 +196,27 @@ class Published:
                 self._record_fork(segment)
 
     def add(self, segments: list[Segment], clock_s: float) -> None:
-        """Publish one offload's blocks in place of their earlier writes."""
-        forks: dict[bytes, Branches] = {}
-        parts = []
-        for segment in segments:
-            for replaced in self._isolate(segment.ids):
-                if replaced.branches and replaced.branches.is_fork:
-                    forks[replaced.last_id] = replaced.branches
-                self._remove(replaced, remember=True)
+        """Publish blocks of one offload, whose ids differ."""
+        parts, forks = [], []
         for segment in segments:
             if self._persistence:
                 self._persistence.publish(segment.entries)
-            parts += self.policy.sort(segment)
+            forks += [
+                held.last_id
+                for _, held, _, stop in self.stretches(segment.ids)
+                if stop == held.count and held.branches and held.branches.is_fork
+            ]
+            for new in self._make_way(segment):
+                parts += self.policy.sort(new)
+        if not parts:
+            return
         run = self._runs.get(_place(parts[0].first_id)) or []
         # Branches that the run's last walk left aside were used before it, and stay as they are.
         last_used_at = max([segment.used_at for segment in run]) if run else 0
         self.policy.add(parts, [segment for segment in run if segment.used_at == last_used_at])
         for part in parts:
             self._list(part)
-        for block, branches in forks.items():
-            for segment in self._isolate([block]):
-                segment.branches = branches
-                self._record_fork(segment)
+        self.mark_forks(forks)
         self._trim_listing(clock_s)
 
     def touch(self, blocks: list[bytes], clock_s: float) -> None:
@@ -215,6 +238,7 @@ class Published:
     ) -> Reach:
         """A walk has found those of its blocks for which `held` has HELD."""
         used, forks, last = [], [], held.rfind(HELD) + 1
+        stamps = array("Q")
         # Without the gaps between them, a lane's pieces stay one segment.
         numbers = list(compress(range(1, last + 1), held.replace(PENDING, b"\0")))
         for at, whole, start, stop in self.stretches([blocks[n - 1] for n in numbers]):
@@ -222,6 +246,7 @@ class Published:
             segment.walks = min(segment.walks + 1, MAX_OPEN_WALKS)
             self.policy.sizing.count_matched(segment.total_bytes)
             used.append(segment)
+            stamps += segment.stamps
             if number == last:
                 branches = segment.branches = segment.branches or Branches()
                 if not branches.is_fork:
@@ -230,6 +255,7 @@ class Published:
             if segment.branches and segment.branches.is_fork:
                 forks.append((number, segment.branches))
         reach = self._walks.reach(held, successors, forks, now)
+        reach.stamps = stamps.tobytes()
         if used:
             reach.restored = any(map(self.policy.is_restored, used))
             reach.hot = self._walks.is_hot(used[0].tier, now)
@@ -240,41 +266,24 @@ class Published:
         reach.remembered = last < len(blocks) and self.policy.remembers(blocks[last])
         return reach
 
-    def drop(self, blocks: list[bytes]) -> None:
-        if self.on_loss:
-            self.on_loss(blocks)
-        for segment in self._isolate(blocks):
-            self._remove(segment, remember=False)
+    def drop(self, blocks: list[bytes], stamps: Numbers) -> None:
+        """These very writes."""
+        writes = dict.fromkeys(zip(blocks, stamps, strict=True))
+        found = self.exactly([block for block, _ in writes], array("Q", [s for _, s in writes]))
+        for _, segment, start, stop in sorted(found, key=itemgetter(2), reverse=True):
+            self._remove(self._narrow(segment, start, stop))
 
-    def copies(self) -> list[bytes]:
-        return [block for segment in self._copies for block in segment.ids]
-
-    def retire(self, generation: bytes) -> None:
-        self._note_retired(generation)
-        if any(key[0] == generation for key in self.holdings):
+    def revoke(self, entries: list[bytes]) -> None:
+        if self.revoked.merge(entries):
             self._sweep_cursor = 0
             self._tidy_for(TURN_WORK)
-
-    def hide_written_before(self, clock_s: float, blocks: list[bytes]) -> list[bytes]:
-        """Gives each of those a name that no block has."""
-        names = list(blocks)
-        for at, segment, start, stop in self.stretches(blocks):
-            if segment.origin.written_s < clock_s:
-                hidden = slice(at, at + stop - start)
-                names[hidden] = [digest("hidden", name) for name in names[hidden]]
-        return names
-
-    def drop_written_before(self, clock_s: float, blocks: list[bytes]) -> None:
-        for _, segment, start, stop in self.stretches(blocks):
-            if segment.origin.written_s < clock_s:
-                self._remove(self._narrow(segment, start, stop), remember=False)
 
     def evict(self, incoming_bytes: int, clock_s: float) -> bool:
         """One step towards room for so many bytes. False if nothing may go."""
         if self._tidy_for_room():
             return True
         victim = self.policy.victim(incoming_bytes)
-        if not victim and self._tidy_a_little():  # older blocks may be unread, or stale
+        if not victim and self._tidy_a_little():  # older blocks may be unread, or revoked
             return True
         if victim := victim or self.policy.last_resort():
             self._evict_tail(victim, incoming_bytes - self._arena.free_bytes, clock_s)
@@ -332,23 +341,73 @@ class Published:
         loan = array("Q")
         for _, segment, start, stop in stretches:
             loan += segment.starts[start:stop]
-        self._loans.lend(loan)
+        self.loans.lend(loan)
         return loan
 
     def take_back(self, loan: Loan) -> None:
-        self._loans.take_back(loan)
+        self.loans.take_back(loan)
 
     def _limit_listing(self, limit_bytes: int) -> None:
         self._listing_limit_bytes = limit_bytes
         share, saved = limit_bytes / max(self._arena.capacity_bytes, 1), bool(self._persistence)
         self.policy.is_costly = partial(_is_costly, listing_share=share, saved=saved)
 
-    def _note_retired(self, generation: bytes) -> None:
-        self.retired.add(generation)
-        self.retired_sum ^= int.from_bytes(generation)
+    def _any_superseded(self, writes: Iterable[tuple[bytes, int]]) -> bool:
+        return bool(self._superseded) and not self._superseded.keys().isdisjoint(writes)
 
-    def _is_stale(self, origin: Origin) -> bool:
-        return origin.generation in self.retired
+    def _superseded_among(self, writes: Iterable[tuple[bytes, int]]) -> Iterator[Stretch]:
+        for at, write in enumerate(writes):
+            if write in self._superseded:
+                self._drop_revoked(self._superseded[write])
+            if segment := self._superseded.get(write):
+                start = segment.ids.index(write[0])
+                yield at, segment, start, start + 1
+
+    def _make_way(self, new: Segment) -> list[Segment]:
+        """The parts of it that are to be listed. Of two writes of a block the earlier becomes
+        superseded, and a write that is here already is freed."""
+        if self.segments.first(new.ids) is None and not self._any_superseded(new.writes):
+            return [new]
+        fates = [self._fate(write, new.origin.written_s) for write in new.writes]
+        outdated, at = list(compress(new.ids, [fate == _LATEST for fate in fates])), 0
+        while found := self.segments.first(outdated, at):
+            at, held = found
+            held = self._narrow(held, *locate(held.packed_ids, outdated, at))
+            self.segments.remove(held.packed_ids)
+            held.superseded = True
+            self._name(held)
+        parts: list[Segment] = []
+        for fate, same in groupby(reversed(fates)):
+            at = new.count - len(list(same))
+            part = new.split(at) if at else new
+            if fate == _REPEATED:
+                self._free(part)
+            else:
+                part.superseded = fate == _EARLIER
+                parts.insert(0, part)
+        return parts
+
+    def _fate(self, write: tuple[bytes, int], written_s: float) -> int:
+        block, stamp = write
+        held = self.segments.get(block)
+        if write in self._superseded or (held and held.stamps[held.ids.index(block)] == stamp):
+            return _REPEATED
+        return _EARLIER if held and held.origin.written_s > written_s else _LATEST
+
+    def _drop_revoked(self, segment: Segment) -> bool:
+        """False if it has no such block."""
+        if not self.is_revoked(segment.origin.generation, segment.stamps):
+            return False
+        if segment.origin.generation in self.revoked.retired:
+            self._remove(segment)
+            return True
+        stop = segment.count
+        for withdrawn, same in groupby(map(self.revoked.is_withdrawn, segment.stamps[::-1])):
+            start = stop - len(list(same))
+            if withdrawn:
+                self._remove(self._narrow(segment, start, stop))
+            stop = start
+        return True
 
     def _tidy_for(self, work: int) -> bool:
         enough = self.work + work
@@ -358,7 +417,7 @@ class Published:
         return False
 
     def _tidy_for_room(self) -> bool:
-        """Stale segments go before any other. True if one has gone, or has been found."""
+        """Revoked blocks go before any other. True if one has gone, or has been found."""
         free_bytes, work = self._arena.free_bytes, self.work
         while self._tidy_a_little() and self.work == work:
             pass
@@ -368,7 +427,7 @@ class Published:
         """False if there was nothing to do."""
         if self._stale:
             if (segment := self._stale.pop()).published:
-                self._remove(segment, remember=False)
+                self._drop_revoked(segment)
         elif self._unread:
             if (record := self._unread.take_oldest()) is None:
                 self._unread = None
@@ -377,7 +436,7 @@ class Published:
         elif self._sweep_cursor is not None:
             runs, self._sweep_cursor = self._runs.some(self._sweep_cursor)
             segments = [segment for run in runs for segment in run]
-            self._stale = [segment for segment in segments if self._is_stale(segment.origin)]
+            self._stale = [s for s in segments if self.is_revoked(s.origin.generation, s.stamps)]
             self.work += len(segments) // BLOCKS_A_WORK
             if not runs:
                 self._sweep_cursor = None
@@ -394,18 +453,20 @@ class Published:
         assert self._persistence
         places = {}
         for record in records:
-            for segment in self._persistence.read(record, self._arena):
-                self._unread_bytes -= segment.total_bytes
-                self._unread_blocks -= segment.count
-                self._list(segment)
-                self.policy.restore(segment, self._unread_bytes if in_order else 0)
-                self.work += 1
-                if self._is_stale(segment.origin):
-                    self._remove(segment, remember=False)
-                else:
+            for saved in self._persistence.read(record, self._arena):
+                self._unread_blocks -= saved.count
+                rest_bytes = self._unread_bytes - saved.total_bytes
+                for segment in self._make_way(saved):
+                    self._unread_bytes -= segment.total_bytes
+                    self._list(segment)
+                    self.policy.restore(segment, self._unread_bytes if in_order else 0)
+                    self.work += 1
                     places[segment.place] = segment.used_at
+                    self._drop_revoked(segment)
+                self.policy.held_bytes -= self._unread_bytes - rest_bytes  # repeated writes
+                self._unread_bytes = rest_bytes
         for place, used_at in places.items():
-            earlier = self._runs[place][:-1]
+            earlier = (self._runs.get(place) or [])[:-1]
             self.policy.keep_longer(earlier, used_at)
             self.work += len(earlier) // REQUEUED_A_WORK
 
@@ -423,20 +484,22 @@ class Published:
         tail = head.split(at)
         head.untrack()
         tail.untrack()
-        self.segments.put(tail.packed_ids, tail)
+        self._name(tail)
         self.policy.split(head, tail)
-        if head in self._copies:
-            self._copies[tail] = None
         run = self._runs[head.place]
         run.insert(run.index(head) + 1, tail)
         return tail
 
+    def _name(self, segment: Segment) -> None:
+        if segment.superseded:
+            self._superseded.update(dict.fromkeys(segment.writes, segment))
+        else:
+            self.segments.put(segment.packed_ids, segment)
+
     def _list(self, segment: Segment) -> None:
         origin, count = segment.origin, segment.count
-        self.segments.put(segment.packed_ids, segment)
+        self._name(segment)
         segment.place = _place(segment.last_id)
-        if is_copy(max(segment.stamps)):
-            self._copies[segment] = None
         if run := self._runs.get(segment.place):
             run.append(segment)
         else:
@@ -449,15 +512,14 @@ class Published:
         holding.blocks += count
         holding.stored_bytes += count * origin.size
 
-    def _remove(self, segment: Segment, remember: bool, evicted: bool = False) -> None:
+    def _remove(self, segment: Segment, evicted: bool = False) -> None:
         origin, count = segment.origin, segment.count
-        if self.on_loss and origin.generation not in self.retired:  # no copy of that is taken
-            self.on_loss(segment.ids)
-        if self._persistence:
-            self._persistence.remove(segment.entries)
-        self.policy.remove(segment, remember, evicted)
-        self.segments.remove(segment.packed_ids)
-        self._copies.pop(segment, None)
+        self.policy.remove(segment, remember=evicted and not segment.superseded)
+        if segment.superseded:
+            for write in segment.writes:
+                del self._superseded[write]
+        else:
+            self.segments.remove(segment.packed_ids)
         run = self._runs[segment.place]
         run.remove(segment)
         if not run:
@@ -470,19 +532,24 @@ class Published:
         if not holding.blocks:
             del self.holdings[origin[:2]]
         segment.published = False
-        self._loans.free(segment.starts, origin.size)
+        self._free(segment)
+
+    def _free(self, segment: Segment) -> None:
+        if self._persistence:
+            self._persistence.remove(segment.entries)
+        self.loans.free(segment.starts, segment.origin.size)
 
     def _evict_tail(self, victim: Segment, wanted_bytes: int, clock_s: float) -> None:
         wanted_bytes = max(wanted_bytes, self._least_eviction_bytes, 1)
         count = -(-wanted_bytes // footprint(victim.origin.size))
         if count < victim.count:
             victim = self._split(victim, victim.count - count)
-        stats, age_s = self._stats, clock_s - victim.origin.written_s
+        stats, age_s = self._stats, max(clock_s - victim.origin.written_s, 0)
         mean_s = age_s if stats.eviction_age_s is None else stats.eviction_age_s
         weight = 1 - (1 - AGE_SMOOTHING) ** victim.count
         stats.eviction_age_s = mean_s + (age_s - mean_s) * weight
         stats.evicted += victim.count
-        self._remove(victim, remember=True, evicted=True)
+        self._remove(victim, evicted=True)
 
     @property
     def _counts(self) -> tuple[int, int, int]:

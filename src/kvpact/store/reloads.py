@@ -3,15 +3,17 @@
 from array import array
 from dataclasses import dataclass
 from functools import partial
-from itertools import count
-from typing import TYPE_CHECKING
+from itertools import compress, count
+from operator import not_
 
 from kvpact import codes
 from kvpact.identity import ID_BYTES
-from kvpact.store.batches import unpack_ids
+from kvpact.store.arena import Numbers
+from kvpact.store.batches import unpack_ids, unpack_stamps
+from kvpact.store.channel import Channel
+from kvpact.store.context import Attempt
 from kvpact.store.extents import slice_extents
 from kvpact.store.published import Loan, Stretch
-from kvpact.store.staging import NOT_SERVED
 from kvpact.store.turns import Rank, Transfer, Turn
 from kvpact.store.verdict_wait import VerdictWait
 from kvpact.timing import RECOVERY_S, SUSPECT_S
@@ -25,15 +27,10 @@ from kvpact.wire.store_messages import (
     Get,
     Lookup,
     Part,
-    Purge,
     Reach,
-    Tenure,
     Walk,
 )
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload
-
-if TYPE_CHECKING:
-    from kvpact.store.session import Attempt, Session
 
 MIN_PROGRESS_BYTES = 1 << 20  # in RECOVERY_S, while one answer keeps blocks from being evicted
 EXTENT_COST_BYTES = 128  # of the node's own memory, for each extent of an unreleased answer
@@ -51,11 +48,27 @@ class _Unreleased:
     progress: int | None = None
 
 
+def _asked(read: Lookup | Get, turn: Turn | None = None) -> tuple[list[bytes], Numbers | None]:
+    """Its blocks and the stamps that it wants, or those of one turn."""
+    blocks, wanted = read.blocks, read.wanted
+    if turn:
+        start, stop = turn.start, turn.start + turn.slices
+        blocks, wanted = blocks[ID_BYTES * start : ID_BYTES * stop], wanted[8 * start : 8 * stop]
+    ids = unpack_ids(blocks)
+    return ids, unpack_stamps(wanted, len(ids))
+
+
+def _open_to_any(read: Walk | Lookup | Get) -> list[bytes]:
+    """The blocks of which any write will do. Only for those is a verdict worth waiting for."""
+    blocks, wanted = (unpack_ids(read.blocks), None) if isinstance(read, Walk) else _asked(read)
+    return list(compress(blocks, map(not_, wanted))) if wanted else blocks
+
+
 class Reloads:
-    def __init__(self, session: "Session") -> None:
+    def __init__(self, channel: Channel) -> None:
         self.cost_bytes = 0  # of the node's own memory
-        self._session = session
-        self._node, self._index = session.node, session.node.index
+        self._channel = channel
+        self._node, self._index = channel.node, channel.node.index
         self._transfers: dict[int, tuple[Transfer, Get]] = {}  # by the id of their `Get`
         self._unreleased: dict[int, _Unreleased] = {}  # by receipt
         self._rank = Rank()
@@ -70,18 +83,16 @@ class Reloads:
         for, since another node may know that its offload is far from its verdict."""
         node, index = self._node, self._index
         node.outbound.give_way(node.loop.now)
-        names, order = self._names(walk.blocks, walk.tenure), index.order
-        if len(walk.successors) != SUCCESSOR_BYTES * len(names):
+        blocks, order = unpack_ids(walk.blocks), index.order
+        if len(walk.successors) != SUCCESSOR_BYTES * len(blocks):
             raise ProtocolError("a walk that does not add up")
-        if NOT_SERVED in names:
-            return self._session.answer(Answer(walk.id))
-        held, tags = index.holdings(names, order, node.inbound.jobs)
-        reach = index.published.walk(names, held, walk.successors, node.loop.now, index.clock_s)
-        reach.id, reach.copy_pass = walk.id, node.purges.pass_to_give(index.clock_s)
+        held, tags = index.holdings(blocks, order, node.inbound.jobs)
+        reach = index.published.walk(blocks, held, walk.successors, node.loop.now, index.clock_s)
+        reach.id, reach.map_version = walk.id, node.map_version
         reach.offload_wait_s, reach.reload_wait_s = node.offload_wait_s, node.outbound.wait_s
         reach.arriving = sorted(tags & node.inbound.jobs.keys())
         reach.pending = sorted(tags - node.inbound.jobs.keys()) if PENDING in held else []
-        self._session.send(reach)
+        self._channel.send(reach)
         if reach.pending:
             self._await_verdicts(walk, order, partial(self._walk_again, walk, reach, order))
 
@@ -99,32 +110,14 @@ class Reloads:
             self._await_verdicts(get, order, partial(self._begin, get, order))
 
     def drop(self, drop: Drop) -> None:
-        names = self._session.held_names([drop.block], drop.tenure)
-        if names is None or (drop.part is None and self._node.fence and NOT_SERVED in names):
-            # Nothing more is acknowledged on it, so a withdrawal comes again, or goes elsewhere.
-            return self._session.link.close("the node's map does not give it a block to be dropped")
-        if drop.part is None:
-            self._index.withdraw_in_doubt(names[0], drop.stamp)
-        for stretch in self._index.published.stretches(names):
-            _, segment, start, _ = stretch
-            if segment.stamps[start] == drop.stamp and not self._is_sound(drop, stretch):
-                self._index.withdraw(names)
-
-    def purge(self, purge: Purge) -> None:
-        node, index = self._node, self._index
-        node.purges.purge(unpack_ids(purge.blocks), node.placed_salts, index.clock_s)
-        if index.published.is_reading:  # so the purge comes again, on another link
-            return self._session.link.close("the node has yet to read which copies it holds")
-        knows_later = node.fence is not None and node.fence.map_version > purge.map_version
-        self._session.answer(Answer(purge.id, codes.whole(codes.NODE_UNHEALTHY) * knows_later))
-
-    def _is_sound(self, drop: Drop, stretch: Stretch) -> bool:
         """The damage may have happened on the way, or in the reader's own memory."""
-        if drop.part is None:
-            return False
-        if own := self._slices(drop.part, [stretch]):
+        if drop.part is None or not drop.stamp:
+            raise ProtocolError("a drop that names no slice")
+        published, write = self._index.published, ([drop.block], array("Q", [drop.stamp]))
+        if (found := published.exactly(*write)) and (own := self._slices(drop.part, found)):
             own.mix_checksums()
-        return own is None or own.sums[0] == drop.salt
+            if own.sums[0] != drop.salt:
+                published.drop(*write)
 
     def release(self, receipt: int) -> None:
         if (unreleased := self._unreleased.pop(receipt, None)) is None:
@@ -136,7 +129,7 @@ class Reloads:
 
     def withdraw(self, request_id: int) -> None:
         if found := self._transfers.pop(request_id, None):
-            self.cost_bytes -= len(found[1].blocks)
+            self.cost_bytes -= len(found[1].blocks) + len(found[1].wanted)
             self._node.outbound.cut_short(found[0], self._node.loop.now)
 
     def close(self) -> None:
@@ -155,61 +148,73 @@ class Reloads:
             oldest.progress, oldest.checked_s = progress, now
         return now - oldest.checked_s > RECOVERY_S
 
-    def _names(self, blocks: bytes, tenure: Tenure) -> list[bytes]:
-        return self._session.names(unpack_ids(blocks), tenure, to_read=True)
-
-    def _await_verdicts(self, read: Walk | Lookup | Get, order: int, attempt: "Attempt") -> None:
-        def writers() -> "list[Session]":
-            hiding = self._index.awaited(self._names(read.blocks, read.tenure), order)
-            alive = [each for each in hiding if self._node.loop.now - each.heard_s < SUSPECT_S]
+    def _await_verdicts(self, read: Walk | Lookup | Get, order: int, attempt: Attempt) -> None:
+        def writers() -> list[Channel]:
+            awaited = self._index.awaited(_open_to_any(read), order)
+            alive = [each for each in awaited if self._node.loop.now - each.heard_s < SUSPECT_S]
             return [sender for staging in alive for sender in staging.senders.values()]
 
-        self._session.attempt(VerdictWait(self._session, attempt, writers))
+        self._channel.attempt(VerdictWait(self._channel, attempt, writers))
 
     def _walk_again(self, walk: Walk, reach: Reach, order: int, may_wait: bool) -> bool:
-        names = self._names(walk.blocks, walk.tenure)
-        if may_wait and self._index.awaited(names, order):
+        blocks = unpack_ids(walk.blocks)
+        if may_wait and self._index.awaited(blocks, order):
             return False
-        reach.held, reach.pending = self._index.holdings(names, order, ())[0], []
-        self._session.send(reach)
+        reach.held, reach.pending = self._index.holdings(blocks, order, ())[0], []
+        reach.stamps = b"".join(
+            segment.stamps[start:stop] for _, segment, start, stop in self._index.find(blocks, order)[1]
+        )
+        reach.map_version = self._node.map_version
+        self._channel.send(reach)
         return True
 
     def _look_up(self, lookup: Lookup, order: int, may_wait: bool) -> bool:
-        outcome, _ = self._index.find(self._names(lookup.blocks, lookup.tenure), order)
+        outcome, stamps, _ = self._find(*_asked(lookup), order)
         if may_wait and codes.RIVAL_WRITE in outcome:
             return False
-        self._session.answer(Answer(lookup.id, outcome))
+        self._channel.answer(Answer(lookup.id, outcome, stamps))
         return True
 
+    def _find(
+        self, blocks: list[bytes], wanted: Numbers | None, order: int
+    ) -> tuple[bytes, bytes, list[Stretch]]:
+        """The codes and stamps of an answer, and where its hits are."""
+        outcome, stretches = self._index.find(blocks, order, wanted)
+        member = self._node.member
+        if member and codes.ABSENT in outcome and (elsewhere := set(member.elsewhere(blocks))):
+            outcome = bytes(
+                codes.MOVED if code == codes.ABSENT and block in elsewhere else code
+                for block, code in zip(blocks, outcome, strict=True)
+            )
+        stamps = array("Q", bytes(8 * len(outcome)))
+        for at, segment, start, stop in stretches:
+            stamps[at : at + stop - start] = segment.stamps[start:stop]
+        return outcome, stamps.tobytes(), stretches
+
     def _begin(self, get: Get, order: int, may_wait: bool) -> bool:
-        index, outbound, names = (
-            self._index,
-            self._node.outbound,
-            self._names(get.blocks, get.tenure),
-        )
-        if self._session.link.closed:  # as in `_answer`
+        index, outbound, (blocks, wanted) = self._index, self._node.outbound, _asked(get)
+        if self._channel.link.closed:  # as in `_answer`
             return True
-        if may_wait and index.awaited(names, order):
+        if may_wait and index.awaited(_open_to_any(get), order):
             return False
-        size_bytes = get.awaited_bytes + len(names) * get.part.slice_bytes
-        small = len(names) <= get.most_slices and size_bytes <= outbound.unasked_bytes
-        if small or not index.published.holds_any(names):  # a miss needs no turn
-            self._answer(get, order, names, None)
+        size_bytes = get.awaited_bytes + len(blocks) * get.part.slice_bytes
+        small = len(blocks) <= get.most_slices and size_bytes <= outbound.unasked_bytes
+        if small or not index.may_serve_any(blocks, wanted):  # a miss needs no turn
+            self._answer(get, order, None)
             return True
         on_turn = partial(self._take_turn, get, order)
-        on_shed = partial(self._session.shed, get.id)
-        shape = len(names), get.part.slice_bytes, get.most_slices
+        on_shed = partial(self._channel.shed, get.id)
+        shape = len(blocks), get.part.slice_bytes, get.most_slices
         transfer = Transfer(*shape, on_turn, on_shed, self._rank)
         self._transfers[get.id] = transfer, get
-        self.cost_bytes += len(get.blocks)
-        self._session.line_up(outbound, get.id, transfer, get.job)
+        self.cost_bytes += len(get.blocks) + len(get.wanted)
+        self._channel.line_up(outbound, get.id, transfer, get.job)
         return True
 
     def _take_turn(self, get: Get, order: int, turn: Turn) -> None:
         if turn.timed:
-            self._session.time_round_trip(self._node.outbound)
-        blocks = get.blocks[turn.start * ID_BYTES : (turn.start + turn.slices) * ID_BYTES]
-        if not self._answer(get, order, self._names(blocks, get.tenure), turn):
+            self._channel.time_round_trip(self._node.outbound)
+        if not self._answer(get, order, turn):
             self._end_turn(get, turn, moved=False)
 
     def _end_turn(self, get: Get, turn: Turn, moved: bool) -> None:
@@ -218,16 +223,13 @@ class Reloads:
             if turn.transfer.job is None:
                 self.withdraw(get.id)
 
-    def _answer(self, get: Get, order: int, names: list[bytes], turn: Turn | None) -> bool:
+    def _answer(self, get: Get, order: int, turn: Turn | None) -> bool:
         """False if the answer has no slices."""
-        if self._session.link.closed:  # an echo has found it broken, and nobody would end the loan
+        if self._channel.link.closed:  # an echo has found it broken, and nobody would end the loan
             return False
-        index = self._index
-        outcome, stretches = index.find(names, order)
-        stamps = array("Q", bytes(8 * len(outcome)))
-        for at, segment, start, stop in stretches:
-            stamps[at : at + stop - start] = segment.stamps[start:stop]
-        answer = Answer(get.id, outcome, stamps.tobytes(), turn.start if turn else 0)
+        index, (blocks, wanted) = self._index, _asked(get, turn)
+        outcome, stamps, stretches = self._find(blocks, wanted, order)
+        answer = Answer(get.id, outcome, stamps, turn.start if turn else 0)
         payload = self._slices(get.part, stretches) if stretches else None
         lent = get.part.slice_bytes >= ZERO_COPY_BYTES
         if payload and (turn or lent):
@@ -244,9 +246,9 @@ class Reloads:
             hits = outcome.count(codes.HIT)
             index.stats.hits += hits
             index.stats.misses += len(outcome) - hits
-        self._session.answer(answer, payload)
+        self._channel.answer(answer, payload)
         if stretches and get.counts:
-            index.published.touch(names, index.clock_s)  # last, since it may evict
+            index.published.touch(blocks, index.clock_s)  # last, since it may evict
         return payload is not None
 
     def _slices(self, part: Part, stretches: list[Stretch]) -> Payload | None:
@@ -255,7 +257,7 @@ class Reloads:
         for _, segment, start, stop in stretches:
             ranks = segment.origin.ranks
             if part.offset + size > segment.origin.size or rank >= ranks:
-                self._session.link.close("a slice outside its block")
+                self._channel.link.close("a slice outside its block")
                 return None
             starts += segment.starts[start:stop]
             sums += segment.sums[start * ranks + rank : stop * ranks : ranks]

@@ -89,7 +89,7 @@ class Room:
         """Does nothing while slices are still being copied in. The last to end calls it again."""
         if not writes.arriving:
             size = staging.origin.size
-            self._arena.give(writes.starts, size)
+            self._published.loans.free(writes.starts, size)
             self._published.policy.taken_bytes -= len(writes.starts) * footprint(size)
 
     def _make_room(self, staging: Staging, count: int, now: float, clock_s: float) -> int:

@@ -47,7 +47,7 @@ class Origin(NamedTuple):
     identity: bytes
     size: int  # of a block, in bytes
     ranks: int
-    written_s: float  # when the offload began here, on a clock that outlasts the process
+    written_s: float  # when the offload began here, in Unix time
 
 
 class Segment(Struct, eq=False, gc=False):
@@ -62,6 +62,7 @@ class Segment(Struct, eq=False, gc=False):
     branches: Branches | None = None  # of the last block
     place: bytes = b""  # of the run under which it is listed
     published: bool = True  # False once it has gone
+    superseded: bool = False  # the node got later writes of these, so only exact keys find them
 
     # The eviction policy's own.
     tier: int = 0
@@ -88,6 +89,11 @@ class Segment(Struct, eq=False, gc=False):
     @property
     def ids(self) -> list[bytes]:
         return shared_ids(self.packed_ids)
+
+    @property
+    def writes(self) -> Iterator[tuple[bytes, int]]:
+        """Each block's id and stamp."""
+        return zip(self.ids, self.stamps, strict=True)
 
     @property
     def first_id(self) -> bytes:
@@ -169,13 +175,6 @@ class Persistence(Protocol):
         """Those in doubt may be removed twice."""
 
     def mark_fork(self, entry: int) -> None: ...
-
-    def retire(self, generation: bytes) -> None: ...
-
-    def count_write(self) -> None:
-        """No earlier backup may pass for current. `add`, `retire` and `displace` imply this."""
-
-    def displace(self, clock_s: float) -> None: ...
 
 
 class Saved(NamedTuple):

@@ -12,11 +12,10 @@ from kvpact import codes
 from kvpact.store.arena import Numbers
 from kvpact.store.ranking import depth_at
 from kvpact.store.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
+from kvpact.wire.stamps import stamps_from
 from kvpact.wire.store_messages import Offload
 
 STAGING_POSITIONS = 4  # what an offload counts for by itself
-NOT_SERVED = b""
-"""Stands for the id of a block that is not this node's to serve."""
 
 Abstentions = list[tuple[bytes, int]]
 """Offloads' tags, each with its `Staging.abstained`."""
@@ -37,8 +36,6 @@ class Writes(Struct, eq=False, gc=False):
     begun: int = 0  # ranks whose slices have started to arrive, as bits
     arriving: int = 0  # those of them that are still being copied in, and so hold the space
     order: int = 0  # rises with the writes that become complete; 0 until these do
-    # Ids that a later write has replaced, whatever the verdict on these will be.
-    replaced: frozenset[bytes] = frozenset()
     entries: Numbers = field(default_factory=lambda: array("Q"))  # in the ledger, once complete
 
 
@@ -53,12 +50,12 @@ class Staging(Struct, eq=False, gc=False):
     # What every rank is told about a position, once one has been: STAGED, HIT, or why it failed.
     answers: dict[int, int] = field(default_factory=dict)
     stamps: dict[int, int] = field(default_factory=dict)  # of the blocks that were a HIT
+    originals: dict[int, int] = field(default_factory=dict)  # if it makes copies: their stamps
     waits: bool = False  # its last claim here left it in line behind a rival
     on_link_s: float = 0.0  # for how long it has queued for this node's link, or moved on it
     long_transfer_s: float = -inf  # when it, or a rival that it waits for, last had one under way
     troubled: bool = False  # a rank of it has met a fault, so nobody waits out its transfer
     without_room: set[bytes] = field(default_factory=set)  # blocks that one ahead found none for
-    declines: bool = False  # some answer is not STAGED
     claimed: list[bytes] = field(default_factory=list)  # the blocks that it has lined up for
     any_complete: bool = False  # so the verdict may be `stored`
     taken_at: int = 0  # the policy's `taken_bytes` when a write last became complete
@@ -69,17 +66,11 @@ class Staging(Struct, eq=False, gc=False):
 
     def answer(self, positions: list[int], code: int) -> None:
         self.answers.update(dict.fromkeys(positions, code))
-        self.declines |= code != codes.STAGED
 
-    def wanted(self, positions: list[int], blocks: list[bytes]) -> bytes:
-        """STAGED for each block that may be written, and for the others why not."""
-        if not self.declines and NOT_SERVED not in blocks:
-            return bytes([codes.STAGED]) * len(blocks)
-        outcome = bytearray()
-        for position, block in zip(positions, blocks, strict=True):
-            code = self.answers.get(position, codes.STAGED) if block else codes.NODE_UNHEALTHY
-            outcome.append(codes.INCOMPLETE_WRITE if code == codes.HIT else code)
-        return bytes(outcome)
+    def stamps_at(self, positions: list[int]) -> Numbers:
+        """Of its own writes."""
+        stamps = stamps_from(self.stamp, positions)
+        return array("Q", map(self.originals.get, positions, stamps)) if self.originals else stamps
 
     def distinct_writes(self) -> list[Writes]:
         return list(dict.fromkeys(self.writes.values()))
@@ -136,14 +127,13 @@ class Staging(Struct, eq=False, gc=False):
         )
 
     def segment(self, writes: Writes) -> Segment:
-        ids = b"".join(writes.ids)
-        stamps = array("Q", [self.stamp + position for position in writes.positions])
+        ids, stamps = b"".join(writes.ids), self.stamps_at(writes.positions)
         segment = Segment(self.origin, ids, writes.starts, stamps, writes.sums, writes.entries)
         segment.depth = depth_at(writes.positions[0])
         return segment
 
     def segments(self, stored: list[Writes]) -> list[Segment]:
-        """The writes in the order of their chain, joined into few segments."""
+        """The writes in the order of their chain, joined into few segments. Their ids differ."""
         segments: list[Segment] = []
         for segment in map(self.segment, sorted(stored, key=lambda writes: writes.positions[0])):
             if segments and segments[-1].count + segment.count <= MAX_SEGMENT_BLOCKS:

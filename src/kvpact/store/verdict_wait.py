@@ -1,4 +1,4 @@
-"""A read that waits for the verdict on a write which hides its blocks.
+"""A read that waits for the verdict on a write of its blocks.
 
 The write may have been reported `stored` already, and the read must then hit. Its ranks send the
 verdict within VERDICT_WAIT_S, but on a full link it may wait behind their slices for longer. So the
@@ -7,26 +7,24 @@ sent is here. A rank whose echo stays away for QUIET_S has a fault, and is not w
 """
 
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
+from kvpact.store.channel import Channel
+from kvpact.store.context import Attempt
 from kvpact.timing import HEARTBEAT_S, QUIET_S
 from kvpact.wire.store_messages import Working
-
-if TYPE_CHECKING:
-    from kvpact.store.session import Attempt, Session
 
 
 class VerdictWait:
     def __init__(
-        self, session: "Session", attempt: "Attempt", writers: Callable[[], "list[Session]"]
+        self, channel: Channel, attempt: Attempt, writers: Callable[[], list[Channel]]
     ) -> None:
-        self._session, self._attempt, self._writers = session, attempt, writers
-        self._unheard: list[Session] | None = None  # once the echoes have been sent
-        self._began_s = self._told_s = session.node.loop.now
+        self._channel, self._attempt, self._writers = channel, attempt, writers
+        self._unheard: list[Channel] | None = None  # once the echoes have been sent
+        self._began_s = self._told_s = channel.node.loop.now
 
     def __call__(self, may_wait: bool) -> bool:
         """An `Attempt`, which goes on for longer than the node first allows it."""
-        now = self._session.node.loop.now
+        now = self._channel.node.loop.now
         if not may_wait and self._unheard is None and now > self._began_s:  # it has waited
             self._unheard = list(dict.fromkeys(filter(self._is_awaited, self._writers())))
             for writer in self._unheard:
@@ -36,9 +34,9 @@ class VerdictWait:
             may_wait = any(map(self._is_awaited, self._unheard))
             if may_wait and now - self._told_s >= HEARTBEAT_S:  # or the node would seem silent
                 self._told_s = now
-                self._session.send(Working())
+                self._channel.send(Working())
         return self._attempt(may_wait)
 
-    def _is_awaited(self, writer: "Session") -> bool:
+    def _is_awaited(self, writer: Channel) -> bool:
         heard = writer.echo_back_s > self._began_s
         return not (heard or writer.link.closed) and writer.unechoed_s < QUIET_S
