@@ -22,7 +22,7 @@ class Disk:
     def __init__(self, watch=lambda: None, cells=CELLS):
         self.memory = bytearray(cells * (1 + CELL_BYTES))
         self.ledger_digest = memoryview(bytearray(8 * LEDGER_WORDS)).cast("Q")
-        self.retired = []
+        self.log = []  # the entries that a node would have saved beside it
         self.watch = watch
 
     def open(self, capacity_bytes):
@@ -38,18 +38,16 @@ class Disk:
                 disk.watch()
                 super().end_change()
 
-        ledger = Watched(memoryview(self.memory), self.ledger_digest, self.retired.append)
+        ledger = Watched(memoryview(self.memory), self.ledger_digest)
         index = Index(capacity_bytes, ledger)
-        index.restore(ledger.load(self.retired))
+        index.restore(ledger.load())
+        index.revoke(self.log)
         return index
 
     def copy(self):
         other = Disk(cells=len(self.memory) // (1 + CELL_BYTES))
-        other.memory[:], other.ledger_digest[:], other.retired = (
-            self.memory,
-            self.ledger_digest,
-            [*self.retired],
-        )
+        other.memory[:], other.ledger_digest[:] = self.memory, self.ledger_digest
+        other.log = [*self.log]
         return other
 
 
@@ -81,10 +79,10 @@ def walk(index, blocks, now=0.0):
     return index.published.walk(blocks, holdings, successors, now, index.clock_s)
 
 
-def served(index, blocks):
+def served(index, blocks, wanted=()):
     """The stamp, extents and sums of each block that a reader would get."""
     found = {}
-    for _, segment, start, stop in index.find(blocks, index.order)[1]:
+    for _, segment, start, stop in index.find(blocks, index.order, array("Q", wanted))[1]:
         size, ranks = segment.origin.size, segment.origin.ranks
         for at in range(start, stop):
             extents = index.arena.slices([segment.starts[at]], 0, size)

@@ -12,6 +12,7 @@ from msgspec import msgpack
 
 from kvpact import codes
 from kvpact.identity import ID_BYTES, digest
+from kvpact.revocations import retirement, store_id
 from kvpact.wire.address import numeric_address, split_address
 from kvpact.wire.links import Refusal
 from kvpact.wire.proofs import (
@@ -24,6 +25,7 @@ from kvpact.wire.proofs import (
     frame_hashes,
     prove,
 )
+from kvpact.wire.stamps import first_stamp
 from kvpact.wire.store_messages import (
     PURPOSE,
     Answer,
@@ -34,6 +36,7 @@ from kvpact.wire.store_messages import (
     Part,
     Ping,
     Put,
+    Revoke,
     Settle,
 )
 
@@ -61,10 +64,11 @@ def encode_frame(message, slices=(), link_hash=None):
     return b"".join([prefix, data, next_mac(link_hash, prefix + data), sums, *slices])
 
 
-def get_request(request_id, blocks, size):
+def get_request(request_id, blocks, size, stamps=()):
     count = len(blocks) // ID_BYTES
     job = Job(os.urandom(ID_BYTES), count * size, patience_s=60)
-    return Get(request_id, 0, job, Part(0, 0, size), blocks, count, patient=False, counts=True)
+    part, wanted = Part(0, 0, size), array("Q", stamps).tobytes()
+    return Get(request_id, 0, job, part, blocks, count, patient=False, counts=True, wanted=wanted)
 
 
 class RawLink:
@@ -156,11 +160,29 @@ class RawClient(RawLink):
         self.ask(Ping(1))
 
     def store(self, block, data, **options):
+        """Returns the write's stamp."""
         tag = self.put(block, data, **options)
         assert self.last.codes == bytes([codes.STORED])
         self.settle(tag)
+        return first_stamp(tag)
 
-    def get(self, block, size):
+    def get(self, block, size, stamp=0):
         """It never releases an answer, so each request has an id of its own."""
-        self.ask(get_request(next(self._ids), block, size))
+        self.ask(get_request(next(self._ids), block, size, [stamp] if stamp else []))
         return self.slices[0] if self.slices else None
+
+
+def revoke(address, *entries, store=None):
+    """In the log of the list that has only this node, unless another `store` is named."""
+    with RawClient(address, greeting=store_id(store or address)) as client:
+        assert client.ask(Revoke(1, b"".join(entries))).codes == b""
+
+
+def retire(address, generation, store=None):
+    revoke(address, retirement(generation), store=store)
+
+
+def is_retired(address, generation):
+    with RawClient(address) as client:
+        client.put(os.urandom(ID_BYTES), b"new", generation=generation)
+        return client.last.codes == bytes([codes.RETIRED])

@@ -41,16 +41,6 @@ def add_parser(subparsers: Any) -> None:
     parser.add_argument(
         "--advertise", metavar="HOST:PORT", help="what executors dial, if not --listen"
     )
-    # It keeps plain keys behind a name or proxy through a pause or restart of over 10 s, and saves
-    # the 12 s wait for a first term. It is off because an address that then goes to another node
-    # and back would serve replaced writes. Turn it on only where that cannot happen.
-    # See journal/address-moves.md.
-    parser.add_argument(
-        "--fixed-address",
-        action="store_true",
-        help="in a fixed list: no other node will ever answer at this one's name or proxy, so it "
-        "keeps its plain keys there through pauses and restarts",
-    )
     parser.add_argument(
         "--metrics", metavar="[HOST:]PORT", help="serve Prometheus metrics; on loopback by default"
     )
@@ -78,22 +68,17 @@ def _room_for_threads(count: int) -> Iterator[None]:
 
 def run(arguments: argparse.Namespace) -> None:
     from kvpact import crashpoints
-    from kvpact.identity import ID_BYTES
     from kvpact.lifetime import exit_with_parent
     from kvpact.logs import log_to_stderr
     from kvpact.memory import Region, available_bytes
+    from kvpact.migrations.node import upgrade
     from kvpact.store.arena import GRAIN_BYTES
+    from kvpact.store.cached_volume import CachedVolume
     from kvpact.store.directory import WORKING_BYTES, DataDirectory
     from kvpact.store.index import Index
-    from kvpact.store.listed_retirements import ListedRetirements
     from kvpact.store.node import Node
-    from kvpact.store.own_addresses import OwnAddresses, first_stamps
-    from kvpact.store.retired import RetiredCopy
-    from kvpact.store.rivals import Rivals, note_rivals
-    from kvpact.store.seat_notes import SeatNotes
-    from kvpact.store.terms import NO_SALT
     from kvpact.store.unmapping import keep_few_pages_mapped
-    from kvpact.store.witness import revoke_witnesses, take_seat
+    from kvpact.store.volume import Volume
     from kvpact.timing import TICK_S
     from kvpact.wire import address, cores
     from kvpact.wire.loop import Loop, spare_the_collector
@@ -119,35 +104,25 @@ def run(arguments: argparse.Namespace) -> None:
     scrapes = None if arguments.metrics is None else address.listen_for_scrapes(arguments.metrics)
     log_to_stderr(f"store {name}", "INFO")
     data_dir = Path(arguments.data_dir).expanduser() if arguments.data_dir else None
-    agent = None
     if arguments.join is not None:
-        from kvpact.membership.location import parse_location
-
-        location = parse_location(arguments.join)
-        from kvpact.membership.agent import Agent
-
-        agent = Agent(location, listener, arguments.advertise or name, capacity_bytes, data_dir)
+        raise ValueError("--join is not available")
     # Whatever may fail comes before the directory, which a start with other flags empties.
     if scrapes:
         from kvpact.metrics.node import NodeMetrics
         from kvpact.metrics.server import serve_scrapes
     loop = Loop()
     network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
-    directory, server, resumed = None, None, False
+    volume: Volume
+    upgrade(data_dir, name, None)
     if data_dir:
-        with _room_for_threads(1 + bool(scrapes) + 2 * bool(agent)):
-            directory = DataDirectory(
-                data_dir, capacity_bytes, listener, arguments.fixed_address, bool(agent)
-            )
-        region, index, seat = directory.region, directory.index, directory.seat
+        with _room_for_threads(1 + bool(scrapes) + 2 * bool(arguments.join)):
+            volume = directory = DataDirectory(data_dir, capacity_bytes)
+        region, index = directory.region, Index(capacity_bytes, directory.ledger)
+        index.restore(directory.saved)
         keep_few_pages_mapped(region)
-        server, resumed, stamps = directory.server, directory.resumed, directory.first_stamps
     else:
         region, index = Region.create("the store's arena", capacity_bytes), Index(capacity_bytes)
-        stamps = first_stamps(listener)
-        seat = take_seat(listener)
-        revoke_witnesses(listener, seat)
-        note_rivals(listener, seat, resumes=False)
+        volume = CachedVolume(name)
     if (spare_bytes := available_bytes()) < WORKING_BYTES:
         raise ValueError(
             f"only {format_size(spare_bytes)} of memory are left beside the blocks, and the "
@@ -155,29 +130,8 @@ def run(arguments: argparse.Namespace) -> None:
         )
     index.published.limit_memory(spare_bytes // 2)
     addresses = [arguments.advertise] if arguments.advertise else []
-    # --fixed-address spares plain keys behind a name or a proxy a wait at each start, and their
-    # loss after a pause. It is off because only the operator can know that the address never
-    # moves. See journal/address-moves.md.
-    own = (lambda _: NO_SALT) if arguments.fixed_address else OwnAddresses(listener, stamps).salt
-    notes = SeatNotes(seat, directory)
-    keeper = None if arguments.fixed_address else notes
-    node = Node(network, listener, region, index, network.clock, addresses, server, own, keeper)
-    if directory:
-        node.freezes = notes.freezes(network.date() - network.clock(), resumed)
-        node.rewinds = notes.rewinds(resumed)
-        index.restore_abstentions(notes.abstentions())
-        node.note_abstentions = notes.save_abstentions
+    node = Node(network, listener, region, index, network.clock, addresses, volume)
     index.stats.started_s = time.time()
-    if agent:
-        agent.start(node, network, server or os.urandom(ID_BYTES), resumed)
-    else:
-        copy = directory.retired_copy if directory else RetiredCopy(listener, seat=seat.number)
-        foreign = directory.foreign_retired if directory else {}
-        retirements = ListedRetirements(index, seat.name, copy, foreign)
-        node.note_retired = retirements.add
-        node.keep_to_itself(retirements.foreign)
-        if not arguments.fixed_address and (rivals := Rivals(seat)):
-            node.outdate_rivals = rivals.outdate
     print(f"listening on {name}", flush=True)
     if scrapes:
         serve_scrapes(scrapes[0], NodeMetrics(node))
@@ -196,6 +150,4 @@ def run(arguments: argparse.Namespace) -> None:
             break
         loop.run_once(min(sleep_s, TICK_S))
         node.stalls.look(network.clock())
-    if agent:
-        agent.leave()
     os._exit(0)  # workers may be in mid-copy

@@ -130,7 +130,12 @@ class Claims:
         return stamps
 
     def _decide_each(
-        self, staging: Staging, positions: list[int], blocks: list[bytes], elsewhere: set[bytes], now: float
+        self,
+        staging: Staging,
+        positions: list[int],
+        blocks: list[bytes],
+        elsewhere: set[bytes],
+        now: float,
     ) -> tuple[bytes, list[bytes]]:
         outcome, present, awaited = bytearray(), [], []
         for position, block, stamp in zip(positions, blocks, self._stamps(blocks), strict=True):

@@ -45,9 +45,7 @@ class Ghosts:
         if (first_id := segment.first_id) in self.by_first_id:
             return
         last_bytes, by_age = _last_bytes(segment), self._by_age
-        ghost = Ghost(
-            first_id, last_bytes, segment.tier, segment.used_at, segment.period, clock
-        )
+        ghost = Ghost(first_id, last_bytes, segment.tier, segment.used_at, segment.period, clock)
         self.by_first_id.put(first_id, ghost)
         by_age.append(ghost)
         self._bytes += GHOST_COST_BYTES + len(last_bytes)

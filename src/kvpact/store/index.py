@@ -40,6 +40,7 @@ from kvpact.wire.stamps import first_stamp
 from kvpact.wire.store_messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload
 
 MAX_TOMBSTONES = 1 << 16
+MAX_RETIRED = 1 << 16
 MAX_OPEN_POSITIONS = 1 << 19
 MAX_ORPHAN_POSITIONS = 1 << 19
 MAX_RIVALS = 4096  # complete writes of one block that await their verdicts
@@ -196,7 +197,11 @@ class Index:
     def knows(self, tag: bytes, blocks: list[bytes]) -> bool:
         """Whether the offload has begun, or any of these blocks is here, on its way or moved."""
         claims = self._claims
-        return tag in self._stagings or not claims.all_unknown(blocks) or bool(claims.elsewhere(blocks))
+        return (
+            tag in self._stagings
+            or not claims.all_unknown(blocks)
+            or bool(claims.elsewhere(blocks))
+        )
 
     def must_wait(self, staging: Staging, block: bytes, now: float) -> bool:
         """Whether a claim of the block would get no answer yet."""
@@ -224,12 +229,7 @@ class Index:
         return outcome, bytes(8 * len(positions))
 
     def join(
-        self,
-        offload: Offload,
-        positions: list[int],
-        blocks: list[bytes],
-        rank: int,
-        now: float
+        self, offload: Offload, positions: list[int], blocks: list[bytes], rank: int, now: float
     ) -> Arrival | None:
         """`begin` and `stage` in one step, if another rank has sent this very batch and so had
         everything decided. That is so for all ranks but the first, most of the time."""
@@ -491,7 +491,9 @@ class Index:
 
     def may_serve_any(self, blocks: list[bytes], wanted: Numbers | None) -> bool:
         """False only if a read of these would miss."""
-        return not self._claims.none_written(blocks) or bool(wanted and self.published.exactly(blocks, wanted))
+        return not self._claims.none_written(blocks) or bool(
+            wanted and self.published.exactly(blocks, wanted)
+        )
 
     def awaited(self, blocks: list[bytes], order: int) -> list[Staging]:
         """The offloads whose verdicts may turn a miss of that reader's into a hit."""

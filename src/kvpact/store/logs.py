@@ -17,7 +17,13 @@ log = logging.getLogger(__name__)
 
 
 class Logs:
-    def __init__(self, index: Index, volume: Volume, own_store: bytes, announce: Callable[[bytes, LogPage], None]) -> None:
+    def __init__(
+        self,
+        index: Index,
+        volume: Volume,
+        own_store: bytes,
+        announce: Callable[[bytes, LogPage], None],
+    ) -> None:
         """Puts the saved ones in force. `own_store` is empty for a listed node.
         `announce` passes a store's new entries to its ranks, which can then refill any node."""
         self._index, self._volume, self._announce = index, volume, announce

@@ -16,7 +16,7 @@ from kvpact.store.logs import Logs
 from kvpact.store.member import Member
 from kvpact.store.session import Desk, Session
 from kvpact.store.stalls import Stalls
-from kvpact.store.volume import Volume
+from kvpact.store.volume import NoVolume, Volume
 from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
 from kvpact.wire.links import Link, Network, ProtocolError, Refusal
 from kvpact.wire.store_messages import (
@@ -41,7 +41,6 @@ WAITING_THREADS = 0.5  # on average, for a core; with more the node is short of 
 OFFLOAD_WIDENING, RELOAD_WIDENING = 3, 16
 # With so many cores busy the node mostly copies, and each thread needs a long turn of its own.
 COPYING_CORES, COPYING_WIDENING = 3, 8
-
 
 
 def _caller_of(greeting: bytes) -> tuple[bytes, Serial | None]:
@@ -73,10 +72,11 @@ class Node:
         """`clock` goes on through pauses of the process, unlike the loop's.
         `store_id` is for a node in a map, which serves no other store. Call `join` next."""
         lead_s = network.date() - clock()
-        self.clock = lambda: clock() + lead_s  # so that the times of writes outlast a reboot
+        # It begins at the date, so that the times of writes outlast a reboot.
+        self.clock: Callable[[], float] = lambda: clock() + lead_s
         self.loop, self.region, self.index = network.loop, region, index
         self._process = network.rng.randbytes(ID_BYTES)
-        self._volume = volume or Volume(self._process)
+        self._volume = volume or NoVolume(self._process)
         self._store_id = store_id
         self.logs = Logs(index, self._volume, store_id, self._announce)
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop

@@ -162,7 +162,8 @@ class Reloads:
             return False
         reach.held, reach.pending = self._index.holdings(blocks, order, ())[0], []
         reach.stamps = b"".join(
-            segment.stamps[start:stop] for _, segment, start, stop in self._index.find(blocks, order)[1]
+            segment.stamps[start:stop]
+            for _, segment, start, stop in self._index.find(blocks, order)[1]
         )
         reach.map_version = self._node.map_version
         self._channel.send(reach)

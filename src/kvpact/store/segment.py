@@ -183,10 +183,7 @@ class Saved(NamedTuple):
     records: Numbers  # the oldest first
     blocks: int
     oldest_s: float  # when the first of them was written
-    retired: list[bytes]
     doubts: Sequence[int] = ()  # the records of writes that had no verdict
-    displaced_s: float = 0.0  # as in `Index.displace`
-    lone_blocks: int = 0  # of format 1, which kept no segments, so each is one
 
 
 def common_length(one: Sequence[object], other: Sequence[object]) -> int:

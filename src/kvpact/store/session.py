@@ -23,8 +23,11 @@ from kvpact.wire.store_messages import (
     Ask,
     AskIdentities,
     AskLog,
+    AskState,
     AskStats,
     Claim,
+    Clocks,
+    Displaced,
     Drop,
     Echo,
     Get,
@@ -34,11 +37,16 @@ from kvpact.wire.store_messages import (
     Lookup,
     NodeStats,
     Ping,
+    Purge,
     Put,
     Release,
     Request,
+    Retired,
     Revoke,
+    Seen,
     Settle,
+    Sightings,
+    State,
     Walk,
     Withdraw,
 )
@@ -183,6 +191,14 @@ class Session(Channel):
             case AskIdentities():
                 uses = [client.use for client in node.clients if client.use]
                 self.send(desk.uses.report(request, index.published.holdings, uses, index.clock_s))
+            case AskState():
+                self.answer(Answer(request.id, state=State(node.clock(), request.retired_sum, b"")))
+            case Seen():
+                self.send(Sightings(request.id, request.address, []))
+            case Clocks() | Retired():
+                pass
+            case Displaced() | Purge():
+                self.answer(Answer(request.id))
             case _ if node.member and self.store_id:
                 node.member.answer(self, request)
             case _:

@@ -1,18 +1,37 @@
 """What a node keeps for its next process, apart from its blocks."""
 
+from collections.abc import Mapping
+from typing import Protocol
+
 from kvpact.store.staging import Abstentions
 
 
-class Volume:
-    """This one is in memory. A subclass saves what it is given."""
+class Volume(Protocol):
+    @property
+    def id(self) -> bytes: ...
 
-    def __init__(self, node_id: bytes) -> None:
-        self.id = node_id
-        self.logs: dict[bytes, list[bytes]] = {}  # entries, by the id of their store
-        self.abstentions: Abstentions = []
+    @property
+    def logs(self) -> Mapping[bytes, list[bytes]]:
+        """Entries, by the id of their store. The node reads them once, when it starts."""
+
+    @property
+    def abstentions(self) -> Abstentions: ...
 
     def append_log(self, store_id: bytes, entries: list[bytes]) -> None:
         """Raises OSError unless they are kept."""
+
+    def save_abstentions(self, abstentions: Abstentions) -> None: ...
+
+
+class NoVolume:
+    """Keeps it all in memory."""
+
+    def __init__(self, node_id: bytes) -> None:
+        self.id = node_id
+        self.logs: dict[bytes, list[bytes]] = {}
+        self.abstentions: Abstentions = []
+
+    def append_log(self, store_id: bytes, entries: list[bytes]) -> None:
         self.logs.setdefault(store_id, []).extend(entries)
 
     def save_abstentions(self, abstentions: Abstentions) -> None:
