@@ -253,7 +253,7 @@ class Index:
         blocks: list[bytes],
         rank: int,
         now: float,
-        originals: Numbers | None = None,
+        originals: "Numbers | None" = None,
     ) -> Arrival:
         """Find room for one rank's slices. It is held until `staged` or `broken_off`. Copies keep
         the stamps of their `originals`."""
@@ -464,7 +464,7 @@ class Index:
     # Reading
 
     def find(
-        self, blocks: list[bytes], order: int, wanted: Numbers | None = None
+        self, blocks: list[bytes], order: int, wanted: "Numbers | None" = None
     ) -> tuple[bytes, list[Stretch]]:
         """For a reader that arrived when `self.order` was `order`: a code a block, and the hits.
         `wanted` has for each the stamp of the one write that will do, or 0 for any."""
@@ -489,7 +489,7 @@ class Index:
             found.sort(key=itemgetter(0))
         return bytes(outcome), found
 
-    def may_serve_any(self, blocks: list[bytes], wanted: Numbers | None) -> bool:
+    def may_serve_any(self, blocks: list[bytes], wanted: "Numbers | None") -> bool:
         """False only if a read of these would miss."""
         return not self._claims.none_written(blocks) or bool(
             wanted and self.published.exactly(blocks, wanted)

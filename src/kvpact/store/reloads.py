@@ -48,7 +48,7 @@ class _Unreleased:
     progress: int | None = None
 
 
-def _asked(read: Lookup | Get, turn: Turn | None = None) -> tuple[list[bytes], Numbers | None]:
+def _asked(read: Lookup | Get, turn: Turn | None = None) -> tuple[list[bytes], "Numbers | None"]:
     """Its blocks and the stamps that it wants, or those of one turn."""
     blocks, wanted = read.blocks, read.wanted
     if turn:
@@ -177,7 +177,7 @@ class Reloads:
         return True
 
     def _find(
-        self, blocks: list[bytes], wanted: Numbers | None, order: int
+        self, blocks: list[bytes], wanted: "Numbers | None", order: int
     ) -> tuple[bytes, bytes, list[Stretch]]:
         """The codes and stamps of an answer, and where its hits are."""
         outcome, stretches = self._index.find(blocks, order, wanted)
