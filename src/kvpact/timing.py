@@ -62,6 +62,8 @@ RAMP_S: Final = 3.0
 """A node that is back gets its whole share again over this time."""
 IDLE_LINK_S: Final = 120.0
 """An unused link in a large store is then closed. At the peak a rank uses each within 20 s."""
+LOG_POLL_S: Final = 2.0
+"""A rank asks for new revocations this often, in a store that does not announce them."""
 TERM_S: Final = 10.8
 """Behind a name or a proxy, a node serves plain keys for this long after it last checked it, so
 that a break of under RECOVERY_S loses none. Another node must wait it out, against promise 6."""

@@ -31,8 +31,6 @@ from kvpact.wire.stamps import first_stamp, stamps_from
 from kvpact.wire.store_messages import Identify, LogPage, Offload, Part, Reach
 from kvpact.wire.transfer import Payload, pack_spans
 
-NOTES_BYTES = 64 << 10
-
 T = TypeVar("T")
 
 _NUMBERS = array("Q", range(MAX_KEYS))  # a stretch is copied in one step, unlike one of a range
@@ -90,17 +88,14 @@ class Task(Struct, eq=False, gc=False):
     moved_bytes: int = 0  # for one block, by all ranks together
     deadline_s: float = inf  # the caller's, on the loop's clock
     taken_s: float = 0.0  # when the executor took the call
-    map_ids: bytes = b""  # that its keys name: one, or one a stretch. Empty for the executor's own
     operation: tuple[int, int, int] = (0, 0, 0)  # an offload's epoch, series and id
     successors: bytes = b""  # for a walk
     # Empty, or a stamp for each block. A read wants that one write, or with 0 any. An offload
     # makes a copy of that write, which keeps the stamp.
     wanted: Sequence[int] = ()
-    map_version: int = 0  # for a purge: of the map whose nodes are all told
 
     # The rest belongs to `executor.transfer`.
     identity: Identify | None = None  # for the node's report of what it holds
-    tenures: dict[str, int] = field(default_factory=dict)  # of its nodes, when it was routed
     moved_s: float = 0.0  # when it, or a rival that it waits for, last got any further
     answered_s: float = 0.0  # when a node last answered, if only to say that it must wait
     unwatched_s: float = 0.0  # the most that any of its nodes' silences has been prolonged by
@@ -108,7 +103,7 @@ class Task(Struct, eq=False, gc=False):
     long_transfer_s: float = -inf  # when it, or a rival ahead of it, last had one under way
     troubled: bool = False  # it has lost blocks, or stood still for QUIET_S
     abstainer: tuple[int, int] = (0, 1)  # this rank and their number, for the verdict UNDECIDED
-    if_absent: bool = False  # its slices follow a claim
+    if_absent: bool = True  # unused
     sent_by_twin: bool = False  # another rank of its shard sends the slices
     patient: bool = True  # still willing to wait for rivals' verdicts
     stopped: int = 0  # why it was stopped early, as a code
@@ -146,6 +141,15 @@ class Task(Struct, eq=False, gc=False):
         put_at(self.codes, positions, codes.whole(code) * len(positions))
 
 
+class Trip(Struct, frozen=True, gc=False):
+    """What has become of some blocks on the way along their routes."""
+
+    map_version: int  # that the routes come from
+    repeated_s: float = inf  # when they first began again with the same map
+    is_blind: bool = False  # a node that may hold them has not answered
+    met_earlier_map: bool = False
+
+
 class Batch(Struct, eq=False, gc=False):
     """One request of a task to one node."""
 
@@ -153,11 +157,14 @@ class Batch(Struct, eq=False, gc=False):
     node: str
     step: Step
     positions: Sequence[int]  # rising, and a range where they have no gap
+    hop: int = 0  # the node's index in the blocks' routes; see `executor.transfer.routes`
+    trip: "Trip | None" = None  # in a store with a map
     queued_s: float = 0.0
     clock_lead_s: float = 0.0  # of the network's clock over the loop's, then
     moved_s: float = 0.0  # when it was queued, or last had an answer
     repeated: bool = False  # it was on a link that the executor closed, and went again
     answered: int = 0  # blocks; a node that grants turns answers a few at a time
+    map_version: int = 0  # the node's, which a backend sets with each answer
     # A backend sets these when a claim meets a rival.
     final: bool = False  # asking again is useless
     rival_still_s: float = 0.0  # since the rival last got any further, where the node can say
@@ -229,6 +236,9 @@ class Listener(Protocol):
         """A client has sent something of its own on the node's link. Unless a probe follows, TCP
         could be retrying it, ever more slowly, when the link is next needed."""
 
+    def revoked(self, node: str, entries: Sequence[bytes]) -> None:
+        """The node has announced new entries of the store's log."""
+
     def nodes_changed(self) -> None: ...
 
 
@@ -237,10 +247,10 @@ class Context:
     network: Network
     slots: Slots  # the rank's pool; every task's pool has slices of the same size
     listener: Listener
-    notes: memoryview  # NOTES_BYTES that start as zeroes and outlive the executor's process
     serials: Serials
-    # For each node: which server was last told this machine's clocks, and the date of its boot.
-    told_clocks: dict[str, tuple[bytes, float]] = dataclasses.field(default_factory=dict)
+    notes: memoryview = dataclasses.field(
+        default_factory=lambda: memoryview(bytearray(64 << 10))
+    )  # unused
 
 
 class NodeClient(Protocol):
@@ -276,7 +286,7 @@ class NodeClient(Protocol):
 
     def revoke(self, entries: bytes, done: Callable[[], None]) -> None:
         """As `Revoke`. They are in force for every batch that is sent after this call. `done` is
-        called once the node has saved them. If it cannot, the client fails."""
+        called once the node has saved them. If it cannot even obey them, the client fails."""
 
     def probe(self) -> None:
         """Open the links that are lacking, and make a round trip. It may be called again while one
@@ -338,7 +348,7 @@ class Backend(Protocol):
     @property
     def grants_turns(self) -> bool:
         """Whether nodes schedule their links. They are then sent whole tasks. Otherwise the
-        executor bounds the bytes in flight."""
+        executor bounds the bytes in flight, and asks for revocations from time to time."""
 
     @property
     def settles_by_id(self) -> bool:

@@ -2,11 +2,11 @@
 
 from collections.abc import Sequence
 
-from kvpact.backends.address_moves import AddressMoves
 from kvpact.backends.base import Context, Task
 from kvpact.backends.native_client import NativeClient
 from kvpact.backends.placement import FixedList, Maps, Placement
 from kvpact.chains import WIDTH, Groups
+from kvpact.revocations import store_id
 from kvpact.sizes import MIN_RANGES
 from kvpact.wire.store_messages import ExecutorGreeting
 
@@ -18,10 +18,9 @@ class NativeBackend:
     def __init__(self, placement: Placement, context: Context) -> None:
         self._placement = placement
         self._context = context
-        fixed = isinstance(placement, FixedList)
-        entries = len(placement.nodes) if fixed else MIN_RANGES
+        entries = len(placement.nodes) if isinstance(placement, FixedList) else MIN_RANGES
         self.groups = Groups(entries, min(WIDTH, entries))
-        self._moves = AddressMoves(placement.nodes, context) if fixed else None
+        self._store_id = store_id(placement.scope)
 
     @property
     def nodes(self) -> Sequence[str]:
@@ -47,13 +46,9 @@ class NativeBackend:
         return task.hashes
 
     def client(self, node: str) -> NativeClient:
-        if self._moves:
-            return self._moves.client(node)
-        greeting = ExecutorGreeting(self._context.serials.draw(node), self._placement.store_id)
+        greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id)
         return NativeClient(node, greeting.encode(), self._context)
 
     def tick(self) -> None:
         if self.maps:
             self.maps.tick()
-        if self._moves:
-            self._moves.tick()

@@ -2,9 +2,11 @@
 
 from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT, WALK, Batch
-from kvpact.wire.store_messages import Answer, Reach
+from kvpact.wire.store_messages import HELD, Answer, Reach
 
-_NEGATIVE = bytes((*range(codes.ABSENT, codes.UNDECIDED), codes.OVERLOADED, codes.DEADLINE))
+_NEGATIVE = bytes(
+    (*range(codes.ABSENT, codes.UNDECIDED), codes.OVERLOADED, codes.DEADLINE, codes.MOVED)
+)
 _ALLOWED = {
     CLAIM: _NEGATIVE + bytes((codes.STAGED, codes.HIT)),
     PUT: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
@@ -15,11 +17,11 @@ _ALLOWED = {
 
 
 def answer_fits(batch: Batch, answer: Answer) -> bool:
-    blocks, stamped = len(answer.codes), batch.step is not PUT and batch.step is not LOOKUP
+    blocks = len(answer.codes)
     return (
         answer.start >= 0
         and 0 < blocks <= len(batch.positions) - max(answer.start, batch.answered)
-        and len(answer.stamps) == 8 * blocks * stamped
+        and (len(answer.stamps) == 8 * blocks or not (answer.stamps or codes.HIT in answer.codes))
         and not answer.codes.strip(_ALLOWED[batch.step])
     )
 
@@ -30,4 +32,5 @@ def reach_fits(batch: Batch, reach: Reach) -> bool:
         batch.step is WALK
         and min(numbers) >= 0
         and max(numbers) <= len(reach.held) == len(batch.positions)
+        and len(reach.stamps) == 8 * reach.held.count(HELD)
     )

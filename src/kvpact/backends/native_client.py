@@ -6,7 +6,6 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import compress, count
 from math import inf
-from typing import Protocol
 
 from msgspec import DecodeError, msgpack
 
@@ -26,24 +25,24 @@ from kvpact.backends.base import (
 from kvpact.backends.native_answers import answer_fits, reach_fits
 from kvpact.chains import PLACES
 from kvpact.identity import ID_BYTES
+from kvpact.revocations import ENTRY, split_entries
 from kvpact.sizes import MAX_KEYS
-from kvpact.timing import HEARTBEAT_S, OVERDUE_S, SUSPECT_S
-from kvpact.wire.clocks import read_clocks
+from kvpact.timing import HEARTBEAT_S, OVERDUE_S
 from kvpact.wire.links import Attempt, Link, ProtocolError, Refusal
 from kvpact.wire.stamps import first_stamp
 from kvpact.wire.store_messages import (
+    ANNOUNCEMENT_ID,
     MAX_BATCH_BLOCKS,
     MAX_HOLD_TAGS,
     MAX_MESSAGE_BYTES,
-    PLACED_IN_LIST,
     PURPOSE,
     TICKETS,
     Abstain,
     Answer,
     Ask,
+    AskLog,
     Busy,
     Claim,
-    Clocks,
     Drop,
     Echo,
     Get,
@@ -51,27 +50,25 @@ from kvpact.wire.store_messages import (
     Hold,
     Identify,
     Job,
+    LogPage,
     Lookup,
     NodeGreeting,
     Ping,
-    Purge,
     Put,
     Reach,
     Release,
     Request,
-    Seen,
+    Revoke,
     Settle,
     Shed,
-    Sightings,
+    Unsupported,
     Walk,
     Withdraw,
     Working,
-    dated,
 )
 from kvpact.wire.transfer import ZERO_COPY_BYTES, Payload
 
 PING_ID = 0
-SEEN_ID = 1  # the answer names the address, and one that comes unasked has the id 0
 FRAME_BYTES = 64 << 20
 COPIED_FRAME_BYTES = 1 << 20  # a node's loop copies small slices, while its other clients wait
 MAX_FRAME_EXTENTS = 1 << 16
@@ -80,42 +77,21 @@ MAX_IGNORED = 64  # they count towards the node's limit on open requests
 # A stretch of these is copied in one step, where a range would make an object for each number.
 _NUMBERS, _SHORT_NUMBERS = array("Q", range(MAX_KEYS)), array("H", range(MAX_KEYS))
 _encode = msgpack.Encoder().encode
-_decode = msgpack.Decoder(Answer | Grant | Echo | Shed | Reach | Working | Busy | Sightings).decode
+_decode = msgpack.Decoder(
+    Answer | Grant | Echo | Shed | Reach | Working | Busy | LogPage | Unsupported
+).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
 
 
-class Guard(Protocol):
-    """Checks that a new link leads to a server whose blocks are current, and then approves it."""
-
-    def is_asking(self, node: str) -> bool: ...
-
-    def opened(self, client: "NativeClient", server: bytes) -> None: ...
-
-    def served(self, node: str, server: bytes, asked_s: float) -> None: ...
-
-    def sighted(self, client: "NativeClient", sightings: Sightings) -> None: ...
-
-    def failed(self, client: "NativeClient", refusal: Refusal) -> None:
-        """In place of the listener."""
-
-    def closed(self, client: "NativeClient") -> None: ...
-
-
 class NativeClient:
-    def __init__(
-        self, node: str, introduction: bytes, context: Context, guard: Guard | None = None
-    ) -> None:
+    def __init__(self, node: str, introduction: bytes, context: Context) -> None:
         """`introduction` is what it greets the node with."""
         self.node = node
         self.busy_s = -inf
-        self.used = False  # it has been given a batch
-        self.greeting: NodeGreeting | None = None  # while it is open
+        self.log_sum = b""
         self._network = context.network
         self._listener = context.listener
         self._introduction = introduction
-        self._guard = guard
-        self._approved = False
-        self._told_clocks = context.told_clocks
         self._probing = False  # a probe has no answer yet
         self._pool, size = context.slots, context.slots.slice_bytes
         frame_bytes = COPIED_FRAME_BYTES if size < ZERO_COPY_BYTES else FRAME_BYTES
@@ -123,15 +99,15 @@ class NativeClient:
         self._most_slices = max(1, fit)  # in a frame
         self._received = self._progress = 0  # bytes, as `progress` last saw and gave them
         self._unprompted = False  # an echo or a `Busy` has come since then
-        self._open_reports = 0  # that it has been sent, and has yet to answer
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
         self._identity: Identify | None = None  # the last one sent
 
-        self._ids = count(SEEN_ID + 1)
+        self._ids = count(PING_ID + 1)
         self._batches: dict[int, Batch] = {}  # by request, until they end or are abandoned
         self._requests: dict[Batch, int] = {}  # the reverse
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
+        self._log_readers: dict[int, Callable[[LogPage], None]] = {}
         self._sent_slices: dict[int, int] = {}  # by the request that asked for turns
         self._ignored: set[int] = set()  # abandoned gets that the node has yet to answer
         # For each abandoned batch: the id that came next, and its slices to get and to put.
@@ -144,19 +120,14 @@ class NativeClient:
         self._put_slices = self._get_slices = 0  # of batches that are open, or still on the link
 
     @property
-    def dialled(self) -> bool:
-        """Whether its link is open or opening."""
-        return bool(self._attempts)
-
-    @property
     def looking_up(self) -> bool:
         if self._link:
-            return self._guard is not None and self._guard.is_asking(self.node)
+            return False
         return any(attempt.started_s >= self._network.loop.now for attempt in self._attempts[:1])
 
     @property
     def answer_is_due(self) -> bool:
-        return bool(self._callbacks) or any(
+        return bool(self._callbacks or self._log_readers) or any(
             batch.step is not GET and request_id not in self._sent_slices
             for request_id, batch in self._batches.items()
         )
@@ -200,16 +171,10 @@ class NativeClient:
         return not connected and self._network.loop.now - attempt.started_s > HEARTBEAT_S / 2
 
     def close(self) -> None:
-        attempts, self._attempts, self._link, self.greeting = self._attempts, [], None, None
+        attempts, self._attempts, self._link = self._attempts, [], None
         self._batches.clear()
         for attempt in attempts:
             attempt.abandon()
-        if self._guard:
-            self._guard.closed(self)
-
-    def approve(self) -> None:
-        self._approved = True
-        self._pinged()
 
     # Requests.
 
@@ -220,28 +185,26 @@ class NativeClient:
     def send(self, batch: Batch) -> None:
         task, step, positions, request_id = batch.task, batch.step, batch.positions, next(self._ids)
         self._batches[request_id], self._requests[batch] = batch, request_id
-        self.used = True
-        if not task.placed:
-            self._keep_clocks_told()
         if task.identity is not self._identity and task.identity:
             self._identity = task.identity
             self.tell(task.identity)
         if step is PUT or step is OFFER:
             return self._send_slices(request_id, batch)
-        blocks, tenure = task.ids_at(positions), self._tenure(task)
+        blocks, tenure, wanted = task.ids_at(positions), 0, _wanted(task, positions)
         if step is GET:
             awaited_bytes = self._get_slices * self._pool.slice_bytes
             self._get_slices += len(positions)
             what = self._job(batch), task.part, blocks, self._most_slices
-            self.tell(Get(request_id, tenure, *what, task.patient, task.counts, awaited_bytes))
+            how = task.patient, task.counts, awaited_bytes
+            self.tell(Get(request_id, tenure, *what, *how, wanted))
         elif step is WALK:
             self.tell(Walk(request_id, tenure, blocks, task.successors))
         elif task.offload is None:
-            self.tell(Lookup(request_id, tenure, blocks, task.patient))
+            self.tell(Lookup(request_id, tenure, blocks, task.patient, wanted))
         else:
             patience_s = max(task.patient_until_s + OVERDUE_S - self._network.loop.now, 0.0)
             where = task.offload, _packed(positions), blocks
-            self.tell(Claim(request_id, tenure, *where, patience_s, _ticket(batch)))
+            self.tell(Claim(request_id, tenure, *where, patience_s, _ticket(batch), wanted))
 
     def abandon(self, batch: Batch) -> bool:
         """The kernel may still read slices that it was lent. That is harmless: this rank will not
@@ -261,24 +224,25 @@ class NativeClient:
         return True
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
-        assert task.offload and self.greeting
-        server, sent_s = self.greeting.server, self._network.clock()
+        assert task.offload
+        request_id = self._expect(lambda answer: None if answer.codes else done())
+        if verdict[0] == codes.UNDECIDED:
+            self.tell(Abstain(request_id, task.offload.tag, *task.abstainer))
+        else:
+            self.tell(Settle(task.offload.tag, verdict, request_id))
 
-        def acknowledged(answer: Answer) -> None:
-            if self._guard:
-                self._guard.served(self.node, server, sent_s)
-            if not answer.codes:
+    def read_log(self, known_sum: bytes, skip: int, done: Callable[[LogPage], None]) -> None:
+        self._log_readers[request_id := next(self._ids)] = done
+        self.tell(AskLog(request_id, known_sum, skip))
+
+    def revoke(self, entries: bytes, done: Callable[[], None]) -> None:
+        def answered(answer: Answer) -> None:
+            if codes.STORE_FULL in answer.codes:
+                self._listener.failed(self.node, "its log of revocations is full", final=False)
+            elif not answer.codes:
                 done()
 
-        if verdict[0] == codes.PURGED:
-            return self.tell(Purge(self._expect(acknowledged), task.map_version, task.packed_ids))
-        if verdict[0] == codes.UNDECIDED:
-            return self.tell(Abstain(self._expect(acknowledged), task.offload.tag, *task.abstainer))
-        if verdict[0] == codes.WITHDRAWN:
-            first = first_stamp(task.offload.tag)
-            for position in task.nodes[self.node]:
-                self.tell(Drop(task.blocks[position], first + position, self._tenure(task)))
-        self.tell(Settle(task.offload.tag, verdict, self._expect(acknowledged)))
+        self.tell(Revoke(self._expect(answered), entries))
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         tags, held = [task.offload.tag for task in tasks if task.offload], list[bool]()
@@ -298,15 +262,6 @@ class NativeClient:
             request_id = self._expect(partial(answered, len(tags[some])))
             self.tell(Hold(request_id, tags[some], still_s[some], long_s[some]))
 
-    def ask(self, request: Callable[[int], Request], done: Callable[[Answer], None]) -> None:
-        """`request` makes one with that id."""
-        self.tell(request(self._expect(done)))
-
-    def report_server(self, address: str, server: bytes, clock_s: float) -> None:
-        """Tell this node who answered at its neighbour's address."""
-        self._open_reports += 1
-        self.tell(Seen(SEEN_ID, address, server, clock_s))
-
     def _expect(self, callback: Callable[[Answer], None]) -> int:
         request_id = next(self._ids)
         self._callbacks[request_id] = callback
@@ -315,26 +270,6 @@ class NativeClient:
     def tell(self, request: Request) -> None:
         assert self._link
         self._link.send(_encode(request))
-
-    def _keep_clocks_told(self) -> None:
-        """So that the node can tell a date that was set from time that it has lost. Telling each
-        new link would add to the load of a node that recovers."""
-        assert self.greeting
-        server, booted_s = self._told_clocks.get(self.node, (b"", 0.0))
-        step_s = self._network.date() - self._network.clock() - booted_s
-        if server != self.greeting.server or abs(step_s) > SUSPECT_S:
-            self.tell(self.clocks_to_tell())
-
-    def clocks_to_tell(self) -> Clocks:
-        assert self.greeting
-        clocks = read_clocks(self._network)
-        self._told_clocks[self.node] = self.greeting.server, clocks.unix_s - clocks.clock_s
-        return clocks
-
-    def _tenure(self, task: Task) -> int:
-        if self.node in task.tenures:
-            return task.tenures[self.node]
-        return PLACED_IN_LIST if task.placed else dated(self._network.date())
 
     def _job(self, batch: Batch) -> Job:
         task = batch.task
@@ -356,10 +291,13 @@ class NativeClient:
     def _put(self, request_id: int, batch: Batch, start: int, slices: int) -> None:
         task, positions = batch.task, batch.positions[start : start + slices]
         assert self._link and task.pool and task.offload
-        sums = salts(task, positions, pick(_NUMBERS, positions), first_stamp(task.offload.tag))
+        if task.wanted:
+            sums = salts(task, positions, pick(task.wanted, positions))
+        else:
+            sums = salts(task, positions, pick(_NUMBERS, positions), first_stamp(task.offload.tag))
         payload = task.pool.payload(pick(task.slots, positions), sums)
         where = task.offload, task.part, _packed(positions), task.ids_at(positions)
-        put = Put(request_id, self._tenure(task), *where, batch.step is OFFER, start)
+        put = Put(request_id, 0, *where, batch.step is OFFER, start, _wanted(task, positions))
         self._link.send(_encode(put), payload)
         if slices > 1:
             self._frames_s[request_id, start] = self._network.loop.now
@@ -400,18 +338,14 @@ class NativeClient:
         if isinstance(answer, Echo):
             assert self._link
             self._unprompted = True
-            if answer.wants_clocks:
-                self.tell(self.clocks_to_tell())
             self.tell(Echo())
             self._link.flush()
         elif isinstance(answer, Busy):
             self._unprompted, self.busy_s = True, self._network.loop.now
-        elif isinstance(answer, Sightings):
-            if self._guard:
-                self._guard.sighted(self, answer)
-            if answer.id and self._link:
-                self._open_reports -= 1
-                self._pinged()
+        elif isinstance(answer, LogPage):
+            self._on_log_page(answer)
+        elif isinstance(answer, Unsupported):
+            raise ProtocolError(answer.reason)  # this release sends only what all nodes must know
         elif isinstance(answer, Working):
             self._put_bytes = answer.received
             if answer.put:
@@ -438,7 +372,7 @@ class NativeClient:
 
     def _opened(self, index: int, link: Link, greeting: bytes) -> None:
         try:
-            self.greeting = _decode_greeting(greeting)
+            self.log_sum = _decode_greeting(greeting).log_sum
         except DecodeError:
             return self._failed(Refusal("protocol error: a greeting that is no node's", False))
         link.handler, link.max_message = self, MAX_MESSAGE_BYTES
@@ -446,24 +380,24 @@ class NativeClient:
         for attempt in self._attempts:
             attempt.abandon()
         self._attempts, self._link = [winner], link
-        if self._guard:
-            self._guard.opened(self, self.greeting.server)
-        else:
-            self._keep_clocks_told()  # a guard's first question has them
-            self.approve()
+        self._pinged()
 
     def _pinged(self) -> None:
-        """A probe lasts until the reports are answered too. Nothing else awaits those, so one that
-        went into a cut link would leave TCP retrying it ever more slowly, and nobody would know."""
-        if self._probing and self._approved and not self._open_reports:
+        if self._probing:
             self._probing = False
             self._listener.answered(self.node)
 
     def _failed(self, refusal: Refusal) -> None:
-        if self._guard:
-            self._guard.failed(self, refusal)
-        else:
-            self._listener.failed(self.node, refusal.reason, refusal.final)
+        self._listener.failed(self.node, refusal.reason, refusal.final)
+
+    def _on_log_page(self, page: LogPage) -> None:
+        if len(page.entries) % ENTRY.size:
+            raise ProtocolError("a page with a part of a revocation")
+        if page.id == ANNOUNCEMENT_ID:
+            self._unprompted = True
+            self._listener.revoked(self.node, split_entries(page.entries))
+        elif done := self._log_readers.pop(page.id, None):
+            done(page)
 
     def _grant_fits(self, batch: Batch, grant: Grant) -> bool:
         left = len(batch.positions) - self._sent_slices.get(grant.id, len(batch.positions))
@@ -496,6 +430,7 @@ class NativeClient:
         return None
 
     def _finish(self, batch: Batch, answer: Answer) -> None:
+        batch.map_version = max(batch.map_version, answer.map_version)
         if batch.answered + len(answer.codes) == len(batch.positions):
             self._forget(batch)
         self._listener.finished(batch, answer.codes, array("Q", answer.stamps), answer.start)
@@ -545,7 +480,7 @@ class NativeClient:
             for n, index in enumerate(hits):
                 if sums[n] != expected[n]:
                     marked[index] = codes.CHECKSUM
-                    write = task.blocks[positions[n]], stamps[n], self._tenure(task)
+                    write = task.blocks[positions[n]], stamps[n], 0
                     self.tell(Drop(*write, task.part, expected[n]))
             answer.codes = bytes(marked)
         self._finish(batch, answer)
@@ -556,6 +491,10 @@ def _ticket(batch: Batch) -> int:
     that is shed breaks no conversation, so each draws anew."""
     lot = batch.task.job if batch.step is GET else batch.task.packed_ids[-ID_BYTES:]
     return int.from_bytes(lot[:4], "little") * TICKETS // PLACES + 1
+
+
+def _wanted(task: Task, positions: Sequence[int]) -> bytes:
+    return array("Q", pick(task.wanted, positions)).tobytes() if task.wanted else b""
 
 
 def _packed(positions: Sequence[int]) -> bytes:

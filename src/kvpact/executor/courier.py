@@ -1,10 +1,11 @@
 """Gives the nodes the verdicts that a rank's last executor still owed them when it ended.
 
-Without its verdict a complete write is not served, and hides the block's earlier one. Like
-`service.py`, this has no loop, clock or socket of its own.
+Without its verdict a complete write is found by no match. Like `service.py`, this has no loop,
+clock or socket of its own.
 """
 
 from kvpact.backends.base import Slots
+from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.ipc.channel import Channel
 from kvpact.ipc.records import Config
@@ -15,7 +16,14 @@ from kvpact.wire.links import Network
 
 
 class Courier:
-    def __init__(self, network: Network, channel: Channel, config: Config, spare: Region) -> None:
+    def __init__(
+        self,
+        network: Network,
+        channel: Channel,
+        config: Config,
+        spare: Region,
+        log_copy: LogCopy | None = None,
+    ) -> None:
         """`spare` stands in for the pool, since no slice moves."""
         self._loop = network.loop
         self._until_s = self._loop.now + COURIER_S
@@ -28,8 +36,8 @@ class Courier:
             on_health=_ignore,
             on_told=_ignore,
             offloads=Table(channel.offloads),
-            notes=channel.notes,
             scheduler=config.scheduler,
+            log_copy=log_copy,
         )
         self._transfers.verdicts.abstainer = config.rank, len(config.ranks)
         self._transfers.verdicts.abstain()

@@ -24,7 +24,7 @@ from msgspec import Meta, Struct, msgpack
 
 from kvpact.wire.links import Refusal
 
-PROTOCOL_VERSION = 8
+PROTOCOL_VERSION = 9
 NONCE_BYTES = 16
 FRAME_MAC_BYTES = 16
 MAX_HANDSHAKE_BYTES = 16 << 10

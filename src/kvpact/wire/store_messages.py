@@ -1,8 +1,8 @@
 """What executors and store nodes say to each other. A reply repeats its request's id."""
 
-from typing import Annotated
+from typing import Annotated, get_args
 
-from msgspec import Meta, Struct, msgpack
+from msgspec import Meta, Struct, ValidationError, msgpack
 
 from kvpact.identity import ID_BYTES
 from kvpact.layout_parts import MAX_PACKED_BYTES
@@ -295,11 +295,23 @@ class AskLog(Tagged, tag=35):
     skip: Annotated[int, Meta(ge=0, le=1 << 32)] = 0
 
 
+ANNOUNCEMENT_ID = 0
+
+
 class LogPage(Tagged, tag=36):
+    """With ANNOUNCEMENT_ID it comes unasked, and has entries that are new to the node."""
+
     id: int
     sum: Id
     total: int
     entries: LogEntries  # those after `skip`, unless the sums are equal
+
+
+class Unsupported(Tagged, tag=37):
+    """The reply to a request of a later release. The link stays open."""
+
+    id: int
+    reason: str
 
 
 class AskStats(Tagged, tag=8):
@@ -573,3 +585,28 @@ NodeRequest = (
 )
 LogRequest = Revoke | AskLog
 Request = BlockRequest | ListRequest | NodeRequest | LogRequest
+
+_REQUEST_TAGS = {request.__struct_config__.tag for request in get_args(Request)}
+_decode_request = msgpack.Decoder(Request).decode
+
+
+class _AnyRequest(Plain):
+    """Every request that a later release adds begins like this."""
+
+    tag: int
+    id: int
+
+
+def decode_request(message: bytes) -> Request | Unsupported:
+    """A request, or the reply to one that this release does not know. Raises DecodeError."""
+    try:
+        request: Request = _decode_request(message)
+    except ValidationError as error:
+        try:
+            unknown = msgpack.decode(message, type=_AnyRequest)
+        except ValidationError:
+            raise error from None
+        if unknown.tag in _REQUEST_TAGS:
+            raise
+        return Unsupported(unknown.id, f"this node knows no request {unknown.tag}; upgrade it")
+    return request

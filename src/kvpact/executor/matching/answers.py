@@ -15,6 +15,10 @@ NOT_HELD = b"\0"
 _chain_order = attrgetter("spare", "head")
 
 
+class PartialReach(Reach):
+    """Of a place whose blocks are on several nodes, of which some could not say."""
+
+
 class Store(Protocol):
     @property
     def owners(self) -> Sequence[str]: ...
@@ -62,6 +66,17 @@ class Question(Struct, eq=False, gc=False):
     @property
     def is_first_lane(self) -> bool:
         return not self.lane and not self.spare
+
+    @property
+    def is_unsure(self) -> bool:
+        """Whether a block that it does not show may be stored all the same."""
+        return self.reach is None or isinstance(self.reach, PartialReach)
+
+    def stamps(self, start: int, stop: int) -> bytes:
+        """Of blocks that it holds, by position in the chain."""
+        assert self.reach
+        first = self.holdings.count(HELD, 0, start)
+        return self.reach.stamps[8 * first : 8 * (first + stop - start)]
 
     def covers(self, position: int) -> bool:
         return any(start <= position < stop for start, stop in self.spans)

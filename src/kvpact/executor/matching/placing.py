@@ -27,7 +27,7 @@ class Copy(Struct, array_like=True, gc=False):
     position: int
     source: int
     target: int
-    copy_pass: int  # of the target's node, from before the source is read
+    stamp: int
 
 
 class MatchResult(Struct, array_like=True, gc=False):
@@ -45,9 +45,10 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
     hits, sources = answers.hits, _sources(answers)
     pieces = [(question.place, stop - start) for question, start, stop in sources]
     new_pieces, tail = _place_rest(answers)
-    silent = [q for q in answers.questions if not (q.reach or q.spare) and q.bears_on(hits)]
+    silent = [q for q in answers.questions if q.is_unsure and not q.spare and q.bears_on(hits)]
     miss = cut_short or (codes.NODE_UNHEALTHY if silent else codes.ABSENT)
-    plan = Plan(hits - answers.start, pieces + new_pieces, tail, miss)
+    stamps = b"".join([question.stamps(start, stop) for question, start, stop in sources])
+    plan = Plan(hits - answers.start, pieces + new_pieces, tail, miss, stamps)
     return MatchResult(plan, _copies(answers, sources) if sources else [])
 
 
@@ -101,13 +102,13 @@ def _copies(answers: Answers, sources: list[_Source]) -> list[Copy]:
     source_at = {at: question for question, start, stop in sources for at in range(start, stop)}
     copies = list[Copy]()
     for target in answers.questions:
-        copy_pass = target.reach.copy_pass if target.reach else 0
-        if copy_pass and answers.store.usable(target.place) and not answers.is_former(target):
+        if target.reach and answers.store.usable(target.place) and not answers.is_former(target):
             relieved = {q for q in hot if _wait_s(q) > _wait_s(target) + SHORT_WAIT_S}
             for at in _lacking(answers, target, answers.hits if relieved else shared):
                 source = source_at.get(at)
                 if source and source.head == target.head and (at < shared or source in relieved):
-                    copies.append(Copy(at, source.place, target.place, copy_pass))
+                    stamp = int.from_bytes(source.stamps(at, at + 1), "little")
+                    copies.append(Copy(at, source.place, target.place, stamp))
     return sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES]
 
 

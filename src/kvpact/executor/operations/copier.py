@@ -1,9 +1,9 @@
 """Stores the blocks of a hot prefix again, at the places that a match has named.
 
-It is a reload into a private buffer and an offload from there to each node, all agreed like a
+It is a reload into a private buffer and an offload from there to each place, all agreed like a
 scheduler's own. So a copy is whole, has passed its first writer's checksums, and keeps its
-generation. No slot of the pool takes part, since those are the scheduler's again once their
-completion is taken.
+generation and its stamp: it is the same write, which a withdrawal revokes wherever it lies. No slot
+of the pool takes part, since those are the scheduler's again once their completion is taken.
 
 Every rank starts on the same log entry and goes on by the same verdicts. If ranks ever differ, an
 operation fails and the job ends; a later match asks again.
@@ -22,8 +22,8 @@ BUFFER_BYTES = 8 << 20
 MAX_BUFFER_SLOTS = 256
 STEP_BITS = 16  # an operation's id is its job's log index, and then its step
 
-_Block = tuple[int, int, int]
-"""A place, a position and a slot."""
+_Block = tuple[int, int, int, int]
+"""A place, a position, a slot and a stamp."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,8 +36,8 @@ class CopyStep:
     places: list[int]
     names: list[bytes]
     slots: list[int]
+    stamps: list[int]
     buffer: Slots
-    copy_pass: int  # of an offload's node
 
 
 @dataclass(slots=True)
@@ -48,7 +48,7 @@ class _CopyJob:
     slots: int  # as many on every rank
     left: deque[Copy]
     loading: dict[int, list[Copy]]  # by position, in the order of the slots
-    storing: dict[int, set[_Block]] = field(default_factory=dict)  # by the pass of their node
+    storing: dict[int, set[_Block]] = field(default_factory=dict)  # by place
     stored_any: bool = False  # of the blocks that were last loaded
 
 
@@ -79,8 +79,7 @@ class Copier:
         if verdict[0] == codes.CANCELLED:
             self._job = None
         elif job.storing:
-            copy_pass = next(iter(job.storing))
-            self._step(job, OFFLOAD, sorted(job.storing.pop(copy_pass)), copy_pass)
+            self._step(job, OFFLOAD, sorted(job.storing.pop(next(iter(job.storing)))))
         elif job.left and job.stored_any:
             self._load(job)
         else:
@@ -91,22 +90,22 @@ class Copier:
             copy = job.left.popleft()
             job.loading.setdefault(copy.position, []).append(copy)
         sources = [copies[0] for copies in job.loading.values()]
-        self._step(job, RELOAD, [(c.source, c.position, slot) for slot, c in enumerate(sources)])
+        self._step(
+            job, RELOAD, [(c.source, c.position, slot, c.stamp) for slot, c in enumerate(sources)]
+        )
 
     def _sort(self, job: _CopyJob, verdict: bytes) -> None:
         loaded, job.loading, job.stored_any = job.loading.values(), {}, False
         # A negative verdict may have one code for all.
         for slot, (copies, code) in enumerate(zip(loaded, verdict, strict=False)):
             for copy in copies if code == codes.HIT else ():
-                block = copy.target, copy.position, slot
-                job.storing.setdefault(copy.copy_pass, set()).add(block)
+                block = copy.target, copy.position, slot, copy.stamp
+                job.storing.setdefault(copy.target, set()).add(block)
 
-    def _step(self, job: _CopyJob, kind: int, blocks: list[_Block], copy_pass: int = 0) -> None:
+    def _step(self, job: _CopyJob, kind: int, blocks: list[_Block]) -> None:
         if job.slots not in self._buffers:
             self._buffers = {job.slots: self._new_buffer(job.slots)}
         job.op_id += 1
-        places, positions, slots = map(list, zip(*blocks, strict=True))
+        places, positions, slots, stamps = map(list, zip(*blocks, strict=True))
         names, buffer = [job.names[position] for position in positions], self._buffers[job.slots]
-        self._run(
-            CopyStep(job.op_id, kind, job.generation, places, names, slots, buffer, copy_pass)
-        )
+        self._run(CopyStep(job.op_id, kind, job.generation, places, names, slots, stamps, buffer))

@@ -9,14 +9,13 @@ from itertools import accumulate, groupby, pairwise
 
 from kvpact import codes
 from kvpact.backends._blocks import block_ids
-from kvpact.backends.base import CLAIM, GET, LOOKUP, PUT, Slots, Step, Task
+from kvpact.backends.base import CLAIM, GET, LOOKUP, Slots, Step, Task, own_stamps
 from kvpact.chains import PIECE
 from kvpact.executor.operations.copier import CopyStep
 from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.identity import ID_BYTES
 from kvpact.ipc.records import OFFLOAD, RELOAD, Config, Submit
-from kvpact.wire.stamps import copy_tag
 from kvpact.wire.store_messages import Offload
 
 _NAME_IN_ID = f"4x{ID_BYTES - 4}s"  # a placed block's id is its place and then its name
@@ -51,16 +50,15 @@ class Tasks:
     def build(self, handle: int, call: Submit | CopyStep, name: bytes) -> tuple[Task, Step]:
         """`name` is the same on all ranks, and belongs to no other operation."""
         layout, pool, scope = self.layout, None, self.scope(call.generation)
-        slots: Sequence[int]
         if isinstance(call, CopyStep):
             pieces = [(place, len(list(same))) for place, same in groupby(call.places)]
             places = [place.to_bytes(4, "little") for place in call.places]
             ids = b"".join(map(bytes.__add__, places, call.names))
-            slots, pool, if_absent = array("I", call.slots), call.buffer, True
+            pool, wanted = call.buffer, array("Q", call.stamps)
         else:
             pieces = list(PIECE.iter_unpack(call.pieces))
             ids = block_ids(scope, call.lengths, call.keys, call.pieces)
-            slots, if_absent = array("I", call.slots), call.if_absent
+            wanted = array("Q", b"" if call.kind == OFFLOAD else call.wanted)
         stretches, start, count = [], 0, len(ids) // ID_BYTES
         for place, length in pieces:
             stretches.append((place, start, start := start + length))
@@ -68,27 +66,27 @@ class Tasks:
         tag, moved_bytes = blake2b(name, digest_size=ID_BYTES).digest(), layout.reloaded_bytes
         if call.kind == OFFLOAD:
             moved_bytes = layout.block_bytes
-            if isinstance(call, CopyStep):
-                tag = copy_tag(tag, call.copy_pass)
             offload = Offload(tag, call.generation, count, len(layout.sizes), layout.block_bytes)
-            step = CLAIM if if_absent else PUT
+            step = CLAIM
         task = Task(
             handle,
             layout.part,
             ids,
             hashes=array("Q", ids)[::2],
-            slots=slots,
+            slots=array("I", call.slots),
             offload=offload,
             codes=bytearray(codes.whole(codes.NODE_UNHEALTHY) * count),
-            stamps=array("Q", bytes(8 * count) if step is GET or step is CLAIM else b""),
+            stamps=array("Q", bytes(8 * count)),
             stretches=stretches,
             placed=bool(stretches),
-            map_ids=b"" if isinstance(call, CopyStep) else call.map_ids,
+            wanted=wanted,
             job=tag,
             moved_bytes=moved_bytes,
             pool=pool,
             counts=layout.rank == 0 and pool is None,
         )
+        if offload:
+            task.stamps = own_stamps(task, range(count))
         return task, step
 
     def scope(self, generation: bytes) -> bytes:

@@ -17,7 +17,6 @@ from msgspec import Struct, msgpack
 from xxhash import xxh3_128_digest
 
 from kvpact import codes
-from kvpact.backends._blocks import block_ids
 from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.records import RELOAD, Submit
 from kvpact.ipc.writes import Write, Writes
@@ -86,9 +85,8 @@ class Repeats:
     def add(self, handle: int, call: Submit, now: float) -> None:
         if (first := self._writes.latest(attempt := _attempt(call))) is None:
             return  # so this rank has voted for no write of it
-        number, (tag, scope) = first
-        ids = block_ids(scope, call.lengths, call.keys, call.pieces)
-        self._verdicts.prepare_withdrawal(tag, ids, placed=bool(call.pieces))
+        number, (tag, _) = first
+        self._verdicts.prepare_withdrawal(tag, len(call.lengths))
         question = RepeatCount(attempt, tag, self._writes.count_repeat(number), asks=True)
         repeat = self.open[handle] = _Repeat(question, _keys(call), now, number, set(self._peers))
         repeat.given_up = len(self.open) > MAX_OPEN
@@ -154,7 +152,7 @@ def _attempt(call: Submit) -> bytes:
     """What two calls with one id or name, and the same keys and options, have in common. A switch
     of generation may lie between them."""
     keys = call.name or (call.lengths, call.keys, call.pieces)
-    return xxh3_128_digest(_encode(("repeat", call.op_id, call.if_absent, keys)))
+    return xxh3_128_digest(_encode(("repeat", call.op_id, keys)))
 
 
 def _keys(call: Submit) -> set[bytes]:

@@ -19,14 +19,15 @@ from typing import NamedTuple, Protocol
 from kvpact import codes
 from kvpact.backends.base import Backend, Batch, Context, Slots, Task
 from kvpact.backends.serials import Serials
+from kvpact.executor.transfer.log_exchange import LogCopy, LogExchange, withdrawal_entry
 from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.health.contact import Contact
 from kvpact.health.pace import TRICKLE, Crawled, Pace, SlowFrames
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.timing import (
-    FIRST_TERM_S,
     HEARTBEAT_S,
     IDLE_LINK_S,
+    LOG_POLL_S,
     LONGEST_WAIT_S,
     NODE_SILENCE_S,
     OPENING_S,
@@ -77,8 +78,8 @@ class Nodes:
         rank: int,
         network: Network,
         slots: Slots,
-        notes: memoryview,
         scheduler: int,
+        log_copy: LogCopy | None,
         owner: Owner,
         report: Callable[[Trouble | Healed], None],
     ) -> None:
@@ -94,10 +95,11 @@ class Nodes:
         self._owner = owner
         self._report = report
         self._view = View({})
-        self._sweep_s = 0.0
+        self._sweep_s = self._poll_s = 0.0
         self._ungreeted: list[str] = []  # of a large store, in random order
+        self.revocations = LogExchange(log_copy, self.written_to)
         serials = Serials(scheduler, network.clock)
-        self.backend = open_backend(Context(network, slots, self, notes, serials))
+        self.backend = open_backend(Context(network, slots, self, serials))
         self.window_blocks = max(2, WINDOW_BYTES // slots.slice_bytes)
         self.nodes_changed()
 
@@ -277,6 +279,9 @@ class Nodes:
                     self._probe(node)
             elif node.address not in self.shares:
                 del self._watched[node.address]
+        if now >= self._poll_s and not self.backend.grants_turns:
+            self._poll_s = now + LOG_POLL_S
+            self.revocations.poll(self._rng)
         if now >= self._sweep_s and len(self.members) > SMALL_STORE_NODES:
             self._sweep_s = now + min(IDLE_LINK_S, SWEEP_S)
             for address, node in list(self.in_use.items()):
@@ -304,9 +309,15 @@ class Nodes:
         if node.contact.connected and not node.probing:
             self._probe(node)
 
+    def revoked(self, address: str, entries: Sequence[bytes]) -> None:
+        self.revocations.learn(entries, address)
+
     def answered(self, address: str) -> None:
         node, now = self.in_use[address], self._loop.now
-        node.heard_s, node.probing, node.withdrawn = now, False, 0
+        node.heard_s = now
+        if not self.revocations.is_informed(address):  # the probe lasts until it is
+            return self.revocations.compare(address, node.client, partial(self.answered, address))
+        node.probing, node.withdrawn = False, 0
         if node.contact.answered(now):
             self._report(Healed(address))
         if not node.linked:
@@ -325,8 +336,7 @@ class Nodes:
                 # A machine that loses power closes no link, so an idle one may be found dead long
                 # after the node is back. Only a new link can tell.
                 return self._dial_again(node)
-        patience_s = OPENING_S if self.backend.maps else FIRST_TERM_S
-        if not (starting and node.greeting and now - node.greeted_s < patience_s):
+        if not (starting and node.greeting and now - node.greeted_s < OPENING_S):
             if node.greeting:
                 self._greet_sample(2)
             node.cause, node.turned_away, node.greeting = cause, final, False
@@ -420,7 +430,12 @@ class Nodes:
         return fits and few and not node.unwanted
 
     def _send_verdict(self, node: NodeState, task: Task, verdict: bytes) -> None:
-        node.client.settle(task, verdict, partial(self._acknowledged, node, task))
+        done = partial(self._acknowledged, node, task)
+        if verdict[0] == codes.WITHDRAWN:
+            assert task.offload
+            node.client.revoke(withdrawal_entry(task.offload), done)
+        else:
+            node.client.settle(task, verdict, done)
 
     def _acknowledged(self, node: NodeState, task: Task) -> None:
         node.heard_s = self._loop.now
@@ -526,6 +541,7 @@ class Nodes:
     def _close(self, node: NodeState) -> list[Batch]:
         """Returns the batches that were on its links."""
         node.client.close()
+        self.revocations.closed(node.address)
         if self.in_use.get(node.address) is node:
             node.client = self.backend.client(node.address)
         node.linked = node.probing = False

@@ -1,42 +1,49 @@
 """From a task's blocks to batches on their nodes, and from the answers to one code a block.
 
-It leaves out the blocks of nodes that are sick or recovering, and takes an `if_absent` offload
-through its claims. It keeps no time: `Operations` decides when a task has had long enough.
+It leaves out the blocks of nodes that are sick or recovering, takes an offload through its claims,
+and follows blocks that are changing nodes (see `routes.py`). `Operations` decides when a task has
+had long enough.
+
+Whatever a node says, a read that wants one write gets a hit only with that write's stamp.
 
 An offload that meets a rival waits for the rival's verdict. So that no two wait for each other,
-all claim one node after another, in the order of the nodes' addresses.
+all claim one node after another, in one order: by the node's index in the route, then by address.
 """
 
 from array import array
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections import deque
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from itertools import compress
+from math import inf
+from operator import attrgetter
+from typing import Any
+
+from msgspec.structs import replace
 
 from kvpact import codes
 from kvpact.backends.base import (
     CLAIM,
     GET,
     LOOKUP,
-    NOTES_BYTES,
     OFFER,
     PUT,
     WALK,
     Batch,
     Slots,
     Step,
-    Stretch,
     Task,
+    Trip,
     pick,
     put_at,
 )
-from kvpact.chains import NO_MAP, Groups, owner
-from kvpact.executor.matching.past_homes import PastHomes
 from kvpact.executor.transfer.holds import Holds
+from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.nodes import Nodes
+from kvpact.executor.transfer.routes import first_nodes, nodes_at
 from kvpact.executor.transfer.verdicts import Verdicts
-from kvpact.health.tracker import Healed, Trouble, admits
-from kvpact.identity import ID_BYTES
+from kvpact.executor.transfer.walks import Walks
+from kvpact.health.tracker import Healed, Trouble
 from kvpact.ipc.table import Table
 from kvpact.sizes import MAX_KEYS
 from kvpact.store_option.opener import open_backend
@@ -54,16 +61,29 @@ from kvpact.wire.store_messages import (
     MAX_BATCH_BLOCKS,
     MAX_DESCRIPTION_CHARACTERS,
     Identify,
-    Part,
     Reach,
 )
 
 WINS_BEFORE_OFFERS = 32  # so at most one offload in 33 sends slices that are not wanted
 RECENT_OFFLOADS, FLOODED_SHARE = 16, 1 / 3  # if nodes shed more, the whole store is overloaded
-MAX_AWAY = 8  # nodes that a match names to its scheduler
 
-_NO_PART = Part(0, 0, 1)
-_Answered = Callable[[Reach | None], None]
+_UNROUTED = ""  # the node of a batch whose blocks wait to begin their routes again
+_MOVED = codes.whole(codes.MOVED)
+_claim_order = attrgetter("hop", "node")
+
+
+def _flags(*some: int) -> bytes:
+    return bytes(code in some for code in range(256))
+
+
+# The codes with which a block goes on along its route. Slices that were lost may have arrived.
+_GO_ON = {
+    CLAIM: _flags(codes.MOVED, codes.NODE_UNHEALTHY),
+    OFFER: _flags(codes.MOVED),
+    PUT: _flags(codes.MOVED),
+    GET: _flags(codes.MOVED, codes.NODE_UNHEALTHY, codes.ABSENT),
+    LOOKUP: _flags(codes.MOVED, codes.NODE_UNHEALTHY, codes.ABSENT),
+}
 
 
 class Transfers:
@@ -77,41 +97,41 @@ class Transfers:
         on_health: Callable[[Trouble | Healed], None],
         on_told: Callable[[int], object],
         offloads: Table,
-        notes: memoryview | None = None,
+        notes: object = None,  # unused
         scheduler: int = 0,
+        log_copy: LogCopy | None = None,
     ) -> None:
         self._loop, self._clock = network.loop, network.clock
         self._pool = slots
         self._on_done = on_done
         self._holds = Holds(network.clock)
-        self._walks: dict[Batch, _Answered] = {}
-        self._questions: dict[_Answered, Batch] = {}  # the reverse
-        self._awaiting_map: list[Batch] = []
-        self._past_homes: PastHomes | None = None
-        self._identity: Identify | None = None
+        self._detours: list[Batch] = []  # unrouted, until the next tick or their `map_version`
         self._shed_share = 0.0  # of the recent offloads
         self._claims_won = 0  # in a row, for placed blocks
-        notes = memoryview(bytearray(NOTES_BYTES)) if notes is None else notes
-        self.nodes = Nodes(
-            partial(open_backend, store), rank, network, slots, notes, scheduler, self, on_health
-        )
+        opener = partial(open_backend, store)
+        self.nodes = Nodes(opener, rank, network, slots, scheduler, log_copy, self, on_health)
+        self.walks = Walks(self.nodes)
         self.backend = self.nodes.backend
         self.verdicts = Verdicts(offloads, self.nodes, self._loop, on_told)
+
+    def __getattr__(self, name: str) -> Any:  # until `life.py` uses `walks`
+        return getattr(self.walks, name)
 
     @property
     def idle(self) -> bool:
         """Whether `tick` can wait."""
-        busy = self._holds.tasks or self._awaiting_map
-        return self.nodes.idle and self.verdicts.idle and not busy
+        busy = self._holds.tasks or self._detours
+        return self.nodes.idle and self.verdicts.idle and self.walks.idle and not busy
 
     def tick(self, verdicts_can_come: bool) -> None:
         """A replica that cannot reach verdicts holds no writes, so that others may write them."""
         self.verdicts.tick()
         self.nodes.tick(alone=not verdicts_can_come, owes_unsent=not self.verdicts.idle)
-        waiting, self._awaiting_map = self._awaiting_map, []
-        for unrouted in waiting:
+        self.walks.tick()
+        detours, self._detours = self._detours, []
+        for unrouted in detours:
             if unrouted in unrouted.task.batches:
-                self._start_batches(unrouted)
+                self._begin_again(unrouted)
         if verdicts_can_come:
             for node, tasks in self._holds.due().items():
                 self._hold(node, tasks)
@@ -124,104 +144,34 @@ class Transfers:
     def identify(self, identity: bytes, generation: bytes, description: str, parts: bytes) -> None:
         """What the nodes are told of the tasks and walks that start from now on."""
         description = description[:MAX_DESCRIPTION_CHARACTERS]
-        self._identity = Identify(identity, generation, description, parts)
-
-    # The store as a walk sees it.
-
-    @property
-    def owners(self) -> Sequence[str]:
-        return self.backend.owners
-
-    @property
-    def groups(self) -> Groups:
-        return self.backend.groups
-
-    @property
-    def past_homes(self) -> PastHomes | None:
-        maps, known = self.backend.maps, self._past_homes
-        if maps and not (known and known.owners is self.owners):
-            self._past_homes = PastHomes(self.owners, maps.since, self.groups)
-        return self._past_homes
-
-    @property
-    def node_count(self) -> int:
-        return len(self.nodes.members)
-
-    @property
-    def away(self) -> tuple[int, ...]:
-        """The value of `Tail.away`.
-
-        A scheduler can work out a run's second home only if it knows which entries of the table
-        belong to one node. So this is empty unless each node has a single entry, as in a fixed
-        list.
-        """
-        owners, troubled = self.backend.owners, self.nodes.shares
-        if not troubled or not len(owners) == self.node_count == self.groups.entries:
-            return ()
-        away = [entry for entry, node in enumerate(owners) if node in troubled]
-        return tuple(away) if len(away) <= MAX_AWAY else ()
-
-    @property
-    def stops_at_gaps(self) -> bool:
-        return not self.backend.grants_turns
-
-    def usable(self, place: int) -> bool:
-        """Whether an offload to the place would be sent now."""
-        return self._home(place, offload=True) is not None
-
-    def walk(self, place: int, ids: bytes, successors: bytes, answered: _Answered) -> None:
-        """Ask the place's node which of the blocks it holds. None means that it cannot say."""
-        if (node := self._home(place, offload=False)) is None:
-            return answered(None)
-        task = Task(0, _NO_PART, ids, array("Q"), (), None, bytearray(), array("Q"), placed=True)
-        task.successors, task.identity = successors, self._identity
-        self._note_tenures(task, [node])
-        batch = Batch(task, node, WALK, range(len(ids) // ID_BYTES))
-        self._walks[batch], self._questions[answered] = answered, batch
-        self.nodes.submit(batch)
-
-    def withdraw(self, answered: _Answered) -> None:
-        """A question that has been sent goes on counting towards its node's limit."""
-        if batch := self._questions.pop(answered, None):
-            del self._walks[batch]
-            self.nodes.unqueue(batch)
+        self.walks.identity = Identify(identity, generation, description, parts)
 
     # A task's life.
 
     def route(self, task: Task) -> None:
         """For an offload that another rank sends, so that this one can give the verdict too."""
-        if self.backend.owners:
-            task.nodes, task.sent_by_twin = self._group(task, shares={}), True
+        backend, maps = self.backend, self.backend.maps
+        task.nodes, task.sent_by_twin = first_nodes(backend, task, shares={}), True
+        hop, positions = 1, range(len(task.codes))
+        while maps and maps.is_moving and (later := nodes_at(backend, task, positions, hop)):
+            task.nodes, hop = {**later, **task.nodes}, hop + 1
+        if task.nodes:
             self.verdicts.enter(task)
 
     def start(self, task: Task, step: Step) -> None:
         """Ends in `on_done`, with a code for each block, once nothing writes to its slots."""
-        task.pool, task.identity = task.pool or self._pool, self._identity
-        task.if_absent, task.flooded = step is CLAIM, self._shed_share > FLOODED_SHARE
+        task.pool, task.identity = task.pool or self._pool, self.walks.identity
+        task.flooded = self._shed_share > FLOODED_SHARE
+        unrouted = Batch(task, _UNROUTED, step, range(len(task.codes)))  # until it has all batches
+        task.batches[unrouted] = None
+        groups, maps = first_nodes(self.backend, task, self.nodes.shares), self.backend.maps
         if task.offload:
             self._shed_share *= 1 - 1 / RECENT_OFFLOADS
-        unrouted = Batch(task, "", step, range(len(task.codes)))  # until it has all its batches
-        task.batches[unrouted] = None
-        self._start_batches(unrouted)
-
-    def _start_batches(self, unrouted: Batch) -> None:
-        task, step, maps = unrouted.task, unrouted.step, self.backend.maps
-        if maps and task.map_ids and maps.awaits(task.map_ids):  # the match's rank was ahead
-            return self._awaiting_map.append(unrouted)
-        groups = self._group(task, self.nodes.shares) if self.backend.owners else {}
-        self._note_tenures(task, groups)
-        if task.offload:
-            task.nodes = groups
+            task.nodes = dict(groups)
+            task.troubled = sum(map(len, groups.values())) < len(task.codes)
             if not self.verdicts.enter(task):
                 return self.stop(task, codes.OVERLOADED)
-        if step is CLAIM:
-            task.troubled = sum(map(len, groups.values())) < len(task.codes)
-            for node in sorted(groups):
-                task.unclaimed += self._batches(task, node, step, groups[node])
-            self._claim_next(task)
-        else:
-            for node, positions in groups.items():
-                self._add(task, node, step, positions)
+        self._ask(task, step, groups, 0, Trip(maps.version) if maps else None)
         self._end(unrouted)
 
     def moved_s(self, task: Task) -> float:
@@ -239,7 +189,7 @@ class Transfers:
         A claim may queue for as long as its slices could, since no request waits for it."""
         if task and task.claim and not task.troubled and self.nodes.is_behind_a_slice(task.claim):
             return STILL_S + LONGEST_WAIT_S
-        batches = task.batches if task else self._walks
+        batches = task.batches if task else self.walks.batches
         late_s = max([self.nodes.unwatched_s(batch.node) for batch in batches], default=0.0)
         if task:
             late_s = task.unwatched_s = max(task.unwatched_s, late_s)
@@ -247,7 +197,7 @@ class Transfers:
 
     def why_still(self, task: Task | None) -> int:
         """The code for a task that gets no further, or with None for a walk."""
-        nodes, batches = self.nodes, task.batches if task else self._walks
+        nodes, batches = self.nodes, task.batches if task else self.walks.batches
         if any(nodes.is_crowded_out(b) or nodes.is_busy(b.node) for b in batches):
             return codes.OVERLOADED
         return codes.NODE_UNHEALTHY
@@ -279,9 +229,11 @@ class Transfers:
         if batch not in task.batches:
             return
         positions = batch.positions[start : start + len(block_codes)]
+        if not batch.trip:  # there is nowhere else to ask
+            block_codes = block_codes.replace(_MOVED, codes.whole(codes.NODE_UNHEALTHY))
         put_at(task.codes, positions, block_codes)
-        if step is not PUT and step is not LOOKUP:
-            put_at(task.stamps, positions, array("Q", stamps))
+        if codes.HIT in block_codes:
+            _note_hits(task, positions, block_codes, array("Q", stamps))
         claims = step is CLAIM or step is OFFER
         # A node that keeps lines also keeps its answers to a claim, for the ranks that are late.
         found = claims and self.backend.grants_turns and codes.HIT in block_codes
@@ -298,19 +250,18 @@ class Transfers:
         if contested and not claims:
             task.patient = False  # one wait for each operation, not one for each batch
         if batch.answered == len(batch.positions):
+            if batch.trip:
+                self._follow_routes(batch, batch.trip)
             if claims:
                 self._after_claim(batch)
             self._end(batch)
 
     def reached(self, batch: Batch, reach: Reach | None) -> None:
-        if answered := self._walks.get(batch):
-            if not (reach and reach.pending):  # or else more follows
-                del self._walks[batch], self._questions[answered]
-            answered(reach)
+        self.walks.reached(batch, reach)
 
     def lost(self, batch: Batch, code: int) -> None:
         if batch.step is WALK:
-            self.reached(batch, None)
+            self.walks.reached(batch, None)
         elif batch in batch.task.batches:
             task = batch.task
             if code == codes.OVERLOADED or (code == codes.DEADLINE and task.offload):
@@ -323,12 +274,15 @@ class Transfers:
         be sure that none of a batch counts before all of it has arrived."""
         batch.task.fail(batch.positions[batch.answered if batch.step is GET else 0 :], code)
         batch.task.troubled = True
+        if batch.trip:
+            self._follow_routes(batch, batch.trip)
         self._end(batch)
 
     def _end(self, batch: Batch) -> None:
         task = batch.task
         if batch is task.claim:
             task.claim = None
+        if task.unclaimed and not task.claim:
             self._claim_next(task)
         del task.batches[batch]
         if not task.batches:
@@ -338,75 +292,93 @@ class Transfers:
 
     # Routing.
 
-    def _home(self, place: int, offload: bool) -> str | None:
-        if not (owners := self.backend.owners):
-            return None
-        node = owner(owners, place)
-        shares = self.nodes.shares.get(node)
-        return node if shares is None or admits(shares[offload], place) else None
-
-    def _group(self, task: Task, shares: dict[str, tuple[int, int]]) -> dict[str, Sequence[int]]:
-        """The positions that each node is to get. Those that its share leaves out are in none."""
-        owners, offload = self.backend.owners, task.offload is not None
-        count = len(owners)
-        groups: dict[str, Sequence[int]] = {}
-        if not task.stretches:
-            lists = defaultdict[str, list[int]](list)
-            for position, place in enumerate(self.backend.places(task)):
-                lists[owners[place % count]].append(position)
-            for node, positions in lists.items():
-                if share := shares.get(node):
-                    positions = [p for p in positions if admits(share[offload], task.hashes[p])]
-                if positions:
-                    groups[node] = positions
-        for place, start, stop in self._reachable(task):
-            node = owner(owners, place)
-            if (share := shares.get(node)) and not admits(share[offload], place):
-                continue
-            earlier = groups.get(node)
-            if earlier is None:
-                groups[node] = range(start, stop)
-            elif isinstance(earlier, list):
-                earlier += range(start, stop)
-            else:
-                groups[node] = [*earlier, *range(start, stop)]
-        return groups
-
-    def _batches(self, task: Task, node: str, step: Step, positions: Sequence[int]) -> list[Batch]:
+    def _ask(
+        self,
+        task: Task,
+        step: Step,
+        groups: Mapping[str, Sequence[int]],
+        hop: int,
+        trip: Trip | None,
+    ) -> None:
+        """Claims are only lined up here. The end of any batch begins the next."""
         size = MAX_BATCH_BLOCKS
         if self.backend.grants_turns and step is not LOOKUP:
             size = MAX_KEYS
         elif step is GET or step is PUT:
             size = min(self.nodes.window_blocks // 2, size)
-        starts = range(0, len(positions), size)
-        return [Batch(task, node, step, positions[start : start + size]) for start in starts]
+        batches = [
+            Batch(task, node, step, positions[start : start + size], hop, trip)
+            for node, positions in groups.items()
+            for start in range(0, len(positions), size)
+        ]
+        if step is CLAIM:
+            task.unclaimed = deque(sorted([*task.unclaimed, *batches], key=_claim_order))
+        else:
+            for batch in batches:
+                self._submit(batch)
 
-    def _reachable(self, task: Task) -> Sequence[Stretch]:
-        """A placed key never follows its range to another node, which would give it two homes."""
+    def _follow_routes(self, batch: Batch, trip: Trip) -> None:
+        """The batch is about to end. Ask elsewhere for the blocks that its node has not got."""
+        task, maps = batch.task, self.backend.maps
+        assert maps
+        found = bytes(pick(task.codes, batch.positions))
+        same_maps = trip.map_version == maps.version >= batch.map_version
+        if same_maps and not (maps.is_moving or codes.MOVED in found):
+            return
+        if not (left := list(compress(batch.positions, found.translate(_GO_ON[batch.step])))):
+            return
+        task.fail(left, task.stopped or codes.NODE_UNHEALTHY)
+        if task.stopped:
+            return
+        if codes.NODE_UNHEALTHY in found:
+            trip = replace(trip, is_blind=True)
+        elif batch.map_version < maps.version:
+            trip = replace(trip, met_earlier_map=True)
+        is_late = batch.map_version > maps.version and maps.awaits(batch.map_version, batch.node)
+        if is_late or trip.map_version != maps.version:
+            return self._detour(batch, left, trip)
+        later = nodes_at(self.backend, task, left, batch.hop + 1)
+        self._go_to(batch, later, batch.hop + 1, trip)
+        if at_end := sorted(set(left).difference(*later.values())):
+            self._end_routes(batch, at_end, trip, codes.MOVED in found)
+
+    def _end_routes(self, batch: Batch, left: list[int], trip: Trip, moved: bool) -> None:
+        """No node on these blocks' routes has them, or takes them."""
+        now = self._loop.now
+        if batch.task.offload:  # its owner will soon have the map
+            again = moved and now < trip.repeated_s + NODE_SILENCE_S
+        else:  # a node with an earlier map may have moved them backwards along the route
+            again = trip.met_earlier_map and batch.hop > 0 and trip.repeated_s == inf
+        if again:
+            self._detour(batch, left, replace(trip, repeated_s=min(trip.repeated_s, now)))
+        elif not (batch.task.offload or trip.is_blind):
+            batch.task.fail(left, codes.ABSENT)
+
+    def _detour(self, batch: Batch, left: list[int], trip: Trip) -> None:
+        unrouted = Batch(batch.task, _UNROUTED, batch.step, left, trip=trip)
+        unrouted.map_version, batch.task.batches[unrouted] = batch.map_version, None
+        self._detours.append(unrouted)
+
+    def _begin_again(self, unrouted: Batch) -> None:
         maps = self.backend.maps
-        if not maps or task.map_ids in (b"", NO_MAP, maps.id):
-            return task.stretches
-        size = len(NO_MAP)
-        ids = task.map_ids * len(task.stretches) if len(task.map_ids) == size else task.map_ids
-        reachable = []
-        for n, (place, start, stop) in enumerate(task.stretches):
-            map_id = ids[size * n : size * (n + 1)]
-            if maps.unmoved(map_id, [place])[0]:
-                reachable.append((place, start, stop))
-            elif not task.offload:  # without that map, this rank cannot say that the block is gone
-                unknown = maps.lacks(map_id)
-                task.fail(range(start, stop), codes.NODE_UNHEALTHY if unknown else codes.ABSENT)
-        return reachable
+        assert maps and unrouted.trip
+        if unrouted.map_version > maps.version and maps.awaits(unrouted.map_version):
+            return self._detours.append(unrouted)
+        groups = nodes_at(self.backend, unrouted.task, unrouted.positions, 0)
+        self._go_to(unrouted, groups, 0, Trip(maps.version, unrouted.trip.repeated_s))
+        self._end(unrouted)
 
-    def _note_tenures(self, task: Task, nodes: Iterable[str]) -> None:
-        """A placed key that names no map needs the node's lease, as a plain key does."""
-        if maps := self.backend.maps:
-            needs_lease = not task.placed or task.map_ids == NO_MAP
-            task.tenures = {n: maps.leased() if needs_lease else maps.tenure(n) for n in nodes}
-
-    def _add(self, task: Task, node: str, step: Step, positions: Sequence[int]) -> None:
-        for batch in self._batches(task, node, step, positions):
-            self._submit(batch)
+    def _go_to(self, batch: Batch, groups: dict[str, list[int]], hop: int, trip: Trip) -> None:
+        """Take up the batch's work at other nodes."""
+        task = batch.task
+        if not task.offload:
+            return self._ask(task, batch.step, groups, hop, trip)
+        for node, positions in groups.items():
+            task.nodes[node] = sorted({*task.nodes.get(node, ()), *positions})
+        if not groups or self.verdicts.enter(task):
+            return self._ask(task, CLAIM, groups, hop, trip)
+        for positions in groups.values():
+            task.fail(positions, codes.OVERLOADED)
 
     def _submit(self, batch: Batch) -> None:
         batch.task.batches[batch] = None
@@ -436,7 +408,7 @@ class Transfers:
             if task.stopped:
                 task.fail(wanted, task.stopped)
             else:
-                self._add(task, node, PUT, wanted)
+                self._ask(task, PUT, {node: wanted}, batch.hop, batch.trip)
         if task.placed:
             won = not contested and codes.HIT not in block_codes
             self._claims_won = self._claims_won + 1 if won else 0
@@ -446,7 +418,7 @@ class Transfers:
         was_last = batch.final or (out_of_time and not self.backend.grants_turns)
         if contested and not (was_last or task.stopped):
             again = _with_code(positions, block_codes, codes.RIVAL_WRITE)
-            task.unclaimed.appendleft(Batch(task, node, CLAIM, again))
+            task.unclaimed.appendleft(Batch(task, node, CLAIM, again, batch.hop, batch.trip))
 
     def _pass_on_progress(self, task: Task) -> None:
         """This offload waits for a rival that has got further. Tell the nodes on which it has
@@ -465,6 +437,20 @@ class Transfers:
                 return self._submit(batch)
             task.fail(batch.positions, codes.NODE_UNHEALTHY)
             task.troubled = True
+            if batch.trip:
+                self._follow_routes(batch, batch.trip)
+
+
+def _note_hits(task: Task, positions: Sequence[int], found: bytes, stamps: "array[int]") -> None:
+    """Keep the stamps of the hits among an answer's codes, unless another write is wanted."""
+    wanted = array("Q", pick(task.wanted, positions)) if task.wanted and not task.offload else None
+    all_count = not task.offload or found.count(codes.HIT) == len(found)
+    if all_count and (wanted is None or wanted == stamps):
+        return put_at(task.stamps, positions, stamps)
+    for n in compress(range(len(found)), map(codes.HIT.__eq__, found)):
+        task.stamps[positions[n]] = stamps[n]
+        if wanted and wanted[n] not in (0, stamps[n]):
+            task.codes[positions[n]] = codes.ABSENT
 
 
 def _with_code(positions: Sequence[int], block_codes: bytes, code: int) -> Sequence[int]:

@@ -1,8 +1,8 @@
 """Aborts an offload that every rank has reported `undecided`.
 
-Its verdict is lost, and without one its complete writes hide their blocks' earlier ones for good.
-But a write replaces those only once somebody may have heard `stored`. Each rank's table outlives
-its executors, and says what that rank has reported. So the ranks compare their tables.
+Its verdict is lost, and without one its complete writes take up room and hold up rivals. But they
+may be dropped only if nobody can have heard `stored`. Each rank's table outlives its executors, and
+says what that rank has reported. So the ranks compare their tables.
 """
 
 from collections.abc import Callable, Sequence

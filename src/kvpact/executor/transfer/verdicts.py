@@ -1,38 +1,34 @@
 """Sees to it that an offload's nodes get its verdict, whatever becomes of this executor.
 
-A complete write hides the block's earlier one until its node has the verdict. So every rank gives
-the verdict to the nodes itself, and owes it until they acknowledge it, with no time limit.
+A node serves a complete write only once it has the verdict. So every rank gives the verdict to the
+nodes itself, and owes it until they acknowledge it, with no time limit.
 
 An offload is entered in a table in shared memory before its first slice is sent, and its verdict
 before anybody hears of that from this rank. A successor finds there what it has yet to report to
 the scheduler, and to tell the nodes. After the last executor, a courier does the telling.
 
-Placed blocks may have been copied, so their withdrawal leads to a purge (see `wire/stamps.py`).
-That begins again whenever such a block has been dropped, a node has answered late, or the nodes
-have changed. So at the end of its last round no node has a copy, or can be given one.
+A withdrawal is owed in the same way, but to all nodes, since nothing notes where copies are.
 """
 
 from array import array
+from collections import deque
 from collections.abc import Callable
 from math import inf
 
 from msgspec import Struct, field, msgpack
-from msgspec.structs import replace
 
 from kvpact import codes
 from kvpact.backends.base import Task
 from kvpact.chains import owner
+from kvpact.executor.transfer.log_exchange import withdrawal_entry
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.identity import ID_BYTES
 from kvpact.ipc.table import Table
-from kvpact.timing import CLOSING_S, NODE_SILENCE_S
+from kvpact.timing import CLOSING_S, COURIER_S, EXPIRY_S
 from kvpact.wire.links import EventLoop
-from kvpact.wire.stamps import EVERY_BLOCK
-from kvpact.wire.store_messages import NEEDS_LEASE, Offload, Part
+from kvpact.wire.store_messages import Offload, Part
 
-_SOME_NODE = ""  # stands for nodes that are yet to be worked out
-MAX_PURGES = 256  # that are owed, as to a dead node. One of every block then stands for the rest
-_FULL_PURGE = b"purge".ljust(ID_BYTES)  # that one's tag
+MAX_UNDELIVERED = 1024  # verdicts of nodes that have left, and may return
 
 
 class _Entry(Struct, array_like=True, gc=False):
@@ -43,15 +39,17 @@ class _Entry(Struct, array_like=True, gc=False):
     handle: int  # of the call, until that has its result; 0 or less if there is nothing to report
     part: Part
     placed: bool
-    ids: bytes  # of its blocks, if the backend's verdicts name them
-    nodes: dict[str, bytes]  # with the packed positions on each, likewise
+    # These three are filled in only if the backend's verdicts name the blocks.
+    ids: bytes
+    stamps: bytes  # of a copy
+    nodes: dict[str, bytes]  # always has the nodes; with the packed positions on each
     verdict: bytes  # zeroes until it is known
 
     def task(self) -> Task:
         """Only what `NodeClient.settle` needs. A whole task would take far more memory."""
         none = array("Q")
         task = Task(0, self.part, self.ids, none, (), self.offload, bytearray(), none)
-        task.placed = self.placed
+        task.placed, task.wanted = self.placed, array("Q", self.stamps)
         task.nodes = {node: array("H", positions) for node, positions in self.nodes.items()}
         return task
 
@@ -60,18 +58,9 @@ class _Debt(Struct, gc=False):
     """A verdict that some nodes have yet to acknowledge."""
 
     since_s: float
+    task: Task | None = None  # once it has been sent
     nodes: set[str] = field(default_factory=set)
-
-
-class _Round(Struct, gc=False):
-    """Of a debt whose nodes were worked out when it was sent."""
-
-    task: Task
-    map_id: bytes
-    # The rest matters to a purge.
-    members: frozenset[str]
-    until_s: float = inf  # on the network's clock; a later answer is late
-    spoiled: bool = False
+    members: frozenset[str] = frozenset()  # of the store, then
 
 
 _encode = msgpack.Encoder().encode
@@ -92,9 +81,11 @@ class Verdicts:
         self.undecided: dict[bytes, float] = {}  # since when; see `undecided.py`
         self._debts: dict[bytes, _Debt] = {}  # the oldest first
         self._prepared: set[bytes] = set()  # withdrawals that may yet be called off
-        self._unsent: list[bytes] = []  # that this executor did not route, until it knows the nodes
+        self._unsent: list[bytes] = []  # whose nodes are yet to be worked out
         self._knows_nodes = False
-        self._provisional: dict[bytes, _Round] = {}  # those, while other nodes may need them
+        self._members = nodes.members
+        self._joined_s = dict.fromkeys(nodes.members, loop.now)
+        self._undelivered = deque[tuple[float, Task, bytes]](maxlen=MAX_UNDELIVERED)
         self.abstainer = (0, 1)  # this rank, and how many there are
         self._abstentions: dict[bytes, Task] = {}  # of those in `undecided` that have been sent
         # The tags of a predecessor's offloads that have no verdict, by operation.
@@ -107,7 +98,7 @@ class Verdicts:
 
     @property
     def idle(self) -> bool:
-        return not (self._unsent or self._provisional or self._has_to_abstain)
+        return not (self._unsent or self._has_to_abstain)
 
     @property
     def owed(self) -> bool:
@@ -129,15 +120,11 @@ class Verdicts:
 
     def tick(self) -> None:
         self._knows_nodes = self._knows_nodes or any(n.linked for n in self._nodes.in_use.values())
-        for tag in list(filter(self._needs_purge, self._unsent)) if self._knows_nodes else ():
-            self._purge(tag)
-        for tag in list(filter(self._is_outdated, self._provisional)):
-            self._nodes.take_back(self._provisional.pop(tag).task)
-            self._unsent.append(tag)
+        self._note_members()
         if self._unsent and self._knows_nodes:
             unsent, self._unsent = self._unsent, []
             for tag in unsent:
-                self._begin_round(tag)
+                self._send(tag)
         # Some peers may have ended, and told only the nodes that they have no verdict.
         for tag in self.undecided if self._has_to_abstain and self._knows_nodes else ():
             if tag not in self._abstentions:
@@ -148,11 +135,13 @@ class Verdicts:
     # This executor's offloads.
 
     def enter(self, task: Task) -> bool:
-        """Once the task has its nodes. False if there is no room, and nothing may be sent."""
+        """Before it is sent to a further node. False if there is no room, and it may not be."""
         assert task.offload
-        by_id = self._nodes.backend.settles_by_id
-        nodes = {n: array("H", at).tobytes() if by_id else b"" for n, at in task.nodes.items()}
-        what = task.part, task.placed, task.packed_ids if by_id else b"", nodes
+        ids, stamps, nodes = b"", b"", dict.fromkeys(task.nodes, b"")
+        if self._nodes.backend.settles_by_id:
+            ids, stamps = task.packed_ids, array("Q", task.wanted).tobytes()
+            nodes = {node: array("H", at).tobytes() for node, at in task.nodes.items()}
+        what = task.part, task.placed, ids, stamps, nodes
         entry = _Entry(task.offload, task.operation, task.handle, *what, bytes(len(task.codes)))
         if has_room := self._put(entry):
             self._entries[task.offload.tag] = entry
@@ -166,12 +155,9 @@ class Verdicts:
         if verdict[0] == codes.UNDECIDED:
             return self._leave_undecided(tag)
         self._save(entry, verdict)
-        nodes = list(entry.nodes)
-        if task.sent_by_twin:
-            # The sender had the leader's view before the roll call ended, and left these out.
-            nodes = [node for node in nodes if not self._nodes.is_sick(node, task.taken_s)]
         self._debts[tag] = _Debt(self._loop.now)
-        self._send(tag, entry.task(), nodes)
+        # A twin's sender had the leader's view before the roll call ended, and left sick nodes out.
+        self._send(tag, unless_sick_s=task.taken_s if task.sent_by_twin else -inf)
 
     def awaits(self, task: Task) -> bool:
         """Whether a node that is up has yet to acknowledge the task's verdict."""
@@ -187,16 +173,17 @@ class Verdicts:
     def acknowledged(self, node: str, task: Task) -> None:
         assert task.offload
         debt = self._debts.get(tag := task.offload.tag)
-        if (sent := self._provisional.get(tag)) and self._is_purge(tag):
-            sent.spoiled |= self._nodes.clock() > sent.until_s
-        if debt is None or self._is_outdated(tag):
+        if debt is None or debt.task is not task:
             return
-        if self._needs_purge(tag):
-            self._purge(tag)
+        members = self._nodes.members
+        is_for_all = self._entries[tag].verdict[0] == codes.WITHDRAWN
+        if node not in members or (is_for_all and not members <= debt.members):
+            self._nodes.take_back(task)
+            debt.task = None
+            return self._unsent.append(tag)
         debt.nodes.discard(node)
         if not debt.nodes:
             del self._debts[tag]
-            self._provisional.pop(tag, None)
             if (handle := self._entries[tag].handle) > 0:
                 self._on_told(handle)
             else:
@@ -215,17 +202,20 @@ class Verdicts:
 
     # Withdrawals. Each is named by the tag of the write that it drops, and is owed as a verdict is.
 
-    def prepare_withdrawal(self, write: bytes, ids: bytes, placed: bool) -> None:
+    def prepare_withdrawal(self, write: bytes, count: int) -> None:
         """A successor or a courier carries it out, unless `spare` is called first."""
         if (tag := _withdrawal_of(write)) in self._entries:
             return
-        self._enter_debt(tag, codes.WITHDRAWN, ids, placed)
+        offload, verdict = Offload(tag, bytes(ID_BYTES), count, 1, 1), codes.whole(codes.WITHDRAWN)
+        entry = _Entry(offload, (0, 0, 0), 0, Part(0, 0, 1), False, b"", b"", {}, verdict)
+        self._put(entry)
+        self._entries[tag], self._debts[tag] = entry, _Debt(self._loop.now)
         self._prepared.add(tag)
 
     def withdraw(self, write: bytes) -> None:
         if (tag := _withdrawal_of(write)) in self._prepared:
             self._prepared.remove(tag)
-            self._unsent.append(tag)
+            self._owe_later(tag)
             self.tick()
 
     def spare(self, write: bytes) -> None:
@@ -233,32 +223,6 @@ class Verdicts:
             self._prepared.remove(tag)
             del self._debts[tag]
             self._remove(tag)
-
-    def _needs_purge(self, tag: bytes) -> bool:
-        entry = self._entries[tag]
-        return entry.placed and entry.verdict[0] == codes.WITHDRAWN
-
-    def _is_purge(self, tag: bytes) -> bool:
-        return self._entries[tag].verdict[0] == codes.PURGED
-
-    def _purge(self, withdrawal: bytes) -> None:
-        tag, ids = withdrawal[:-1] + bytes([withdrawal[-1] ^ 2]), self._entries[withdrawal].ids
-        if tag not in self._entries and sum(map(self._is_purge, self._debts)) >= MAX_PURGES:
-            tag, ids = _FULL_PURGE, EVERY_BLOCK
-        if tag not in self._entries:
-            self._enter_debt(tag, codes.PURGED, ids, placed=True)
-            self._unsent.append(tag)
-        elif sent := self._provisional.get(tag):
-            sent.spoiled = True
-        self._debts[tag] = replace(self._debts.pop(tag), since_s=self._loop.now)
-
-    def _enter_debt(self, tag: bytes, code: int, ids: bytes, placed: bool) -> None:
-        count = len(ids) // ID_BYTES
-        offload, verdict = Offload(tag, bytes(ID_BYTES), count, 1, 1), codes.whole(code) * count
-        nodes = {_SOME_NODE: array("H", range(count)).tobytes()}
-        entry = _Entry(offload, (0, 0, 0), 0, Part(0, 0, 1), placed, ids, nodes, verdict)
-        self._put(entry)
-        self._entries[tag], self._debts[tag] = entry, _Debt(self._loop.now)
 
     # A predecessor's offloads.
 
@@ -297,6 +261,9 @@ class Verdicts:
         self.undecided[tag] = self._loop.now
 
     def _owe_later(self, tag: bytes) -> None:
+        if (entry := self._entries[tag]).verdict[0] == codes.WITHDRAWN:
+            self._nodes.revocations.learn([withdrawal_entry(entry.offload)])
+        self._debts.pop(tag, None)
         self._debts[tag] = _Debt(self._loop.now)
         self._unsent.append(tag)
 
@@ -315,47 +282,45 @@ class Verdicts:
         self._table.put(entry.offload.tag, value)
         return True
 
-    def _begin_round(self, tag: bytes) -> None:
-        entry, maps, members = self._entries[tag], self._nodes.backend.maps, self._nodes.members
-        self._debts[tag].nodes = {_SOME_NODE} if maps and maps.is_behind else set()
-        sent = _Round(task := self._routed(entry), maps.id if maps else b"", members)
-        if is_purge := self._is_purge(tag):
-            task.nodes = dict.fromkeys(sorted(members), ())
-            task.map_version = maps.version if maps else 0
-            sent.until_s = self._nodes.clock() + NODE_SILENCE_S
-        self._send(tag, task, list(task.nodes))
-        if (maps or is_purge) and tag in self._debts:
-            self._provisional[tag] = sent
-
-    def _is_outdated(self, tag: bytes) -> bool:
-        """Whether it must be sent again, as after a new map, whose other nodes may need it."""
-        if (sent := self._provisional.get(tag)) is None:
-            return False
-        if self._is_purge(tag) and (sent.spoiled or sent.members != self._nodes.members):
-            return True
-        maps = self._nodes.backend.maps
-        return maps is not None and sent.map_id != maps.id
+    def _note_members(self) -> None:
+        """A node that has left may return under any address. A verdict harms no other node."""
+        if (members := self._nodes.members) is self._members:
+            return
+        now, self._members = self._loop.now, members
+        for node in sorted(members - self._joined_s.keys()):
+            for since_s, task, verdict in self._undelivered:
+                if now - since_s < COURIER_S:
+                    self._nodes.settle(node, task, verdict)
+        self._joined_s = {node: self._joined_s.get(node, now) for node in sorted(members)}
 
     def _routed(self, entry: _Entry) -> Task:
-        """Where it names its blocks, those of a node that is no member go to their owners."""
-        task, backend = entry.task(), self._nodes.backend
+        """Its nodes are those that are to be told now. Others stand in for any that has left."""
+        task, backend, members = entry.task(), self._nodes.backend, self._nodes.members
         task.abstainer = self.abstainer
-        gone = [node for node in task.nodes if node not in self._nodes.members]
-        if entry.ids and gone and backend.owners:
+        if entry.verdict[0] == codes.WITHDRAWN:
+            task.nodes = dict.fromkeys(sorted(members), ())
+        if not (gone := [node for node in task.nodes if node not in members]):
+            return task
+        homeless = [position for node in gone for position in task.nodes.pop(node)]
+        if entry.ids and backend.owners:
             task.hashes = array("Q", entry.ids)[::2]
             places = array("I", entry.ids)[::4] if task.placed else backend.places(task)
-            homeless = [position for node in gone for position in task.nodes.pop(node)]
             nodes = {node: list(positions) for node, positions in task.nodes.items()}
             for position in homeless:
                 nodes.setdefault(owner(backend.owners, places[position]), []).append(position)
             task.nodes = {node: sorted(positions) for node, positions in nodes.items()}
-            if maps := backend.maps:
-                task.tenures = {n: maps.tenure(n) if task.placed else NEEDS_LEASE for n in nodes}
+        elif backend.maps and codes.STORED in entry.verdict:
+            self._note_members()
+            lately_s = self._loop.now - EXPIRY_S
+            task.nodes |= {node: () for node, at_s in self._joined_s.items() if at_s > lately_s}
+            self._undelivered.append((self._loop.now, entry.task(), entry.verdict))
         return task
 
-    def _send(self, tag: bytes, task: Task, nodes: list[str]) -> None:
+    def _send(self, tag: bytes, unless_sick_s: float = -inf) -> None:
         entry, debt = self._entries[tag], self._debts[tag]
-        debt.nodes.update(node for node in nodes if node in self._nodes.members)
+        task = self._routed(entry)
+        nodes = [node for node in task.nodes if not self._nodes.is_sick(node, unless_sick_s)]
+        debt.task, debt.nodes, debt.members = task, set(nodes), self._nodes.members
         for node in nodes:
             self._nodes.settle(node, task, entry.verdict)
         if not debt.nodes:

@@ -1,0 +1,169 @@
+"""The store as a walk sees it. Each question goes along its place's route; see `routes.py`."""
+
+from array import array
+from collections.abc import Callable, Iterable, Sequence
+
+from msgspec import Struct, field
+
+from kvpact.backends.base import WALK, Batch, Task
+from kvpact.chains import Groups, owner
+from kvpact.executor.matching.past_homes import PastHomes
+from kvpact.executor.transfer.nodes import Nodes
+from kvpact.executor.transfer.routes import is_admitted, merge, route
+from kvpact.identity import ID_BYTES
+from kvpact.wire.store_messages import Identify, Part, Reach
+
+MAX_AWAY = 8  # nodes that a match names to its scheduler
+
+_NO_PART = Part(0, 0, 1)
+Answered = Callable[[Reach | None], None]
+
+
+class _Question(Struct, eq=False, gc=False):
+    place: int
+    task: Task
+    answered: Answered
+    route: Sequence[str] = ()
+    map_version: int = 0  # that the route comes from
+    reaches: list[Reach | None] = field(default_factory=list)  # the latest of each node so far
+    batches: list[Batch] = field(default_factory=list)
+    met_earlier_map: bool = False  # such a node may have moved a block backwards along the route
+    repeated: bool = False
+
+
+class Walks:
+    """What the nodes are asked for all of a rank's walks."""
+
+    def __init__(self, nodes: Nodes) -> None:
+        self.identity: Identify | None = None
+        self._nodes, self._backend = nodes, nodes.backend
+        self._questions: dict[Answered, _Question] = {}
+        self._by_batch: dict[Batch, _Question] = {}
+        self._awaiting_map: dict[_Question, int] = {}  # with the version
+        self._past_homes: PastHomes | None = None
+
+    @property
+    def idle(self) -> bool:
+        return not self._awaiting_map
+
+    @property
+    def batches(self) -> Iterable[Batch]:
+        return self._by_batch
+
+    @property
+    def owners(self) -> Sequence[str]:
+        return self._backend.owners
+
+    @property
+    def groups(self) -> Groups:
+        return self._backend.groups
+
+    @property
+    def past_homes(self) -> PastHomes | None:
+        maps, known = self._backend.maps, self._past_homes
+        if maps and not (known and known.owners is self.owners):
+            self._past_homes = PastHomes(self.owners, maps.since, self.groups)
+        return self._past_homes
+
+    @property
+    def node_count(self) -> int:
+        return len(self._nodes.members)
+
+    @property
+    def away(self) -> tuple[int, ...]:
+        """The value of `Tail.away`.
+
+        A scheduler can work out a run's second home only if it knows which entries of the table
+        belong to one node. So this is empty unless each node has a single entry, as in a fixed
+        list.
+        """
+        owners, troubled = self.owners, self._nodes.shares
+        if not troubled or not len(owners) == self.node_count == self.groups.entries:
+            return ()
+        away = [entry for entry, node in enumerate(owners) if node in troubled]
+        return tuple(away) if len(away) <= MAX_AWAY else ()
+
+    @property
+    def stops_at_gaps(self) -> bool:
+        return not self._backend.grants_turns
+
+    def usable(self, place: int) -> bool:
+        """Whether an offload to the place would be sent now."""
+        owners, shares = self.owners, self._nodes.shares
+        if not (owners and shares):
+            return bool(owners)
+        return is_admitted([owner(owners, place)], place, True, shares)
+
+    def walk(self, place: int, ids: bytes, successors: bytes, answered: Answered) -> None:
+        """Ask which of the blocks are stored at the place. None means that nobody can say."""
+        task = Task(0, _NO_PART, ids, array("Q"), (), None, bytearray(), array("Q"), placed=True)
+        task.successors, task.identity = successors, self.identity
+        question = self._questions[answered] = _Question(place, task, answered)
+        self._begin(question)
+
+    def withdraw(self, answered: Answered) -> None:
+        """A question that has been sent goes on counting towards its node's limit."""
+        if question := self._questions.pop(answered, None):
+            self._awaiting_map.pop(question, None)
+            self._drop_batches(question)
+
+    def tick(self) -> None:
+        maps = self._backend.maps
+        for question, version in list(self._awaiting_map.items()):
+            if maps and question in self._awaiting_map and not maps.awaits(version):
+                del self._awaiting_map[question]
+                self._go_on(question)
+
+    def reached(self, batch: Batch, reach: Reach | None) -> None:
+        if (question := self._by_batch.get(batch)) is None:
+            return
+        if not (reach and reach.pending):  # or else more follows
+            del self._by_batch[batch]
+        is_news = batch.hop == len(question.reaches)
+        question.reaches[batch.hop : batch.hop + 1] = [reach]
+        maps = self._backend.maps
+        if is_news and reach and maps and reach.map_version != maps.version:
+            if reach.map_version < maps.version:
+                question.met_earlier_map = len(question.route) > 1
+            elif maps.awaits(reach.map_version, batch.node):
+                self._awaiting_map[question] = reach.map_version
+        is_due = is_news or len(question.reaches) == len(question.route)
+        if is_due and question not in self._awaiting_map:
+            self._go_on(question)
+
+    def _begin(self, question: _Question) -> None:
+        backend, place = self._backend, question.place
+        if question.reaches:
+            self._drop_batches(question)
+            question.reaches.clear()
+        nodes = route(backend, place) if backend.owners else ()
+        question.route = (
+            nodes if nodes and is_admitted(nodes, place, False, self._nodes.shares) else ()
+        )
+        question.map_version = backend.maps.version if backend.maps else 0
+        self._go_on(question)
+
+    def _go_on(self, question: _Question) -> None:
+        """Ask the route's next node. After the last, give the answer."""
+        maps, reaches, task = self._backend.maps, question.reaches, question.task
+        if maps and maps.version != question.map_version:
+            return self._begin(question)
+        while (hop := len(reaches)) < len(question.route):
+            if self._nodes.is_up(node := question.route[hop]):
+                batch = Batch(task, node, WALK, range(len(task.packed_ids) // ID_BYTES), hop)
+                self._by_batch[batch] = question
+                question.batches.append(batch)
+                return self._nodes.submit(batch)
+            reaches.append(None)
+        if question.met_earlier_map and not question.repeated:
+            question.repeated = True
+            return self._begin(question)
+        reach = reaches[0] if len(reaches) == 1 else merge(reaches)
+        if not (reach and reach.pending):
+            del self._questions[question.answered]
+        question.answered(reach)
+
+    def _drop_batches(self, question: _Question) -> None:
+        while question.batches:
+            if self._by_batch.pop(batch := question.batches.pop(), None):
+                self._nodes.unqueue(batch)
