@@ -14,7 +14,8 @@ from kvpact.backends.base import CLAIM, GET, OFFER, PUT, Slots, Task
 from kvpact.executor.transfer import transfers
 from kvpact.health.tracker import Healed, Tracker
 from kvpact.ipc.table import Table
-from kvpact.wire.store_messages import Offload, Part
+from kvpact.revocations import Log
+from kvpact.wire.store_messages import LogPage, Offload, Part
 
 STEP_S = 0.005
 STEPS_A_TICK = 5
@@ -70,7 +71,7 @@ class Backend:
 
 
 class Client:
-    has_unsent = False
+    has_unsent, log_sum = False, Log().sum
     looking_up, answer_is_due, oldest_turn_s, busy_s = False, False, inf, -inf
 
     def __init__(self, node, backend, context):
@@ -100,6 +101,9 @@ class Client:
 
     def settle(self, task, verdict, done):
         self._queue(0, None, lambda: (self._backend.settled.append(task.offload), done()))
+
+    def read_log(self, known_sum, skip, done):
+        self._queue(0, None, lambda: done(LogPage(0, self.log_sum, 0, b"")))
 
     def hold(self, tasks, done):
         self._queue(0, None, lambda: done([self._model.holds] * len(tasks)))

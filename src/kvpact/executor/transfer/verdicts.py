@@ -28,6 +28,7 @@ from kvpact.timing import CLOSING_S, COURIER_S, EXPIRY_S
 from kvpact.wire.links import EventLoop
 from kvpact.wire.store_messages import Offload, Part
 
+_SOME_NODE = ""  # stands for those of a map that only a predecessor has seen
 MAX_UNDELIVERED = 1024  # verdicts of nodes that have left, and may return
 
 
@@ -39,6 +40,7 @@ class _Entry(Struct, array_like=True, gc=False):
     handle: int  # of the call, until that has its result; 0 or less if there is nothing to report
     part: Part
     placed: bool
+    map_version: int  # that its nodes come from
     # These three are filled in only if the backend's verdicts name the blocks.
     ids: bytes
     stamps: bytes  # of a copy
@@ -82,6 +84,7 @@ class Verdicts:
         self._debts: dict[bytes, _Debt] = {}  # the oldest first
         self._prepared: set[bytes] = set()  # withdrawals that may yet be called off
         self._unsent: list[bytes] = []  # whose nodes are yet to be worked out
+        self._awaiting_map: set[bytes] = set()
         self._knows_nodes = False
         self._members = nodes.members
         self._joined_s = dict.fromkeys(nodes.members, loop.now)
@@ -98,7 +101,7 @@ class Verdicts:
 
     @property
     def idle(self) -> bool:
-        return not (self._unsent or self._has_to_abstain)
+        return not (self._unsent or self._awaiting_map or self._has_to_abstain)
 
     @property
     def owed(self) -> bool:
@@ -118,9 +121,17 @@ class Verdicts:
     def _has_to_abstain(self) -> bool:
         return len(self._abstentions) < len(self.undecided)
 
+    @property
+    def _map_version(self) -> int:
+        maps = self._nodes.backend.maps
+        return maps.version if maps else 0
+
     def tick(self) -> None:
         self._knows_nodes = self._knows_nodes or any(n.linked for n in self._nodes.in_use.values())
         self._note_members()
+        for tag in sorted(self._awaiting_map):
+            if self._entries[tag].map_version <= self._map_version:
+                self._send_again(tag)
         if self._unsent and self._knows_nodes:
             unsent, self._unsent = self._unsent, []
             for tag in unsent:
@@ -141,7 +152,7 @@ class Verdicts:
         if self._nodes.backend.settles_by_id:
             ids, stamps = task.packed_ids, array("Q", task.wanted).tobytes()
             nodes = {node: array("H", at).tobytes() for node, at in task.nodes.items()}
-        what = task.part, task.placed, ids, stamps, nodes
+        what = task.part, task.placed, self._map_version, ids, stamps, nodes
         entry = _Entry(task.offload, task.operation, task.handle, *what, bytes(len(task.codes)))
         if has_room := self._put(entry):
             self._entries[task.offload.tag] = entry
@@ -178,9 +189,7 @@ class Verdicts:
         members = self._nodes.members
         is_for_all = self._entries[tag].verdict[0] == codes.WITHDRAWN
         if node not in members or (is_for_all and not members <= debt.members):
-            self._nodes.take_back(task)
-            debt.task = None
-            return self._unsent.append(tag)
+            return self._send_again(tag)
         debt.nodes.discard(node)
         if not debt.nodes:
             del self._debts[tag]
@@ -207,7 +216,9 @@ class Verdicts:
         if (tag := _withdrawal_of(write)) in self._entries:
             return
         offload, verdict = Offload(tag, bytes(ID_BYTES), count, 1, 1), codes.whole(codes.WITHDRAWN)
-        entry = _Entry(offload, (0, 0, 0), 0, Part(0, 0, 1), False, b"", b"", {}, verdict)
+        entry = _Entry(
+            offload, (0, 0, 0), 0, Part(0, 0, 1), False, self._map_version, b"", b"", {}, verdict
+        )
         self._put(entry)
         self._entries[tag], self._debts[tag] = entry, _Debt(self._loop.now)
         self._prepared.add(tag)
@@ -321,12 +332,24 @@ class Verdicts:
         task = self._routed(entry)
         nodes = [node for node in task.nodes if not self._nodes.is_sick(node, unless_sick_s)]
         debt.task, debt.nodes, debt.members = task, set(nodes), self._nodes.members
+        if entry.map_version > self._map_version:
+            debt.nodes.add(_SOME_NODE)
+            self._awaiting_map.add(tag)
         for node in nodes:
             self._nodes.settle(node, task, entry.verdict)
         if not debt.nodes:
             del self._debts[tag]
             if entry.handle <= 0:
                 self._remove(tag)
+
+    def _send_again(self, tag: bytes) -> None:
+        """The store has other nodes than those that it was sent to."""
+        debt = self._debts[tag]
+        assert debt.task
+        self._nodes.take_back(debt.task)
+        self._awaiting_map.discard(tag)
+        debt.task = None
+        self._unsent.append(tag)
 
     def _note_reported(self, entry: _Entry) -> None:
         entry.handle = 0

@@ -1,0 +1,113 @@
+"""A rank gathers its store's revocations, keeps a copy, and refills any node that lacks some."""
+
+import threading
+from random import Random
+
+import pytest
+from cluster import eventually
+from transfer.moving_store import Backend, Rank, Store, block_id
+
+from kvpact.backends.base import GET
+from kvpact.executor.transfer.log_file import LogFile
+from kvpact.revocations import PAGE_ENTRIES, Log, retirement
+from kvpact.timing import LOG_POLL_S
+
+BLOCKS = [block_id(place, 1) for place in range(4)]
+
+
+def entries(numbers):
+    return [retirement(number.to_bytes(16)) for number in numbers]
+
+
+@pytest.fixture(autouse=True)
+def own_cache(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_all_logs_end_as_their_union(seed):
+    store = Store("abcd", seed)
+    known = entries(range(store.rng.choice((3, 2 * PAGE_ENTRIES + 1))))
+    for name in "abcd":
+        store.nodes[name].log.merge(store.rng.sample(known, store.rng.randint(0, len(known))))
+    union = {entry for node in store.nodes.values() for entry in node.log.entries}
+    Rank(store)
+    store.run(1)
+    assert all(set(node.log.entries) == union for node in store.nodes.values())
+
+
+def test_a_node_that_has_lost_its_log_gets_it_back_before_the_first_request():
+    store = Store("abab")
+    rank = Rank(store)
+    store.run(0.2)
+    rank.transfers.nodes.revoked("a", entries(range(3)))
+    store.run(0.2)
+    store.nodes["b"].log = Log()
+    rank.transfers.nodes.failed("b", "connection reset", final=False)
+    while not store.nodes["b"].requests:
+        rank.finish(rank.start(GET, BLOCKS))
+        store.run(0.1)
+    assert store.nodes["b"].requests[0] == (GET, 3)
+
+
+def test_a_store_that_announces_nothing_is_asked_and_refilled(monkeypatch):
+    monkeypatch.setattr(Backend, "grants_turns", False)
+    store = Store("aaaa")
+    Rank(store)
+    for number in range(3):
+        store.nodes["a"].log.merge(entries([number]))
+        store.run(LOG_POLL_S + 0.5)
+    store.nodes["a"].log = Log()  # while its link stays open
+    store.run(LOG_POLL_S + 0.5)
+    assert store.nodes["a"].log.entries == entries(range(3))
+
+
+def test_the_machines_copy_refills_a_store_that_has_lost_every_log():
+    store, name = Store("abab"), "a:1,b:1"
+    store.nodes["a"].log.merge(entries([1]))
+    Rank(store, log_copy=LogFile(name))
+    store.run(0.5)
+    eventually(LogFile(name).load)
+    emptied = Store("abab")
+    rank = Rank(emptied, log_copy=LogFile("b:1, a:1"))
+    rank.finish(rank.start(GET, BLOCKS))
+    assert [node.requests for node in emptied.nodes.values()] == [[(GET, 1)]] * 2
+
+
+def test_no_two_stores_share_a_copy():
+    stores = ["a:1", "a:1,b:1", "etcd://a:1/x", "etcd://b:1/x", "valkey://a:1", "valkey://b:1"]
+    for number, store in enumerate(stores):
+        LogFile(store).add(entries([number]))
+    assert [LogFile(store).load() for store in stores] == [entries([n]) for n in range(6)]
+    assert LogFile("valkey://:password@a:1").load() == entries([4])
+
+
+def test_ranks_that_add_at_once_lose_no_entry():
+    def add(first):
+        for number in range(first, first + 20):
+            LogFile("a:1").add(entries([number]))
+
+    threads = [threading.Thread(target=add, args=(20 * n,)) for n in range(4)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    assert sorted(LogFile("a:1").load()) == entries(range(80))
+
+
+def test_a_damaged_copy_is_replaced(caplog):
+    file, rng = LogFile("a:1"), Random(0)
+    file.add(entries([1]))
+    whole = file.path.read_bytes()
+    for damaged in (b"", whole[:-3], b'["AAAA"]', b"[" * 10**5, rng.randbytes(100)):
+        file.path.write_bytes(damaged)
+        assert file.load() == []
+        file.add(entries([2]))
+        assert file.load() == entries([2])
+    assert "cannot read this machine's copy" in caplog.text
+
+
+def test_a_cache_folder_that_cannot_be_written_costs_only_a_warning(tmp_path, caplog):
+    (tmp_path / "kvpact").write_text("no folder")
+    LogFile("a:1").add(entries([1]))
+    assert "cannot keep a copy" in caplog.text

@@ -1,0 +1,180 @@
+"""While ranges move, no block is hidden and no offload fails, whichever maps the ranks have."""
+
+from array import array
+
+import pytest
+from transfer.moving_store import RANGES, Map, Rank, Store, block_id
+
+from kvpact import codes
+from kvpact.backends.base import CLAIM, GET, LOOKUP
+from kvpact.executor.matching.answers import PartialReach
+from kvpact.timing import STILL_S
+from kvpact.wire.store_messages import HELD
+
+STORED = {block_id(place, name): 100 * name + place for place in range(8) for name in range(1, 4)}
+BLOCKS, STAMPS = list(STORED), list(STORED.values())
+NEVER_STORED = [block_id(place, 99) for place in range(8)]
+
+
+def filled(seed=0):
+    store = Store("abab", seed)
+    for block, stamp in STORED.items():
+        store.put(block, stamp)
+    return store
+
+
+def stir(store):
+    """Somebody learns a later map, or a block moves, or a request is answered."""
+    rng, latest = store.rng, len(store.maps) - 1
+    name, draw = rng.choice(store.maps[-1].nodes), rng.random()
+    if draw < 0.1:
+        store.nodes[name].version = rng.randint(store.nodes[name].version, latest)
+    elif draw < 0.12:
+        rng.choice(store.ranks).backend.learn(rng.randint(1, latest))
+    elif draw < 0.6:
+        store.push_one(name)
+    else:
+        store.step()
+
+
+def move_some(store):
+    """Each range may move on several times, but never back."""
+    for taker in "cde"[: store.rng.randint(1, 3)]:
+        for index in store.rng.sample(range(RANGES), 2):
+            store.move(index, taker)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_every_read_finds_every_block_at_any_step_of_a_handover(seed):
+    store = filled(seed)
+    rank = Rank(store)
+    move_some(store)
+    for _ in range(12):
+        step, placed = store.rng.choice((GET, LOOKUP)), store.rng.random() < 0.5
+        wanted = store.rng.choice(((), STAMPS + [1] * 8))
+        task = rank.start(step, BLOCKS + NEVER_STORED, wanted, placed=placed)
+        place = store.rng.randrange(8)
+        answers = rank.walk([block_id(place, name) for name in (1, 99, 2, 3)])
+        while task not in rank.done or not answers:
+            stir(store)
+        assert task.codes == bytes([codes.HIT] * len(BLOCKS) + [codes.ABSENT] * 8)
+        assert list(task.stamps[: len(BLOCKS)]) == STAMPS
+        [reach] = answers
+        assert reach.held == b"\1\0\1\1" and not isinstance(reach, PartialReach)
+        assert list(array("Q", reach.stamps)) == [100 * name + place for name in (1, 2, 3)]
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_all_ranks_write_a_block_to_one_node_and_tell_it_the_verdict(seed):
+    store = filled(seed)
+    ranks = [Rank(store) for _ in range(3)]
+    move_some(store)
+    for name in store.maps[-1].nodes:  # a giver lets go only once the taker has the map
+        if name not in "ab":
+            store.nodes[name].version = len(store.maps) - 1
+    for number in range(6):
+        tag, new = bytes([number]) * 16, [block_id(place, 10 + number) for place in range(8)]
+        tasks = [rank.start(CLAIM, BLOCKS + new, tag=tag) for rank in ranks]
+        while any(task not in rank.done for task, rank in zip(tasks, ranks, strict=True)):
+            stir(store)
+        for task, rank in zip(tasks, ranks, strict=True):
+            assert task.codes == bytes([codes.HIT] * len(BLOCKS) + [codes.STORED] * 8)
+            assert task.stamps == tasks[0].stamps and list(task.stamps[: len(BLOCKS)]) == STAMPS
+            rank.transfers.settle(task, bytes(task.codes))
+        while any(rank.verdicts.owed for rank in ranks):
+            store.step()
+        writers = [node for node in store.nodes.values() if node.staged[tag]]
+        assert sorted(block for node in writers for block in node.staged[tag]) == sorted(new)
+        assert all(node.verdicts.count(tag) == len(ranks) for node in writers)
+
+
+def test_an_offload_waits_for_an_owner_that_lacks_the_map_but_not_for_ever():
+    store = Store("aaaa")
+    store.move(0, "b")
+    store.nodes["a"].version = 2
+    rank = Rank(store)
+    task = rank.start(CLAIM, [block_id(0, 1)])
+    store.run(0.3)
+    store.tell_all()
+    assert rank.finish(task).codes == bytes([codes.STORED])
+    store.nodes["b"].version, began_s = 1, store.loop.now
+    task = rank.finish(rank.start(CLAIM, [block_id(0, 2)], tag=b"u" * 16))
+    assert task.codes == bytes([codes.NODE_UNHEALTHY]) and store.loop.now - began_s < STILL_S
+
+
+@pytest.mark.parametrize("kind", ["reload", "walk"])
+def test_a_block_that_a_late_node_moves_backwards_along_its_route_is_found(kind):
+    store, block = Store("aaaa"), block_id(0, 1)
+    store.put(block, 7)
+    store.move(0, "b")
+    store.move(0, "a")
+    store.nodes["a"].version = store.nodes["b"].version = 2
+    rank = Rank(store)
+    read = rank.start(GET, [block]) if kind == "reload" else rank.walk([block])
+    while not store.nodes["b"].requests:
+        store.step()
+    store.push_one("a")
+    assert block in store.nodes["b"].blocks
+    store.run(0.5)
+    assert read.codes == bytes([codes.HIT]) if kind == "reload" else read[0].held == HELD
+
+
+def test_a_silent_holder_costs_only_its_own_blocks_and_they_are_not_called_absent():
+    store, moved, stuck = Store("aaaa"), block_id(0, 1), block_id(0, 2)
+    store.put(stuck, 2)
+    store.move(0, "b")
+    store.put(moved, 1)
+    rank = Rank(store)
+    store.tell_all()
+    store.nodes["a"].is_silent = True
+    answers = rank.walk([moved, stuck])
+    task = rank.finish(rank.start(GET, [moved, stuck]))
+    assert task.codes == bytes([codes.HIT, codes.NODE_UNHEALTHY])
+    store.run(0.2)
+    assert answers[0].held == b"\1\0" and isinstance(answers[0], PartialReach)
+    assert rank.finish(rank.start(CLAIM, [block_id(0, 3)])).codes == bytes([codes.STORED])
+
+
+def test_work_for_a_giver_that_leaves_the_map_goes_to_the_taker():
+    store, block = Store("aaaa"), block_id(0, 1)
+    rank = Rank(store)
+    store.run(0.1)
+    store.nodes["a"].is_silent = True
+    read, write, answers = rank.start(GET, [block]), rank.start(CLAIM, [block]), rank.walk([block])
+    store.maps.append(Map(tuple("bbbb")))
+    store.put(block, 7)
+    store.tell_all()
+    store.run(0.3)
+    assert read.codes == write.codes == bytes([codes.HIT]) and answers[0].held == HELD
+
+
+def test_a_task_that_is_stopped_while_it_waits_for_a_map_ends_at_once():
+    store = Store("aaaa")
+    rank = Rank(store)
+    store.move(0, "b")
+    store.nodes["a"].version = 2
+    task = rank.start(GET, [block_id(0, 1)])
+    while not store.nodes["a"].requests:
+        store.step()
+    rank.transfers.stop(task, codes.DEADLINE)
+    assert rank.done == [task] and task.codes == bytes([codes.DEADLINE])
+    store.run(0.3)
+    assert rank.done == [task] and not store.nodes["b"].requests
+
+
+@pytest.mark.parametrize("step", [GET, LOOKUP])
+def test_a_reader_refuses_another_write_than_the_one_it_wants_whatever_the_node_says(step):
+    store = filled()
+    for node in store.nodes.values():
+        node.ignores_wanted = True
+    rank = Rank(store)
+    task = rank.finish(rank.start(step, BLOCKS[:3], [STAMPS[0], STAMPS[1] + 1, 0]))
+    assert task.codes == bytes([codes.HIT, codes.ABSENT, codes.HIT])
+    assert (task.stamps[0], task.stamps[2]) == (STAMPS[0], STAMPS[2])
+
+
+def test_a_copy_is_written_under_its_originals_stamp():
+    store = Store("aaaa")
+    rank, copy = Rank(store), block_id(1, 1)
+    task = rank.finish(rank.start(CLAIM, [copy], wanted=[77]))
+    assert list(task.stamps) == [77] and store.nodes["a"].staged[task.offload.tag] == {copy: 77}
