@@ -137,8 +137,8 @@ class AsyncExecutor:
             loop.call_soon_threadsafe(self._wake, earlier)
 
         try:
-            with self.executor._trying_switch(number, name, same_weights):
-                await asyncio.to_thread(switch)
+            await asyncio.to_thread(switch)
+            self.executor._confirm_switch(number)
         except asyncio.CancelledError:
             # The caller cannot know whether it will go on, so it must not let work in if it does.
             if number == self.executor._asked:

@@ -9,7 +9,7 @@ A *plain* key is the caller's own bytes. Every other key is a header and then th
 | form       | 1     | PLACED, or OF_PLAIN for the exact key of a plain one              |
 | stamp      | 8     | Of the one write that will do, or 0 for any                       |
 | reserved   | 12    | Not read. A form that gives these a meaning must take a new value |
-| visit      | 4     | See `client/generations.py`                                       |
+| visit      | 4     | Of a placed key. See `client/generations.py`                      |
 | generation | 16    | Its id                                                            |
 | place      | 4     | See `chains.py`                                                   |
 
@@ -28,18 +28,18 @@ ORIGIN_BYTES = VISIT_BYTES + ID_BYTES
 NO_ORIGIN = bytes(ORIGIN_BYTES)
 """The origin in the keys of a match that was refused or failed. Calls with them are refused."""
 
-_STAMP_AT = len(MARK) + 1
-_PLACE_AT = MAX_KEY_BYTES - 4
+STAMP_FIELD = slice(len(MARK) + 1, len(MARK) + 1 + STAMP_BYTES)
+PLACE_FIELD = slice(MAX_KEY_BYTES - 4, MAX_KEY_BYTES)
 
 
 def origin_of(generation: str, visit: int) -> bytes:
     """What a key says of the weights that it is for."""
-    return visit.to_bytes(VISIT_BYTES) + generation_id(generation)
+    return visit.to_bytes(VISIT_BYTES, "little") + generation_id(generation)
 
 
 def header(form: bytes, origin: bytes, place: int = 0) -> bytes:
     """With no stamp."""
-    start = (MARK + form).ljust(_PLACE_AT - ORIGIN_BYTES, b"\0")
+    start = (MARK + form).ljust(PLACE_FIELD.start - ORIGIN_BYTES, b"\0")
     return start + origin + place.to_bytes(4, "little")
 
 
@@ -59,17 +59,17 @@ def hash_of(key: bytes) -> bytes:
 
 def stamp_of(key: bytes) -> int:
     """0 unless the key is exact."""
-    stamp = key[_STAMP_AT : _STAMP_AT + STAMP_BYTES] if has_header(key) else b""
+    stamp = key[STAMP_FIELD] if has_header(key) else b""
     return int.from_bytes(stamp, "little")
 
 
 def place_of(key: bytes) -> int:
     """0 unless the key is placed."""
-    return int.from_bytes(key[_PLACE_AT:MAX_KEY_BYTES], "little") if is_placed(key) else 0
+    return int.from_bytes(key[PLACE_FIELD], "little") if is_placed(key) else 0
 
 
 def inexact(key: bytes) -> bytes:
     """The placed or plain key that an exact one came from. Any other key is its own."""
     if not is_placed(key):
         return hash_of(key)
-    return key[:_STAMP_AT] + bytes(STAMP_BYTES) + key[_STAMP_AT + STAMP_BYTES :]
+    return key[: STAMP_FIELD.start] + bytes(STAMP_BYTES) + key[STAMP_FIELD.stop :]

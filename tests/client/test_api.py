@@ -27,27 +27,32 @@ from kvpact.linux import memfd_create
 def test_misuse_raises_and_changes_nothing(cluster):
     replica = cluster.replica(1, slots=4)
     (executor,) = replica.ranks
-    sending, filling = executor.offload(5, [b"a"], [0]), executor.reload(5, [b"b"], [1])
+    sending, filling = (
+        executor.offload(5, [b"a"], [0], if_absent=True),
+        executor.reload(5, [b"b"], [1]),
+    )
+    offload = partial(executor.offload, if_absent=True)
     for call, arguments, error in [
-        (executor.offload, (5, [b"a"], [2]), "does not rise"),
-        (executor.offload, (6, [b"a"], [4]), "outside this pool"),
-        (executor.offload, (6, [b"a"], [-1]), "outside this pool"),
-        (executor.offload, (6, [b"a"], [1]), "in use"),
+        (offload, (5, [b"a"], [2]), "does not rise"),
+        (offload, (6, [b"a"], [4]), "outside this pool"),
+        (offload, (6, [b"a"], [-1]), "outside this pool"),
+        (offload, (6, [b"a"], [1]), "in use"),
         (executor.reload, (6, [b"a"], [0]), "in use"),
         (executor.reload, (6, [b"a", b"b"], [2, 2]), "different slot"),
-        (executor.offload, (6, [b"a" * 65], [2]), "1 to 64 bytes"),
-        (executor.offload, (6, [b""], [2]), "1 to 64 bytes"),
-        (executor.offload, (6, ["a"], [2]), "not str"),
-        (executor.offload, (6, b"ab", [2, 3]), "sequence of keys"),
-        (executor.offload, (6, [b"a"], [2, 3]), "need 1 slots"),
-        (partial(executor.offload, generation=b"g"), (6, [b"a"], [2]), "not bytes"),
+        (offload, (6, [b"a" * 65], [2]), "1 to 64 bytes"),
+        (offload, (6, [b""], [2]), "1 to 64 bytes"),
+        (offload, (6, ["a"], [2]), "not str"),
+        (offload, (6, b"ab", [2, 3]), "sequence of keys"),
+        (offload, (6, [b"a"], [2, 3]), "need 1 slots"),
+        (partial(offload, generation=b"g"), (6, [b"a"], [2]), "not bytes"),
         (executor.lookup, (6, [b"a"] * 4097), "1 to 4096 keys"),
         (executor.lookup, (2**63, [b"a"]), "64-bit"),
-        (executor.lookup, (-(2**63), [b"a"]), "above -2"),
+        (executor.lookup, (-(2**63) - 1, [b"a"]), "64-bit"),
+        (executor.offload, (6, [b"a"], [2]), r"needs if_absent=True.*derive_key\(key, version\)"),
     ]:
         with pytest.raises((ValueError, TypeError), match=error):
             call(*arguments)
-    assert executor.offload(6, [b"c"], [0]).result(10).ok == (True,)
+    assert executor.offload(6, [b"c"], [0], if_absent=True).result(10).ok == (True,)
     sending.result(10), filling.result(10)
     assert executor.reload(6, [b"a", b"c"], [0, 1]).result(10).ok == (True, True)
     assert executor.poll() == []
@@ -79,7 +84,10 @@ def test_threads_wait_for_their_own_results(cluster):
     def work(job):
         slot, executor = job
         return [
-            executor.offload(None, [b"%d" % slot], [slot], label=i).result(20) for i in range(30)
+            executor.offload(None, [b"%d %d" % (slot, i)], [slot], label=i, if_absent=True).result(
+                20
+            )
+            for i in range(30)
         ]
 
     jobs = [(slot, executor) for slot in range(4) for executor in replica.ranks]
@@ -101,29 +109,31 @@ def test_a_full_queue_refuses_and_the_peers_fail_the_operation(cluster):
 def test_skipped_late_and_different_calls_fail_everywhere(cluster):
     replica = cluster.replica(2, peer_timeout_s=0.3)
     a, b = replica.ranks
-    skipped = a.offload(1, [b"a"], [0])
-    assert agreed([a.offload(2, [b"b"], [0]), b.offload(2, [b"b"], [0])]).ok == (True,)
+    skipped = a.offload(1, [b"a"], [0], if_absent=True)
+    assert agreed(
+        [a.offload(2, [b"b"], [0], if_absent=True), b.offload(2, [b"b"], [0], if_absent=True)]
+    ).ok == (True,)
     assert skipped.result(10).verdicts == (Verdict.FAILED,)
-    assert a.offload(3, [b"c"], [0]).result(10).reasons == (Reason.PEER_LATE,)
-    assert b.offload(3, [b"c"], [0]).result(10).ok == (False,)
-    assert a.offload(4, [b"d", b"e"], [0, 1]).accepted
-    assert b.offload(4, [b"d"], [0]).result(10).ok == (False,)
+    assert a.offload(3, [b"c"], [0], if_absent=True).result(10).reasons == (Reason.PEER_LATE,)
+    assert b.offload(3, [b"c"], [0], if_absent=True).result(10).ok == (False,)
+    assert a.offload(4, [b"d", b"e"], [0, 1], if_absent=True).accepted
+    assert b.offload(4, [b"d"], [0], if_absent=True).result(10).ok == (False,)
     assert [done.ok for done in a.poll(10)] == [(False, False)]
     assert not any(replica.run("lookup", [b"a", b"c", b"d", b"e"]).ok)
 
 
 def test_cancel_ends_an_operation_that_a_peer_never_joins(cluster):
     a, _ = cluster.replica(2, peer_timeout_s=60).ranks
-    submission = a.offload(1, [b"a"], [0])
+    submission = a.offload(1, [b"a"], [0], if_absent=True)
     with pytest.raises(TimeoutError):
         submission.result(0.1)
     submission.cancel()
     assert [done.reasons for done in a.poll(10)] == [(Reason.CANCELLED,)]
 
 
-@pytest.mark.parametrize("name", ["g2", None])
-def test_a_switch_leaves_the_old_generation_for_good(cluster, name):
-    replica = cluster.replica(2)
+@pytest.mark.parametrize(("ranks", "name"), [(2, "g2"), (1, None)])
+def test_a_switch_leaves_the_old_generation_for_good(cluster, ranks, name):
+    replica = cluster.replica(ranks)
     assert replica.run("offload", [b"a"], [0]).ok == (True,)
     old = replica.submit("reload", [b"a"], [1])
     eventually(lambda: all(submission.done() for submission in old))
@@ -138,29 +148,19 @@ def test_a_switch_leaves_the_old_generation_for_good(cluster, name):
 
 
 def test_private_generations_are_not_shared(cluster):
-    first, second = (cluster.replica(2, generation=None) for _ in range(2))
+    first, second = (cluster.replica(1, generation=None) for _ in range(2))
     assert first.run("offload", [b"a"], [0]).ok == (True,)
     assert first.run("lookup", [b"a"]).ok == (True,)
     assert second.run("lookup", [b"a"]).ok == (False,)
 
 
-@pytest.mark.parametrize("between_switches", [False, True])
-def test_private_names_stay_in_step_across_a_restart(cluster, between_switches):
-    replica = cluster.replica(3, generation=None)
-    ranks = replica.ranks
-    if between_switches:
-        ranks[0].switch_generation(None)
-    ranks[2].close()
-    eventually(lambda: not any(executor.stats().ready for executor in ranks))
-    ranks[2] = replica.open_rank(2)
-    if between_switches:
-        ranks[1].switch_generation(None)
-    for executor in ranks:
-        executor.switch_generation(None, same_weights=True)
-    assert replica.wait_ready().run("offload", [b"a"], [0]).ok == (True,)
-    for executor in ranks[:2]:
-        executor.switch_generation(None)
-    assert replica.run("offload", [b"a"], [0]).ok == (False,)
+def test_every_signed_64_bit_id_is_taken(cluster):
+    replica = cluster.replica(2)
+    for op_id in (-(2**63), -(2**63) + 1, -1, 0, 2**63 - 1):
+        keys = [b"%d" % op_id]
+        done = agreed([e.offload(op_id, keys, [0], if_absent=True) for e in replica.ranks])
+        assert (done.op_id, done.verdicts) == (op_id, (Verdict.STORED,))
+        assert all(agreed([e.lookup(op_id, keys) for e in replica.ranks]).ok)
 
 
 def test_cores_that_do_not_exist_are_refused_and_leave_the_port_free(cluster):
@@ -235,7 +235,8 @@ def test_a_rank_waits_a_moment_for_the_port_that_its_last_run_still_holds(cluste
 
 def test_a_wait_that_no_float_can_hold_is_a_long_one(cluster):
     [executor] = cluster.replica(1).ranks
-    assert executor.offload(1, [b"a"], [0], deadline_s=10**400).result(10**400).ok == (True,)
+    offload = executor.offload(1, [b"a"], [0], if_absent=True, deadline_s=10**400)
+    assert offload.result(10**400).ok == (True,)
 
 
 @pytest.mark.parametrize("blocks", [0, 2**62, 2**64])

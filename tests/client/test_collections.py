@@ -25,7 +25,7 @@ def test_collections_start_between_calls_and_never_inside(cluster):
         slots = (op_id,)
         gc.collect(0)  # so that none is due already
         inside = True
-        offload = executor.offload(op_id, keys, (0,))
+        offload = executor.offload(op_id, keys, (0,), if_absent=True)
         reload = executor.reload(None, keys, slots, label=op_id)
         lookup = executor.lookup(op_id, keys)
         match = executor.match(op_id, keys, deadline_s=9)

@@ -8,13 +8,13 @@ from cluster import agreed
 
 from kvpact import Reason
 
-CALLS = {"offload": [[0]], "reload": [[0]], "lookup": []}
+CALLS = {"offload": {"slots": [0], "if_absent": True}, "reload": {"slots": [0]}, "lookup": {}}
 
 
 @pytest.mark.parametrize("kind", CALLS)
 def test_a_call_that_cannot_be_voted_on_ends_at_its_deadline(cluster, kind):
     executor = cluster.replica(2, peer_timeout_s=60).ranks[0]  # its peer never makes the call
-    submission = getattr(executor, kind)(None, [b"key"], *CALLS[kind], label=1, deadline_s=0.05)
+    submission = getattr(executor, kind)(None, [b"key"], label=1, deadline_s=0.05, **CALLS[kind])
     assert submission.result(20).reasons == (Reason.DEADLINE,)
     assert executor.stats().reasons["deadline"] == 1
 

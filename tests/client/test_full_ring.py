@@ -27,13 +27,15 @@ def full_ring(executor):
 def test_every_cancel_gets_through(cluster):
     replica = cluster.replica(2, peer_timeout_s=60)
     first, second = replica.ranks
-    calls = [first.offload(None, [b"%d" % n], [0], label=n) for n in range(100)]
+    calls = [first.offload(None, [b"%d" % n], [0], label=n, if_absent=True) for n in range(100)]
     with full_ring(first):
         for call in calls * 2:
             call.cancel()
     for n, call in enumerate(calls):
         assert call.result(10).ok == (False,)
-        assert agreed([call, second.offload(None, [b"%d" % n], [0], label=n)]).ok == (False,)
+        assert agreed(
+            [call, second.offload(None, [b"%d" % n], [0], label=n, if_absent=True)]
+        ).ok == (False,)
 
 
 def test_a_private_switch_gets_through(cluster):
@@ -47,7 +49,11 @@ def test_a_private_switch_gets_through(cluster):
 
 def test_a_repeat_gets_through(cluster):
     replica = cluster.replica(2)
-    assert all(agreed([executor.offload(7, [b"key"], [0]) for executor in replica.ranks]).ok)
+    assert all(
+        agreed(
+            [executor.offload(7, [b"key"], [0], if_absent=True) for executor in replica.ranks]
+        ).ok
+    )
     with full_ring(replica.ranks[1]), pytest.raises(ValueError, match="does not rise"):
-        replica.ranks[1].offload(7, [b"key"], [0])
+        replica.ranks[1].offload(7, [b"key"], [0], if_absent=True)
     eventually(lambda: not cluster.nodes[0].stats().blocks)

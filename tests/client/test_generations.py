@@ -1,4 +1,4 @@
-"""Switching weights, going back to earlier ones, and what a rank says while it waits."""
+"""Naming weights, switching them, and going back to earlier ones."""
 
 import pickle
 
@@ -39,7 +39,7 @@ def test_after_a_refused_switch_work_is_refused_until_one_succeeds(cluster, name
     assert replica.run("reload", [b"key"], [0]).reasons == (Reason.ABSENT,)
 
 
-@pytest.mark.parametrize("between", [[], ["canary"], ["canary", None]])
+@pytest.mark.parametrize("between", [[], ["canary"], ["canary", "another"]])
 def test_a_return_finds_the_old_blocks_and_refuses_the_old_keys(cluster, between):
     replica, fleet = cluster.replica(2), cluster.replica(2)
     assert all(fleet.run("offload", match(fleet).keys, [0, 1]).ok)
@@ -75,17 +75,58 @@ def test_ranks_that_restart_after_a_return_get_the_same_keys_as_their_peers(clus
         assert all(replica.wait_ready().run("offload", match(replica).keys, [0, 1]).ok)
 
 
-def test_after_a_restart_under_a_private_name_every_rank_says_whose_switch_it_awaits(
-    cluster, capfd
-):
-    replica = cluster.replica(3, generation=None)
-    assert all(replica.run("offload", [b"key"], [0]).ok)
-    replica.ranks[1].close()
-    replica.ranks[1] = replica.open_rank(1)
-    awaited = "switch_generation(None, same_weights=True) on rank 0, 2"
-    eventually(lambda: all(awaited in executor.stats().obstacle for executor in replica.ranks))
-    assert refusals(replica, "offload", [b"key"], [0]) == {Pressure.AWAITING_SWITCH}
-    assert capfd.readouterr().err.count("calls switch_generation(None, same_weights=True)") == 2
-    for rank in (0, 2):
-        replica.ranks[rank].switch_generation(None, same_weights=True)
-    assert all(replica.wait_ready().run("offload", [b"key"], [0]).ok)
+def test_a_replica_that_has_rolled_back_takes_the_keys_of_one_that_never_switched(cluster):
+    canary, fleet = cluster.replica(2), cluster.replica(2)
+    own, theirs = match(canary).keys, match(fleet).keys
+    switch(canary, "g2")
+    switch(canary, "g1", same_weights=True)
+    assert refusals(canary, "offload", own, [0, 1]) == {Pressure.WRONG_GENERATION}
+    assert all(canary.run("offload", theirs, [0, 1]).ok)
+    assert all(canary.run("reload", match(fleet).exact_keys, [0, 1]).ok)
+
+
+@pytest.mark.parametrize("restarted", [0, 1])
+def test_keys_from_before_and_after_a_restart_stay_refused_after_a_return(cluster, restarted):
+    replica = cluster.replica(2)
+    before = match(replica).keys
+    replica.ranks[restarted].close()
+    eventually(lambda: not any(executor.stats().ready for executor in replica.ranks))
+    replica.ranks[restarted] = replica.open_rank(restarted)
+    after = match(replica.wait_ready()).keys
+    assert all(replica.run("offload", before, [0, 1]).ok)
+    switch(replica, "canary")
+    switch(replica, "g1", same_weights=True)
+    assert refusals(replica, "offload", after, [0, 1]) == {Pressure.WRONG_GENERATION}
+    assert not any(replica.run("offload", before, [0, 1]).ok)
+
+
+@pytest.mark.parametrize("by_exchange", [False, True])
+def test_several_ranks_must_name_their_weights(cluster, by_exchange):
+    replica = cluster.replica(2)
+    replica.ranks[0].close()
+    exchange = {"exchange": lambda _: replica.addresses, "listen": replica.addresses[0]}
+    options = exchange | {"ranks": None} if by_exchange else {}
+    with pytest.raises(ValueError, match=r"name its weights.*make one up on one rank"):
+        replica.open_rank(0, generation=None, **options)
+    replica.ranks[0] = replica.open_rank(0, **options)
+    for executor in replica.wait_ready().ranks:
+        with pytest.raises(ValueError, match="name its weights"):
+            executor.switch_generation(None)
+    assert refusals(replica, "lookup", CHAIN) == {Pressure.WRONG_GENERATION}
+    switch(replica, "g2")
+    assert all(replica.run("offload", CHAIN, [0, 1]).ok)
+
+
+def test_a_lone_rank_gets_a_new_private_name_at_each_opening_and_switch(cluster):
+    replica, names = cluster.replica(1, generation=None), set()
+    for same_weights in (False, True, None, False):
+        assert all(replica.run("offload", CHAIN, [0, 1]).ok)
+        assert replica.ranks[0].stats().generation_private
+        names.add(replica.ranks[0].generation)
+        if same_weights is None:
+            replica.close()
+            replica.ranks[0] = replica.open_rank(0)
+        else:
+            switch(replica, None, same_weights=same_weights)
+        assert not any(replica.wait_ready().run("lookup", CHAIN).ok)
+    assert len(names) == 4

@@ -25,11 +25,3 @@ def test_matches_are_taken_up_to_the_default_limit(cluster, monkeypatch, calls, 
         if calls < 0:
             break
     assert calls == -1
-
-
-@pytest.mark.xfail(strict=True, reason="they equal the keys that it matched before the switch")
-def test_a_replica_that_has_rolled_back_takes_keys_from_one_that_never_switched(cluster):
-    canary, fleet = cluster.replica(1), cluster.replica(1)
-    canary.ranks[0].switch_generation("g2")
-    canary.ranks[0].switch_generation("g1", same_weights=True)
-    assert all(canary.run("offload", fleet.run("match", [b"hash"]).keys, [0]).ok)

@@ -27,7 +27,7 @@ from kvpact import *
 executor = Executor(HostPool(1, 1 << 20), store=sys.argv[1], rank=0, generation="g",
                     exchange=lambda own: [own], namespace=Namespace("m", "int8"))
 executor.wait_ready(10)
-assert executor.offload(1, [b"a"], [0]).result().ok == (True,)
+assert executor.offload(1, [b"a"], [0], if_absent=True).result().ok == (True,)
 assert executor.reload(1, [b"a"], [0]).result().ok == (True,)
 """
 

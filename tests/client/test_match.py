@@ -10,7 +10,7 @@ from racing import Race
 
 from kvpact import Kind, Pressure, Verdict
 from kvpact.chains import LANE_BLOCKS, WIDTH
-from kvpact.keys import hash_of
+from kvpact.keys import hash_of, inexact
 
 RUN_BLOCKS = WIDTH * LANE_BLOCKS
 
@@ -64,7 +64,7 @@ def test_a_conversation_grows_over_a_group_and_any_replica_finds_it(cluster, rep
     assert serve(other, [*hashes[:59], b"a last block that the next turn drops"]).leading_hits == 30
     last = serve(replica, hashes)
     assert last.verdicts == (Verdict.HIT,) * 59 + (Verdict.MISS,) * 41
-    assert last.keys[:30] == first.keys
+    assert tuple(map(inexact, last.keys[:30])) == first.keys
     assert sorted(node.stats().blocks for node in cluster.nodes) == [17, 20, 32, 32]
     assert not any(replica.run("lookup", hashes).ok)  # plain keys name other blocks
     assert (replica.ranks[1].stats().prefix_blocks, replica.ranks[1].stats().prefix_hits) == (
@@ -92,7 +92,8 @@ def test_extending_gives_the_keys_that_a_later_match_finds(replica):
     assert tuple(grown) == keys
     save(replica, keys)
     found = serve(replica, hashes)
-    assert (found.leading_hits, found.keys) == (len(hashes), done.keys + keys)
+    assert found.leading_hits == len(hashes)
+    assert tuple(map(inexact, found.keys)) == done.keys + keys
 
 
 def test_a_chain_in_parts_is_the_same_chain(replica):

@@ -16,21 +16,26 @@ def test_with_several_ranks_a_call_needs_an_id_or_a_label(cluster):
 
 def test_a_lone_rank_needs_neither(cluster):
     [executor] = cluster.replica(1).ranks
-    assert not executor.offload(None, [b"key"], [0], generation="another").accepted
-    assert all(executor.offload(None, [b"key"], [0]).result(10).ok[0] for _ in range(3))
+    assert not executor.offload(None, [b"key"], [0], generation="another", if_absent=True).accepted
+    for _ in range(3):
+        assert all(executor.offload(None, [b"key"], [0], if_absent=True).result(10).ok)
 
 
 @pytest.mark.parametrize("end", ["stored", "refused", "cancelled"])
 def test_a_name_is_used_up_however_its_call_ends(cluster, end):
     replica = cluster.replica(2)
     under = "another" if end == "refused" else None
-    first = [e.offload(None, [b"key"], [0], label="a", generation=under) for e in replica.ranks]
+    first = [
+        e.offload(None, [b"key"], [0], label="a", generation=under, if_absent=True)
+        for e in replica.ranks
+    ]
     if end == "cancelled":
         first[0].cancel()
     agreed(first)
     with pytest.raises(ValueError, match="new label"):
-        replica.ranks[0].offload(None, [b"key"], [1], label="a")
-    assert all(agreed([e.offload(None, [b"key"], [0], label="b") for e in replica.ranks]).ok)
+        replica.ranks[0].offload(None, [b"key"], [1], label="a", if_absent=True)
+    retries = [e.offload(None, [b"key"], [0], label="b", if_absent=True) for e in replica.ranks]
+    assert all(agreed(retries).ok)
     # Another kind makes another name, and the misuse has left its slot free.
     assert all(agreed([e.reload(None, [b"key"], [1], label="a") for e in replica.ranks]).ok)
 
@@ -45,8 +50,8 @@ def test_other_misuse_does_not_use_a_name_up(cluster):
 def test_a_retry_is_not_paired_with_a_first_try_that_one_rank_skipped(cluster):
     replica = cluster.replica(2)
     replica.fill(0, "first"), replica.fill(1, "second")
-    first = replica.ranks[0].offload(None, [b"key"], [0], label="try 1")
-    second = [e.offload(None, [b"key"], [1], label="try 2") for e in replica.ranks]
+    first = replica.ranks[0].offload(None, [b"key"], [0], label="try 1", if_absent=True)
+    second = [e.offload(None, [b"key"], [1], label="try 2", if_absent=True) for e in replica.ranks]
     assert (first.result(10).ok, agreed(second).ok) == ((False,), (True,))
     assert all(replica.run("reload", [b"key"], [2]).ok) and replica.holds(2, "second")
 

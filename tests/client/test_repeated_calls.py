@@ -7,6 +7,8 @@ import time
 import pytest
 from cluster import agreed, eventually
 
+from kvpact import Verdict
+
 NAMINGS = [(7, None), (None, "request")]
 
 
@@ -18,16 +20,16 @@ def is_mixed(replica):
 def first_attempt_on_rank_0(cluster, op_id, label):
     replica = cluster.replica(2, peer_timeout_s=60)
     replica.fill(0, "first"), replica.fill(1, "second")
-    return replica, replica.ranks[0].offload(op_id, [b"key"], [0], label=label)
+    return replica, replica.ranks[0].offload(op_id, [b"key"], [0], label=label, if_absent=True)
 
 
 @pytest.mark.parametrize(("op_id", "label"), NAMINGS)
 def test_the_repeat_cancels_the_first_attempt(cluster, op_id, label):
     replica, first = first_attempt_on_rank_0(cluster, op_id, label)
     with pytest.raises(ValueError, match=r"new label|does not rise"):
-        replica.ranks[0].offload(op_id, [b"key"], [1], label=label)
+        replica.ranks[0].offload(op_id, [b"key"], [1], label=label, if_absent=True)
     assert first.result(10).ok == (False,)
-    agreed([first, replica.ranks[1].offload(op_id, [b"key"], [1], label=label)])
+    agreed([first, replica.ranks[1].offload(op_id, [b"key"], [1], label=label, if_absent=True)])
     assert not is_mixed(replica)
 
 
@@ -35,21 +37,24 @@ def test_the_repeat_cancels_the_first_attempt(cluster, op_id, label):
 @pytest.mark.parametrize(("op_id", "label"), NAMINGS)
 def test_a_second_attempt_is_not_paired_with_a_first_that_no_rank_repeats(cluster, op_id, label):
     replica, first = first_attempt_on_rank_0(cluster, op_id, label)
-    agreed([first, replica.ranks[1].offload(op_id, [b"key"], [1], label=label)])
+    agreed([first, replica.ranks[1].offload(op_id, [b"key"], [1], label=label, if_absent=True)])
     assert not is_mixed(replica)
 
 
 def store_two_attempts(replica, op_id, label, keys=(b"key",)):
     """Rank 1 skips the first attempt. Returns rank 0's second, which is yet to be made."""
     replica.fill(0, "first"), replica.fill(1, "second")
-    calls = [e.offload(op_id, keys, [e.rank] * len(keys), label=label) for e in replica.ranks]
+    calls = [
+        e.offload(op_id, keys, [e.rank] * len(keys), label=label, if_absent=True)
+        for e in replica.ranks
+    ]
     assert all(agreed(calls).ok)
     return lambda: repeat(replica.ranks[0], op_id, label, keys)
 
 
 def repeat(executor, op_id, label, keys=(b"key",)):
     with pytest.raises(ValueError, match=r"new label|does not rise"):
-        executor.offload(op_id, keys, [1] * len(keys), label=label)
+        executor.offload(op_id, keys, [1] * len(keys), label=label, if_absent=True)
 
 
 def any_hit(replica, keys=(b"key",)):
@@ -95,7 +100,9 @@ def test_a_successor_withdraws_what_its_predecessor_stored(cluster, placed):
 def test_the_withdrawal_leaves_a_later_write_of_the_key(cluster):
     replica = cluster.replica(2)
     store_two_attempts(replica, None, "request")()
-    assert all(agreed([e.offload(None, [b"key"], [1], label="retry") for e in replica.ranks]).ok)
+    assert not any_hit(replica)
+    retries = [e.offload(None, [b"key"], [1], label="retry", if_absent=True) for e in replica.ranks]
+    assert agreed(retries).verdicts == (Verdict.STORED,)
     assert any_hit(replica) and replica.holds(2, "second")
 
 
@@ -103,7 +110,8 @@ def test_the_withdrawal_leaves_a_later_write_of_the_key(cluster):
 def test_a_repeat_on_every_rank_changes_nothing(cluster, op_id, label):
     replica = cluster.replica(3)
     replica.fill(0, "first"), replica.fill(1, "second")
-    assert all(agreed([e.offload(op_id, [b"key"], [0], label=label) for e in replica.ranks]).ok)
+    calls = [e.offload(op_id, [b"key"], [0], label=label, if_absent=True) for e in replica.ranks]
+    assert all(agreed(calls).ok)
     for executor in replica.ranks:
         repeat(executor, op_id, label)
     assert any_hit(replica) and replica.holds(2, "first")
@@ -112,8 +120,9 @@ def test_a_repeat_on_every_rank_changes_nothing(cluster, op_id, label):
 @pytest.mark.parametrize(("op_id", "label"), NAMINGS)
 def test_a_name_that_has_failed_is_not_stored_by_the_rank_that_skipped_it(cluster, op_id, label):
     replica = cluster.replica(2)
-    assert replica.ranks[0].offload(op_id, [b"key"], [0], label=label).result(10).ok == (False,)
-    assert replica.ranks[1].offload(op_id, [b"key"], [1], label=label).result(10).ok == (False,)
+    for slot, executor in enumerate(replica.ranks):
+        call = executor.offload(op_id, [b"key"], [slot], label=label, if_absent=True)
+        assert call.result(10).ok == (False,)
     assert not any_hit(replica)
 
 
@@ -122,13 +131,13 @@ def repeat_unheard(cluster):
     replica = cluster.replica(3, peer_timeout_s=60)
     replica.fill(0, "first"), replica.fill(1, "second")
     *others, repeater = replica.ranks
-    first = repeater.offload(7, [b"key"], [0])
+    first = repeater.offload(7, [b"key"], [0], if_absent=True)
     eventually(lambda: cluster.nodes[0].stats().slices_in)
     time.sleep(0.3)  # for its vote
     os.kill(pid := repeater.stats().executor_pid, signal.SIGSTOP)
     try:
         repeat(repeater, 7, None)
-        agreed(calls := [executor.offload(7, [b"key"], [1]) for executor in others])
+        agreed(calls := [executor.offload(7, [b"key"], [1], if_absent=True) for executor in others])
     finally:
         os.kill(pid, signal.SIGCONT)
     return replica, agreed([first, *calls])

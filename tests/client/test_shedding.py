@@ -13,6 +13,7 @@ from kvpact.ipc.channel import SHARES, TURNED_AWAY
 def submit(executor, share, kind, *call, **options):
     """As if the leader had just announced that share."""
     executor._calls.words[TURNED_AWAY] = int(share * SHARES)
+    options |= {"if_absent": True} if kind == "offload" else {}
     submission = getattr(executor, kind)(*call, **options)
     submission.result(20)
     return submission

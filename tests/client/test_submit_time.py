@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import time
+from itertools import islice
 
 import numpy as np
 import pytest
@@ -20,10 +21,15 @@ def alternating(cluster, replica, name):
     return [both[n % 2][n] for n in range(COUNT)]
 
 
+def stored(replica):
+    return replica.run("offload", HASHES, range(COUNT)).exact_keys
+
+
 FORMS = {
     "bytearrays": lambda *_: (list(map(bytearray, HASHES)), range(COUNT)),
     "memoryviews": lambda *_: (list(map(memoryview, HASHES)), range(COUNT)),
     "numpy slots": lambda *_: (HASHES, list(np.arange(COUNT))),
+    "exact keys": lambda _, replica: (stored(replica), range(COUNT)),
     "two visits": lambda *rig: (alternating(*rig, "g1"), range(COUNT)),
     "two generations": lambda *rig: (alternating(*rig, "g2"), range(COUNT)),
 }
@@ -40,9 +46,9 @@ def test_a_submit_of_the_most_keys_takes_under_1_ms_of_cpu(cluster, form, tries)
     replica = cluster.replica(ranks=1, slots=COUNT, slice_bytes=64)
     keys, slots = FORMS[form](cluster, replica)
     took_s = []
-    for op_id in range(tries):
+    for op_id in islice(replica.ids, tries):
         began_s = time.thread_time()
-        submission = replica.ranks[0].offload(op_id, keys, slots)
+        submission = replica.ranks[0].offload(op_id, keys, slots, if_absent=True)
         took_s.append(time.thread_time() - began_s)
         submission.result(20)
         if min(took_s) < 0.001:

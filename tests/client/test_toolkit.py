@@ -63,7 +63,9 @@ def test_labels_keep_requests_with_the_same_keys_apart_whatever_their_order(clus
 
     async def work(cache):
         order = (0, 1) if cache.executor.rank else (1, 0)
-        await asyncio.gather(*(cache.offload([b"key"], [n], label=n) for n in order))
+        await asyncio.gather(
+            *(cache.offload([b"key"], [n], label=n, if_absent=True) for n in order)
+        )
         return (await cache.reload([b"key"], [2], label=2)).ok
 
     assert on_all_ranks(replica, work) == [(True,), (True,)]

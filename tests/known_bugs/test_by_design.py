@@ -61,12 +61,6 @@ def test_an_offload_that_no_fault_touches_succeeds_behind_its_rivals(seed):
     simulate(seed)
 
 
-@pytest.mark.xfail(reason="K380", strict=True, raises=ValueError)
-def test_the_lowest_signed_64_bit_id_is_taken(cluster):
-    (rank,) = cluster.replica(ranks=1).ranks
-    assert rank.lookup(-(2**63), [b"key"]).accepted
-
-
 @pytest.mark.xfail(reason="K393", strict=False, raises=Violation)
 def test_an_offload_of_absent_blocks_ends_within_two_seconds():
     simulate(91705)

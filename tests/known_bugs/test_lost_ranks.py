@@ -42,13 +42,3 @@ def test_a_rank_reports_what_its_peers_did_before_they_restarted():
             rank.crash(0.1)
         clock.run(clock.now + RECOVERY_BOUND_S)
         assert call.verdicts == (Verdict.STORED,)
-
-
-def test_a_private_replica_stores_again_once_a_lost_rank_is_back():
-    with running(clock := Clock(0), Setup(ranks=3, private_replicas=1)) as world:
-        [replica] = world.replicas
-        world.wait_healthy()
-        world.store_plain(replica, world.fresh_keys(1))
-        replica.ranks[1].crash(0.1)
-        clock.run(clock.now + RECOVERY_BOUND_S)
-        assert world.store_plain(replica, world.fresh_keys(1)).ok

@@ -46,8 +46,6 @@ class Calls:
         self._handles: dict[Operation, int] = {}
         self._unvoted: list[OrderedDict[int, None]] = [OrderedDict() for _ in range(SERIES)]
         self._seen = [NO_ID] * SERIES  # the last id taken or refused
-        # The last id taken in this epoch. A restarted peer would wait in vain for an earlier one.
-        self.last_taken = [NO_ID] * SERIES
         self._closed: OrderedDict[Operation, Entry] = OrderedDict()  # failures
         self._due_early: deque[Operation] = deque(maxlen=MAX_DUE_EARLY)  # before their calls
         # What the leader has yet to be told.
@@ -62,9 +60,6 @@ class Calls:
     def waiting(self) -> bool:
         return bool(self.opened_s or self.unreported or self.missed.due)
 
-    def last_id(self, kind: int) -> int:
-        return self._seen[kind]
-
     def oldest_age_s(self, now: float) -> float:
         return now - next(iter(self.opened_s.values()), now)
 
@@ -73,12 +68,9 @@ class Calls:
         self.opened_s[handle] = now
         if isinstance(call, Offer):
             self._unpaired[handle], self._names[handle] = False, call
-            after = self.last_taken[call.kind]
-            self._offers.append(structs.replace(call, handle=handle, after=after))
+            self._offers.append(structs.replace(call, handle=handle))
             self.urgent = True
         else:
-            series, op_id = call
-            self.last_taken[series] = op_id
             self._start(Started(handle, call))
 
     def paired(self, pairing: Pairing) -> None:
@@ -94,8 +86,7 @@ class Calls:
         elif pairing.operation:
             due = self._unpaired.pop(handle)
             del self._names[handle]
-            place = pairing.after, pairing.left_s, pairing.all_after
-            self._start(Started(handle, pairing.operation, *place))
+            self._start(Started(handle, pairing.operation))
             if due:
                 self.hasten(handle)
         else:
@@ -179,7 +170,7 @@ class Calls:
             if len(self._closed) > MAX_CLOSED:
                 self._closed.popitem(last=False)
         if operation in self._handles:
-            agreed = entry.codes, index, entry.plan, entry.digest, entry.stamps
+            agreed = entry.codes, index, entry.plan, entry.digest, entry.stamps, entry.visit
             self._decide(Decided(self._close(operation), *agreed))
 
     def report(self, epoch: int, accepted: int, applied: int) -> Report:
@@ -211,7 +202,6 @@ class Calls:
         for operation in list(self._handles):
             self._finish(operation, codes.whole(code))
         self._seen[KINDS:] = [NO_ID] * (SERIES - KINDS)
-        self.last_taken = [NO_ID] * SERIES
         self._closed.clear()
         self._due_early.clear()
         self._withdrawn.clear()

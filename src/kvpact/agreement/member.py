@@ -184,14 +184,6 @@ class Member:
         self._leaving = True
         self._freeze("this rank is closing", now)
 
-    def last_id(self, kind: int) -> int:
-        """That this rank has taken or refused."""
-        return self._calls.last_id(kind)
-
-    def last_taken(self, kind: int) -> int:
-        """The id that a call with a name would now follow."""
-        return self._calls.last_taken[kind]
-
     def delay(self, handle: int) -> None:
         """This rank's vote will be a while, so the leader must not wait for it to find out whether
         another has skipped the call or is late."""

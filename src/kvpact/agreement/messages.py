@@ -27,6 +27,7 @@ NO_BALLOT: Ballot = (0, 0)
 Operation = tuple[Annotated[int, Meta(ge=0, lt=SERIES)], int]
 """A series and an id. Ids rise within a series."""
 IdBySeries = Annotated[list[int], Meta(min_length=SERIES, max_length=SERIES)]
+Draw = Annotated[int, Meta(ge=0, lt=1 << 32)]
 Codes = Annotated[bytes, Meta(min_length=1)]
 
 
@@ -51,6 +52,7 @@ class Vote(Plain):
     plan: bytes = b""  # what a match found, from the one rank that looked
     shard: int = 0  # ranks with the same shard must have the same `checksums`
     checksums: bytes = b""  # of the slices to offload; empty unless ranks share a shard
+    draw: Draw = 0  # of a match: this rank's part in `Entry.visit`
 
 
 class Entry(Plain):
@@ -59,6 +61,7 @@ class Entry(Plain):
     plan: bytes = b""
     digest: bytes = b""  # of the no vote that ended it, whose reason is true only of that call
     stamps: bytes = b""  # the write that each positive code speaks of
+    visit: Draw = 0  # that a match's keys name (see `client/generations.py`)
 
     def without_blocks(self) -> "Entry":
         """A failure, as it is remembered."""
@@ -71,7 +74,6 @@ class Offer(Plain):
     kind: Annotated[int, Meta(ge=0, lt=KINDS)]
     name: bytes  # a digest of its keys and its label
     handle: int | None = None  # None if the rank refused the call
-    after: int = NO_ID  # the last id of its kind that the rank had taken in this epoch
 
 
 class Pairing(Plain):
@@ -80,9 +82,6 @@ class Pairing(Plain):
     operation: Operation | None  # the calls' id, or None if they have failed
     handles: list[int | None]
     code: int = 0  # why they failed
-    after: int = NO_ID  # the highest of these offers'
-    left_s: float = 0.0  # of the peer timeout, for a rank to get as far as that id
-    all_after: int = NO_ID  # the lowest of these offers', which any later pairing is after too
 
 
 class Tail(Plain):
@@ -204,9 +203,6 @@ class Started(Plain):
 
     handle: int
     operation: Operation
-    after: int = NO_ID  # as in `Pairing`
-    left_s: float = 0.0  # likewise
-    all_after: int = NO_ID  # likewise
 
 
 class Due(Plain):
@@ -222,6 +218,7 @@ class Decided(Plain):
     plan: bytes = b""
     digest: bytes = b""  # as in `Entry`
     stamps: bytes = b""  # likewise
+    visit: int = 0  # likewise
 
 
 class Learned(Plain):

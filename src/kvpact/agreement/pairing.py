@@ -21,7 +21,6 @@ class _Attempt:
     first_s: float  # when the first rank made the call
     handles: dict[int, int | None] = field(default_factory=dict)  # by rank; None if it refused
     code: int = 0  # why it has failed
-    afters: dict[int, int] = field(default_factory=dict)  # by rank; as in `Offer`
 
 
 class Pairer:
@@ -48,7 +47,6 @@ class Pairer:
                 self._fail(name, codes.PEER_LATE)
         attempt.handles[rank] = offer.handle
         attempt.first_s = min(attempt.first_s, called_s)
-        attempt.afters[rank] = offer.after
         if attempt.code:
             self._tell_failure({rank: offer.handle}, attempt.code)
             if len(attempt.handles) == self._size:
@@ -57,10 +55,7 @@ class Pairer:
             del self.waiting[name]
             self._last_id += 1
             operation = (PAIRED_SERIES + offer.kind, self._last_id)
-            left_s, handles = attempt.first_s + self._peer_timeout_s - now, attempt.handles
-            after, all_after = max(attempt.afters.values()), min(attempt.afters.values())
-            by_rank = self._by_rank(handles)
-            self.pairings.append(Pairing(operation, by_rank, 0, after, left_s, all_after))
+            self.pairings.append(Pairing(operation, self._by_rank(attempt.handles)))
 
     def expire(self, now: float) -> None:
         for name in [name for name, each in self.waiting.items() if self._overdue(each, now)]:

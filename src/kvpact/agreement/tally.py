@@ -6,7 +6,8 @@ entry an operation can get is its first.
 
 from collections import deque
 from collections.abc import Container
-from operator import gt
+from functools import reduce
+from operator import gt, xor
 
 from kvpact import codes
 from kvpact.agreement.messages import (
@@ -119,7 +120,9 @@ class Tally:
         verdict, stamps = combine(list(votes.values()))
         if not codes.any_yes(verdict):
             return Entry(operation, verdict)
-        return Entry(operation, verdict, max(v.plan for v in votes.values()), stamps=stamps)
+        plan = max(v.plan for v in votes.values())
+        visit = reduce(xor, [v.draw for v in votes.values()]) if plan else 0
+        return Entry(operation, verdict, plan, stamps=stamps, visit=visit)
 
     def close_hopeless(self, now: float) -> list[Entry]:
         """Fail what a rank has skipped or is late for. One that is at work may take its time."""

@@ -31,6 +31,7 @@ static PyObject *pack_keys(PyObject *module, PyObject *args) {
     static char lengths[MAX_KEYS], joined[MAX_KEYS * MAX_KEY_BYTES];
     static uint32_t runs[MAX_KEYS][2]; /* a place and a count */
     static uint64_t stamps[MAX_KEYS];
+    static char origin[MAX_KEYS * 4 + 16]; /* each change of the visit, and then the generation */
     PyObject *keys;
     const char *copy = NULL, *copy_lengths = NULL;
     Py_ssize_t copy_bytes = 0, count = 0, total = 0, placed = 0, run_count = 0, run_start = 0;
@@ -38,7 +39,8 @@ static PyObject *pack_keys(PyObject *module, PyObject *args) {
                           &copy_bytes))
         return NULL;
     if (!copy) count = PyTuple_Size(keys);
-    const Header *last = NULL, *oldest = NULL;
+    const Header *last = NULL;
+    Py_ssize_t origin_bytes = 0;
     int one_generation = 1;
     uint64_t any_stamp = 0;
     if (count > MAX_KEYS) Py_RETURN_NONE;
@@ -70,8 +72,11 @@ static PyObject *pack_keys(PyObject *module, PyObject *args) {
         memcpy(&stamps[i], header->stamp, STAMP_BYTES);
         any_stamp |= stamps[i];
         if (last && DIFFER(header, last, generation)) one_generation = 0;
-        if (!oldest || DIFFER(header, oldest, visit) < 0) oldest = header;
         if (header->form == PLACED) {
+            if (!placed || DIFFER(header, last, visit)) {
+                memcpy(origin + origin_bytes, header->visit, sizeof header->visit);
+                origin_bytes += sizeof header->visit;
+            }
             if (!placed++ || DIFFER(header, last, place)) {
                 memcpy(runs[run_count++], header->place, sizeof header->place);
                 run_start = i;
@@ -81,11 +86,12 @@ static PyObject *pack_keys(PyObject *module, PyObject *args) {
         last = header;
     }
     if (placed && placed < count) Py_RETURN_NONE;
-    Py_ssize_t origin_bytes = one_generation ? sizeof last->visit + sizeof last->generation : 0;
+    if (last) memcpy(origin + origin_bytes, last->generation, sizeof last->generation);
+    origin_bytes = one_generation ? origin_bytes + sizeof last->generation : 0;
     return Py_BuildValue(
         "y#y#y#y#y#", lengths, count, joined, total,
         (char *)runs, run_count * (Py_ssize_t)sizeof *runs,
-        oldest ? oldest->visit : NULL, origin_bytes,
+        last ? origin : NULL, origin_bytes,
         (char *)stamps, any_stamp ? count * STAMP_BYTES : 0);
 }
 

@@ -10,10 +10,10 @@ from kvpact.chains import Piece
 from kvpact.client._pack import copy_keys, make_keys, pack_keys, pack_slots
 from kvpact.client.copied_keys import CopiedKeys
 from kvpact.identity import digest
-from kvpact.keys import PLACED, STAMP_BYTES, has_header, header
+from kvpact.keys import PLACE_FIELD, PLACED, STAMP_BYTES, has_header, header
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
-MAX_ID = (1 << 63) - 1  # either way, since -2**63 stands for the id before the first
+IDS = range(-(1 << 63), 1 << 63)
 MAX_WAIT_S = 1 << 32  # a longer wait is cut to this, so that its end fits 64 bits in nanoseconds
 MAX_QUEUED_BLOCKS = 1 << 32
 PLACED_HASH = "a chain is block hashes, not the placed keys or exact keys that a completion gave"
@@ -33,8 +33,8 @@ class Keys(NamedTuple):
     lengths: bytes
     joined: bytes
     pieces: bytes  # empty unless they are placed
-    # None if no key has a header, and empty if their generations differ. Each replica counts its
-    # own visits, so keys that came from several are judged by the oldest.
+    # The visits of placed keys, and then the generation. None if no key has a header, and empty if
+    # their generations differ.
     origin: bytes | None
     wanted: bytes  # each key's stamp, or 0. Empty if no key is exact
 
@@ -74,7 +74,7 @@ def placed_keys(
     """Build placed keys from the parts that `checked_keys` takes them apart into. Those that have
     a stamp, which are the first ones, are exact."""
     keys: list[bytes] = []
-    placeless = header(PLACED, origin)[:-4]
+    placeless = header(PLACED, origin)[: PLACE_FIELD.start]
     for place, count in pieces:
         start, stop = len(keys), len(keys) + count
         own = stamps[start * STAMP_BYTES : stop * STAMP_BYTES]
@@ -160,8 +160,8 @@ def checked_cpus(cpus: Iterable[int] | None) -> set[int] | None:
 
 def checked_id(op_id: int, last: int | None) -> int:
     op_id = operator.index(op_id)
-    if abs(op_id) > MAX_ID:
-        raise ValueError("op_id must be a signed 64-bit integer, and above -2**63")
+    if op_id not in IDS:
+        raise ValueError("op_id must be a signed 64-bit integer")
     if last is not None and op_id <= last:
         raise ValueError(f"op_id {op_id} does not rise: the last of its kind was {last}")
     return op_id

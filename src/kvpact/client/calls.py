@@ -55,6 +55,7 @@ from kvpact.ipc.records import (
     Stamps,
     Stop,
     Submit,
+    agreed_id,
 )
 from kvpact.ipc.ring import HEADER_BYTES
 from kvpact.sizes import MAX_KEYS
@@ -71,14 +72,14 @@ _HIT = codes.whole(codes.HIT)
 
 
 class OpenCalls:
-    def __init__(self, system: System, process: Process, slots: int, scheduler: int) -> None:
+    def __init__(
+        self, system: System, process: Process, slots: int, generations: Generations
+    ) -> None:
         self._lock = threading.RLock()  # which knows its holder; see `lock`
         self.channel = process.channel
         self.words = self.channel.words
         self.slots = SlotClaims(slots)
-        self.generations = Generations(
-            self.channel, scheduler, system.random_bytes, lambda: self.send(records.TokenChanged())
-        )
+        self.generations = generations
         self.open_matches = 0
         self.closed = False
         self.halted = False  # the executor process has been ended
@@ -174,7 +175,6 @@ class OpenCalls:
         for index, kind in enumerate(KINDS):
             self.words[QUEUED + index] = sum(len(call._keys) for call in calls if call.kind is kind)
         self.words[RESULTS_READ] = self._read
-        self.generations.publish()
         self.channel.request_bell.ring()
         self.channel.result_bell.ring()
         self._wake_waiters()
@@ -227,7 +227,7 @@ class OpenCalls:
 
     def _is_old_hit(self, submission: Submission) -> bool:
         hit = submission.kind is not Kind.OFFLOAD and codes.HIT in submission._codes
-        return hit and self.generations.has_left(submission.generation, submission._visit)
+        return hit and submission._switches < self.generations.switches
 
     def done(self, submission: Submission) -> bool:
         if not submission._codes:
@@ -464,7 +464,7 @@ class OpenCalls:
             return
         operation = submission._operation
         if submission.op_id is not None:
-            operation = (0, _KIND_INDEX[submission.kind], submission.op_id)
+            operation = (0, _KIND_INDEX[submission.kind], agreed_id(submission.op_id))
         if operation and (learned := self._learned.get(operation)):
             self._decide(submission._handle, learned.codes, learned.plan, learned.stamps)
         else:
@@ -478,6 +478,7 @@ class OpenCalls:
             return
         count = len(submission._keys)
         if plan:
+            self.generations.matched(plan.visit)
             miss = codes.whole(plan.miss)
             submission._plan, verdict = plan, _HIT * plan.hits + miss * (count - plan.hits)
         elif verdict[0] == codes.OVERLOADED or (

@@ -5,8 +5,7 @@ import operator
 import os
 import threading
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Sequence
 from typing import Self
 
 from msgspec import msgpack
@@ -14,7 +13,7 @@ from msgspec import msgpack
 from kvpact.chains import Cursor
 from kvpact.client._collector import hold_collections, release_all, release_collections
 from kvpact.client.arguments import (
-    MAX_ID,
+    IDS,
     PLACED_HASH,
     Keys,
     Label,
@@ -27,7 +26,7 @@ from kvpact.client.arguments import (
     checked_slots,
 )
 from kvpact.client.calls import OpenCalls
-from kvpact.client.generations import check_name
+from kvpact.client.generations import Generations, check_name
 from kvpact.client.names import UsedNames
 from kvpact.client.pool import HostPool
 from kvpact.client.process import Linux
@@ -43,7 +42,7 @@ from kvpact.client.shedding import Conversations, lot
 from kvpact.client.slots import SlotInUseError
 from kvpact.client.stats import Stats, read_stats
 from kvpact.client.system import Options, System
-from kvpact.identity import Namespace
+from kvpact.identity import ID_BYTES, Namespace
 from kvpact.ipc import records
 from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, SWITCHING, TURNED_AWAY
 from kvpact.ipc.records import (
@@ -56,6 +55,7 @@ from kvpact.ipc.records import (
     Refused,
     Repeated,
     Submit,
+    agreed_id,
     keys_digest,
 )
 from kvpact.keys import NO_ORIGIN
@@ -63,7 +63,7 @@ from kvpact.layout_parts import pack
 from kvpact.sizes import MAX_KEYS, MAX_RANKS
 from kvpact.store_option.locator import normalize_store
 from kvpact.timing import GOSSIP_S, OPENING_S, PEER_TIMEOUT_S, SUSPECT_S, VERDICT_S
-from kvpact.wire.address import resolve_secret
+from kvpact.wire.address import parse_addresses, resolve_secret
 
 # Matches hold no slots, so their limit is this multiple of `max_queued_blocks`.
 MATCH_BLOCKS_FACTOR = 16
@@ -74,6 +74,11 @@ _STATE_PRESSURE = {
     records.UNHEALTHY: Pressure.STORE_UNHEALTHY,
     records.READY: None,
 }
+_REPLACING = (
+    "blocks never change, so an offload of plain keys needs if_absent=True. Pass it if a key "
+    "always means the same block. If a key's block can change, also give each version a key of its "
+    "own, with derive_key(key, version)"
+)
 _open_executors: "weakref.WeakSet[Executor]" = weakref.WeakSet()
 
 
@@ -81,8 +86,9 @@ class Executor:
     """Offloads and reloads one rank's slices, and agrees on each verdict with the other ranks.
 
     Give either `ranks`, where each rank of the replica listens, or `exchange`, which gets this
-    rank's address and returns every rank's. `generation` names the weights; None takes a fresh
-    private name. Ranks that give the same `shard` hold equal slices, of which one copy is stored.
+    rank's address and returns every rank's. `generation` names the weights. A lone rank may give
+    None, for a fresh private name. Ranks that give the same `shard` hold equal slices, of which one
+    copy is stored.
     `cpus` keeps the executor process on those cores. `metrics`, a port or HOST:PORT, is where that
     process serves Prometheus metrics.
 
@@ -112,7 +118,8 @@ class Executor:
         cpus: Iterable[int] | None = None,
         metrics: str | int | None = None,
     ) -> None:
-        check_name(generation)
+        ranks = None if ranks is None else parse_addresses(ranks)
+        check_name(generation, len(ranks or ()))
         if not isinstance(namespace, Namespace):
             raise TypeError("namespace must be a Namespace(model=..., dtype=...)")
         if not 0 < peer_timeout_s < math.inf:
@@ -138,14 +145,14 @@ class Executor:
             shard=self.rank if shard is None else operator.index(shard),
             layout_parts=b"" if self.rank else pack(namespace.layout_parts),
         )
-        options = Options(ranks, exchange, listen, checked_cpus(cpus), metrics)
+        checked_exchange = _checking_name(exchange, generation) if exchange else None
+        options = Options(ranks, checked_exchange, listen, checked_cpus(cpus), metrics)
         process = system.start(config, pool, options)
         self.ranks, self.metrics_address = config.ranks, process.metrics_address
-        self._calls = OpenCalls(system, process, pool.slots, config.scheduler)
+        self._generations = Generations(process.channel, system.random_bytes(ID_BYTES), generation)
+        self._calls = OpenCalls(system, process, pool.slots, self._generations)
         pool._watch(self._calls.slots)
         self._close = weakref.finalize(self, _shut, self._calls)
-        self._generations = self._calls.generations
-        self._generations.switch(generation)
         self._switch_lock = threading.Lock()
         self._close_lock = threading.RLock()
         # Switches are numbered as they are asked for. Work is refused until the last has succeeded.
@@ -159,8 +166,8 @@ class Executor:
         _open_executors.add(self)
 
     @property
-    def generation(self) -> str | None:
-        """The current generation. None while a private one has not formed."""
+    def generation(self) -> str:
+        """The name of the current weights."""
         with self._calls.lock:
             return self._generations.name
 
@@ -175,7 +182,7 @@ class Executor:
         def formed() -> bool:
             shares = list(self._readiness().nodes.values())
             most_answer = 2 * shares.count(0) <= len(shares)
-            return calls.state() == records.READY and most_answer and self._generations.announced
+            return calls.state() == records.READY and most_answer
 
         def known() -> bool:
             readiness = self._readiness()
@@ -234,16 +241,17 @@ class Executor:
         label: Label = None,
         deadline_s: float | None = None,
     ) -> Submission:
-        """Store the slots' slices. `generation`, if given, is the one they were computed under."""
+        """Store the slots' slices. A block that is already stored is kept, and ends as a hit. With
+        plain keys, `if_absent=True` must say that this is meant. `generation`, if given, is the one
+        that the slices were computed under."""
         try:
             hold_collections()
             checked = checked_keys(keys)._replace(wanted=b"")  # as the keys that they came from
             if generation is not None and not isinstance(generation, str):
                 raise TypeError(f"a generation is a str or None, not {type(generation).__name__}")
-            if_absent = bool(if_absent or checked.pieces)  # a placed key is written once
-            return self._submit(
-                OFFLOAD, op_id, label, deadline_s, checked, slots, if_absent, generation
-            )
+            if not (if_absent or checked.pieces):
+                raise ValueError(_REPLACING)
+            return self._submit(OFFLOAD, op_id, label, deadline_s, checked, slots, generation)
         finally:
             release_collections()
 
@@ -292,25 +300,15 @@ class Executor:
         """Move to new weights, and return the completions of all earlier operations.
 
         The current name and names once left are refused, unless `same_weights` says that the name
-        means the weights that it meant before. With None, it says that all ranks hold the same
-        weights, and that this switch stands for no update. After a switch that was refused or timed
-        out, work is refused until one succeeds.
+        means the weights that it meant before. After a switch that was refused or timed out, work
+        is refused until one succeeds.
         """
-        with self._trying_switch(number := self._ask_switch(), name, same_weights):
-            return self._switch(number, name, timeout_s, same_weights)
+        completions = self._switch(number := self._ask_switch(), name, timeout_s, same_weights)
+        self._confirm_switch(number)
+        return completions
 
-    @contextmanager
-    def _trying_switch(self, number: int, name: str | None, same_weights: bool) -> Iterator[None]:
+    def _confirm_switch(self, number: int) -> None:
         """Until its caller has seen it succeed, a switch may be made again."""
-        if is_update := name is None and not same_weights:
-            with self._calls.lock:
-                self._generations.update_asked()
-        try:
-            yield
-        except BaseException:
-            if is_update:
-                self._generations.update_raised()
-            raise
         if number == self._asked:
             self._unconfirmed = None
 
@@ -324,7 +322,7 @@ class Executor:
     def _switch(
         self, number: int, name: str | None, timeout_s: float | None, same_weights: bool
     ) -> list[Completion]:
-        check_name(name)
+        check_name(name, len(self.ranks))
         calls, generations = self._calls, self._generations
         with self._switch_lock:
             with calls.lock:
@@ -342,14 +340,9 @@ class Executor:
             with calls.lock:
                 self._require_open()
                 if not repeated:
-                    generations.switch(name, same_weights)
+                    self._unconfirmed = None
+                    generations.switch(name)
                     self._unconfirmed = (name, same_weights)
-            # Once the last rank's switch has returned, every rank then knows the private name.
-            calls.wait(
-                lambda: generations.announced or calls.state() < records.UNHEALTHY,
-                GOSSIP_S if timeout_s is None else min(timeout_s, GOSSIP_S),
-            )
-            with calls.lock:
                 completions = calls.take_all()
                 self._switched = number
                 calls.words[SWITCHING] = self._switching
@@ -387,12 +380,10 @@ class Executor:
         deadline_s: float | None,
         checked: Keys,
         slots: Iterable[int],
-        if_absent: bool = False,
         computed_under: str | None = None,
         after: Cursor | None = None,
     ) -> Submission:
         keys, lengths, joined, pieces, origin, wanted = checked
-        placed = bool(pieces or after)
         slots, packed = checked_slots(slots, len(keys) if kind <= RELOAD else 0, self.pool.slots)
         deadline_ns = (
             0 if deadline_s is None else checked_deadline(deadline_s, self._system.now_ns())
@@ -408,7 +399,7 @@ class Executor:
                     self._used_names.check(name)
             except ValueError:
                 if kind == OFFLOAD and len(self.ranks) > 1:
-                    self._undo_first_attempt(op_id, name, checked, if_absent)
+                    self._undo_first_attempt(op_id, name, checked)
                 raise
             try:
                 calls.slots.take(packed, kind == RELOAD)
@@ -417,34 +408,23 @@ class Executor:
                     self._last_ids[kind] = op_id
                 elif label is not None:
                     self._used_names.add(name)
-                generation = generations.in_use if self._switching else generations.use()
-                visit = generations.visit
+                number = None if op_id is None else agreed_id(op_id)
                 submission = Submission(
-                    calls, KINDS[kind], op_id, keys, slots, generation or "", visit
+                    calls, KINDS[kind], op_id, keys, slots, generations.name, generations.switches
                 )
-                pressure = self._pressure() or (None if generation else Pressure.REPLICA_INCOMPLETE)
-                if pressure is None:
-                    pressure = self._objection(origin, placed, computed_under)
+                pressure = self._pressure() or self._objection(origin, computed_under)
                 # Under overload new requests are turned away, so that those begun are served whole.
-                if words[TURNED_AWAY] and not placed:
+                if words[TURNED_AWAY] and not (pieces or after):
                     block = self._conversations.identify(keys) if kind == MATCH else None
                     if lot(block or name or b"%d" % (op_id or 0)) < words[TURNED_AWAY]:
                         pressure = pressure or Pressure.OVERLOADED
                 if pressure is None and self._has_room(kind, len(keys)):
-                    call = (generations.id, lengths, joined, pieces, packed, if_absent, after)
-                    submit = Submit(
-                        kind,
-                        op_id,
-                        name,
-                        *call,
-                        visit if kind == MATCH else 0,
-                        deadline_ns,
-                        wanted=wanted,
-                    )
+                    call = (generations.id, lengths, joined, pieces, packed, wanted, after)
+                    submit = Submit(kind, number, name, *call, generations.draw, deadline_ns)
                     if calls.accept(submission, submit):
                         return submission
                 calls.slots.release(packed, kind == RELOAD)
-                refusal = Refused(kind, op_id, name)
+                refusal = Refused(kind, number, name)
                 calls.refuse(submission, refusal, pressure or Pressure.QUEUE_FULL)
                 return submission
             except SlotInUseError:
@@ -453,15 +433,14 @@ class Executor:
                 calls.mend()
                 raise
 
-    def _undo_first_attempt(
-        self, op_id: int | None, name: bytes, keys: Keys, if_absent: bool
-    ) -> None:
+    def _undo_first_attempt(self, op_id: int | None, name: bytes, keys: Keys) -> None:
         """A peer that skipped it would pair its second attempt with that one."""
         op_id = None if op_id is None else operator.index(op_id)
-        if abs(op_id or 0) <= MAX_ID:
+        if op_id is None or op_id in IDS:
             self._calls.cancel_offload(op_id, name, keys.keys)
-            call = (self._generations.id, keys.lengths, keys.joined, keys.pieces, b"", if_absent)
-            self._calls.send(Repeated(Submit(OFFLOAD, op_id, name, *call)))
+            call = (self._generations.id, keys.lengths, keys.joined, keys.pieces, b"")
+            number = None if op_id is None else agreed_id(op_id)
+            self._calls.send(Repeated(Submit(OFFLOAD, number, name, *call)))
 
     def _name(self, kind: int, op_id: int | None, label: Label, keys: Keys) -> bytes:
         """A digest of the kind, the keys and the label. It is empty for a call with an id."""
@@ -478,14 +457,12 @@ class Executor:
         rest = kind.to_bytes() + checked_label(label) + origin + keys.wanted
         return keys_digest(keys.lengths, keys.joined, keys.pieces, rest)
 
-    def _objection(
-        self, origin: bytes | None, placed: bool, computed_under: str | None
-    ) -> Pressure | None:
+    def _objection(self, origin: bytes | None, computed_under: str | None) -> Pressure | None:
         generations = self._generations
         if origin == NO_ORIGIN:
             return Pressure.NOT_PLACED
-        current = origin is None or generations.is_current(origin, placed)
-        if current and computed_under in (None, generations.in_use):
+        current = origin is None or generations.is_current(origin)
+        if current and computed_under in (None, generations.name):
             return None
         return Pressure.WRONG_GENERATION
 
@@ -503,13 +480,7 @@ class Executor:
     def _pressure(self) -> Pressure | None:
         if pressure := _STATE_PRESSURE[self._calls.state()]:
             return pressure
-        if self._switching:
-            return Pressure.WRONG_GENERATION
-        if self._generations.name:
-            return None
-        return (
-            Pressure.AWAITING_SWITCH if self._generations.awaited else Pressure.REPLICA_INCOMPLETE
-        )
+        return Pressure.WRONG_GENERATION if self._switching else None
 
     def _obstacle(self) -> str:
         """Why work would be refused or fail, in words. Empty if the rank is ready."""
@@ -520,25 +491,25 @@ class Executor:
         pressure = self._pressure()
         if pressure is Pressure.WRONG_GENERATION:
             return "a call of switch_generation has yet to succeed"
-        if pressure is Pressure.AWAITING_SWITCH:
-            ranks = ", ".join(map(str, self._generations.awaited))
-            if self._generations.unvouched:
-                return (
-                    "once all ranks hold the same weights, a new private generation waits for "
-                    f"switch_generation(None, same_weights=True) on rank {ranks}. If every rank "
-                    "makes that call, submit nothing until all have returned from it"
-                )
-            return (
-                f"a new private generation waits for switch_generation(None) on rank {ranks}. If "
-                "all hold the same weights already, pass same_weights=True on every rank instead, "
-                "and submit nothing until all have returned"
-            )
         return (self._readiness().obstacle or pressure) if pressure else ""
 
     def _readiness(self) -> Readiness:
         if data := self._calls.channel.readiness.get():
             self._last_readiness = msgpack.decode(data, type=Readiness)
         return self._last_readiness
+
+
+def _checking_name(
+    exchange: Callable[[str], Sequence[str]], generation: str | None
+) -> Callable[[str], Sequence[str]]:
+    """The number of ranks is known only after the exchange, and nothing has started by then."""
+
+    def checked(own_address: str) -> Sequence[str]:
+        ranks = parse_addresses(exchange(own_address))
+        check_name(generation, len(ranks))
+        return ranks
+
+    return checked
 
 
 def _shut(calls: OpenCalls) -> list[Completion]:

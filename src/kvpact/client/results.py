@@ -84,7 +84,7 @@ class Pressure(StrEnum):
     WRONG_GENERATION = auto()
     NOT_PLACED = auto()  # the keys come from a match that was refused, failed or undecided
     OVERLOADED = auto()
-    AWAITING_SWITCH = auto()  # a private name cannot form until more ranks call switch_generation
+    AWAITING_SWITCH = auto()  # is never given. Callers' code may name it
 
 
 KINDS = tuple(Kind)
@@ -171,7 +171,7 @@ class Completion:
         if self._keys is None:
             hashes, plan = self.submission.keys, self.submission._plan
             if plan:
-                origin = origin_of(self.generation, self.submission._visit)
+                origin = origin_of(self.generation, plan.visit)
                 self._keys = placed_keys(origin, plan.pieces, hashes, plan.stamps)
             else:
                 self._keys = self.end.extend(hashes)
@@ -199,7 +199,7 @@ class Completion:
         if match._plan is None:
             return ChainEnd(self.generation, None)
         cursor = Cursor.at_end(match._after, match.keys, match._plan.tail)
-        return ChainEnd(self.generation, cursor, match._visit)
+        return ChainEnd(self.generation, cursor, match._plan.visit)
 
     def extend(self, hashes: Iterable[bytes]) -> tuple[bytes, ...]:
         """Placed keys for blocks that follow a match's chain. It asks no node and remembers
@@ -269,7 +269,7 @@ class Submission:
         "_plan",
         "_retry_after_s",
         "_stamps",
-        "_visit",
+        "_switches",
         "generation",
         "kind",
         "op_id",
@@ -285,7 +285,7 @@ class Submission:
         keys: Sequence[bytes],
         slots: tuple[int, ...],
         generation: str,
-        visit: int,
+        switches: int,
     ) -> None:
         self.kind = kind
         self.op_id = op_id
@@ -294,7 +294,7 @@ class Submission:
         self.generation = generation
         self.pressure: Pressure | None = None
         self._calls = calls
-        self._visit = visit
+        self._switches = switches  # that the rank had made
         self._handle = 0
         self._name = b""  # as in `Submit`
         self._cancelled = False

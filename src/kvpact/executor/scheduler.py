@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from msgspec import msgpack
 
 from kvpact.ipc.channel import REQUESTS_READ, RESULTS_READ, STATE, Channel
-from kvpact.ipc.records import Named, Readiness, Recovered, Repeated, Request, Result, Stamps, Token
+from kvpact.ipc.records import Named, Readiness, Recovered, Repeated, Request, Result, Stamps
 
 MAX_REQUESTS_A_TURN = 256
 
@@ -42,11 +42,6 @@ class SchedulerLink:
             self._words[REQUESTS_READ] = self._read
         self._channel.request_bell.ring()
 
-    def token(self) -> Token | None:
-        """None while the scheduler is writing it."""
-        data = self._channel.token.get()
-        return msgpack.decode(data, type=Token) if data else None
-
     def deliver(self, result: Result) -> None:
         end = self._channel.results.write(self._written, _encode(result), self._words[RESULTS_READ])
         assert end is not None, "the ring has room for the results of every open call"
@@ -64,10 +59,6 @@ class SchedulerLink:
             self.readiness, self._must_ring = readiness, True
             self._channel.readiness.put(_encode(readiness))
             self._words[STATE] = state
-
-    def publish_private_name(self, name: bytes) -> None:
-        self._channel.private_name.put(name)
-        self._must_ring = True
 
     def flush(self) -> None:
         if self._must_ring:

@@ -37,10 +37,8 @@ from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.operations.life import Operations
 from kvpact.executor.readiness import assess
 from kvpact.executor.replica.break_log import BreakLog
-from kvpact.executor.replica.company import Company
 from kvpact.executor.replica.health import SharedHealth
 from kvpact.executor.replica.peers import Greeting, Leaving, PeerMessage, Peers
-from kvpact.executor.replica.private_names import PrivateNames
 from kvpact.executor.replica.repeats import RepeatCount
 from kvpact.executor.replica.roll_call import Present, RollCall
 from kvpact.executor.replica.shortage import LoopUse
@@ -149,8 +147,6 @@ class Service:
         self._undecided = Comparison(rank, size, self._verdicts, self._peers.send)
         self._roll_call = RollCall(rank, size, self._peers.send)
         self._announce(LoadNews())  # clear what a dead executor told the scheduler
-        company, publish = Company(self._words, size), self.scheduler.publish_private_name
-        self._names = PrivateNames(rank, size, company, self._peers.send, publish)
 
         def new_buffer(count: int) -> Slots:
             width = slots.slice_bytes
@@ -167,14 +163,13 @@ class Service:
             slots,
             new_buffer,
             self._deliver,
-            lambda: self._names.token.name,
+            lambda: (channel.generation.get() or b"").decode(),
         )
         has_joined = bool(self.scheduler.readiness.epoch)
         self._break_log = BreakLog(rank, self._peers, has_joined)
         if not roster:
             self._verdicts.end_inherited(codes.EXECUTOR_DOWN)
             self.scheduler.recover(codes.EXECUTOR_DOWN)
-        self._read_token()
 
     def turn(self) -> float | None:
         """Act on all input so far. Returns how long the caller may wait for more, or None once
@@ -207,13 +202,11 @@ class Service:
         """The executor then ends as it does at a close."""
         if not self._abandoned:
             self._abandoned, self._stop_by_s = True, self._loop.now + GOSSIP_S
-            self._names.rank_ended()
             self.operations.repeats.stop_asking(inf)
             self._on_request(0, Cancel(None))
 
     def link_up(self, greeting: Greeting) -> None:
         self._greetings[greeting.rank] = greeting
-        self._names.tell(greeting.rank)
         self.member.link_up(greeting.rank, greeting.incarnation, greeting.seat, self._loop.now)
         self._health.link_up(greeting.rank)
         self._undecided.link_up(greeting.rank)
@@ -222,7 +215,6 @@ class Service:
             self._peers.send((greeting.rank,), self._load_news)
 
     def link_down(self, peer: int) -> None:
-        self._names.link_down(peer)
         self.member.link_down(peer, self._loop.now)
 
     def receive(self, peer: int, message: PeerMessage) -> None:
@@ -245,9 +237,6 @@ class Service:
             self._announce(message)
         elif isinstance(message, Leaving):
             self._break_log.closing(peer)
-        else:
-            self._read_token()  # so that the answer has every switch that was made before
-            self._names.receive(peer, message)
 
     def _idle(self) -> bool:
         settled = self.member.idle and not self.operations.repeats.open
@@ -262,9 +251,6 @@ class Service:
         self._undecided.tick(now)
         self._transfers.tick(verdicts_can_come=member.phase is RUNNING)
         self._health.tick()
-        self._read_token()  # a full ring has no room for a `TokenChanged`
-        if (since_s := self._names.tick(now)) is not None:
-            self._peers.drop_silent(since_s)
         self.operations.tick()
         if member.rank == LEADER and self.operations.welcome.due(now):
             self._review_load(now)
@@ -372,12 +358,9 @@ class Service:
                     self.operations.stop_waiting_for_nodes(call)
             case Stop():
                 self._stop_by_s = self._loop.now + NODE_SILENCE_S / 2
-                self._names.rank_ended()
                 self._peers.send(list(self._peers.links), Leaving())
                 self.member.leave(self._loop.now)
                 self._advance()
-            case _:
-                self._read_token()
 
     def _review_load(self, now: float) -> None:
         use = LoopUse(*self.core_use(), self._turns)
@@ -396,10 +379,6 @@ class Service:
         self._words[LOAD] = int(1000 * news.pressure)
         self._words[RETRY_AFTER_US] = int(1e6 * news.retry_after_s)
         self._words[TURNED_AWAY] = int(SHARES * news.turned_away)
-
-    def _read_token(self) -> None:
-        if token := self.scheduler.token():
-            self._names.own_changed(token)
 
     def _note_debts(self) -> None:
         """Before a result too, since the scheduler may close as soon as it has that."""

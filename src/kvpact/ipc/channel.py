@@ -6,7 +6,7 @@ from kvpact.ipc.bells import Bell
 from kvpact.ipc.records import DOWN
 from kvpact.ipc.ring import Cell, Ring
 from kvpact.ipc.writes import WRITES_BYTES
-from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS, MAX_RANKS
+from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
 # Words of 8 bytes. The executor's side writes these:
 REQUESTS_READ, STATE, HEARTBEAT_NS, APPLIED, EXECUTOR_PID, RESTARTS = range(6)
@@ -24,10 +24,6 @@ QUEUED = 16  # blocks, by kind
 REFUSALS = 24  # submits, by pressure
 OUTCOMES = 32  # blocks, by kind and then code
 CODES = 32
-# The executor's `Company`:
-PRESENT = 256  # by rank, the opening that it met last; 0 if none, or if that has said it has ended
-COMPANY = PRESENT + MAX_RANKS  # by rank
-COMPANY_OF_VOUCH = COMPANY + MAX_RANKS  # the `Token.vouches` that it goes with
 MAX_RECORD_BYTES = MAX_KEYS * (MAX_KEY_BYTES + 24)
 
 _WORDS_BYTES = 4 << 10
@@ -35,7 +31,7 @@ _SMALL_CELL_BYTES = 4 << 10
 _LARGE_CELL_BYTES = 512 << 10
 _NOTES_BYTES = 64 << 10
 OFFLOADS_BYTES = 32 << 20  # of which only the pages in use take memory
-_CELLS = (*[_SMALL_CELL_BYTES] * 3, *[_LARGE_CELL_BYTES] * 2)
+_CELLS = (*[_SMALL_CELL_BYTES] * 2, *[_LARGE_CELL_BYTES] * 2)
 _WRITES_BYTES = -(-WRITES_BYTES // mmap.PAGESIZE) * mmap.PAGESIZE  # likewise
 _PARTS = (_WORDS_BYTES, *_CELLS, _NOTES_BYTES, OFFLOADS_BYTES, _WRITES_BYTES)
 RINGS_AT = sum(_PARTS)
@@ -68,13 +64,12 @@ class Channel:
         for size in _PARTS:
             parts.append(memory[:size])
             memory = memory[size:]
-        words, roster, token, private_name, config, readiness, self.notes, offloads, writes = parts
+        words, roster, generation, config, readiness, self.notes, offloads, writes = parts
         self.writes = writes  # the executor's `Writes`
         self.offloads = offloads  # the executor's `Table` of those whose nodes lack the verdict
         self.words = words.cast("Q")
         self.config = Cell(config)
-        self.token = Cell(token)  # the scheduler's `Token`
-        self.private_name = Cell(private_name)  # the executor's `PrivateName`
+        self.generation = Cell(generation)  # the start of its name, for logs
         self.readiness = Cell(readiness)
         self.roster = Cell(roster)  # of this rank's epoch, until its last verdict is known
         if queue_blocks:

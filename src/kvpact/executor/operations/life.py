@@ -2,8 +2,7 @@
 
 | Stage   | It waits for                                  | Then                              |
 |---------|-----------------------------------------------|-----------------------------------|
-| WAITING | an offload only: its id, earlier offloads of  | its I/O begins                    |
-|         | its keys, and the roll call                   |                                   |
+| WAITING | an offload only: its id, and the roll call    | its I/O begins                    |
 | WORKING | the nodes, and the checksums of shared slices | the rank has its vote             |
 | VOTED   | its id, to send the vote; then the verdict;   | the result goes to the scheduler  |
 |         | for `stored`, the nodes' word that they have  |                                   |
@@ -44,7 +43,6 @@ from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import Walk
 from kvpact.executor.operations.copier import Copier, CopyStep
 from kvpact.executor.operations.layout import ShardLayout
-from kvpact.executor.operations.offload_order import OffloadOrder
 from kvpact.executor.operations.tasks import Tasks, checksums
 from kvpact.executor.replica.repeats import RepeatCount, Repeats
 from kvpact.executor.replica.roll_call import RollCall
@@ -135,7 +133,6 @@ class Operations:
         self._deliver = deliver
         self._peer_timeout_s = config.peer_timeout_s
         self._tasks = Tasks(config, transfers, generation_name)
-        self._order = OffloadOrder()
         self._copier = Copier(new_buffer, self._take_copy)
         self._copy_handles = itertools.count(-1, -1)
         self._deadlines: list[tuple[float, int]] = []  # a heap of the callers', with handles
@@ -158,12 +155,7 @@ class Operations:
         moved_bytes = len(submit.slots) // 4 * self._pool.slice_bytes
         self.longest_bytes = max(self.longest_bytes, moved_bytes)
         self.welcome.arrived()
-        if submit.kind == OFFLOAD and not submit.pieces:  # placed keys are written once
-            after = self._member.last_taken(OFFLOAD)
-            self._order.enter(handle, submit.lengths, submit.keys, submit.op_id, after)
         if submit.op_id is not None:
-            if submit.kind == OFFLOAD:
-                self._order.passed(submit.op_id, self._loop.now)
             return self._member.open(handle, (submit.kind, submit.op_id), self._loop.now)
         self._member.open(handle, Offer(submit.kind, submit.name), self._loop.now)
         # A read harms nothing, so it need not wait for its id.
@@ -177,8 +169,6 @@ class Operations:
         crashpoints.reach("taken")
         if isinstance(call, Submit) and call.op_id is None:
             operation.moved_s = self._loop.now
-            until_s = self._loop.now + min(self._peer_timeout_s, started.left_s)
-            self._order.paired(operation.handle, started.after, until_s, started.all_after)
             self._deliver(Named(operation.handle, (operation.epoch, *operation.id)))
         if operation.vote:
             self._cast(operation, operation.vote)
@@ -225,9 +215,7 @@ class Operations:
             write = Write(task.offload.tag, self._tasks.scope(call.generation))
             self.repeats.begun(operation.handle, call, write)
         if layout.shared:
-            # Plain keys keep to one sender, so that their offloads stay in order.
-            draw = operation.digest[0] if task.placed else 0
-            if layout.sender(layout.part.rank, draw) != layout.rank:
+            if layout.sender(layout.part.rank, operation.digest[0]) != layout.rank:
                 operation.step = None
                 self._transfers.route(task)
             if len(layout.twins) > 1:
@@ -246,12 +234,8 @@ class Operations:
         task = operation.task
         if not task or (operation.step and self._roll_call.awaits(operation.id)):
             return
-        held_up = operation.step and self._order.holds_up(operation.handle)
-        if operation.stage is WAITING and not held_up:
-            operation.stage = WORKING
-            task.moved_s = max(operation.moved_s, self._order.moved_s(operation.handle))
-            # The verdict of the one before is still to come, however long both have been in line.
-            task.long_transfer_s = self._order.moved_s(operation.handle)
+        if operation.stage is WAITING:
+            operation.stage, task.moved_s = WORKING, operation.moved_s
             if operation.step:
                 return self._transfers.start(task, operation.step)
             task.codes[:], task.stamps = codes.whole(codes.STAGED) * len(task.codes), array("Q")
@@ -279,19 +263,15 @@ class Operations:
     @property
     def due_s(self) -> float:
         """When `work` next has something to do."""
-        if self._summing or self._order.freed:
+        if self._summing:
             return 0.0
         return self._deadlines[0][0] if self._deadlines else inf
 
     def work(self) -> None:
-        """Meet the callers' deadlines that have come, begin the offloads whose turn has come, and
-        take a few more checksums."""
+        """Meet the callers' deadlines that have come, and take a few more checksums."""
         while self._deadlines and self._deadlines[0][0] <= self._loop.now:
             self.meet_deadline(handle := heappop(self._deadlines)[1])
             self._member.hasten(handle)
-        while self._order.freed:
-            if operation := self.open.get(self._order.freed.pop()):
-                self._offload_if_ready(operation)
         if self._summing:
             handle, steps = next(iter(self._summing.items()))
             operation = self.open[handle]
@@ -305,8 +285,6 @@ class Operations:
         operation = self.open[task.handle]
         if operation.verdict:
             return self._finish(operation, operation.verdict)
-        if task.offload:
-            self._order.leave(task.handle, task.moved_s if max(task.codes) <= codes.HIT else -inf)
         if task.stopped == codes.OVERLOADED or (task.offload and task.stopped == codes.DEADLINE):
             return self._cast(operation, Vote(_NO_ID, b"", codes.whole(task.stopped)))
         if task.handle in self._summing:
@@ -326,6 +304,8 @@ class Operations:
 
     def _cast(self, operation: _Operation, vote: Vote) -> None:
         operation.stage, operation.vote, vote.operation = VOTED, None, operation.id
+        if isinstance(call := operation.call, Submit) and call.kind == MATCH:
+            vote.draw = call.draw
         if operation.id == _NO_ID:
             operation.vote = vote
         else:
@@ -346,7 +326,6 @@ class Operations:
     def tick(self) -> None:
         now = self._loop.now
         self.repeats.tick(now)
-        self._order.passed(self._member.last_id(OFFLOAD), now)
         for walk in list(self._walks.values()):
             walk.tick(now)
         for handle, until_s in list(self._unacknowledged.items()):
@@ -356,9 +335,8 @@ class Operations:
         if now < self._review_s:
             return
         self._review_s = now + HEARTBEAT_S / 2
-        self._order.pass_on_progress(self._moved_s)
         for operation in [op for op in self.open.values() if op.stage is not VOTED]:
-            moved_s = max(self._moved_s(operation.handle), self._order.moved_s(operation.handle))
+            moved_s = self._moved_s(operation)
             if operation.stage is WAITING or (operation.task and operation.task.claim):
                 self._announce_delay(operation)
             if operation.handle not in self.open or now - moved_s <= NODE_SILENCE_S:
@@ -368,17 +346,14 @@ class Operations:
                     self._give_up(operation, self._transfers.why_still(operation.task))
             # The leader tells of late ranks.
             elif now - moved_s > max(STILL_S, self._peer_timeout_s + OVERDUE_S):
-                held_up = self._order.holds_up(operation.handle)
-                self._give_up(operation, codes.RIVAL_WRITE if held_up else codes.PEER_LATE)
+                self._give_up(operation, codes.PEER_LATE)
 
     def _announce_delay(self, operation: _Operation) -> None:
         if operation.id != _NO_ID and not operation.delayed:
             operation.delayed = True
             self._member.delay(operation.handle)
 
-    def _moved_s(self, handle: int) -> float:
-        if (operation := self.open.get(handle)) is None:
-            return -inf
+    def _moved_s(self, operation: _Operation) -> float:
         if (task := operation.task) is None:
             return operation.moved_s
         return max(operation.moved_s, self._transfers.moved_s(task), task.answered_s)
@@ -422,12 +397,12 @@ class Operations:
         self._verdicts.learn((learned.epoch, series, op_id), entry.codes)
         if series != COPY_SERIES:
             epoch = learned.epoch if series > COPY_SERIES else 0
-            plan = decode_match_result(entry.plan).plan if entry.plan else None
+            plan = _match_result(entry).plan if entry.plan else None
             self._deliver(Inherited((epoch, series, op_id), entry.codes, plan, entry.stamps))
 
     def _finish(self, operation: _Operation, verdict: Decided) -> None:
         call, task = operation.call, operation.task
-        result = decode_match_result(verdict.plan) if verdict.plan else None
+        result = _match_result(verdict) if verdict.plan else None
         if isinstance(call, Submit) and codes.any_yes(verdict.codes):
             crashpoints.reach("committed")
         if task and task.offload:
@@ -438,7 +413,6 @@ class Operations:
             self._unacknowledged[verdict.handle] = until_s
         else:
             self._report(operation, verdict, result.plan if result else None)
-        self._order.leave(verdict.handle, -inf)
         self.repeats.ended(verdict.handle, verdict.codes)
         same_epoch = operation.epoch == self._member.epoch
         if isinstance(call, CopyStep):
@@ -480,7 +454,13 @@ class Operations:
             self._verdicts.reported(operation.task)
 
 
+def _match_result(verdict: Decided | messages.Entry) -> MatchResult:
+    result = decode_match_result(verdict.plan)
+    result.plan.visit = verdict.visit
+    return result
+
+
 def _digest(submit: Submit) -> bytes:
     keys = submit.name or (submit.lengths, submit.keys, submit.pieces, submit.wanted)
-    call = (submit.kind, submit.if_absent, submit.generation, keys, submit.after, submit.visit)
+    call = (submit.kind, submit.generation, keys, submit.after)
     return xxh3_128_digest(_encode(call))

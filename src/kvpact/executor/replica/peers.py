@@ -14,7 +14,6 @@ from typing import Any, Protocol
 from msgspec import Struct, msgpack, structs
 
 from kvpact.agreement.messages import Message
-from kvpact.executor.replica.private_names import TokenNews
 from kvpact.executor.replica.repeats import RepeatCount
 from kvpact.executor.replica.roll_call import Present
 from kvpact.executor.replica.validation import is_valid
@@ -38,9 +37,7 @@ class Leaving(Struct, array_like=True, tag=30):
 
 
 HealthNews = Trouble | Healed | View | Crawled
-PeerMessage = (
-    Message | HealthNews | Leaving | TokenNews | LoadNews | Present | Undecided | RepeatCount
-)
+PeerMessage = Message | HealthNews | Leaving | LoadNews | Present | Undecided | RepeatCount
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(PeerMessage).decode
 
