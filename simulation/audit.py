@@ -1,10 +1,10 @@
 """The promises that need a run's whole history: which write a hit may be, and when one may miss."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from math import inf
 
 from kvpact import Kind, Reason, Verdict
-from kvpact.keys import hash_of
+from kvpact.keys import hash_of, inexact, stamp_of
 from simulation.checks import Violation, showing
 from simulation.excuses import Excuses
 from simulation.history import Write
@@ -25,6 +25,13 @@ class Audit:
 
     def run(self):
         self._check_hits_were_stored()
+        stored = Counter(
+            (_generation(write.operation), write.key)
+            for writes in self._writes.values()
+            for write in writes
+            if write.stored
+        )
+        self._history.counts["blocks stored twice"] = sum(n > 1 for n in stored.values())
         for operation in self._history.operations:
             if operation.first and operation.unanimous and _one_generation(operation):
                 with showing(operation):
@@ -45,9 +52,10 @@ class Audit:
 
     def _check_answers(self, operation):
         done = operation.first.completion
-        for key, verdict, reason in zip(operation.keys, done.verdicts, done.reasons, strict=True):
+        answers = zip(operation.keys, done.verdicts, done.reasons, done.exact_keys, strict=True)
+        for key, verdict, reason, exact_key in answers:
             if verdict is Verdict.HIT and operation.kind is not Kind.RELOAD:
-                self._check_present(operation, key)
+                self._check_present(operation, exact_key)
             elif operation.kind is Kind.MATCH:
                 self._check_whole_prefix(operation)
                 break
@@ -56,26 +64,40 @@ class Audit:
             elif verdict is Verdict.MISS and (
                 reason is Reason.ABSENT or self._undisturbed(operation)
             ):
-                self._check_may_be_gone(operation, key, reason)
+                check = self._check_exact_miss if stamp_of(key) else self._check_may_be_gone
+                check(operation, key, reason)
             elif verdict is Verdict.STORED and self._undisturbed(operation):
-                self._check_may_be_gone(operation, key, "absent for an offload")
+                self._check_may_be_gone(operation, inexact(key), "absent for an offload")
 
     def _check_present(self, operation, key):
-        weights = operation.first.weights
+        """The hit's exact key names a stored write, or one that no rank lived to report."""
+        weights, named = operation.first.weights, self._history.named.get(stamp_of(key))
         if not any(
-            (write.stored or write.verdict is None)
+            (write == named or (not named and write.verdict is None))
             and write.operation.unanimous
             and write.operation.calls[0].weights == weights
             and write.operation.began_s < operation.first.ended_s
             for write in self._writes[hash_of(key)]
         ):
-            raise Violation("one write", f"{operation} hit {key}, which was never stored")
+            raise Violation(
+                "one write", f"{operation} hit a write of {hash_of(key)} that was never stored"
+            )
+
+    def _check_exact_miss(self, reader, key, reason):
+        """An exact key proves its verdict, so neither a rival nor a lost verdict is an excuse."""
+        write = self._history.named.get(stamp_of(key))
+        if write and write.key == inexact(key):  # and not the place of a copy
+            wholes = self._deliveries.of(write)
+            if not any(self._excuses.gone(whole, reader) for whole in wholes):
+                detail = f"{write} is {reason} at {reader.first.ended_s:.4f} s, in {reader}"
+                raise Violation("saved means readable", detail)
+            self._history.counts["misses of exact keys judged"] += 1
 
     def _check_may_be_gone(self, reader, key, reason):
         excuses, ended_s = self._excuses, reader.first.ended_s
         for write in self._stored(_generation(reader), key):
             if write.operation.first.ended_s < reader.began_s and not any(
-                excuses.lost(whole, key, ended_s)
+                excuses.lost(whole, reader)
                 or (reason is not Reason.ABSENT and excuses.hidden(whole, reader))
                 for whole in self._deliveries.of(write)
             ):
@@ -122,7 +144,7 @@ class Audit:
             wholes = self._deliveries.at_any_place(stored[0])
             stored += [whole for whole in wholes if not whole.delivery.shipment.operations]
         return any(
-            excuses.lost(whole, block, match.first.ended_s) or excuses.hidden(whole, match)
+            excuses.lost(whole, match) or excuses.hidden(whole, match)
             for whole in stored
             if not excuses.surely_gone(whole, from_s)
         )

@@ -3,6 +3,7 @@
 from itertools import count
 
 from kvpact import Kind
+from kvpact.keys import inexact
 from simulation.workload import Traffic
 
 MAX_CHAIN_BLOCKS = 60
@@ -76,13 +77,15 @@ class _Request:
         self._chain = chain
         self._parts = parts  # by where each later part ends: whether it is matched
         self._pause_s = pause_s  # before such a part, in which racing writers get ahead
+        self._exactly = source.reads_exactly()
         self._operations = {}
 
     def matched(self, call):
         done, basis = call.completion, call.operation
         start, hits, end = len(basis.chain), done.leading_hits, done.end
         if hits:
-            self._follow(call, Kind.RELOAD, done.keys[:hits])
+            keys = done.keys[:hits]
+            self._follow(call, Kind.RELOAD, keys if self._exactly else tuple(map(inexact, keys)))
         if hits < len(done.keys):
             basis = self._follow(call, Kind.OFFLOAD, done.keys[hits:], start, basis)
         for stop, is_matched in self._parts.items():

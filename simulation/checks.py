@@ -5,7 +5,8 @@ from contextlib import contextmanager
 from math import inf
 
 from kvpact import Kind, Reason, Verdict
-from kvpact.keys import hash_of
+from kvpact.keys import hash_of, inexact, stamp_of
+from simulation.history import Write
 
 COMPLETION_BOUND_S = 2.0
 PEER_TIMEOUT_S = 1.0
@@ -96,8 +97,41 @@ class Checks:
             self.fail("one write", f"{operation} was sent bytes that are not its write's")
         if operation.kind is Kind.MATCH:
             self._check_match(call)
+        self._check_exact_keys(call)
         if any(call.ok):
             self._check_positive(call)
+
+    def _check_exact_keys(self, call):
+        operation, done = call.operation, call.completion
+        exact_keys = done.exact_keys
+        if exact_keys != operation.first.completion.exact_keys:
+            self.fail("one outcome", f"ranks are given different exact keys by {operation}")
+        if call is not operation.first:
+            return
+        is_match = operation.kind is Kind.MATCH
+        keys = done.keys if is_match else operation.keys
+        for key, exact, ok in zip(keys, exact_keys, call.ok, strict=True):
+            if ok != (exact is not None) or (is_match and bool(stamp_of(key)) != ok):
+                self.fail("one outcome", f"the exact keys of {operation} do not fit {done}")
+            if not ok:
+                continue
+            if not stamp_of(exact) or hash_of(exact) != hash_of(key):
+                self.fail("one write", f"{operation} gives an exact key that names no write of it")
+            if operation.kind is not Kind.OFFLOAD and stamp_of(key) not in (0, stamp_of(exact)):
+                self.fail("one write", f"{operation} hits another write than its exact key's")
+            if exact not in (known := self._history.exact_keys[done.generation, inexact(exact)]):
+                known.append(exact)
+        for position, verdict in enumerate(call.verdicts):
+            if verdict is Verdict.STORED:
+                self._name(exact_keys[position], Write(operation, position))
+
+    def _name(self, exact_key, write):
+        """A stamp names one write, and a write keeps its stamp wherever it is copied to."""
+        stamp, history = stamp_of(exact_key), self._history
+        if (named := history.named.setdefault(stamp, write)) != write:
+            self.fail("one write", f"the exact key of {named} stands for {write} too")
+        if history.stamps.setdefault(write, stamp) != stamp:
+            self.fail("one write", f"{write} has two stamps")
 
     def _check_match(self, call):
         operation, done = call.operation, call.completion
@@ -141,6 +175,7 @@ class Checks:
         first = self._history.hits.setdefault((operation, position), write)
         if first != write:
             self.fail("one write", f"{operation} mixes {first} and {write}")
+        self._name(call.completion.exact_keys[position], write)
         if any(source.weights != call.weights for source in write.operation.calls.values()):
             self.fail("no old weights", f"{call} got {write} of other weights")
 

@@ -36,6 +36,7 @@ class Delivery:
     node: object  # the process
     began_s: float = inf
     verdict_s: float = inf  # when it reached this run of the node, or a later one
+    verdict_lost_s: float = inf  # when it went to a stand-in, or the node was put back before it
     shards: dict = field(default_factory=lambda: defaultdict(set))  # that were sent, by position
 
 
@@ -47,6 +48,7 @@ class Whole:
     position: int
     block: bytes
     since_s: float
+    lost_s: float = inf  # when its node was put back to before it, or was a stand-in and ended
 
 
 def doubt_ended_s(delivery, durable):
@@ -66,6 +68,7 @@ class Deliveries:
         self._unanswered = {}  # puts, by the node's link and their id
         self._wholes = defaultdict(list)  # by id less its place, in the order they became whole
         self._by_write = defaultdict(list)  # by operation and position
+        self._detours = []  # the host whose address led to a stand-in, that one, and the span
         self._names = defaultdict(dict)  # ids less their place, by plain key or hash
 
     def sent(self, link, frame):
@@ -102,6 +105,10 @@ class Deliveries:
                 self._delivery(link.process, tag)
                 for delivery in self._runs[link.process.host, tag]:
                     delivery.verdict_s = min(delivery.verdict_s, self._clock.now)
+                meant = (host for host, other, _, _ in self._detours if other == link.process.host)
+                for delivery in (each for host in meant for each in self._runs[host, tag]):
+                    if delivery.verdict_s == inf:
+                        delivery.verdict_lost_s = min(delivery.verdict_lost_s, self._clock.now)
 
     def node_dies(self, node):
         """It may have made a write complete, and not lived to say so."""
@@ -110,6 +117,29 @@ class Deliveries:
                 shards = self._delivery(node, put.offload.tag).shards
                 ranks = put.offload.ranks
                 self._add(node, put, [len(shards[at]) == ranks for at in _positions(put)])
+
+    def node_put_back(self, host, to_s):
+        """It has forgotten all that it was sent since then."""
+        now = self._clock.now
+        for whole in (whole for same in self._wholes.values() for whole in same):
+            if whole.delivery.node.host == host and whole.since_s >= to_s:
+                whole.lost_s = min(whole.lost_s, now)
+        for delivery in self.on_host(host):
+            if to_s <= delivery.verdict_s <= now:
+                delivery.verdict_lost_s = min(delivery.verdict_lost_s, now)
+
+    def address_leads_away(self, host, stand_in, seconds):
+        self._detours.append((host, stand_in, self._clock.now, self._clock.now + seconds))
+
+    def was_out_of_reach(self, host, from_s, to_s):
+        """Whether a rank that asked for this node then may have been answered by another."""
+        return any(
+            host in hosts and start_s <= to_s and from_s <= end_s
+            for *hosts, start_s, end_s in self._detours
+        )
+
+    def is_of(self, whole, key):
+        return whole.block[PLACE_BYTES:] in self._names[key]
 
     def of(self, write):
         return self._by_write[write]
@@ -134,12 +164,6 @@ class Deliveries:
     def at_any_place(self, whole):
         return self._wholes[whole.block[PLACE_BYTES:]]
 
-    def from_then_on(self, whole):
-        """This write, and those of its block that became whole on its node after it."""
-        wholes, host = self.at_any_place(whole), whole.delivery.node.host
-        later = wholes[wholes.index(whole) :]
-        return [w for w in later if w.block == whole.block and w.delivery.node.host == host]
-
     def on_host(self, host):
         return self._deliveries[host].values()
 
@@ -149,7 +173,10 @@ class Deliveries:
         return any(doubt_ended_s(whole.delivery, self._durable) == inf for whole in wholes)
 
     def verdict_is_lost(self, host, tag):
-        """Whether the node never had it, and every executor that knew it was killed."""
+        """Whether the node never had it, and every executor that knew it was killed. Or it was
+        confirmed by a stand-in, or by a node that was then put back."""
+        if any(delivery.verdict_lost_s < inf for delivery in self._runs[host, tag]):
+            return True
         untold = all(delivery.verdict_s == inf for delivery in self._runs[host, tag])
         return untold and all(executor.killed for executor in self._shipments[tag].knowers)
 

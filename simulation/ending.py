@@ -1,7 +1,9 @@
 """How a run ends: all heals, and then comes the proof that nothing is lost or left over."""
 
+from collections import defaultdict
+
 from kvpact import Kind
-from kvpact.keys import is_placed
+from kvpact.keys import is_placed, stamp_of
 from kvpact.store.index import EXPIRY_S
 from simulation.checks import PEER_TIMEOUT_S
 from simulation.history import Write
@@ -23,7 +25,7 @@ def conclude(world, chains=()):
     _read_back(world)
     _match_again(world, chains)
     if history.deliveries.lack_verdicts():
-        clock.run(clock.now + EXPIRY_S + SWEEP_S)  # what an orphan hides must stay hidden
+        clock.run(clock.now + EXPIRY_S + SWEEP_S)  # an orphan stays, for its exact key
         _read_back(world)
         _match_again(world, chains)
     _fail_a_rival(world)
@@ -36,15 +38,16 @@ def conclude(world, chains=()):
 
 
 def _read_back(world):
-    """Reload every block that was stored under a generation that some replica still has."""
-    stored = {}
+    """Reload every write that was stored under a generation that some replica still has: by its
+    exact key, and by the key that it was offloaded with."""
+    stored = defaultdict(dict)
     for operation in world.history.operations:
-        for position, key in enumerate(operation.keys):
-            if Write(operation, position).stored:
-                stored.setdefault((operation.first.completion.generation, is_placed(key)), {})[
-                    key
-                ] = None
-    for (generation, _), keys in stored.items():
+        for position in range(len(operation.keys)):
+            if (write := Write(operation, position)).stored:
+                done = operation.first.completion
+                for key in (done.exact_keys[position], write.key):
+                    stored[done.generation, is_placed(key), bool(stamp_of(key))][key] = None
+    for (generation, *_), keys in stored.items():
         if readers := [r for r in world.replicas if r.ranks[0].api.generation == generation]:
             reader, keys, step = world.clock.rng.choice(readers), list(keys), world.setup.slots
             for start in range(0, len(keys), step):

@@ -35,50 +35,62 @@ class Excuses:
             for fault in self._history.faults
         )
 
-    def lost(self, whole, key, until_s):
-        """Whether the store may have lost this write by then."""
-        rivals = [w for w in self._deliveries.from_then_on(whole) if w.since_s < until_s]
+    def gone(self, whole, reader):
+        """Whether the reader's node may have lacked this write, even for its exact key."""
+        until_s, host = reader.first.ended_s, whole.delivery.node.host
         return whole.since_s < until_s and (
-            any(self._damaged(w, key, until_s) or self._orphaned(w, until_s) for w in rivals)
+            self._damaged(whole, until_s)
             or self.surely_gone(whole, until_s)
             or self._evicted(whole, until_s)
+            or (host in self._history.evicting_hosts and self._orphaned(whole, until_s))
+            or self._deliveries.was_out_of_reach(host, reader.began_s, until_s)
+        )
+
+    def lost(self, whole, reader):
+        """The same for any other key, which needs the write's verdict too."""
+        until_s = reader.first.ended_s
+        return self.gone(whole, reader) or (
+            whole.since_s < until_s and self._orphaned(whole, until_s)
         )
 
     def surely_gone(self, whole, at_s):
-        return not self._setup.durable and whole.delivery.node.died_s < at_s
+        return whole.lost_s < at_s or (
+            not self._setup.durable and whole.delivery.node.died_s < at_s
+        )
 
     def hidden(self, whole, reader):
-        """Whether this write, or a later one of its block, may have lacked its verdict while the
-        reader asked: because it was still in progress, or because of a fault."""
-        until_s = reader.first.ended_s
-        return any(
-            rival.since_s < until_s
-            and doubt_ended_s(rival.delivery, self._setup.durable) > reader.began_s
-            and reader not in rival.delivery.shipment.operations
+        """Whether this write may have lacked its verdict while the reader asked: because it was
+        still in progress, or because of a fault. No other write may hide it."""
+        until_s, delivery = reader.first.ended_s, whole.delivery
+        return (
+            whole.since_s < until_s
+            and doubt_ended_s(delivery, self._setup.durable) > reader.began_s
+            and reader not in delivery.shipment.operations
             and (
-                _in_progress(rival, reader.began_s)
-                or self._verdict_withheld(rival, until_s)
-                or self._verdict_delayed(rival.delivery, reader.began_s, until_s)
+                _in_progress(whole, reader.began_s)
+                or self._verdict_withheld(whole, until_s)
+                or self._verdict_delayed(delivery, reader.began_s, until_s)
             )
-            for rival in self._deliveries.from_then_on(whole)
         )
 
     def _verdict_delayed(self, delivery, from_s, to_s):
         """By a fault among its writer's ranks and its node."""
         return self.fault_among(delivery.shipment.replica, {delivery.node.host}, from_s, to_s)
 
-    def _damaged(self, whole, key, until_s):
+    def _damaged(self, whole, until_s):
         """An executor's copy has the bytes of whichever write of the key it read."""
         damaged = [write for write, at_s in self._history.corrupted.items() if at_s < until_s]
         if operations := whole.delivery.shipment.operations:
             writes = (Write(operation, whole.position) for operation in operations)
             return any(write in damaged and write.verdict is not Verdict.FAILED for write in writes)
-        return any(hash_of(write.key) == hash_of(key) for write in damaged)
+        return any(self._deliveries.is_of(whole, hash_of(write.key)) for write in damaged)
 
     def _orphaned(self, whole, until_s):
-        """No timer drops a complete write. But without its verdict it hides its block, and a full
-        node may evict it."""
+        """No timer drops a complete write. But without its verdict only its exact key finds it,
+        and a full node may evict it."""
         delivery = whole.delivery
+        if delivery.verdict_lost_s < until_s:
+            return True
         ended_s = doubt_ended_s(delivery, self._setup.durable)
         return (
             min(ended_s, until_s) - whole.since_s >= VERDICT_PATIENCE_S

@@ -7,10 +7,13 @@ from kvpact.agreement.messages import SealMessage
 from kvpact.wire.store_messages import PURPOSE
 from simulation.deliveries import PUT_TAG, SETTLE_TAG
 from simulation.history import Fault
+from simulation.node import NodeHost
 
 DURATIONS_S = (0.01, 0.1, 0.4, 0.8, 1.05, 1.3, 2.0, 3.5)
 RESTART_DELAYS_S = (0.001, 0.02, 0.2, 1.2, 3.0)
 LONG_S = (9.5, 14.0, 17.0)  # just under the promised 10 s, and around a write's expiry
+RESTORE_S = 0.05
+MAX_BACKUP_BYTES = 32 << 20  # to copy more would slow the run down
 SEAL_TAGS = {kind.__struct_config__.tag for kind in get_args(SealMessage)}
 
 
@@ -28,6 +31,8 @@ class Faults:
         self._verdict_ambushes = []
         self._corruptions = 0
         self._strandings = []
+        self._backed_up = set()  # the nodes that are yet to be put back
+        self._stands_for = {}  # the node, by its stand-in's name
         self._armed = True
         self._network.spy = self._spy
 
@@ -132,20 +137,76 @@ class Faults:
         node.process.pause(seconds)
         self._mark([node], seconds)
 
+    def freeze_node(self, rank, seconds):
+        """Its machine is suspended, and its clocks go on from where they stopped."""
+        node, seconds = self._rng.choice(self._world.nodes), self._long(seconds)
+        if node.process.paused_until_s <= self._clock.now:
+            self._network.frozen_s[node.name] += seconds
+        node.process.pause(seconds)
+        self._mark([node], seconds)
+
     def restart_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)
+        self._doom(node.process, crashpoints.NODE_POINTS, lambda: self._kill_node(node, seconds))
 
-        def kill():
-            history = self._world.history
-            self._clock.note("FAULT", node.name, f"dies for {seconds:.3f} s")
-            if node.stats().evicted:
-                history.evicting_hosts.add(node.name)
-            history.deliveries.node_dies(node.process)
-            node.crash()
-            self._clock.after(seconds, node.start)
-            self._mark([node], seconds)
+    def reboot_node(self, rank, seconds):
+        """Its steady clock starts again. Its files stay."""
+        if (node := self._rng.choice(self._world.nodes)).process.alive:
+            self._kill_node(node, seconds)
+            self._network.uptimes_s[node.name] = -self._clock.now + self._rng.uniform(1, 30)
 
-        self._doom(node.process, crashpoints.NODE_POINTS, kill)
+    def lose_log(self, rank, seconds, node=None):
+        if (node := node or self._rng.choice(self._world.nodes)).process.alive:
+            self._kill_node(node, seconds)
+            node.lose_log()
+
+    def put_node_back(self, rank, seconds):
+        """After so long, it starts again from a backup that is made now."""
+        node = self._rng.choice(self._world.nodes)
+        if node not in self._backed_up and self._world.capacity_bytes <= MAX_BACKUP_BYTES:
+            self._clock.after(seconds, self.back_up(node))
+            self.end_s = max(self.end_s, self._clock.now + seconds + RESTORE_S)
+
+    def back_up(self, node):
+        """Returns what puts the node back to its present state."""
+        backup, made_s = node.back_up(), self._clock.now
+        self._backed_up.add(node)
+
+        def put_back():
+            self._backed_up.remove(node)
+            if node.process.alive:
+                self._clock.note("FAULT", node.name, f"is put back to {made_s:.4f} s")
+                self._kill_node(node, RESTORE_S)
+                self._world.history.deliveries.node_put_back(node.name, made_s)
+                self._world.history.counts["nodes put back"] += 1
+                node.restore(backup)
+
+        return put_back
+
+    def lead_address_away(self, rank, seconds):
+        """A node's address leads to an empty one for a while, and then back. The node notices
+        nothing. Links that are open may stay so, and then the ranks talk to different nodes."""
+        world, deliveries = self._world, self._world.history.deliveries
+        if (node := self._rng.choice(world.nodes)).name in self._network.leads_to:
+            return
+        name = f"{node.name}-stand-in{len(self._stands_for)}"
+        stand_in = NodeHost(self._network, name, world.capacity_bytes, durable=False)
+        self._stands_for[name], self._network.leads_to[node.name] = node, name
+        deliveries.address_leads_away(node.name, name, seconds)
+        kept_share = self._rng.choice((0, 0, 0.5))
+        for link in list(node.process.links):
+            if not self._clock.chance(kept_share):
+                link.reset()
+
+        def lead_back():
+            del self._network.leads_to[node.name]
+            deliveries.node_dies(stand_in.process)
+            deliveries.node_put_back(name, 0)
+            stand_in.crash()
+            self._mark([node], 0.3)
+
+        self._clock.after(seconds, lead_back)
+        self._mark([node], seconds + 0.3)
 
     def cut_from_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)
@@ -268,6 +329,16 @@ class Faults:
         else:
             process.doom = (self._rng.randint(1, self._rng.choice((100, 500))), kill)
 
+    def _kill_node(self, node, seconds):
+        history = self._world.history
+        self._clock.note("FAULT", node.name, f"dies for {seconds:.3f} s")
+        if node.stats().evicted:
+            history.evicting_hosts.add(node.name)
+        history.deliveries.node_dies(node.process)
+        node.crash()
+        self._clock.after(seconds, node.start)
+        self._mark([node], seconds)
+
     def _kill_rank(self, rank):
         delay_s = self._rng.choice(RESTART_DELAYS_S)
         self._clock.note("FAULT", rank.name, f"dies for {delay_s} s")
@@ -291,6 +362,7 @@ class Faults:
 
     def _ends(self, link):
         hosts = {host.name: host for host in (*self._world.ranks, *self._world.nodes)}
+        hosts |= self._stands_for
         return hosts[link.process.host], hosts[link.other.process.host]
 
     def _mark(self, hosts, seconds, impaired=()):
@@ -328,6 +400,10 @@ KINDS = [
     "pause_node",
     "long_node_pause",
     "restart_node",
+    "freeze_node",
+    "reboot_node",
+    "put_node_back",
+    "lead_address_away",
     "cut_from_node",
     "stall_link",
     "strand_link",

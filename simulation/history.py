@@ -1,15 +1,14 @@
 """What the schedulers asked for and were told. The checks know nothing else of a run."""
 
 import struct
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from math import inf
 from random import Random
 from typing import NamedTuple
 
 from kvpact import Kind, Verdict
-from kvpact.keys import hash_of, is_placed
-from kvpact.sizes import MAX_KEY_BYTES
+from kvpact.keys import hash_of, inexact, is_placed, place_of, stamp_of
 
 MAX_SLICE_BYTES = 256 << 10
 KEYS_SHOWN = 6
@@ -19,8 +18,8 @@ _NOISE = Random(0).randbytes(MAX_SLICE_BYTES + 256)
 
 
 def _short(key):
-    place = key[MAX_KEY_BYTES - 4 : MAX_KEY_BYTES].hex().encode()
-    return hash_of(key) + b"@" + place if is_placed(key) else key
+    place = b"@%08x" % place_of(key) if is_placed(key) else b""
+    return hash_of(key) + place + (b"#%x" % stamp_of(key) if stamp_of(key) else b"")
 
 
 @dataclass(eq=False, repr=False)
@@ -39,6 +38,7 @@ class Operation:
     chain: tuple[bytes, ...] = ()
     basis: "Operation | None" = None
     match: "Operation | None" = None  # that gave its keys, or that it continues
+    generation: str | None = None  # that its exact keys are for, if no match of its own gave them
     calls: dict[int, "Call"] = field(default_factory=dict)  # by rank
     same_id: list["Operation"] = field(default_factory=list)  # if ranks strayed: all, and itself
     passed: int = 0  # ranks that have made or skipped it
@@ -111,7 +111,7 @@ class Write(NamedTuple):
 
     @property
     def key(self):
-        return self.operation.keys[self.position]
+        return inexact(self.operation.keys[self.position])
 
     @property
     def verdict(self):
@@ -145,6 +145,9 @@ class History:
         self.counts = Counter()
         self.longest_wait_s = 0.0
         self.hits = {}  # the write that a reload got, by operation and position
+        self.named = {}  # the write that each stamp has proved to name
+        self.stamps = {}  # the reverse
+        self.exact_keys = defaultdict(list)  # as handed out, by generation and inexact key
         self.corrupted = {}  # writes with a slice that was damaged on its way, and when first
         self.faults = []
         self.overloads = []  # from when to when more was offered than the links carry

@@ -72,6 +72,7 @@ class Network:
         self.listeners = {}  # by host
         self.leads_to = {}  # the hosts whose address has been given to another
         self.uptimes_s = defaultdict(lambda: clock.rng.uniform(10, 1000))  # no two clocks agree
+        self.frozen_s = defaultdict(float)  # by host: for how long its clocks have stood still
         self.spy = None  # is shown each link and frame as it is sent
         self.tap = tap  # is told of each frame as it is sent, and as it is read
         self._backs_off = backs_off
@@ -180,10 +181,10 @@ class Endpoint:
         self._admit = self._opened = None
 
     def clock(self):
-        return self.network.clock.now + self.network.uptimes_s[self.loop.host]
+        return self.date() + self.network.uptimes_s[self.loop.host]
 
     def date(self):
-        return self.network.clock.now
+        return self.network.clock.now - self.network.frozen_s[self.loop.host]
 
     def dial(self, address, purpose, greeting, opened, failed):
         host = host_of(address)

@@ -1,11 +1,12 @@
 """A host that runs the shipped store node."""
 
-from functools import partial
+from copy import deepcopy
 
 from kvpact.identity import ID_BYTES
 from kvpact.store.index import Index
 from kvpact.store.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
 from kvpact.store.node import Node
+from kvpact.store.volume import NoVolume
 from simulation.network import Endpoint, Listener, address_of
 from simulation.process import Process, new_region
 
@@ -14,17 +15,17 @@ LEDGER_CELLS = 1 << 14
 
 class NodeHost:
     def __init__(self, network, name, capacity_bytes, durable):
-        """A `durable` node keeps its blocks and its ledger in memory that outlives the process."""
+        """A `durable` node keeps its blocks and its ledger in memory that outlives the process.
+        Any node keeps its log, as a listed one does in the cache folder."""
         self.name = name
         self.address = address_of(name)
         self._network = network
         self._capacity_bytes = capacity_bytes
         self._region = new_region(capacity_bytes)
         self._frame_cost_s = 0.0
-        self._server = self._disk = None
-        self._abstentions = []
+        self._disk = None
+        self._volume = NoVolume(network.clock.rng.randbytes(ID_BYTES))
         if durable:
-            self._server = network.clock.rng.randbytes(ID_BYTES)
             sizes = LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
             self._disk = [new_region(size).view for size in sizes]
         self.start()
@@ -33,12 +34,11 @@ class NodeHost:
         self.process = process = Process(self._network.clock, self.name)
         self._listener = Listener(self._network, self.name)
         network, index = Endpoint(self._network, process), self._open_index()
+        if self._disk is None:
+            self._volume.id, self._volume.abstentions = network.rng.randbytes(ID_BYTES), []
         self._node = Node(
-            network, self._listener, self._region, index, network.clock, server=self._server
+            network, self._listener, self._region, index, network.clock, volume=self._volume
         )
-        if self._disk:
-            index.restore_abstentions(self._abstentions)
-            self._node.note_abstentions = partial(setattr, self, "_abstentions")
         process.turn, process.frame_cost_s = self._node.turn, self._frame_cost_s
         process.rouse()
 
@@ -50,6 +50,20 @@ class NodeHost:
         self.process.kill()
         self._listener.close()
 
+    def back_up(self):
+        """All that outlives the process, as it is now."""
+        return [bytes(view) for view in self._files()], deepcopy(self._volume)
+
+    def restore(self, backup):
+        """While the node is down."""
+        contents, self._volume = backup
+        for view, content in zip(self._files(), contents, strict=True):
+            view[:] = content
+
+    def lose_log(self):
+        """While the node is down."""
+        self._volume.logs.clear()
+
     def stats(self):
         return self._node.stats()
 
@@ -58,11 +72,14 @@ class NodeHost:
         stagings = self._node.index._by_tag.values()
         return [writes for staging in stagings for writes in staging.distinct_writes()]
 
+    def _files(self):
+        return [self._region.view, *self._disk] if self._disk else []
+
     def _open_index(self):
         if self._disk is None:
             return Index(self._capacity_bytes)
         cells, seal = self._disk
-        ledger = Ledger(cells, seal.cast("Q"), lambda generation: None)
+        ledger = Ledger(cells, seal.cast("Q"))
         index = Index(self._capacity_bytes, ledger)
-        index.restore(ledger.load(()))
+        index.restore(ledger.load())
         return index

@@ -6,7 +6,7 @@ from kvpact.backends._blocks import block_ids
 from kvpact.chains import WIDTH, Groups, homes, owner
 from kvpact.executor.operations.layout import ShardLayout
 from kvpact.identity import generation_id
-from kvpact.keys import is_placed
+from kvpact.keys import hash_of, inexact, is_placed
 from kvpact.sizes import MAX_KEY_BYTES
 from simulation.rank import NAMESPACE
 
@@ -29,6 +29,7 @@ def node_of(key, operation):
     if is_placed(key):
         place = key[MAX_KEY_BYTES - 4 : MAX_KEY_BYTES]
     else:
+        key = hash_of(key)
         shards = [setup.shard_of(rank) for rank in range(setup.ranks)]
         layout = ShardLayout(0, shards, [setup.slice_sizes[shard] for shard in shards])
         generation = generation_id(operation.first.completion.generation)
@@ -40,7 +41,7 @@ def node_of(key, operation):
 def moved_to(node, keys, operation):
     """The placed keys that this match would have given, had it chosen that node for all."""
     place = _nodes(operation).index(node).to_bytes(4, "little")
-    return [key[: MAX_KEY_BYTES - 4] + place + key[MAX_KEY_BYTES:] for key in keys]
+    return [key[: MAX_KEY_BYTES - 4] + place + key[MAX_KEY_BYTES:] for key in map(inexact, keys)]
 
 
 def _nodes(operation):

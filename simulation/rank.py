@@ -71,6 +71,10 @@ class Rank:
         return self._system.keeper.executor
 
     @property
+    def generation(self):
+        return self.api.generation if self.up else None
+
+    @property
     def serving(self):
         return self.up and self.executor.alive and self.executor.started
 

@@ -115,6 +115,8 @@ class Success:
         if pressure is Pressure.QUEUE_FULL:
             limit = self._setup.max_queued_blocks
             return limit is not None and call.queued_blocks + len(operation.keys) > limit
+        if operation.generation not in (None, call.generation):
+            return pressure is Pressure.WRONG_GENERATION
         if not (match := operation.match and operation.match.calls[call.rank.index]):
             return False
         if pressure is Pressure.NOT_PLACED:  # the match is judged by itself

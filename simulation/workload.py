@@ -60,6 +60,7 @@ class Traffic:
         self._slips = clock.draw("slips", [SLIPS])
         self._longest_gap_s = clock.draw("longest_gap_s", (0.1, inf, inf, inf))
         self._deadlines = clock.draw("deadlines", (0, 0, 0, 0.3))  # the share of calls with one
+        self._exact_share = clock.draw("exact_share", (0.3, 0.8, 0.8, 1))
         self._written = []  # keys that no other call offloads
         self._fresh = count()
         self._strays = {}  # by the operation meant and their keys, since ranks may stray alike
@@ -85,9 +86,24 @@ class Traffic:
     def call(self):
         kind = self._rng.choice(KINDS)
         keys = self._some_keys(kind)
-        rivals = self.rivals if kind is Kind.OFFLOAD else ()
-        for source in (self, *(rival for rival in rivals if self._clock.chance(0.3))):
-            source.spread(source.new(kind, source.next_id(), keys))
+        if kind is Kind.OFFLOAD:
+            for source in (self, *(rival for rival in self.rivals if self._clock.chance(0.3))):
+                source.spread(source.new(kind, source.next_id(), keys))
+        else:
+            self._read(kind, keys)
+
+    def _read(self, kind, keys):
+        """Mostly by exact keys, which any replica of the generation was given at any time."""
+        generation, known = self._replica.ranks[0].generation, self._world.history.exact_keys
+        chosen = keys
+        if self.reads_exactly():
+            chosen = tuple(self._rng.choice(known[generation, key] or [key]) for key in keys)
+        operation = self.new(kind, self.next_id(), chosen)
+        operation.generation = generation if chosen != keys else None
+        self.spread(operation)
+
+    def reads_exactly(self):
+        return self._clock.chance(self._exact_share)
 
     def next_id(self):
         return None if self._clock.chance(self._without_id) else next(self._replica.ids)
