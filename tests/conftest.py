@@ -1,3 +1,4 @@
+import itertools
 import os
 import signal
 import subprocess
@@ -9,11 +10,25 @@ from cluster import Cluster
 from kvpact.client import process
 from kvpact.lifetime import STORE_OWNER
 
+_numbers = itertools.count()
+
 
 def pytest_configure():
     # A shell's background job ignores Ctrl-C, and the commands that tests interrupt would too.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     os.environ[STORE_OWNER] = str(os.getpid())
+    # Downloaded models outlast the cache folders of single tests.
+    cache = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+    os.environ.setdefault("HF_HOME", f"{cache}/huggingface")
+
+
+@pytest.fixture(autouse=True)
+def own_cache_folder(tmp_path_factory):
+    """Ranks keep notes by their store's addresses, and a later test may be given the same ports."""
+    folder = tmp_path_factory.getbasetemp() / f"cache-{next(_numbers)}"
+    with pytest.MonkeyPatch.context() as environment:
+        environment.setenv("XDG_CACHE_HOME", str(folder))
+        yield folder
 
 
 @pytest.fixture(autouse=True)

@@ -1,0 +1,1 @@
+"""Runs tests side by side, longest first, each on cores of its own. See docs/testing.md."""
