@@ -28,8 +28,7 @@ UNDECIDED: Final = 18
 REFUSED: Final = 19
 OVERLOADED: Final = 20  # a node shed the operation before its bytes moved
 DEADLINE: Final = 21  # the caller's deadline came first, so no node or peer is to blame
-WITHDRAWN: Final = 22  # for its nodes only: a write that was `stored` is to be dropped
-PURGED: Final = 23  # likewise, and for all nodes: so are its copies
+WITHDRAWN: Final = 22  # within an executor only: a write that was `stored` is to be revoked
 MOVED: Final = 24  # from a node to an executor only: by the node's map, the block belongs elsewhere
 
 

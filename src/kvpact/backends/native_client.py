@@ -190,21 +190,21 @@ class NativeClient:
             self.tell(task.identity)
         if step is PUT or step is OFFER:
             return self._send_slices(request_id, batch)
-        blocks, tenure, wanted = task.ids_at(positions), 0, _wanted(task, positions)
+        blocks = task.ids_at(positions)
         if step is GET:
             awaited_bytes = self._get_slices * self._pool.slice_bytes
             self._get_slices += len(positions)
             what = self._job(batch), task.part, blocks, self._most_slices
             how = task.patient, task.counts, awaited_bytes
-            self.tell(Get(request_id, tenure, *what, *how, wanted))
+            self.tell(Get(request_id, *what, *how, _wanted(task, positions)))
         elif step is WALK:
-            self.tell(Walk(request_id, tenure, blocks, task.successors))
+            self.tell(Walk(request_id, blocks, task.successors))
         elif task.offload is None:
-            self.tell(Lookup(request_id, tenure, blocks, task.patient, wanted))
+            self.tell(Lookup(request_id, blocks, task.patient, _wanted(task, positions)))
         else:
             patience_s = max(task.patient_until_s + OVERDUE_S - self._network.loop.now, 0.0)
             where = task.offload, _packed(positions), blocks
-            self.tell(Claim(request_id, tenure, *where, patience_s, _ticket(batch), wanted))
+            self.tell(Claim(request_id, *where, patience_s, _ticket(batch)))
 
     def abandon(self, batch: Batch) -> bool:
         """The kernel may still read slices that it was lent. That is harmless: this rank will not
@@ -297,7 +297,7 @@ class NativeClient:
             sums = salts(task, positions, pick(_NUMBERS, positions), first_stamp(task.offload.tag))
         payload = task.pool.payload(pick(task.slots, positions), sums)
         where = task.offload, task.part, _packed(positions), task.ids_at(positions)
-        put = Put(request_id, 0, *where, batch.step is OFFER, start, _wanted(task, positions))
+        put = Put(request_id, *where, start, _wanted(task, positions))
         self._link.send(_encode(put), payload)
         if slices > 1:
             self._frames_s[request_id, start] = self._network.loop.now
@@ -480,8 +480,7 @@ class NativeClient:
             for n, index in enumerate(hits):
                 if sums[n] != expected[n]:
                     marked[index] = codes.CHECKSUM
-                    write = task.blocks[positions[n]], stamps[n], 0
-                    self.tell(Drop(*write, task.part, expected[n]))
+                    self.tell(Drop(task.blocks[positions[n]], stamps[n], task.part, expected[n]))
             answer.codes = bytes(marked)
         self._finish(batch, answer)
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
-from msgspec import Struct, msgpack
+from msgspec import Struct
 
 from kvpact import codes, crashpoints
 from kvpact.revocations import split_entries
@@ -23,11 +23,8 @@ from kvpact.wire.store_messages import (
     Ask,
     AskIdentities,
     AskLog,
-    AskState,
     AskStats,
     Claim,
-    Clocks,
-    Displaced,
     Drop,
     Echo,
     Get,
@@ -37,22 +34,16 @@ from kvpact.wire.store_messages import (
     Lookup,
     NodeStats,
     Ping,
-    Purge,
     Put,
     Release,
-    Request,
-    Retired,
     Revoke,
-    Seen,
     Settle,
-    Sightings,
-    State,
+    Unsupported,
     Walk,
     Withdraw,
+    decode_request,
 )
 from kvpact.wire.transfer import Payload
-
-_decode = msgpack.Decoder(Request).decode
 
 
 class Desk(NamedTuple):
@@ -74,7 +65,7 @@ class Session(Channel):
         self._progress_s = 0.0
 
     def on_frame(self, message: bytes, sums: Numbers, slice_bytes: int) -> Payload | None:
-        request, node, index = _decode(message), self.node, self.node.index
+        request, node, index = decode_request(message), self.node, self.node.index
         index.stats.requests += 1
         index.clock_s = node.clock()
         now = self.asked_s = node.loop.now
@@ -191,14 +182,8 @@ class Session(Channel):
             case AskIdentities():
                 uses = [client.use for client in node.clients if client.use]
                 self.send(desk.uses.report(request, index.published.holdings, uses, index.clock_s))
-            case AskState():
-                self.answer(Answer(request.id, state=State(node.clock(), request.retired_sum, b"")))
-            case Seen():
-                self.send(Sightings(request.id, request.address, []))
-            case Clocks() | Retired():
-                pass
-            case Displaced() | Purge():
-                self.answer(Answer(request.id))
+            case Unsupported():
+                self.send(request)
             case _ if node.member and self.store_id:
                 node.member.answer(self, request)
             case _:

@@ -8,21 +8,17 @@ from kvpact.identity import ID_BYTES
 from kvpact.layout_parts import MAX_PACKED_BYTES
 from kvpact.revocations import ENTRY, PAGE_ENTRIES
 from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
-from kvpact.wire.stamps import PASSES
 
 PURPOSE = "store node"
 OF_ANOTHER_STORE = "it belongs to another store"
 STARTING = "it is starting: "  # opens the refusal of a node that is alive, but cannot serve yet
 FROM_EXECUTOR = b"from an executor: "  # longer than a store's id
-WHO_ANSWERS = b"who answers here?"  # the greeting of a node that dials its own address
 MAX_MESSAGE_BYTES = 80 << 10
 MAX_BATCH_BLOCKS = 256
 MAX_WALK_BLOCKS = 2 * MAX_BATCH_BLOCKS  # a lane, and the blocks of a narrow run
 MAX_OPEN_REQUESTS = 1024  # on a link: those that wait, and answers that are not released
 SUCCESSOR_BYTES = 4
 TICKETS = 1 << 12
-CLOCK_TOLERANCE = 1.05  # for the rates of two machines' clocks
-RETIRED_A_PAGE = 4096
 PIECE_BYTES = 256 << 10  # of blocks, in one answer of a handover
 MAX_HOLD_TAGS = 1024
 MAX_DESCRIPTION_CHARACTERS = 1024
@@ -34,16 +30,12 @@ Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
 Blocks = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_BATCH_BLOCKS * ID_BYTES)]
 Positions = Annotated[bytes, Meta(max_length=MAX_BATCH_BLOCKS * 2)]  # array("H")
 Stamps = bytes  # array("Q")
-# For placed keys in a store in etcd, that of the node which is meant. Otherwise one of these.
-# A request that needs a lease may have a lower one, which is `dated`.
-Tenure = int
-FIXED_LIST, NEEDS_LEASE, PLACED_IN_LIST = 0, -1, -2  # the first two are for plain keys
+NEEDS_LEASE = -1  # unused
 # Under overload the highest are shed first. A conversation's offloads all have the same.
 Ticket = Annotated[int, Meta(ge=1, le=TICKETS)]
 Address = Annotated[str, Meta(max_length=300)]
 Age = Annotated[float, Meta(ge=0, le=1e12)]  # seconds; no two machines' clocks are compared
 Time = Annotated[float, Meta(ge=-1e12, le=1e12)]  # seconds
-RetiredPage = Annotated[bytes, Meta(max_length=RETIRED_A_PAGE * ID_BYTES)]
 LogEntries = Annotated[bytes, Meta(max_length=PAGE_ENTRIES * ENTRY.size)]
 
 
@@ -81,12 +73,11 @@ class Job(Plain):
     replica: int = 0  # its epoch. The ranks of one replica are taken to share a link
 
 
-def dated(unix_s: float) -> Tenure:
-    """In place of NEEDS_LEASE. It says when the rank began the operation, by its own clock."""
-    return min(-int(unix_s * 1000), PLACED_IN_LIST - 1)
+def dated(unix_s: float) -> int:  # unused
+    return min(-int(unix_s * 1000), -3)
 
 
-def date_of(tenure: Tenure) -> float:
+def date_of(tenure: int) -> float:  # unused
     return -tenure / 1000
 
 
@@ -102,10 +93,7 @@ class ExecutorGreeting(Plain):
     nothing."""
 
     serial: Serial
-    store_id: bytes = b""  # if it has a map
-    address: Address = ""  # of the node, if it has a fixed list
-    can_wait: bool = False  # it has no work yet, so it is refused if plain keys are about to work
-    network: str = ""  # as `linux.own_network` names it
+    store_id: Id
 
     def encode(self) -> bytes:
         return FROM_EXECUTOR + msgpack.encode(self)
@@ -114,8 +102,8 @@ class ExecutorGreeting(Plain):
 class NodeGreeting(Plain):
     """What a node says when a link opens."""
 
-    server: Id  # names its blocks: kept across a restart only if they are
-    process: Id  # new at every start, which loses the staged writes
+    volume: Id  # the node's id, which outlasts its address
+    process: Id  # new at every start
     log_sum: bytes = b""  # of its log for the caller's store
 
 
@@ -129,17 +117,15 @@ class Put(Tagged, tag=0):
     It uses a turn if it has the id of an `Ask`. Otherwise the slices come unasked, which is allowed
     up to the `unasked_bytes` of the node's last answer.
 
-    With `if_absent` it is also a `Claim` that never waits: the slices of HIT and RIVAL_WRITE
-    positions are thrown away, and the answer has stamps.
+    Slices that no `Claim` has preceded are an *offer*: a claim that never waits. The slices of any
+    position that is not STAGED or STORED are thrown away.
     """
 
     id: int
-    tenure: Tenure
     offload: Offload
     part: Part
     positions: Positions
     blocks: Blocks
-    if_absent: bool = False
     start: int = 0  # among the slices that were asked for; the answer repeats it
     stamps: Stamps = b""  # only for copies, which keep those of their originals
 
@@ -172,8 +158,6 @@ class Echo(Tagged, tag=27):
     """From a node, to time a round trip or to learn that it has read all that was sent before.
     The executor sends it back at once."""
 
-    wants_clocks: bool = False  # then `Clocks` come first
-
 
 class Clocks(Tagged, tag=50):
     """Opens an executor's first link to a server, and follows a step of its date. Not answered."""
@@ -190,32 +174,28 @@ class Withdraw(Tagged, tag=25):
 
 
 class Claim(Tagged, tag=1):
-    """Before an `if_absent` offload: HIT, STAGED (send it) or RIVAL_WRITE (ask again).
+    """Before an offload's slices: HIT, STAGED (send it), RIVAL_WRITE (ask again) or MOVED.
     An overloaded node may say `Shed` instead."""
 
     id: int
-    tenure: Tenure
     offload: Offload
     positions: Annotated[bytes, Meta(max_length=MAX_KEYS * 2)]  # all that it has on this node
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
     patience_s: Age  # it waits for no rival for longer, nor for all this time if that stands still
     ticket: Ticket = TICKETS
-    stamps: Stamps = b""  # as in `Put`
 
 
 class Lookup(Tagged, tag=26):
     id: int
-    tenure: Tenure
     blocks: Blocks
-    patient: bool  # wait a little for the verdict on a write that hides a block
-    wanted: Stamps = b""  # as in `Get`. The answer has stamps
+    patient: bool  # wait a little for the verdict on a block's complete write
+    wanted: Stamps = b""  # as in `Get`
 
 
 class Get(Tagged, tag=2):
     """Leads to an `Answer` with slices for each turn, from the first block on, or to `Shed`."""
 
     id: int
-    tenure: Tenure
     job: Job
     part: Part
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
@@ -251,23 +231,12 @@ class Release(Tagged, tag=4):
 
 
 class Drop(Tagged, tag=5):
-    """This write must not be served. With a `part`, that slice has failed its checksum, and the
-    write goes only if the node's own copy does too."""
+    """A slice has failed its checksum. The write goes only if the node's own copy does too."""
 
     block: Id
     stamp: int
-    tenure: Tenure
-    part: Part | None = None
-    salt: int = 0  # what the slice's sum should be, with its checksum mixed into it again
-
-
-class Purge(Tagged, tag=33):
-    """Drop these blocks' copies; see `stamps.py`. The answer has a code if the node knows a later
-    map, which may have nodes that the sender has not told."""
-
-    id: int
-    map_version: int
-    blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
+    part: Part
+    salt: int  # what the slice's sum should be, with its checksum mixed into it again
 
 
 class Ping(Tagged, tag=6):
@@ -334,7 +303,6 @@ class Walk(Tagged, tag=12):
     node may not serve them now."""
 
     id: int
-    tenure: Tenure
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_WALK_BLOCKS * ID_BYTES)]
     # For each, a few bytes that stand for the chain's next block, wherever it is. Zeros if none.
     successors: Annotated[bytes, Meta(max_length=MAX_WALK_BLOCKS * SUCCESSOR_BYTES)]
@@ -360,7 +328,6 @@ class Reach(Tagged, tag=13):
     restored: bool = False  # some were stored before the node started, perhaps by an older release
     hot: bool = False  # they are read again and again, and this walker may copy them
     capacity_blocks: int = 0  # of the sizes that the node holds; 0 if it cannot tell
-    copy_pass: Annotated[int, Meta(ge=0, lt=PASSES)] = 0  # 0 while it takes no copies
     stamps: Stamps = b""  # of the HELD blocks only, in order
     map_version: int = 0  # the node's
 
@@ -376,53 +343,6 @@ class Working(Tagged, tag=14):
 class Busy(Tagged, tag=28):
     """Sent unasked while requests wait for the node's own thread, so that it is not taken for
     paused. It is no progress."""
-
-
-class AskState(Tagged, tag=30):
-    """From an executor with a fixed list. The answer has a `State`."""
-
-    id: int
-    unix_s: Time  # the executor's date
-    retired_sum: Id = bytes(ID_BYTES)  # as in `State`, of the generations that it knows
-    skip: Annotated[int, Meta(ge=0, le=1 << 32)] = 0
-    clocks: Clocks | None = None  # in place of a message of their own
-
-
-class State(Plain):
-    clock_s: Time
-    retired_sum: Id  # the XOR of the ids of all retired generations
-    retired: RetiredPage  # those after `skip`, unless the sums are equal
-
-
-class Retired(Tagged, tag=31):
-    """Other nodes of the fixed list have retired these generations. Not answered."""
-
-    generations: RetiredPage
-
-
-class Seen(Tagged, tag=15):
-    """To a neighbour in a fixed list: `server` answered at `address`. It replies with `Sightings`,
-    and sends them again with id 0 whenever another server appears there."""
-
-    id: int
-    address: Address
-    server: Id
-    clock_s: Time  # the neighbour's, at that time
-
-
-class Sightings(Tagged, tag=16):
-    """The last two servers that answered at an address, and when; the latest first."""
-
-    id: int
-    address: Address
-    servers: Annotated[list[tuple[Id, Time]], Meta(max_length=2)]
-
-
-class Displaced(Tagged, tag=17):
-    """Another server answered at this node's address, so its older plain keys may be stale."""
-
-    id: int
-    clock_s: Time  # the node's, at that time
 
 
 class Identify(Tagged, tag=18):
@@ -516,14 +436,13 @@ class Copies(Tagged, tag=43):
 class Answer(Tagged, tag=10):
     id: int
     codes: bytes = b""
-    stamps: Stamps = b""
+    stamps: Stamps = b""  # one for each code, if any is HIT
     start: int = 0  # the first block that it speaks of, among those of the request
     receipt: int = 0  # if not 0, to be given back in a `Release`
     unasked_bytes: int = 0  # how much the link may have in flight without a turn, from now on
     final: bool = False  # of a claim: asking again would not change a RIVAL_WRITE
     rival_still_s: float = 1e12  # of a claim: since a rival that it waits for got any further
     rival_long_s: float | None = None  # likewise, since one had a long transfer under way
-    state: State | None = None
     map_version: int = 0  # the node's
 
 
@@ -578,13 +497,10 @@ HIT_RATIOS = {
 
 
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
-BlockRequest = WriteRequest | Get | Lookup | Walk | Release | Withdraw | Drop | Purge
-ListRequest = AskState | Retired | Seen | Displaced
-NodeRequest = (
-    Ping | Echo | Clocks | Identify | Retire | AskStats | AskIdentities | AskMap | AskCopies
-)
+BlockRequest = WriteRequest | Get | Lookup | Walk | Release | Withdraw | Drop
+NodeRequest = Ping | Echo | Identify | AskStats | AskIdentities | AskMap | AskCopies
 LogRequest = Revoke | AskLog
-Request = BlockRequest | ListRequest | NodeRequest | LogRequest
+Request = BlockRequest | NodeRequest | LogRequest
 
 _REQUEST_TAGS = {request.__struct_config__.tag for request in get_args(Request)}
 _decode_request = msgpack.Decoder(Request).decode
