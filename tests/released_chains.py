@@ -1,4 +1,4 @@
-"""The chains in released_chains.tar.xz, which has the data directories of five nodes.
+"""The chains in migrations/chains-0.2.tar.xz, which has the data directories of five nodes.
 
 To make that again, run this file with release 0.2 installed.
 """
@@ -11,7 +11,7 @@ from pathlib import Path
 
 from kvpact import Executor, HostPool, Namespace
 
-ARCHIVE = Path(__file__).with_suffix(".tar.xz")
+ARCHIVE = Path(__file__).with_name("migrations") / "chains-0.2.tar.xz"
 NODES = [f"127.77.2.{n}:17402" for n in range(1, 6)]  # they are part of each block's identity
 CAPACITY = "4MiB"
 SLICE_SIZES = (16, 3000)  # so runs have up to 256 blocks, and up to 87

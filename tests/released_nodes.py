@@ -1,4 +1,4 @@
-"""What each release's own nodes stored, in the archives nodes-COMMIT.tar.xz.
+"""What each release's own nodes stored, in the archives migrations/nodes-COMMIT.tar.xz.
 
 To make one again, install that commit and run `python released_nodes.py COMMIT` with it. That needs
 etcd, and a /dev/shm and a cache folder of its own. An archive has, for each kind of store, the
@@ -33,7 +33,11 @@ SLOTS = 80
 
 
 def archive_of(release):
-    return Path(__file__).with_name(f"nodes-{release}.tar.xz")
+    return Path(__file__).with_name("migrations") / f"nodes-{release}.tar.xz"
+
+
+def flags_of(kind, n):
+    return {"list": [], "names": ["--advertise", NAMES[n]], "etcd": ["--join", STORES[kind]]}[kind]
 
 
 def content(key, rank, size, version=2):
@@ -96,7 +100,7 @@ def _write(kind, folder):
 
     def start_node(n):
         flags = ["--listen", NODES[n], "--capacity", CAPACITY, "--data-dir", folder / f"node-{n}"]
-        flags += {"list": [], "names": ["--advertise", NAMES[n]], "etcd": ["--join", store]}[kind]
+        flags += flags_of(kind, n) if kind != "names" or RELEASES[sys.argv[1]] > 1 else []
         running.append(subprocess.Popen([*kvpact, "store", *flags]))
 
     with tempfile.TemporaryDirectory() as etcd_folder:
