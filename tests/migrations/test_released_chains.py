@@ -1,16 +1,11 @@
 """Chains that release 0.2 kept in data directories, with each run on one node."""
 
-import fcntl
 import itertools
 import json
-import os
 import tarfile
-import tempfile
-from pathlib import Path
 
 import pytest
-from cluster import StoreNode
-from durable import put_header, remove_files_of, witness_of
+from kvpact.keys import place_of
 from released_chains import (
     ARCHIVE,
     CAPACITY,
@@ -22,31 +17,18 @@ from released_chains import (
     serve,
 )
 
-from kvpact.identity import digest
-from kvpact.keys import hash_of
-from kvpact.store.witness import TOKEN_BYTES
-
 
 @pytest.fixture
-def upgraded(cluster, tmp_path):
-    """The nodes make their own headers, which name this machine's boot and inodes."""
-    lock = os.open(Path(tempfile.gettempdir(), "kvpact-released-chains"), os.O_CREAT, 0o666)
-    cluster.callback(os.close, lock)
-    fcntl.flock(lock, fcntl.LOCK_EX)  # other test runs want the same addresses
+def upgraded(cluster, old_addresses, tmp_path):
     with tarfile.open(ARCHIVE) as archive:
-        files = {member.name: archive.extractfile(member).read() for member in archive}
+        archive.extractall(tmp_path, filter="data")
     for address in NODES:
-        data = tmp_path / address
-        cluster.callback(remove_files_of, address)
-        cluster.callback((node := StoreNode(address, CAPACITY, "--data-dir", data)).kill)
-        node.kill()
-        for name in ("kvpact.blocks", "kvpact.ledger"):
-            (data / name).write_bytes(files[f"{address}/{name}"])
-        header = json.loads((data / "kvpact.json").read_text()) | {"kvpact_data_version": 4}
-        put_header(data, text := json.dumps(header).encode())
-        token = digest(text)
-        witness_of(address).write_bytes(token + files[f"{address}/witness"][TOKEN_BYTES:])
-        node.start()
+        data, (host, port) = tmp_path / address, address.split(":")
+        old_addresses(f"kvpact-witness-{port}-{host}", (data / "witness").read_bytes())
+        header = {"kvpact_data_version": 2, "capacity_bytes": 4 << 20, "address": address}
+        (data / "kvpact.json").write_text(json.dumps(header | {"nonce": address}))
+        (data / "kvpact.retired").write_bytes(bytes(1 << 20))
+        cluster.add_node(CAPACITY, "--data-dir", data, address=address).start()
 
 
 @pytest.mark.slow
@@ -64,7 +46,7 @@ def test_they_are_found_whole_and_in_parts_and_go_on(cluster, upgraded, slice_by
             keys += earlier.keys
         assert all(executor.reload(next(ids), keys, range(len(keys))[::-1]).result(20).ok)
         assert [bytes(pool[slot]).rstrip(b"\0") for slot in range(len(keys))[::-1]] == hashes
-        return [key.removesuffix(hash_of(key)) for key in keys]
+        return list(map(place_of, keys))
 
     places = assert_found_in_parts(chain(("cut", 300)), [])
     heads = [places.index(place) for place in dict.fromkeys(places)]

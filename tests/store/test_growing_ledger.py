@@ -2,26 +2,17 @@
 
 import os
 import random
-import socket
 import subprocess
 from array import array
 
 import pytest
-from durable import durable_node, remove_files_of
+from durable import durable_node, opened
 from indexes import held
 
-from kvpact.store import ledger
-from kvpact.store.directory import LEDGER, DataDirectory
+from kvpact.store.directory import LEDGER
 from kvpact.wire.store_messages import Offload
 
 CAPACITY_BYTES = 64 << 20
-
-
-@pytest.fixture
-def listener():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        yield listener
-        remove_files_of("{}:{}".format(*listener.getsockname()))
 
 
 def store(index, block, ranks, size):
@@ -31,51 +22,26 @@ def store(index, block, ranks, size):
     index.settle(block, outcome)
 
 
-def fill_a_small_ledger(folder, listener, monkeypatch, blocks):
-    """As releases before 0.5 made it, and as 0.5 kept it."""
-    with monkeypatch.context() as patches:
-        patches.setattr(ledger, "MOST_GROWTH", 1)
-        with DataDirectory(folder, CAPACITY_BYTES, listener) as directory:
-            for block in blocks:
-                store(directory.index, block, 64, 512)
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("earlier", [0, 1000])
-def test_the_smallest_blocks_of_many_ranks_stay_for_a_tenth_of_the_capacity(
-    tmp_path, listener, monkeypatch, earlier
-):
-    rng, tenth = random.Random(0), CAPACITY_BYTES // 10 // 512 - 1
-    if blocks := [rng.randbytes(16) for _ in range(earlier)]:
-        fill_a_small_ledger(tmp_path, listener, monkeypatch, blocks)
+def test_the_smallest_blocks_of_many_ranks_stay_for_a_tenth_of_the_capacity(tmp_path):
+    rng, tenth, blocks = random.Random(0), CAPACITY_BYTES // 10 // 512 - 1, []
     for count in (tenth, 1000):
-        with DataDirectory(tmp_path, CAPACITY_BYTES, listener) as directory:
-            assert all(held(directory.index, blocks[-tenth:]))
+        with opened(tmp_path, CAPACITY_BYTES) as index:
+            assert all(held(index, blocks[-tenth:]))
             for _ in range(count):
                 blocks.append(rng.randbytes(16))
-                directory.index.clock_s = len(blocks)
-                store(directory.index, blocks[-1], 64, 512)
-            assert all(held(directory.index, blocks[-tenth:]))
+                index.clock_s = len(blocks)
+                store(index, blocks[-1], 64, 512)
+            assert all(held(index, blocks[-tenth:]))
 
 
-def test_larger_blocks_leave_its_memory_as_it_was(tmp_path, listener):
+def test_larger_blocks_leave_its_memory_as_it_was(tmp_path):
     rng = random.Random(0)
-    with DataDirectory(tmp_path, CAPACITY_BYTES, listener) as directory:
+    with opened(tmp_path, CAPACITY_BYTES) as index:
         before = (tmp_path / LEDGER).stat().st_blocks
         for _ in range(2 * CAPACITY_BYTES // 4096):
-            store(directory.index, rng.randbytes(16), 1, 4096)
+            store(index, rng.randbytes(16), 1, 4096)
         assert (tmp_path / LEDGER).stat().st_blocks < 1.01 * before < CAPACITY_BYTES / 512 / 14
-
-
-def test_a_small_ledger_stays_while_there_is_no_memory_to_enlarge_it(
-    tmp_path, listener, monkeypatch
-):
-    fill_a_small_ledger(tmp_path, listener, monkeypatch, blocks := [bytes(range(16))])
-    for free_bytes, version in [(0, 4), (1 << 30, 5)]:
-        monkeypatch.setattr("kvpact.store.directory.available_bytes", lambda n=free_bytes: n)
-        with DataDirectory(tmp_path, CAPACITY_BYTES, listener) as directory:
-            assert all(held(directory.index, blocks))
-        assert (tmp_path / LEDGER).stat().st_size == ledger.ledger_bytes(CAPACITY_BYTES, version)
 
 
 @pytest.mark.slow

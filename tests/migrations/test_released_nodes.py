@@ -1,0 +1,273 @@
+"""Today's nodes open what each earlier release stored. released_nodes.py wrote the archives."""
+
+import base64
+import json
+import os
+import random
+import shutil
+import subprocess
+import sys
+import tarfile
+import zlib
+
+import pytest
+from cluster import eventually
+from durable import flip, opened
+from msgspec import msgpack
+from released_nodes import (
+    CAPACITY,
+    CHAINS,
+    ETCD,
+    LAYOUTS,
+    NODES,
+    PLAIN,
+    RELEASES,
+    STORES,
+    Replica,
+    archive_of,
+    flags_of,
+)
+
+from kvpact import Reason
+from kvpact.migrations.node import upgrade
+from kvpact.store.directory import FILES
+
+ALL_PLAIN, NO_PLAIN = [True] * len(PLAIN), [False] * len(PLAIN)
+PREFIX = b"/kvpact/old/"
+
+
+class OldStore:
+    def __init__(self, cluster, share, folder, release, kind):
+        with tarfile.open(archive_of(release)) as archive:
+            archive.extractall(folder, filter="data")
+        self.cluster, self.share, self.kind, self.folder = cluster, share, kind, folder / kind
+        self.has_chains = RELEASES[release] > 1
+        self.directories = [self.folder / f"node-{n}" for n in range(len(NODES))]
+        self.outside = {path.name: path.read_bytes() for path in (self.folder / "shm").iterdir()}
+        pairs = json.loads((self.folder / "etcd.json").read_text()).get("kvs", [])
+        self.keys = {
+            base64.b64decode(pair["key"]): base64.b64decode(pair.get("value", ""))
+            for pair in pairs
+            if "lease" not in pair
+        }
+
+    def put_files_outside(self):
+        for name, data in self.outside.items():
+            self.share(name, data)
+
+    def start(self, addresses=NODES):
+        self.put_files_outside()
+        if self.kind == "etcd":
+            for process in self.cluster.add_etcd([ETCD]).processes:
+                process.start()
+            for key, value in self.keys.items():
+                eventually(lambda key=key, value=value: put_in_etcd(key, value))
+        for n, address in enumerate(addresses):
+            flags = ["--data-dir", self.directories[n], *flags_of(self.kind, n)]
+            self.cluster.add_node(CAPACITY, *flags, address=address).start()
+        for node in self.cluster.nodes:
+            eventually(lambda node=node: not node.stats().obstacle, 30)
+
+    def replica(self, sizes, generation="kept"):
+        addresses = [self.cluster.address() for _ in sizes]
+        return Replica(STORES[self.kind], sizes, generation, addresses)
+
+    def assert_holds(self, plain=ALL_PLAIN, chains=CHAINS):
+        for sizes in LAYOUTS:
+            with self.replica(sizes) as replica:
+                assert replica.reloaded(PLAIN, PLAIN) == plain, sizes
+                for chain in chains if self.has_chains else ():
+                    found = replica.run("match", chain)
+                    assert found.leading_hits == len(chain), sizes
+                    assert all(replica.reloaded(found.keys, chain))
+
+    def edit_map(self, edit):
+        old = msgpack.decode(zlib.decompress(self.keys[PREFIX + b"map"]))
+        self.keys[PREFIX + b"map"] = zlib.compress(msgpack.encode(old | edit(old)))
+
+    def upgraded_blocks(self, n=0):
+        """Without running a node."""
+        keys = {key.removeprefix(PREFIX).decode(): value for key, value in self.keys.items()}
+        upgrade(self.directories[n], NODES[n], (lambda: keys) if self.kind == "etcd" else None)
+        with opened(self.directories[n], 1 << 20) as index:
+            return index.published.blocks
+
+
+def put_in_etcd(key, value):
+    command = ["etcdctl", f"--endpoints={ETCD}", "put", key]
+    done = subprocess.run(
+        [*command, b""] if not value else command, input=value, capture_output=True
+    )
+    return done.returncode == 0
+
+
+@pytest.fixture
+def unpack(cluster, old_addresses, tmp_path):
+    return lambda release, kind: OldStore(cluster, old_addresses, tmp_path, release, kind)
+
+
+KINDS = ["list", "names", pytest.param("etcd", marks=pytest.mark.etcd)]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("release", RELEASES)
+def test_it_opens_whole_and_stays_so_after_a_restart(unpack, cluster, release, kind):
+    old = unpack(release, kind)
+    old.start()
+    old.assert_holds()
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        node.start()
+    old.assert_holds()
+    with old.replica(LAYOUTS[0], "retired") as replica:
+        assert replica.reloaded(PLAIN, PLAIN) == NO_PLAIN
+        assert set(replica.offload(PLAIN, PLAIN, if_absent=True).reasons) == {Reason.RETIRED}
+    for directory in old.directories:
+        names = {path.name for path in directory.iterdir() if ".note-" not in path.name}
+        assert names == set(FILES)
+    assert not [name for name in old.outside if os.path.exists(f"/dev/shm/{name}")]
+
+
+@pytest.mark.slow
+@pytest.mark.etcd
+@pytest.mark.parametrize("release", RELEASES)
+def test_it_opens_whole_in_new_containers_under_new_addresses(unpack, cluster, release):
+    old = unpack(release, "etcd")
+    old.outside.clear()
+    old.start([NODES[1], NODES[0], cluster.address()])
+    old.assert_holds()
+
+
+def end_the_terms(old):
+    for directory in old.directories:
+        terms = json.loads((directory / "kvpact.terms").read_text())
+        assert terms
+        ended = {address: [salt, 0] for address, (salt, _) in terms.items()}
+        (directory / "kvpact.terms").write_text(json.dumps(ended))
+
+
+def displace(old):
+    for name in [name for name in old.outside if "tally" in name]:
+        old.outside[f"{name}-displaced"] = old.outside.pop(name)
+
+
+def begin_an_era(old):
+    def edit(store_map):
+        kept = {"name": store_map["era"], "named_before_eras": store_map["named_before_eras"]}
+        return {"era": "a later one", "named_before_eras": False, "kept_era": kept}
+
+    old.edit_map(edit)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("kind", "hide"),
+    [
+        ("names", end_the_terms),
+        ("list", displace),
+        pytest.param("etcd", begin_an_era, marks=pytest.mark.etcd),
+    ],
+)
+def test_plain_keys_that_were_hidden_as_replaced_stay_hidden(unpack, kind, hide):
+    hide(old := unpack("a72ce54", kind))
+    old.start()
+    old.assert_holds(NO_PLAIN, CHAINS[1:])  # a run of one block looks like a plain key
+
+
+def test_ranges_that_were_assigned_anew_stay_empty(unpack):
+    old = unpack("a72ce54", "etcd")
+    old.edit_map(lambda store_map: {"since": [n + 100 for n in store_map["since"]]})
+    assert old.upgraded_blocks() == 0
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_a_ledger_that_its_witness_denies_gives_no_block(unpack, release):
+    old = unpack(release, "list")
+    old.put_files_outside()
+    assert old.upgraded_blocks(0) > 0
+    ledger = old.directories[1] / "kvpact.ledger"
+    flip(ledger, ledger.stat().st_size // 129 + 30)  # in the first cell
+    assert old.upgraded_blocks(1) == 0
+
+
+def test_writes_that_had_no_verdict_are_left_out(unpack):
+    ledger = (old := unpack("a72ce54", "list")).directories[0] / "kvpact.ledger"
+    data = ledger.read_bytes()
+    marks = data[: len(data) // 129].translate(bytes.maketrans(b"\2\3", b"\4\5"))
+    ledger.write_bytes(marks + data[len(marks) :])
+    assert old.upgraded_blocks(0) == 0 < old.upgraded_blocks(1)
+
+
+@pytest.mark.parametrize("release", ["aed237f", "a72ce54"])
+def test_mangled_files_never_stop_an_upgrade(unpack, release):
+    old, rng, counts = unpack(release, "names"), random.Random(0), set()
+    directory, whole = old.directories[0], old.folder / "whole"
+    shutil.copytree(directory, whole)
+    for _ in range(60):
+        shutil.rmtree(directory)
+        shutil.copytree(whole, directory)
+        path = rng.choice([*[directory / "kvpact.ledger"] * 9, *sorted(directory.iterdir())])
+        with open(path, "r+b") as file:
+            file.seek(rng.choice([0, path.stat().st_size // 129]) + rng.randrange(400))
+            file.write(rng.choice([b"\0", b"\1", b"\6", b"\xff", rng.randbytes(9)]))
+        counts.add(old.upgraded_blocks())
+    assert 0 in counts and len(counts) > 1
+
+
+# Upgrades a directory, and dies before its Nth use of a file. Python tells audit hooks of each.
+DYING = """
+import os, pathlib, sys
+from kvpact.migrations.node import upgrade
+left = [int(sys.argv[1])]
+
+def hook(event, arguments):
+    opens = event == "open" and "kvpact" in os.path.basename(str(arguments[0]))
+    if opens or event in ("os.rename", "os.remove"):
+        left[0] -= 1
+        if left[0] < 0:
+            os._exit(9)
+
+sys.addaudithook(hook)
+upgrade(pathlib.Path(sys.argv[2]), sys.argv[3], None)
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(300)
+def test_a_kill_at_any_step_of_the_upgrade_loses_no_block(unpack):
+    old = unpack("a72ce54", "names")
+    shutil.copytree(directory := old.directories[0], whole := old.folder / "whole")
+    assert (blocks := old.upgraded_blocks())
+    for steps in range(100):
+        shutil.rmtree(directory)
+        shutil.copytree(whole, directory)
+        old.put_files_outside()
+        command = [sys.executable, "-c", DYING, str(steps), directory, NODES[0]]
+        if (code := subprocess.run(command).returncode) != 9:
+            break
+        assert old.upgraded_blocks() == blocks, steps
+    assert code == 0 and steps > 10
+
+
+def test_a_full_disk_leaves_the_directory_as_it_was(unpack, monkeypatch):
+    def full(*_):
+        raise OSError(28, "No space left on device")
+
+    directory = (old := unpack("a72ce54", "list")).directories[0]
+    before = {path.name: path.read_bytes() for path in directory.iterdir()}
+    with monkeypatch.context() as patches:
+        patches.setattr(os, "posix_fallocate", full)
+        with pytest.raises(OSError, match="is left as it was: No space"):
+            old.upgraded_blocks()
+    assert {path.name: path.read_bytes() for path in directory.iterdir()} == before
+
+
+def test_a_node_without_a_directory_keeps_its_retirements(unpack, cluster):
+    old = unpack("a72ce54", "list")
+    old.put_files_outside()
+    for address in NODES:
+        cluster.add_node(CAPACITY, address=address).start()
+    with old.replica(LAYOUTS[0], "retired") as replica:
+        assert set(replica.offload(PLAIN, PLAIN, if_absent=True).reasons) == {Reason.RETIRED}
