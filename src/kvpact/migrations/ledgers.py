@@ -59,6 +59,8 @@ def read_blocks(ledger: mmap, digests: Collection[int]) -> list[Block]:
             digest, some = _read_lone(cell, data) if mark == _LONE else _read(cell, mark, data)
         except (struct.error, IndexError):
             raise ValueError("a record is damaged") from None
+        if not all(block.sums and block.extents and block.source.size for block in some):
+            raise ValueError("a record is damaged")
         if mark == _DRAFT:
             drafts, drafted = drafts ^ digest, drafted + some
         else:

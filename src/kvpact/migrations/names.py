@@ -59,7 +59,7 @@ class _Namer:
             return Salt(NO_SALT)
         _, identity, size, ranks, _ = block.source
         lengths = self._lengths.setdefault(layout := (identity, size, ranks), set())
-        for length in lengths or [size // max(ranks, 1)]:
+        for length in lengths or [size // ranks]:
             if salt := self._fitting(block, xxh3_64_intdigest(self._first(block, length))):
                 lengths.add(length)
                 return salt

@@ -83,7 +83,7 @@ def _upgrade_directory(folder: Folder, old_store: OldStore | None) -> None:
         try:
             _convert(folder, old, old_store)
         except OSError as error:
-            folder.remove(NEXT_LEDGER, DIGEST, LOG)
+            folder.remove(NEXT_LEDGER, DIGEST, LOG, f"{LOG}.new")
             message = f"cannot upgrade {folder.path}, which is left as it was: {error.strerror}"
             raise OSError(error.errno, message) from None
     elif old:
