@@ -117,7 +117,7 @@ class Index:
             self._begin_doubt(staging, writes)
         self.published.restore(saved)
 
-    def follow(self, elsewhere: Callable[[list[bytes]], Collection[bytes]]) -> None:
+    def obey_map(self, elsewhere: Callable[[list[bytes]], Collection[bytes]]) -> None:
         """Begin no write of a block that the node's map gives to another; see `Member`."""
         self._claims.elsewhere = elsewhere
 
@@ -165,6 +165,12 @@ class Index:
             staging = Staging(offload, origin, first_stamp(offload.tag), now, now)
             self._stagings[offload.tag] = staging
         return staging
+
+    def follows(self, staging: Staging, earlier: bytes) -> None:
+        """As `Put.earlier` says. Call it before the offload takes any room."""
+        if earlier and not staging.earlier:
+            staging.earlier = earlier
+            self.published.keep_heads(earlier)
 
     def hold(self, tag: bytes, now: float) -> int:
         """The offload is still open. STAGED if the node has kept its writes."""
@@ -364,7 +370,7 @@ class Index:
         self.stats.published += sum([len(writes.ids) for writes in stored])
         # An offload that repeats a block is its own rival, and `add` takes an id only once.
         for together in [[writes] for writes in stored] if any_rival else [stored]:
-            self.published.add(staging.segments(together), self.clock_s)
+            self.published.add(staging.segments(together), self.clock_s, staging.earlier)
 
     def abstain(self, tag: bytes, rank: int, ranks: int) -> bool:
         """True if every rank has now given up on the verdict, and so the offload has failed."""

@@ -107,7 +107,7 @@ class Node:
     def join(self, member: Member) -> None:
         """Take new writes only where this member's map says."""
         self.context.member = member
-        self.index.follow(member.elsewhere)
+        self.index.obey_map(member.elsewhere)
 
     def stop(self) -> None:
         """Take no more writes, and go on serving until `stopped`."""

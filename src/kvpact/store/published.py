@@ -195,8 +195,8 @@ class Published:
                 segment.branches.is_fork = True
                 self._record_fork(segment)
 
-    def add(self, segments: list[Segment], clock_s: float) -> None:
-        """Publish blocks of one offload, whose ids differ."""
+    def add(self, segments: list[Segment], clock_s: float, earlier: bytes = b"") -> None:
+        """Publish blocks of one offload, whose ids differ. `earlier` is as in `keep_heads`."""
         parts, forks = [], []
         for segment in segments:
             if self._persistence:
@@ -210,14 +210,17 @@ class Published:
                 parts += self.policy.sort(new)
         if not parts:
             return
-        run = self._runs.get(_place(parts[0].first_id)) or []
-        # Branches that the run's last walk left aside were used before it, and stay as they are.
-        last_used_at = max([segment.used_at for segment in run]) if run else 0
-        self.policy.add(parts, [segment for segment in run if segment.used_at == last_used_at])
+        self.policy.add(parts, self._chain_at(earlier + parts[0].first_id[:PLACE_BYTES]))
         for part in parts:
             self._list(part)
         self.mark_forks(forks)
         self._trim_listing(clock_s)
+
+    def keep_heads(self, earlier: bytes) -> None:
+        """An offload is about to need room, and these places, end to end, lead up to it in its
+        chain. If that chain must give the room, it is to be from its end."""
+        if chain := self._chain_at(earlier):
+            self.policy.keep_longer(chain, max([segment.used_at for segment in chain]))
 
     def touch(self, blocks: list[bytes], clock_s: float) -> None:
         """The blocks were reloaded, or claimed again. If a walk has just found them, it has already
@@ -351,6 +354,17 @@ class Published:
         self._listing_limit_bytes = limit_bytes
         share, saved = limit_bytes / max(self._arena.capacity_bytes, 1), bool(self._persistence)
         self.policy.is_costly = partial(_is_costly, listing_share=share, saved=saved)
+
+    def _chain_at(self, places: bytes) -> list[Segment]:
+        """The segments of these runs, in order. Branches that a run's last walk left aside were
+        used before it, and are no part of the chain."""
+        chain = []
+        starts = range(0, len(places), PLACE_BYTES)
+        for place in dict.fromkeys([_place(places[at : at + PLACE_BYTES]) for at in starts]):
+            if run := self._runs.get(place):
+                last_used_at = max([segment.used_at for segment in run])
+                chain += [segment for segment in run if segment.used_at == last_used_at]
+        return chain
 
     def _any_superseded(self, writes: Iterable[tuple[bytes, int]]) -> bool:
         return bool(self._superseded) and not self._superseded.keys().isdisjoint(writes)
