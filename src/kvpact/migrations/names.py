@@ -32,14 +32,13 @@ def named(blocks: list[Block], arena: mmap, salts: Salts, displaced_s: float) ->
     ]
     # Nothing says which keys are plain. But a run's blocks share a place, and plain ones do not.
     places = Counter((block.source.identity, block.name[:PLACE_BYTES]) for block, _ in found)
-    # Where a list's plain keys got a salt, those that have none were hidden by that.
-    salted = {block.source.identity for block, salt in found if salt.value != NO_SALT}
+    # Where a list's plain keys began to have a salt, that hid the earlier ones.
+    salted_s = {b.source.identity: b.source.written_s for b, salt in found if salt.value != NO_SALT}
     doubted = {block.name for block, _ in found if block.in_doubt}
     kept: dict[bytes, Block] = {}
     for block, salt in found:
-        identity = block.source.identity
-        hid_plain = salt.only_placed or block.source.written_s < displaced_s
-        hid_plain |= salt.value == NO_SALT and identity in salted
+        identity, written_s = block.source.identity, block.source.written_s
+        hid_plain = salt.only_placed or written_s < max(displaced_s, salted_s.get(identity, 0))
         is_placed = places[identity, block.name[:PLACE_BYTES]] > 1
         if block.name not in doubted and (is_placed or not hid_plain):
             kept.setdefault(block.name, block)
