@@ -73,6 +73,7 @@ class Tail(Struct, array_like=True, gc=False):
     # Empty unless the run is spread over both its homes. Its pieces after the first LANE_BLOCKS
     # blocks then cycle through these places, and not through `lanes`.
     later: tuple[int, ...] = ()
+    last_place: int | None = None  # of the chain so far
 
     def grow(self, hashes: Sequence[bytes]) -> "tuple[list[Piece], Tail]":
         """The pieces of the blocks that follow, and the tail after those."""
@@ -88,7 +89,8 @@ class Tail(Struct, array_like=True, gc=False):
             at, in_run, offset = at + count, in_run + count, offset + count
             if offset == groups.run_blocks:
                 lanes, later, in_run, offset, overhang = (), (), 0, 0, 0
-        return pieces, Tail(groups, lanes, in_run, offset, overhang, self.away, later)
+        last_place = pieces[-1][0] if pieces else self.last_place
+        return pieces, Tail(groups, lanes, in_run, offset, overhang, self.away, later, last_place)
 
     def _new_lanes(self, head: bytes) -> tuple[int, ...]:
         """The lanes of the run's first home. One whose node is away is taken from the second."""
