@@ -3,41 +3,58 @@ by moving bytes from one to the next."""
 
 import operator
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 from hashlib import blake2b
 
 ID_BYTES = 16
 
+Part = bytes | str | int
 
-def digest(*parts: bytes | str | int, size: int = ID_BYTES) -> bytes:
+
+def digest(*parts: Part | None, size: int = ID_BYTES) -> bytes:
     state = blake2b(digest_size=size)
     for part in parts:
         if isinstance(part, str):
             data = b"s" + part.encode(errors="surrogatepass")
         elif isinstance(part, int):
             data = b"i%d" % part
+        elif part is None:
+            data = b"n"
         else:
             data = b"b" + part
         state.update(len(data).to_bytes(8) + data)
     return state.digest()
 
 
-def derive_key(key: bytes, *parts: bytes | str | int) -> bytes:
+def derive_key(key: bytes, *parts: Part) -> bytes:
     """A 32-byte key for `key` under `parts`, such as an adapter's name or a tenant's salt."""
-    for part in (key, *parts):
-        if not isinstance(part, bytes | bytearray | memoryview | str | int):
-            raise TypeError(f"a key's parts are bytes, str or int, not {type(part).__name__}")
+    _check_parts((key, *parts))
     return digest("key", key, *parts, size=32)
 
 
+def _check_parts(parts: Iterable[object]) -> None:
+    for part in parts:
+        if not isinstance(part, bytes | bytearray | memoryview | str | int):
+            raise TypeError(f"a key's parts are bytes, str or int, not {type(part).__name__}")
+
+
 def block_hashes(
-    tokens: Sequence[int], block_tokens: int, *parts: bytes | str | int, after: bytes = b""
+    tokens: Sequence[int],
+    block_tokens: int,
+    adapter: Part | None = None,
+    salt: Part | None = None,
+    *more: Part | None,
+    after: bytes = b"",
 ) -> list[bytes]:
-    """A hash for each whole block of `tokens`, which covers all tokens up to the block's end, and
-    `parts`, such as an adapter's name or a tenant's salt. `after` is the hash of the block before
-    the first, for a sequence that has grown."""
+    """A hash for each whole block of `tokens`. It covers all tokens up to the block's end, the
+    adapter's name, a tenant's salt and whatever `more` shapes the block. `after` is the hash of the
+    block before the first, for a sequence that has grown."""
+    parts = [adapter, salt, *more]
+    _check_parts(part for part in (block_tokens, *parts) if part is not None)
+    while parts and parts[-1] is None:  # any other holds its place, or a salt could be an adapter
+        parts.pop()
     if operator.index(block_tokens) < 1:
         raise ValueError(f"a block has at least one token, not {block_tokens}")
     try:
@@ -45,7 +62,7 @@ def block_hashes(
         data = struct.pack(f"<{len(numbers)}q", *numbers)
     except struct.error:
         raise TypeError("tokens is a flat sequence of integers") from None
-    fresh = blake2b(derive_key(b"blocks", block_tokens, *parts), digest_size=32).copy
+    fresh = blake2b(digest("key", b"blocks", block_tokens, *parts, size=32), digest_size=32).copy
     hashes, step = [], 8 * block_tokens
     for start in range(0, len(data) - step + 1, step):
         state = fresh()

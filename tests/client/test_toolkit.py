@@ -10,6 +10,13 @@ import pytest
 from kvpact import GenerationError, HostPool, Reason, SlotAllocator, block_hashes
 from kvpact.aio import AsyncExecutor
 
+HASHES_OF_0_7 = [
+    ((), "255d9d6d2335c19b"),
+    (("lora",), "6be318f90eaa89a9"),
+    (("lora", b"salt"), "50e17645880fa063"),
+    (("", 0, "more"), "46a10de19d01ced5"),
+]
+
 
 @pytest.mark.parametrize("seed", range(10))
 def test_two_blocks_have_one_hash_exactly_if_all_tokens_up_to_their_end_are_equal(seed):
@@ -22,6 +29,25 @@ def test_two_blocks_have_one_hash_exactly_if_all_tokens_up_to_their_end_are_equa
         assert (one == two) == (tokens[: count * size] == other[: count * size])
         assert block_hashes(tokens[count * size :], size, after=one) == ours[count:]
     assert not set(ours) & set(block_hashes(tokens, size, "a tenant"))
+
+
+def test_an_adapter_and_a_salt_may_be_named_or_none():
+    def first(*parts, **named):
+        return block_hashes([1, 2], 2, *parts, **named)[0]
+
+    assert first() == first(None, None) == first(salt=None)
+    assert first("a") == first("a", None) == first(adapter="a")
+    assert first("a", "s") == first("a", salt="s") == first(salt="s", adapter="a")
+    assert first(None, "a") == first(salt="a")
+    distinct = [first(), first("a"), first(None, "a"), first("", "a"), first(None, None, "a")]
+    assert len(set(distinct)) == len(distinct)
+    with pytest.raises(TypeError, match="not float"):
+        first(salt=1.5)
+
+
+@pytest.mark.parametrize(("parts", "begins"), HASHES_OF_0_7)
+def test_hashes_are_those_of_earlier_releases(parts, begins):
+    assert block_hashes(range(8), 4, *parts)[1].hex()[:16] == begins
 
 
 def test_what_is_not_tokens_is_refused():

@@ -1,6 +1,13 @@
 from functools import partial
 
 import pytest
+from engines.exact_reloads import only_exact_reloads
+
+
+@pytest.fixture(autouse=True)
+def exact_reloads():
+    with only_exact_reloads():
+        yield
 
 
 @pytest.fixture

@@ -34,6 +34,7 @@ for _part in ("", ".io", ".transforms", ".transforms.functional", ".transforms.v
     _name = f"torchvision{_part}"
     sys.modules[_name] = MagicMock(__spec__=ModuleSpec(_name, None))
 
+from engines.exact_reloads import only_exact_reloads
 from sglang.srt.distributed import parallel_state
 from sglang.srt.layers.dp_attention import initialize_dp_attention_flags
 from sglang.srt.lora.lora_registry import LoRARef
@@ -145,6 +146,7 @@ class Replica:
 def _serve(pipe, rank_class):
     exit_with_parent()
     torch.set_num_threads(1)
+    only_exact_reloads().start()
     rank = rank_class()
     while True:
         method, args, kwargs = pipe.recv()

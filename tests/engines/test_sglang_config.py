@@ -112,7 +112,7 @@ def test_the_size_of_a_pool_of_any_layout_is_harmless(store, environment, model)
 
 def test_an_operator_finds_the_setting_that_differs_and_declares_it_harmless(store, tmp_path):
     def server(zone, **extra):
-        environment = {"SGLANG_ZONE": zone, "HOME": str(tmp_path / zone)}
+        environment = {"SGLANG_ZONE": zone, "XDG_CACHE_HOME": str(tmp_path / zone)}
         return Replica(store, ranks=1, environment=environment, extra=extra)
 
     for prompt, harmless, found in [(7, [], []), (8, ["environment.SGLANG_ZONE"], ["a", "a"])]:

@@ -196,7 +196,7 @@ def test_harmless_settings_keep_sharing(monkeypatch):
 
 def test_an_operator_finds_the_setting_that_differs_and_declares_it_harmless(monkeypatch, tmp_path):
     def in_zone(zone, **settings):
-        monkeypatch.setenv("HOME", str(tmp_path / zone))
+        monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / zone))
         return namespace(config_with("additional_config", {"zone": zone}, SETTINGS | settings))
 
     assert in_zone("east") != in_zone("west")

@@ -13,10 +13,11 @@ from vllm import SamplingParams
 from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.request import RequestStatus
 
-from kvpact import Kind
+from kvpact import Kind, codes
 from kvpact.adapters.vllm import operations
 from kvpact.adapters.vllm.line import SchedulerEnd, WorkerEnd
 from kvpact.adapters.vllm.messages import Generation, Match, Outcome, WorkerGreeting
+from kvpact.client.calls import OpenCalls
 
 PREFIX = 20 * BLOCK
 PROMPT = list(range(100, 100 + PREFIX + 5))
@@ -179,6 +180,22 @@ def test_the_deadlines_of_reloads_that_wait_for_the_pool_do_not_add_up(start):
         ]
         assert len(due) == 3 and max(due) <= time.monotonic() + 2.0
         engine.run(until=lambda: engine.counts["late"] == 60)
+
+
+@pytest.mark.parametrize(("code", "outcome"), [(codes.OVERLOADED, "late"), (codes.ABSENT, "lost")])
+def test_a_reload_that_a_node_sheds_is_late_and_not_lost(start, code, outcome):
+    start().generate(PROMPT)
+    engine, decide = start(), OpenCalls._decide
+
+    def fail_reloads(calls, handle, verdict, *more):
+        is_reload = calls.undecided[handle].kind is Kind.RELOAD
+        decide(calls, handle, codes.whole(code) if is_reload else verdict, *more)
+
+    with mock.patch.object(OpenCalls, "_decide", fail_reloads):
+        assert engine.generate(PROMPT) == 0
+    assert {name: engine.counts[name] for name in ("late", "lost") if engine.counts[name]} == {
+        outcome: 20
+    }
 
 
 def test_the_first_request_after_a_long_freeze_uses_the_store(start, monkeypatch):

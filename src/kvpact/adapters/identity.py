@@ -10,22 +10,20 @@ import functools
 import inspect
 import json
 import logging
-import os
 import re
 from collections.abc import Collection, Iterator, Mapping, Sequence, Set
 from fnmatch import fnmatchcase
-from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from kvpact.identity import digest
 from kvpact.layout_parts import hidden
+from kvpact.notes import cache_path
 
 # Counts as a setting. It rises when an earlier release may have stored wrong blocks, since a key is
 # written once and nothing else would keep them from being served.
 EDITION = 2
-SETTINGS_FOLDER = "~/.cache/kvpact/settings"
 # Values that hold no free text: numbers, switches, tensor types, classes and enum members.
 _PLAIN = re.compile(r"-?\d[\d.e+-]*|True|False|None|torch\.\w+|<[\w.]+>|<\w+\.\w+: '?\w+'?>")
 
@@ -68,7 +66,7 @@ def save_settings(subject: str, listed: Mapping[str, str], logger: logging.Logge
 
 @functools.cache
 def _save_once(subject: str, name: str, text: str, logger: logging.Logger) -> None:
-    file = Path(os.path.expanduser(SETTINGS_FOLDER), f"{name}.txt")
+    file = cache_path("settings").with_name("settings") / f"{name}.txt"
     try:
         file.parent.mkdir(parents=True, exist_ok=True)
         file.touch(0o600)  # a variable may hold a secret

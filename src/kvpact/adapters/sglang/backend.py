@@ -172,20 +172,15 @@ class KvpactStorage(HiCacheStorage):
             self._watcher.callers.discard(threading.get_ident())
 
     def _switch_to(self, version: Version, timeout_s: float) -> bool:
-        """Follow the weights. This runs in a storage thread, so the scheduler never waits.
-
-        A rank that made no call in some generation still passes through it, so that all ranks have
-        returned to a name equally often, and give a match the same keys.
-        """
+        """Follow the weights. This runs in a storage thread, so the scheduler never waits."""
         if not self._switching.acquire(timeout=timeout_s):
             return False
         try:
-            while self._generation_number < version.number:
-                name = self._weights.generations[self._generation_number + 1]
+            if self._generation_number < version.number:
                 # A key carries its weights' fingerprint, so under a name that was used before
                 # it means the weights that it meant then.
-                self.executor.switch_generation(name, timeout_s, same_weights=True)
-                self._generation_number += 1
+                self.executor.switch_generation(version.generation, timeout_s, same_weights=True)
+                self._generation_number = version.number
             return version.number == self._generation_number
         except TimeoutError as cause:
             log.warning("kvpact will try again to switch generation: %s", cause)

@@ -105,7 +105,7 @@ class StoredPages:
         return self._waits.for_write(call, lambda: self._current() == stretch.version)
 
     def _find(self, stretch: Stretch, label: str, due_at: float) -> list[bytes]:
-        """The keys of the leading pages that are stored."""
+        """The exact keys of the leading pages that are stored."""
         if (placement := self._place(stretch, label, due_at)) is None:
             return []
         keys = list(placement.keys[: placement.hits])
@@ -115,7 +115,7 @@ class StoredPages:
             lookup = self._executor.lookup(None, part, label=label, deadline_s=left_s(due_at))
             done = self._waits.for_query(lookup, due_at)
             hits = done.leading_hits if done else 0
-            keys += part[:hits]
+            keys += filter(None, done.exact_keys[:hits] if done else ())
             count = MAX_KEYS if hits == len(part) else 0
         return keys
 

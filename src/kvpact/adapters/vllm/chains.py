@@ -35,7 +35,7 @@ class Chain:
     to_match: int = 0  # leading blocks to ask the store about; 0 until the asking begins
     matching: bool = False  # a match is open, or waits for room
     matching_since: float = 0.0
-    keys: list[bytes] = field(default_factory=list)  # placed keys of the leading blocks
+    keys: list[bytes] = field(default_factory=list)  # of the leading blocks; exact for the hits
     end: ChainEnd | None = None  # of `keys`; it places the blocks that follow
     hits: int = 0  # leading blocks that the store had
     filled: int = 0  # leading blocks that vLLM has filled, or fills in a planned step

@@ -42,7 +42,7 @@ class PlannedReload(NamedTuple):
     op_id: int
     generation: Generation
     request_id: str
-    keys: Sequence[bytes]
+    keys: Sequence[bytes]  # exact ones, or else spare ones
     pages: Sequence[Page]
     piece_blocks: int
     deadline_s: float
@@ -83,7 +83,7 @@ class Outcome(Struct, tag=True):
     # vLLM's cache. Of an offload, the blocks that the store now has.
     blocks: int = 0
     decisive: bool = True  # no other rank's outcome can change the answer
-    late: bool = False  # a reload's deadline cut it short
+    late: bool = False  # a reload's deadline cut it short, or it was shed
     fillers: Sequence[int] = ()  # which of a reload's `blocks` are no real ones
     retry_after_s: float = 0.0
     # Of a match that placed its chain. Only rank 0 sends them, since all ranks have the same.

@@ -15,6 +15,7 @@ from kvpact.adapters.vllm.chains import Chain, Chains
 from kvpact.adapters.vllm.layout import CachedBlock, ChainLayout
 from kvpact.adapters.vllm.messages import DROPPED, Page
 from kvpact.adapters.vllm.operations import OpenOperations
+from kvpact.keys import inexact
 
 GATHERED_TOKENS = 128  # of an answer go together: offloading 8 blocks costs little more than 1
 
@@ -126,5 +127,7 @@ class OffloadPlanner:
                 break
             chain.offloaded += len(pages)
             keys = chain.keys[start : chain.offloaded]
+            if start < chain.hits:  # or a batch would not see that another request has these too
+                keys = list(map(inexact, keys))
             self._operations.offload(chain.generation, keys, pages, slots.start)
         return chain.offloaded > before

@@ -5,14 +5,15 @@ prefix may be far larger than the pool, and no piece waits for a step.
 
 Why it is safe: the executor touches only the host pool. A slice reaches vLLM's cache here, only if
 its verdict is `hit` and its reload has not been stopped. `stop` returns when no copy is under way,
-so a late reply can never land in a block that was reused.
+so a late reply can never land in a block that was reused. Every read is by exact keys: a piece of
+spare keys is looked up first.
 """
 
 import math
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
 from kvpact import Completion, Reason, Submission
@@ -20,9 +21,12 @@ from kvpact.adapters.deadlines import ANSWER_S
 from kvpact.adapters.vllm.hooks import UpdateFlag
 from kvpact.adapters.vllm.messages import Outcome, PlannedReload
 from kvpact.adapters.vllm.pages import POLL_S, Event, Pages, Placement
+from kvpact.keys import is_placed
 
-# Given a reload, a piece's id, blocks and slots, and the time left. None if it was not accepted.
-Submit = Callable[[PlannedReload, int, range, list[int], float], Submission | None]
+# Given a reload, a piece's id, keys and slots, and the time left. Without slots it is a lookup.
+# None if it was not accepted.
+Submit = Callable[[PlannedReload, int, Sequence[bytes], list[int], float], Submission | None]
+_LATE = (Reason.DEADLINE, Reason.OVERLOADED)  # the store has the block, but no time to send it
 
 
 @dataclass(eq=False, slots=True)
@@ -33,6 +37,8 @@ class _Job:
     earlier_steps: Event  # they may still read or write the blocks that the request was given
     end: int  # the first miss, or the number of keys
     due_at: float  # its time runs while it is in line, since its request waits then too
+    exact_keys: list[bytes]  # as far as they are known
+    lookup: Submission | None = None  # for more of them
     submitted: int = 0
     loaded: int = 0  # leading blocks that are in the cache
     copied: dict[int, int] = field(default_factory=dict)  # pieces out of order: start -> stop
@@ -76,13 +82,22 @@ class WorkerReloads:
 
     def add(self, order: PlannedReload) -> None:
         due_at = time.monotonic() + order.deadline_s
-        self._jobs[order.op_id] = _Job(order, self._pages.mark(), len(order.keys), due_at)
+        exact = list(order.keys) if order.keys and is_placed(order.keys[0]) else []
+        self._jobs[order.op_id] = _Job(order, self._pages.mark(), len(order.keys), due_at, exact)
 
     def stop(self, requests: Collection[str] | None = None) -> None:
         """Give up the reloads of these requests, or all reloads."""
         with self._copying:
             for job in list(self._jobs.values()):
                 job.stopped |= requests is None or job.order.request_id in requests
+
+    def note_lookup(self, done: Completion) -> None:
+        for job in list(self._jobs.values()):
+            if job.lookup is done.submission:
+                job.lookup, hits = None, done.leading_hits
+                job.exact_keys += filter(None, done.exact_keys[:hits])
+                if hits < len(done.keys) and len(job.exact_keys) < job.end:
+                    job.end, job.late = len(job.exact_keys), done.reasons[hits] in _LATE
 
     def note_completion(self, done: Completion) -> None:
         assert done.op_id is not None
@@ -92,7 +107,7 @@ class WorkerReloads:
         job.fillers += [piece.blocks[at] for at in fillers]
         if piece.hits < len(piece.blocks) and piece.blocks[piece.hits] < job.end:
             job.end = piece.blocks[piece.hits]
-            job.late = done.reasons[piece.hits] is Reason.DEADLINE
+            job.late = done.reasons[piece.hits] in _LATE
         self._in_pool.append(piece)
 
     def advance(self) -> float:
@@ -112,19 +127,28 @@ class WorkerReloads:
         )
 
     def _submit_pieces(self, job: _Job) -> bool:
-        """False if a piece is left waiting for slots."""
+        """False if a piece is left waiting for slots or for its keys."""
         order = job.order
         while job.submitted < job.end:
             if (left_s := job.due_at - time.monotonic()) <= 0:
                 job.end, job.late = job.submitted, True
                 break
-            blocks = range(job.submitted, min(job.submitted + order.piece_blocks, len(order.keys)))
+            start, stop = job.submitted, job.submitted + order.piece_blocks
+            op_id = order.op_id + start // order.piece_blocks
+            if not (keys := job.exact_keys[start:stop]):
+                job.lookup = job.lookup or self._submit(
+                    order, op_id, order.keys[start:stop], [], left_s
+                )
+                if job.lookup:
+                    return False
+                job.end = start
+                break
+            blocks = range(start, start + len(keys))
             first = self._taken.find(bytes(len(blocks)), self._first_slot)
             if first < 0:
                 return False
-            op_id = order.op_id + blocks.start // order.piece_blocks
             placement = Placement(order.pages[blocks.start : blocks.stop], first)
-            submission = self._submit(order, op_id, blocks, placement.slots, left_s)
+            submission = self._submit(order, op_id, keys, placement.slots, left_s)
             if submission is None:
                 job.end = blocks.start
                 break

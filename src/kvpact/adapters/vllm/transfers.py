@@ -6,6 +6,7 @@ import os
 import threading
 import time
 from collections import deque
+from collections.abc import Sequence
 
 import torch
 import zmq
@@ -48,7 +49,7 @@ class WorkerTransfers:
             pool.slice_bytes,
         )
         self.reloads = WorkerReloads(pages, offload_slots, self._reload, self._line.send, updates)
-        self._generation = Generation(0, executor.generation or "")  # that the executor is in
+        self._generation = Generation(0, executor.generation)  # that the executor is in
         self._newest = self._generation  # that the scheduler has spoken of
         self._pressure: Pressure | None = None
         # On their way to the pool, each with the count of updates before its step.
@@ -143,12 +144,19 @@ class WorkerTransfers:
         )
 
     def _reload(
-        self, order: PlannedReload, op_id: int, blocks: range, slots: list[int], deadline_s: float
+        self,
+        order: PlannedReload,
+        op_id: int,
+        keys: Sequence[bytes],
+        slots: list[int],
+        deadline_s: float,
     ) -> Submission | None:
         if order.generation != self._generation:  # its match has made any switch
             return None
-        keys = order.keys[blocks.start : blocks.stop]
-        submission = self._executor.reload(op_id, keys, slots, deadline_s=deadline_s)
+        if slots:
+            submission = self._executor.reload(op_id, keys, slots, deadline_s=deadline_s)
+        else:
+            submission = self._executor.lookup(op_id, keys, deadline_s=deadline_s)
         self._note_pressure(submission)
         return submission if submission.accepted else None
 
@@ -167,8 +175,9 @@ class WorkerTransfers:
 
     def _complete(self, done: Completion) -> None:
         if done.kind is Kind.RELOAD:
-            self.reloads.note_completion(done)
-            return
+            return self.reloads.note_completion(done)
+        if done.kind is Kind.LOOKUP:
+            return self.reloads.note_lookup(done)
         assert done.op_id is not None
         outcome = Outcome(done.op_id, retry_after_s=done.retry_after_s)
         if done.kind is Kind.OFFLOAD:
