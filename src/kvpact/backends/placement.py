@@ -48,17 +48,12 @@ class Placement(Protocol):
     @property
     def scope(self) -> str: ...
 
-    @property
-    def store_id(self) -> bytes:
-        """A node of another store refuses a caller that greets it with this."""
-
 
 class FixedList:
     """The list is part of every block's identity, so no block ever changes owner."""
 
     obstacle = ""
     maps = None
-    store_id = b""
 
     def __init__(self, nodes: Sequence[str]) -> None:
         self.nodes = self.owners = nodes

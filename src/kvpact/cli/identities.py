@@ -138,5 +138,4 @@ def _nodes_of(store: FixedStore | EtcdStore) -> tuple[Sequence[str], bytes]:
     from kvpact.membership.admin import Admin
 
     admin = Admin(store)
-    snapshot = admin.existing()
-    return snapshot.nodes, admin.store_id(snapshot)
+    return admin.existing().nodes, admin.store_id

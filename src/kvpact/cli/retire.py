@@ -5,8 +5,8 @@ import sys
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-if TYPE_CHECKING:
-    from kvpact.store_option.locator import EtcdStore, Store
+if TYPE_CHECKING:  # so that other commands start without them
+    from kvpact.store_option.locator import EtcdStore, FixedStore, Store
 
 IN_USE_S = 60.0  # since the last request
 TIMEOUT_S = 5.0
@@ -35,23 +35,29 @@ def add_parser(subparsers: Any) -> None:
 def run(arguments: argparse.Namespace) -> int:
     from kvpact.client.generations import check_name
     from kvpact.identity import generation_id
+    from kvpact.revocations import retirement
     from kvpact.store_option.locator import EtcdStore, FixedStore, parse_store
-    from kvpact.wire.query import ask_nodes
-    from kvpact.wire.store_messages import Retire
 
     generation = arguments.generation
     check_name(generation)
     store = parse_store(arguments.store)
     if not arguments.force:
         _confirm(generation, _use_of(store, generation))
+    entry = retirement(generation_id(generation))
     if isinstance(store, EtcdStore):
-        return _retire_in_etcd(store, generation)
+        return _retire_in_etcd(store, generation, entry)
+    outcomes: Sequence[object]
     if isinstance(store, FixedStore):
-        request = Retire(1, generation_id(generation))
-        return _report(ask_nodes(store.nodes, request, timeout_s=TIMEOUT_S), generation)
-    from kvpact.backends.valkey.retire import retire
+        outcomes = _revoke_in_list(store, entry)
+    else:
+        from kvpact.backends.valkey.retire import retire
 
-    return _report(retire(store, generation), generation)
+        outcomes = retire(store, generation)
+    if not all(isinstance(outcome, ConnectionError) for outcome in outcomes):
+        from kvpact.executor.transfer.log_file import LogFile
+
+        LogFile(arguments.store).add([entry])  # this machine's ranks bring it to the other nodes
+    return _report(outcomes, generation)
 
 
 def _use_of(store: "Store", generation: str) -> GenerationUse:
@@ -94,10 +100,26 @@ def _confirm(generation: str, use: GenerationUse) -> None:
         raise ValueError("nothing was retired")
 
 
-def _retire_in_etcd(store: "EtcdStore", generation: str) -> int:
+def _revoke_in_list(store: "FixedStore", entry: bytes) -> list[object]:
+    from kvpact.backends.placement import FixedList
+    from kvpact.revocations import store_id
+    from kvpact.wire.query import ask_nodes
+    from kvpact.wire.store_messages import Answer, Revoke
+
+    greeting = store_id(FixedList(store.nodes).scope)
+    outcomes = ask_nodes(store.nodes, Revoke(1, entry), None, TIMEOUT_S, greeting)
+    return [
+        ConnectionError(f"{node}: it could not save the revocation; see its log")
+        if isinstance(outcome, Answer) and outcome.codes
+        else outcome
+        for node, outcome in zip(store.nodes, outcomes, strict=True)
+    ]
+
+
+def _retire_in_etcd(store: "EtcdStore", generation: str, entry: bytes) -> int:
     from kvpact.membership.admin import Admin
 
-    if not (unconfirmed := Admin(store).retire(generation)):
+    if not (unconfirmed := Admin(store).revoke(entry)):
         print(f"retired {generation!r} in {store}")
         return 0
     for error in unconfirmed:

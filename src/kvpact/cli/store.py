@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -68,17 +69,19 @@ def _room_for_threads(count: int) -> Iterator[None]:
 
 def run(arguments: argparse.Namespace) -> None:
     from kvpact import crashpoints
+    from kvpact.identity import ID_BYTES
     from kvpact.lifetime import exit_with_parent
     from kvpact.logs import log_to_stderr
     from kvpact.memory import Region, available_bytes
     from kvpact.migrations.node import upgrade
+    from kvpact.revocations import store_id
     from kvpact.store.arena import GRAIN_BYTES
     from kvpact.store.cached_volume import CachedVolume
     from kvpact.store.directory import WORKING_BYTES, DataDirectory
     from kvpact.store.index import Index
     from kvpact.store.node import Node
     from kvpact.store.unmapping import keep_few_pages_mapped
-    from kvpact.store.volume import Volume
+    from kvpact.store.volume import NoVolume, Volume
     from kvpact.timing import TICK_S
     from kvpact.wire import address, cores
     from kvpact.wire.loop import Loop, spare_the_collector
@@ -104,8 +107,14 @@ def run(arguments: argparse.Namespace) -> None:
     scrapes = None if arguments.metrics is None else address.listen_for_scrapes(arguments.metrics)
     log_to_stderr(f"store {name}", "INFO")
     data_dir = Path(arguments.data_dir).expanduser() if arguments.data_dir else None
+    location = old_store = directory = agent = None
     if arguments.join is not None:
-        raise ValueError("--join is not available")
+        from kvpact.membership.agent import Agent, dialable
+        from kvpact.membership.location import parse_location
+        from kvpact.migrations import etcd as old_etcd
+
+        location, advertised = parse_location(arguments.join), dialable(arguments.advertise or name)
+        old_store = partial(old_etcd.old_keys, location)
     # Whatever may fail comes before the directory, which a start with other flags empties.
     if scrapes:
         from kvpact.metrics.node import NodeMetrics
@@ -113,7 +122,7 @@ def run(arguments: argparse.Namespace) -> None:
     loop = Loop()
     network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
     volume: Volume
-    upgrade(data_dir, name, None)
+    upgrade(data_dir, name, old_store)
     if data_dir:
         with _room_for_threads(1 + bool(scrapes) + 2 * bool(arguments.join)):
             volume = directory = DataDirectory(data_dir, capacity_bytes)
@@ -122,7 +131,7 @@ def run(arguments: argparse.Namespace) -> None:
         keep_few_pages_mapped(region)
     else:
         region, index = Region.create("the store's arena", capacity_bytes), Index(capacity_bytes)
-        volume = CachedVolume(name)
+        volume = NoVolume(os.urandom(ID_BYTES)) if location else CachedVolume(name)
     if (spare_bytes := available_bytes()) < WORKING_BYTES:
         raise ValueError(
             f"only {format_size(spare_bytes)} of memory are left beside the blocks, and the "
@@ -130,7 +139,10 @@ def run(arguments: argparse.Namespace) -> None:
         )
     index.published.limit_memory(spare_bytes // 2)
     addresses = [arguments.advertise] if arguments.advertise else []
-    node = Node(network, listener, region, index, network.clock, addresses, volume)
+    own_store = store_id(location.scope) if location else b""
+    node = Node(network, listener, region, index, network.clock, addresses, volume, own_store)
+    if location:
+        agent = Agent(location, node, network, advertised, directory, old_etcd.upgrade)
     index.stats.started_s = time.time()
     print(f"listening on {name}", flush=True)
     if scrapes:
@@ -142,7 +154,7 @@ def run(arguments: argparse.Namespace) -> None:
     signals: dict[int, object] = {}
     signal.signal(signal.SIGTERM, signals.__setitem__)
     while True:
-        if signals:
+        if signals or (agent and agent.member.has_left):
             node.stop()
         sleep_s = node.turn()
         # Only blocks in a directory outlive the process, so only they are worth waiting for.
@@ -150,4 +162,6 @@ def run(arguments: argparse.Namespace) -> None:
             break
         loop.run_once(min(sleep_s, TICK_S))
         node.stalls.look(network.clock())
+    if agent:
+        agent.leave()
     os._exit(0)  # workers may be in mid-copy

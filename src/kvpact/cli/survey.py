@@ -8,10 +8,11 @@ from msgspec import Struct, structs
 
 from kvpact.store_option.locator import EtcdStore, FixedStore, parse_store
 from kvpact.wire.query import ask_nodes
-from kvpact.wire.store_messages import HIT_RATIOS, AskStats, NodeStats
+from kvpact.wire.store_messages import HIT_RATIOS, WITHOUT_ETCD, AskStats, NodeStats
 
 if TYPE_CHECKING:
     from kvpact.membership.registry import Snapshot
+    from kvpact.membership.storemap import Volume
 
 RATED = (
     *("requests", "bytes_in", "bytes_out", "hits", "misses", "published", "evicted"),
@@ -23,13 +24,14 @@ SLOW_SHARE = 0.2  # a node that has lately been stalled for this share of the ti
 class NodeStatus(Struct):
     address: str
     # Or slow, overloaded or down.
-    # With etcd also joining, draining, restarting, unleased, waiting or evicted.
+    # With etcd also joining, draining, restarting, isolated, waiting or evicted.
     health: str = "ok"
     cause: str | None = None
     share: float | None = None  # of the blocks, by the map in etcd
     fill: float | None = None
     rates: dict[str, float] | None = None  # a second, since the last look
     stats: dict[str, float | None] | None = None
+    id: str | None = None  # of its directory, in a store in etcd
 
 
 class StoreStatus(Struct):
@@ -68,7 +70,7 @@ class Survey:
         outcomes = dict(zip(addresses, replies, strict=True))
         nodes = []
         for node in members.nodes:
-            outcome = outcomes.get(node.address)
+            outcome = None if node.health == "evicted" else outcomes.get(node.address)
             if isinstance(outcome, NodeStats):
                 node = _measured(node, outcome, self._earlier.get(node.address))
             elif outcome and not node.cause:
@@ -91,33 +93,45 @@ class Survey:
             if self._members is None:
                 raise
             return structs.replace(self._members, trouble=str(error))
-        self._store_id = admin.store_id(snapshot)
+        self._store_id = admin.store_id
         return _members_in(snapshot)
 
 
 def _members_in(snapshot: "Snapshot") -> StoreStatus:
-    from kvpact.membership import succession
+    from kvpact.membership.shares import capacities_of
+    from kvpact.membership.storemap import names
 
-    ranges = snapshot.map.shares() if snapshot.map else {}
-    capacities = snapshot.capacities([n for n in snapshot.nodes if n not in snapshot.unwanted])
-    all_ranges, all_bytes = max(sum(ranges.values()), 1), sum(capacities.values())
+    if (current := snapshot.map) is None:
+        return StoreStatus([NodeStatus(address, "joining", share=0) for address in snapshot.nodes])
+    ranges, drained = current.shares(), names(current.drained)
+    volumes = {member.name: member for member in current.members}
+    volumes |= {n: r.volume for n, r in snapshot.records.items() if n in ranges or n not in drained}
+    capacities = capacities_of([volume for name, volume in volumes.items() if name not in drained])
+    all_ranges, all_bytes = len(current.owners), sum(capacities.values())
     nodes = []
-    for address in snapshot.nodes:
-        node = NodeStatus(address, share=ranges.get(address, 0) / all_ranges)
-        if address in snapshot.records and snapshot.records[address].away_s:
+    for name, volume in sorted(volumes.items(), key=lambda item: item[1].address):
+        node = NodeStatus(volume.address, share=ranges.get(name, 0) / all_ranges, id=_id(volume))
+        if name in snapshot.restarting:
             node.health, node.cause = "restarting", "it was stopped, and its share waits for it"
-        elif departed := succession.awaited(snapshot):
-            node.health, node.cause = "waiting", succession.explain_wait(departed)
-        elif address in snapshot.unwanted:
+        elif name in drained:
             node.health = "draining"
-        elif ranges.get(address, -1) <= all_ranges * capacities[address] / all_bytes - 1:
+        elif ranges.get(name, -1) <= all_ranges * capacities[name] / all_bytes - 1:
             # While a leaver gives up its share, every other node is short of its own.
             node.health = "ok" if node.share and snapshot.draining else "joining"
         nodes.append(node)
-    cause = "it fell silent, and others took its share; start it again, or drain it"
-    nodes += [NodeStatus(address, "evicted", cause, 0) for address in snapshot.missing]
-    version = snapshot.map.version if snapshot.map else None
-    return StoreStatus(nodes, version, drained=sorted(snapshot.unwanted - snapshot.draining))
+    for volume in current.absent:
+        if volume.name not in volumes and volume.name not in drained:
+            cause = (
+                "it fell silent, and others took its share; start it again, or run "
+                f"`kvpact drain --gone {volume.name}`"
+            )
+            nodes.append(NodeStatus(volume.address, "evicted", cause, 0, id=_id(volume)))
+    kept_out = sorted(volume.address for volume in current.drained if volume.name not in ranges)
+    return StoreStatus(nodes, current.version, drained=kept_out)
+
+
+def _id(volume: "Volume") -> str | None:
+    return None if volume.name == volume.address else volume.name
 
 
 def _hit_ratios(nodes: Iterable[NodeStats]) -> dict[str, float]:
@@ -139,7 +153,8 @@ def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> 
     fill = stats.used_bytes / stats.capacity_bytes
     counters = structs.asdict(stats)
     if obstacle := counters.pop("obstacle"):
-        node = structs.replace(node, health="unleased", cause=f"{obstacle}; it serves placed keys")
+        health = "isolated" if obstacle.startswith(WITHOUT_ETCD) else "waiting"
+        node = structs.replace(node, health=health, cause=obstacle)
     elif node.health == "ok" and stats.stalled_share >= SLOW_SHARE:
         cause = f"it has lately been unable to answer for {stats.stalled_share:.0%} of the time"
         node = structs.replace(node, health="slow", cause=cause)

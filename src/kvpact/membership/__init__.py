@@ -1,21 +1,19 @@
-"""A store whose nodes come and go, with its map in etcd.
+"""A store whose nodes come and go, with its map and its log of revocations in etcd.
 
-    storemap   which node owns each range of block ids, and how that changes
-    registry   the keys in etcd, as plain data
-    lease      what one node may serve, and until when
-    history    how a node notices that etcd was restored from a backup
-    succession when newcomers may take over from all members
-    silences   when a silent node has certainly stopped serving, and how long it is awaited
-    probes     whether a silent node's process is gone
-    editor     when the map changes
-    fence      checks each block against the lease or the tenure
-    handover   how the blocks of a range that moves follow it, over the links of `couriers`
-    etcd       snapshots and transactions, over the calls of `client`
-    retired    its copy of the retired generations
-    rounds     a node's loop over all of these; `agent` runs it on a thread
-    follower   an executor's copy of the map, which it has from the nodes
-    finder     how an executor finds those
-    admin      what operators do
+Blocks never change, so no map, however old, leads to a wrong answer. A map only says where to look.
 
-Only `client`, `agent`, `probes`, `couriers`, `finder` and `admin` use a socket, a file or a clock.
+    The map        storemap   which node owns each range of block ids, and who else may hold some
+                   shares     how the next map is made
+                   editor     when; `silences` says which nodes to evict
+    etcd           registry   the keys, as plain data
+                   etcd       snapshots and transactions, over the calls of `client`
+                   etcd_log   the log of revocations there
+    A node         member     what it does on its loop; `errands` carries its questions to others
+                   handover   how blocks follow their range
+                   followers  its answers to those who follow the map
+                   rounds     what it does with etcd; `agent` runs that on a thread
+    A rank         follower   its copy of the map; `finder` finds nodes to ask for it
+    An operator    admin      drains and revocations; `confirmations` says who must confirm those
+
+Only `client`, `agent`, `finder` and `admin` use a socket, a file or a clock of their own.
 """

@@ -1,151 +1,176 @@
-"""What operators do to a store in etcd."""
+"""What operators do to a store in etcd. They name a node by its address, or by its name."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from math import inf
 from random import SystemRandom
 from typing import TypeVar
 
-from kvpact.identity import generation_id
-from kvpact.membership import registry, storemap, succession
 from kvpact.membership.client import Client, EtcdError
+from kvpact.membership.confirmations import confirm, who_must_confirm
+from kvpact.membership.errands import Errands
 from kvpact.membership.etcd import Etcd
+from kvpact.membership.etcd_log import EtcdLog
 from kvpact.membership.location import Location
-from kvpact.membership.registry import DRAIN, NODES, UNHEARD, Change, Snapshot
-from kvpact.membership.timing import CALL_TIMEOUT_S, LEASE_OVER_S, LEASE_S, ROUND_S
-from kvpact.store.index import MAX_RETIRED
-from kvpact.wire.query import ask_nodes
-from kvpact.wire.store_messages import AskStats, NodeStats, Retire
+from kvpact.membership.registry import RESTARTING, Change, Snapshot, publish
+from kvpact.membership.shares import Draft, is_even
+from kvpact.membership.storemap import MapId, StoreMap, Volume, names
+from kvpact.membership.timing import ELECTION_S, ROUND_S
+from kvpact.revocations import MAX_ENTRIES, store_id
+from kvpact.timing import TICK_S
+from kvpact.wire.address import resolve_secret
+from kvpact.wire.loop import Loop
+from kvpact.wire.pump import Pump
+from kvpact.wire.tcp import TcpNetwork
 
 T = TypeVar("T")
 
 
 class Admin:
     def __init__(self, location: Location) -> None:
+        self.store_id = store_id(location.scope)
         self._location = location
-        self._etcd = Etcd(Client(location), location.name, time.monotonic)
+        self._etcd = Etcd(Client(location), location.name)
 
     def snapshot(self) -> Snapshot:
-        return _patiently(self._etcd.snapshot)
+        return _patiently(partial(self._etcd.snapshot, exact=True))
 
     def existing(self) -> Snapshot:
         """Raises ValueError if no such store exists."""
         snapshot = self.snapshot()
         if not (snapshot.map or snapshot.records):
-            raise ValueError(f"no node has joined {self._location}; is its name right?")
+            raise ValueError(
+                f"no node of this release has joined {self._location}; is its name right?"
+            )
         return snapshot
 
-    def nodes(self) -> list[str]:
-        return self.existing().nodes
-
-    def store_id(self, snapshot: Snapshot) -> bytes:
-        """To greet nodes with, so that one of another store at a member's address refuses."""
-        return snapshot.map.store_id(self._location.name) if snapshot.map else b""
-
     def wait_even(self, count: int, timeout_s: float) -> None:
-        """Until `count` nodes serve their fair shares."""
+        """Until `count` nodes serve their fair shares, and have all their blocks."""
 
         def even(now: Snapshot) -> bool:
-            if now.map is None or now.waiting or len(now.alive) != count:
+            running = {record.volume for record in now.records.values()}
+            if now.map is None or len(now.map.members) != count or now.map.holders():
                 return False
-            if now.copying:
-                return False
-            return now.handed_over and storemap.is_even(now.map, now.capacities(sorted(now.alive)))
+            return running.issuperset(now.map.members) and is_even(now.map)
 
         self._wait(even, timeout_s, f"the store does not have {count} nodes with fair shares")
         time.sleep(ROUND_S / 2)  # for the nodes to read what this process has
 
-    def retire(self, generation: str) -> list[ConnectionError]:
-        """Returns why some nodes have not confirmed. They may go on serving its placed keys until
-        they reach etcd. So may an evicted node, even if its process must first start again, and
-        one that has not heard that it was drained."""
-        retired, name = generation_id(generation), generation.encode(errors="replace")
-        while retired not in (snapshot := self.existing()).retired:
-            if len(snapshot.retired) >= MAX_RETIRED:
-                raise ValueError(f"a store remembers up to {MAX_RETIRED} retired generations")
-            self._commit(registry.retire(snapshot, retired, name))
-        nodes = sorted({*snapshot.nodes, *snapshot.missing, *snapshot.unheard})
-        greeting = self.store_id(snapshot)
-        # Up to release 0.4 a drain left no sign of whether it was heard. So the other drained nodes
-        # are asked too, but need not confirm.
-        drained = sorted(snapshot.unwanted.difference(nodes))
-        foreign = self._leased_elsewhere([*nodes, *drained], greeting)
-        asked = [node for node in (*nodes, *drained) if node not in foreign]
-        outcomes = ask_nodes(asked, Retire(1, retired), None, LEASE_S, greeting)
-        found = dict(zip(asked, outcomes, strict=True))
-        found |= {n: ConnectionError(f"{n}: it has a lease from another etcd") for n in foreign}
-        return [error for node in nodes if isinstance(error := found[node], ConnectionError)]
-
-    def _leased_elsewhere(self, nodes: list[str], greeting: bytes) -> list[str]:
-        """This etcd may be a copy of theirs. Its own leases end soon after their keys."""
-        deadline_s, is_late = time.monotonic() + LEASE_OVER_S, False
+    def revoke(self, entry: bytes) -> list[ConnectionError]:
+        """Returns why some nodes that may hold such blocks have not confirmed. A node that is not
+        asked has yet to register, and will then read the entry from etcd."""
+        self.existing()
+        log = EtcdLog(self._etcd)
+        _patiently(lambda: log.read(self.snapshot().log_head))
+        if entry not in log.copy and len(log.copy.entries) >= MAX_ENTRIES:
+            raise ValueError(f"a store remembers up to {MAX_ENTRIES} revocations")
+        deadline_s = time.monotonic() + ELECTION_S
         while True:
-            alive = self.snapshot().alive
-            if not (nodes := [node for node in nodes if node not in alive]) or is_late:
-                return nodes
-            is_late = time.monotonic() > deadline_s
-            stats = ask_nodes(nodes, AskStats(0), None, CALL_TIMEOUT_S, greeting)
-            answers = zip(nodes, stats, strict=True)
-            nodes = [n for n, own in answers if isinstance(own, NodeStats) and not own.obstacle]
-            time.sleep(ROUND_S / 4 * bool(nodes))
-
-    def start_drain(self, address: str, gone: bool = False) -> None:
-        """The node stays out until `end_drain`. One that was evicted is no longer missed. Only
-        the operator can know that it is `gone`, and not just out of reach."""
-        deadline_s = inf
-        while True:
-            snapshot = self.existing()
-            if address not in (*snapshot.nodes, *snapshot.missing, *snapshot.unwanted):
-                nodes = ", ".join(snapshot.nodes)
-                raise ValueError(f"{address} is not in the store, which has {nodes}")
-            others = set(snapshot.nodes) - snapshot.unwanted - {address}
-            if address in snapshot.nodes and not others & snapshot.alive:
-                # After a pause etcd drops all keys under ALIVE, just before the nodes renew them.
-                deadline_s = min(deadline_s, time.monotonic() + LEASE_S)
-                if not others or time.monotonic() > deadline_s:
-                    raise ValueError(
-                        f"no other node could take the share of {address}; add one first"
-                    )
+            while not _patiently(partial(log.append, [entry])):
+                pass
+            asked = who_must_confirm(snapshot := self.snapshot())
+            outcomes = self._confirm(asked, entry)
+            own = snapshot.map.id if snapshot.map else MapId()
+            # A later map may have other nodes. etcd has it in a moment, even after a restore.
+            later = [v for v, at in outcomes.items() if isinstance(at, MapId) and at.follows(own)]
+            if later and time.monotonic() < deadline_s:
                 time.sleep(ROUND_S / 4)
                 continue
-            has_left = address in snapshot.gone
-            put = {DRAIN + address: b"" if gone or has_left else UNHEARD}
-            if self._commit(Change(snapshot.unchanged(NODES + address, DRAIN + address), put)):
+            outcomes |= dict.fromkeys(later, "it has a later map than this etcd")
+            failed = [(v, why) for v, why in outcomes.items() if isinstance(why, str)]
+            return [ConnectionError(f"{described(volume)}: {why}") for volume, why in failed]
+
+    def find(self, node: str, prefer_absent: bool = False) -> Volume:
+        """Raises ValueError. A node that is absent may have had the address of one that is not."""
+        current = self._map()
+        first = current.absent if prefer_absent else ()
+        for volume in (*first, *current.members, *current.absent, *current.drained):
+            if node in (volume.name, volume.address):
+                return volume
+        raise ValueError(f"{node} is not in the store, which has {', '.join(current.nodes)}")
+
+    def start_drain(self, node: str) -> None:
+        """It stays out until `end_drain`."""
+        volume, deadline_s = self.find(node), inf
+        while True:
+            snapshot, current = self.existing(), self._map()
+            others = names(current.members) | snapshot.records.keys()
+            others -= {*names(current.drained), volume.name}
+            if volume.name not in names(current.members) or others & snapshot.records.keys():
+                break
+            # After a pause etcd drops all records, just before the nodes write them again.
+            deadline_s = min(deadline_s, time.monotonic() + ELECTION_S)
+            if not others or time.monotonic() > deadline_s:
+                raise ValueError(f"no other node could take the share of {node}; add one first")
+            time.sleep(ROUND_S / 4)
+        self._edit(lambda draft: draft.drained.update({volume.name: volume}))
+        _patiently(partial(self._etcd.commit, Change(delete=(RESTARTING + volume.name,))))
+
+    def wait_drained(self, node: str, timeout_s: float) -> None:
+        """Until it has left, or has been evicted."""
+        name, failure = self.find(node).name, f"{node} is still draining, and will go on"
+        self._wait(lambda now: not (now.map and name in now.map.shares()), timeout_s, failure)
+
+    def give_up_on(self, name: str) -> None:
+        """Only the operator can know that an absent node will never return."""
+        self._edit(lambda draft: draft.forget(name) if name in draft.absent else None)
+
+    def end_drain(self, node: str) -> None:
+        """Lets it join again."""
+
+        def undo(draft: Draft) -> None:
+            drained = draft.drained.items()
+            draft.drained = {n: v for n, v in drained if node not in (v.name, v.address)}
+
+        self._edit(undo)
+
+    def _map(self) -> StoreMap:
+        self._wait(lambda now: now.map is not None or not now.records, ELECTION_S, "it has no map")
+        if (current := self.existing().map) is None:
+            raise ValueError(f"{self._location} has no map yet")
+        return current
+
+    def _edit(self, edit: Callable[[Draft], None]) -> None:
+        while current := (snapshot := self.existing()).map:
+            edit(draft := Draft(current))
+            new = draft.finish(SystemRandom())
+            if new is None or _patiently(partial(self._etcd.commit, publish(snapshot, new))):
                 return
+        raise ValueError(f"{self._location} has no map yet")
 
-    def give_up_on(self, address: str) -> bool:
-        """If plain keys wait for a node that had this address, they go on without it. True if so,
-        and another node has the address now."""
-        while address in succession.awaited(snapshot := self.existing()):
-            if self._commit(succession.give_up_on_departed(snapshot, SystemRandom())):
-                return address in snapshot.alive
-        return False
-
-    def end_drain(self, address: str) -> None:
-        """Lets the node join again."""
-        self._commit(Change(delete=(DRAIN + address,)))
-
-    def wait_drained(self, address: str, timeout_s: float) -> None:
-        failure = f"{address} is still draining, and will go on"
-        self._wait(lambda now: address not in now.draining, timeout_s, failure)
-
-    def _commit(self, change: Change) -> bool:
-        return _patiently(partial(self._etcd.commit, change))
+    def _confirm(self, volumes: Collection[Volume], entry: bytes) -> dict[Volume, MapId | str]:
+        loop, outcomes = Loop(), dict[Volume, MapId | str]()
+        network = TcpNetwork(loop, Pump(loop, 1), resolve_secret(None))
+        errands = Errands(network, self.store_id)
+        for volume in volumes:
+            errands.start(confirm(volume, entry, outcomes))
+        while errands:
+            loop.run_once(TICK_S)
+            errands.turn()
+            loop.flush()
+        network.pump.close()
+        loop.close()
+        return {volume: outcomes[volume] for volume in volumes}
 
     def _wait(self, done: Callable[[Snapshot], bool], timeout_s: float, failure: str) -> None:
         deadline_s = time.monotonic() + timeout_s
         while not done(snapshot := self.snapshot()):
-            if snapshot.copying:  # which takes as long as the blocks need
-                deadline_s = time.monotonic() + timeout_s
+            holdings = snapshot.map.holdings if snapshot.map else ()
+            if timeout_s and any(each.name in snapshot.records for each in holdings):
+                deadline_s = time.monotonic() + timeout_s  # it takes as long as the blocks need
             if time.monotonic() > deadline_s:
                 raise TimeoutError(f"after {timeout_s:g} s, {failure}")
             time.sleep(ROUND_S / 4)
 
 
+def described(volume: Volume) -> str:
+    return volume.address + f" (id {volume.name})" * (volume.name != volume.address)
+
+
 def _patiently(call: Callable[[], T]) -> T:
     """etcd may be electing a leader."""
-    deadline_s = time.monotonic() + LEASE_S
+    deadline_s = time.monotonic() + ELECTION_S
     while True:
         try:
             return call()

@@ -1,260 +1,156 @@
-"""Runs a store node's rounds against a real etcd, on a thread beside the node's loop."""
+"""Makes a node a member of a store in etcd, and runs its rounds on a thread beside its loop."""
 
 import logging
 import os
-import signal
-import socket
 import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from random import SystemRandom
+from typing import Protocol, TypeVar
 
-from msgspec import structs
+from msgspec import DecodeError, json
 
-from kvpact.identity import digest
 from kvpact.membership.client import Client, EtcdError
-from kvpact.membership.couriers import TcpCouriers
 from kvpact.membership.etcd import Etcd
-from kvpact.membership.fence import Lease, MapFence, PlacedPermit
-from kvpact.membership.handover import Handover
-from kvpact.membership.history import Memory
-from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges, keep_while_loading
+from kvpact.membership.finder import read_seeds
 from kvpact.membership.location import Location
-from kvpact.membership.memory_file import MemoryFile
-from kvpact.membership.peers import fetch_map_over
-from kvpact.membership.probes import connect_over
-from kvpact.membership.processes import look_with
-from kvpact.membership.registry import Change, Snapshot
-from kvpact.membership.rounds import Rounds
-from kvpact.membership.succession import explain_wait
+from kvpact.membership.member import Member
+from kvpact.membership.registry import Record
+from kvpact.membership.rounds import Rounds, step_aside
+from kvpact.membership.storemap import Volume
 from kvpact.membership.threads import start_beside
-from kvpact.membership.timing import (
-    ALIVE_TTL_S,
-    CALL_TIMEOUT_S,
-    HURRIED_ROUND_S,
-    LEASE_S,
-    LEAVE_S,
-    RESTART_S,
-    ROUND_S,
-)
-from kvpact.notes import cache_path
+from kvpact.membership.timing import ELECTION_S, HURRIED_ROUND_S, LEAVE_S
+from kvpact.notes import cache_path, write_note
+from kvpact.revocations import store_id
 from kvpact.store.node import Node
-from kvpact.store.retired import RetiredCopy
-from kvpact.store.seats import FOLDER as WITNESSES
 from kvpact.store.shelf import Shelf
 from kvpact.wire.address import join_address, split_address
-from kvpact.wire.proofs import PROTOCOL_VERSION
-from kvpact.wire.tcp import TcpNetwork
+from kvpact.wire.links import Network
 
-MEMORY_FILE = "kvpact.map"
+NOTE = "members"
+MAX_STORES = 4  # whose maps a directory remembers, so that a mistyped name costs it none
+
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
 
-def lease_clock() -> float:
-    """Unlike the loop's clock, this one counts pauses, and a machine's suspension too."""
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
+class Directory(Protocol):
+    id: bytes
+    earlier_address: str
+
+    def read_note(self, name: str) -> bytes: ...
+
+    def write_note(self, name: str, data: bytes) -> None: ...
 
 
-def _dialable(address: str) -> str:
+def dialable(address: str) -> str:
+    """In its one spelling. Raises ValueError."""
     host, port = split_address(address)
     if not port or set(host) <= set("0.:"):
         raise ValueError(f"executors cannot dial {address}; give --advertise with what they can")
     return join_address(host, port)
 
 
-def _socket_id(listener: socket.socket, host_name: str) -> str:
-    """Whoever holds this socket knows that its last holder is dead."""
-    boot = Path("/proc/sys/kernel/random/boot_id").read_text()
-    network = os.stat("/proc/self/ns/net").st_ino
-    return digest(host_name, boot, network, str(listener.getsockname())).hex()
-
-
-def _shm_id() -> str:
-    """No other folder can have these numbers while a witness in this one lasts."""
-    with suppress(OSError):
-        folder = WITNESSES.stat()
-        return f"{folder.st_dev}:{folder.st_ino}"
-    return "none"
-
-
 class Agent:
     def __init__(
         self,
         location: Location,
-        listener: socket.socket,
+        node: Node,
+        network: Network,
         address: str,
-        capacity_bytes: int = 0,
-        data_dir: Path | None = None,
+        directory: Directory | None,
+        prepare: Callable[[Etcd], None],
     ) -> None:
-        """Make it before loading `data_dir`: the node keeps its ranges however long that takes."""
-        self._location, self._listener = location, listener
-        address, self._keeps_blocks = _dialable(address), data_dir is not None
-        cached = cache_path("node", str(location), address)
-        path = data_dir / MEMORY_FILE if data_dir else cached
-        self._file = MemoryFile(path, location.name, listener, self._keeps_blocks)
-        # A machine that is renamed is still the one that has the directory's blocks.
-        self._host_name = (data_dir and self._file.memory.host_name) or socket.gethostname()
-        socket_id = _socket_id(listener, self._host_name)
-        self._node = Applicant(
-            address, socket_id, capacity_bytes, "", self._keeps_blocks, PROTOCOL_VERSION, _shm_id()
-        )
-        if self._file.memory.host_name == socket.gethostname():  # or the folder may be shared
-            self._node = self._node._replace(follows=self._file.memory.arena_id)
-        self._client = Client(location)  # for the loading thread, and then for the rounds
-        self._leased_until_s = 0.0  # once it has left
-        self._saving = threading.Lock()
-        self._confirmed: frozenset[bytes] = frozenset()  # retired, perhaps since the last snapshot
-        self._origin = ""  # of the store whose retirements are in force
-        self._retired_copy: RetiredCopy | None = None  # of that store
-        self._copied: frozenset[bytes] | None = None
-        self._fence: MapFence | None = None
-        self._loaded, self._left = threading.Event(), False
-        self._loading = threading.Thread(target=self._keep_while_loading, name="etcd", daemon=True)
-        self._loading.start()
-
-    def start(self, node: Node, network: TcpNetwork, arena_id: bytes, resumed: bool) -> None:
-        """`arena_id` is new whenever the node starts empty, and `resumed` says that it has not."""
-        self._loaded.set()
-        self._node = self._node._replace(arena_id=arena_id.hex())
-        self._file.open(arena_id.hex(), resumed)
-        self._keeper = LeaseKeeper(self._node, self._file.memory, resumed, SystemRandom())
-        self._save_memory(self._keeper.memory)  # so that no later process believes more of the old
-        etcd, address = Etcd(self._client, self._location.name, lease_clock), self._node.address
-        connect = partial(connect_over, network)
-        look, fetch = partial(look_with, Client(self._location)), partial(fetch_map_over, network)
-        self._rounds = Rounds(
-            etcd, self._keeper, address, lease_clock, self._enforce, connect, look, fetch
-        )
-        self._loop, self._fence = node.loop, MapFence(node.index, lease_clock, time.time)
-        self._fence.on_trail = lambda trail: self._keeper.hear(trail, lease_clock())
-        node.fence_with(self._fence, self._obstacle)
-        shelf, couriers = Shelf(node, network.rng), TcpCouriers(network)
-        self._handover = Handover(
-            self._location.name, address, shelf, couriers, lambda: self._loop.now, network.rng
-        )
-        node.copies, self._keeper.copied = self._handover.answer, lambda: self._handover.copied
-        self._keeper.misses_giver = lambda: self._handover.misses_giver
-        node.note_retired = self._note_retired
-        if (last := self._keeper.remembered) and last.map:
-            etcd.start_from(last.retired)
-            self._follow_retirements(last)
-            held = self._keeper.permit, last.retired, last.map.store_id(self._location.name)
-            self._keeper.resumes_s = lease_clock() + ROUND_S
-            network.loop.call_later(ROUND_S, partial(self._fence.resume, *held))
-        start_beside(self._loop, self._run)
+        """`prepare` is as in `rounds.Host`."""
+        self.prepare = prepare
+        self._location, self._loop, self._directory = location, node.loop, directory
+        self._cached: Path = cache_path("map", str(location._replace(seeds=())), address)
+        self._maps = self._read_maps()
+        self._is_failing = self._has_left = False
+        name = directory.id.hex() if directory else address
+        volume = Volume(name, address, node.index.arena.capacity_bytes, bool(directory))
+        formerly = directory.earlier_address if directory else ""
+        self._record = Record(volume, os.urandom(12).hex(), formerly)
+        known = self._maps.get(location.name, b""), read_seeds(location)
+        store, shelf = store_id(location.scope), Shelf(node)
+        self.member = Member(network, store, self._record, node.logs, shelf, *known)
+        node.join(self.member)
+        self._client = Client(location)
+        self._rounds = Rounds(Etcd(self._client, location.name), self.member, self, SystemRandom())
+        start_beside(node.loop, self._run)
 
     def leave(self) -> None:
-        """Stops serving for good, on the loop's thread. The node is taken to be restarting, and
-        asks to keep its ranges."""
-        self._left = True
-        self._loaded.set()
-        etcd_is_away = self._fence and not self._fence.leased and self._rounds.failing
-        if self._fence:
-            with self._saving:
-                self._leased_until_s = max(self._fence.lease.until_s, 0)
-                self._save_memory(self._file.memory)
-            self._fence.lease, self._fence.permit = Lease(), PlacedPermit()
-        if self._fence and not (self._keeper.drained or etcd_is_away):
-            etcd, deadline_s = self._for_record(self._client.copy()), lease_clock() + LEAVE_S
-            while not self._tell(etcd, partial(keep_ranges, node=self._node, away_s=RESTART_S)):
-                if lease_clock() > deadline_s:
-                    log.warning("etcd did not answer, so this counts as a crash, not a restart")
-                    return
-                time.sleep(HURRIED_ROUND_S)
+        """Once the loop has ended, so that no round can go on."""
+        self._has_left = True
+        if self.member.has_left:
+            log.info("drained; exiting")
+        etcd, deadline_s = Etcd(self._client.copy(), self._location.name), self.now() + LEAVE_S
+        while not self.member.etcd_trouble and self.now() < deadline_s:
+            with suppress(EtcdError):
+                return step_aside(etcd, self._record)
+            time.sleep(HURRIED_ROUND_S)
+        log.warning("etcd does not answer, so this counts as a crash, not a restart")
 
-    def _for_record(self, client: Client) -> Etcd:
-        return Etcd(client, self._location.name, lease_clock, with_retired=False)
+    # As `rounds.Host`.
 
-    def _tell(self, etcd: Etcd, propose: Callable[[Snapshot], Change | None]) -> bool:
-        with suppress(EtcdError):
-            change = propose(etcd.snapshot(self._node.address))
-            return change is None or etcd.commit(change)
-        return False
+    def now(self) -> float:
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
 
-    def _keep_while_loading(self) -> None:
-        """Keep the node from being evicted while it loads. Most loads end before the first call."""
-        etcd, load = self._for_record(self._client), os.urandom(12).hex()
-        while self._keeps_blocks and not self._loaded.wait(ALIVE_TTL_S / 2):
-            self._tell(etcd, partial(keep_while_loading, node=self._node, load=load))
+    def on_loop(self, call: Callable[[], T]) -> T:
+        results: list[T] = []
+        done = threading.Event()
 
-    def _obstacle(self) -> str:
-        if self._fence and self._fence.leased:
-            return ""
-        return f"it holds no lease: {self._rounds.trouble or 'it was away'}"
+        def run() -> None:
+            results.append(call())
+            done.set()
+
+        self._loop.call_from_thread(run)
+        done.wait()
+        return results[0]
+
+    def save_map(self, packed_map: bytes) -> None:
+        """A map that is not saved costs only time, since an older one is never wrong."""
+        if self._maps.pop(self._location.name, b"") == packed_map:
+            self._maps[self._location.name] = packed_map
+            return
+        self._maps = dict(list(self._maps.items())[1 - MAX_STORES :])
+        self._maps[self._location.name] = packed_map
+        try:
+            if self._directory:
+                self._directory.write_note(NOTE, json.encode(self._maps))
+            else:
+                write_note(self._cached, self._maps)
+            self._is_failing = False
+        except OSError as error:
+            if not self._is_failing:
+                log.warning(
+                    "cannot save the map in %s (%s), so this node might not restart while etcd is "
+                    "away",
+                    "the data directory" if self._directory else self._cached,
+                    error.strerror,
+                )
+            self._is_failing = True
+
+    def _read_maps(self) -> dict[str, bytes]:
+        with suppress(OSError, DecodeError, ValueError):
+            note = self._directory.read_note(NOTE) if self._directory else self._cached.read_bytes()
+            return json.decode(note, type=dict[str, bytes])
+        return {}
 
     def _run(self) -> None:
-        self._loading.join()
-        # Registering takes a moment, which is worth no warning.
-        warn_s, serving = lease_clock() + 2 * CALL_TIMEOUT_S, None
-        remind_s = lease_clock() + LEASE_S
-        while not (self._keeper.drained or self._left):
-            gap_s, obstacle = self._rounds.run_one(), self._obstacle()
-            if not obstacle and not serving:
-                log.info("serving under a lease from %s", self._location)
-                serving, warn_s = True, 0
-            elif obstacle and serving is not False and lease_clock() > warn_s:
-                if not self._keeper.leaving:
-                    what = "only placed keys" if self._keeper.permit.tenure else "nothing"
-                    log.warning("serving %s, and keeping its blocks: %s", what, obstacle)
-                serving = False
-            if self._keeper.departed and lease_clock() > remind_s:
-                log.warning("%s", explain_wait(self._keeper.departed))
-                remind_s = lease_clock() + RESTART_S
-            elif not self._keeper.departed:
-                remind_s = lease_clock() + LEASE_S  # most such waits end within a round
+        said, well_s = "", self.now()  # most troubles end in a moment, and are worth no warning
+        while not self._has_left:
+            gap_s = self._rounds.run_one()
+            obstacle = self.member.obstacle
+            trouble = obstacle or self._rounds.trouble
+            state = "nothing" if obstacle else "by its last map" if trouble else "as usual"
+            if not trouble:
+                if state != said:
+                    log.info("serving in %s as %s", self._location, self._record.volume.name)
+                said, well_s = state, self.now()
+            elif state != said and self.now() > well_s + ELECTION_S / 2:
+                log.warning("serving %s: %s", said := state, trouble)
             time.sleep(gap_s)
-        if not self._left:
-            log.info("drained; exiting")
-            os.kill(os.getpid(), signal.SIGTERM)
-
-    def _enforce(self, snapshot: Snapshot) -> None:
-        """Waiting for the loop also lets a node whose loop is stuck fall silent and be evicted."""
-        with self._saving:
-            self._save_memory(self._keeper.memory)
-        applied = threading.Event()
-        self._loop.call_from_thread(partial(self._apply, snapshot, applied))
-        applied.wait()
-
-    def _apply(self, snapshot: Snapshot, applied: threading.Event) -> None:
-        if self._fence and not self._left:
-            self._follow_retirements(snapshot)
-            store_id = snapshot.map.store_id(self._location.name) if snapshot.map else b""
-            self._handover.follow(snapshot, snapshot.is_from_etcd and not self._keeper.obstacle)
-            self._fence.apply(self._keeper.lease, self._keeper.permit, snapshot.retired, store_id)
-            applied.set()
-
-    def _follow_retirements(self, snapshot: Snapshot) -> None:
-        """The copy has what a backup of etcd or of the node's memory may lack."""
-        assert self._fence
-        if snapshot.map and snapshot.map.origin != self._origin:
-            if self._origin:
-                self._fence.forget_retired()
-                self._confirmed = frozenset()
-            self._origin, self._copied = snapshot.map.origin, None
-            store = digest(self._location.name, self._origin, size=8).hex()
-            self._retired_copy = RetiredCopy(self._listener, store)
-            self._fence.retire(self._retired_copy.generations)
-        if self._retired_copy and snapshot.retired is not self._copied:
-            self._copied = snapshot.retired
-            self._retired_copy.add(snapshot.retired)
-
-    def _note_retired(self, generations: list[bytes]) -> None:
-        """Or a process that starts while etcd is away would serve them again."""
-        if self._retired_copy:
-            self._retired_copy.add(generations)
-        with self._saving:
-            self._confirmed |= set(generations)
-            self._save_memory(self._file.memory)
-
-    def _save_memory(self, memory: Memory) -> None:
-        memory = structs.replace(
-            memory, host_name=self._host_name, leased_until_s=self._leased_until_s
-        )
-        if (last := memory.last) and not self._confirmed <= last.retired:
-            last = structs.replace(last, retired=last.retired | self._confirmed)
-            memory = structs.replace(memory, last=last)
-        self._file.save(memory)

@@ -18,18 +18,18 @@ from typing import Any, Protocol, TypeVar
 from msgspec import DecodeError, Struct, json
 
 from kvpact.membership.location import Location, login, tls_files
-from kvpact.membership.timing import CALL_TIMEOUT_S, HURRIED_ROUND_S, LEASE_S, SLOW_CALL_S
+from kvpact.membership.timing import CALL_TIMEOUT_S, ELECTION_S, HURRIED_ROUND_S, SLOW_CALL_S
 from kvpact.wire.address import split_address
 
 MAX_REPLY_BYTES = 64 << 20
 MAX_CAUSE_CHARACTERS = 400
-LONGEST_LOGIN_S = 4 * LEASE_S
+LONGEST_LOGIN_S = 4 * ELECTION_S
 
 # How etcd's versions say that a call has no user, or a token that no longer counts.
 _NO_USER = "user name is empty"
 _NEEDS_LOGIN = (_NO_USER, "auth token", "auth store", "revision in header is old")
 
-LOCKED_OUT = "it does not let this user in"  # other nodes look for it in a node's obstacle
+LOCKED_OUT = "it does not let this user in"
 _LOCK_OUTS = ("authentication failed", "permission denied")
 
 _HANG_UPS = (ssl.SSLError, BrokenPipeError, ConnectionResetError)
@@ -105,9 +105,7 @@ class _Endpoint:
         self._host, self._port = split_address(address)
         self._is_name = ":" not in self._host and not self._host.replace(".", "").isdigit()
         self._found = [] if self._is_name else [self._host]
-        self._address_choice = random.getrandbits(
-            16
-        )  # picks one of those, so that a fleet spreads over them
+        self._address_choice = random.getrandbits(16)  # so that a fleet spreads over them
         self._failure = "its name has no address"
         self._thread: threading.Thread | None = None
 
@@ -166,7 +164,7 @@ class Client:
         self._token = ""
         self._token_in_doubt = False  # a call has failed since it last worked
         self._turned_down = "", -inf  # why the last login was, and until when none is tried
-        self._login_s = LEASE_S  # how long the next login may take
+        self._login_s = ELECTION_S  # how long the next login may take
         self._slow_calls, self._left_s = 0, -inf  # in a row; and when it last moved on for that
 
     def copy(self) -> "Client":
@@ -183,13 +181,6 @@ class Client:
         self._leave_if_slow(began_s, time.monotonic())
         return answer
 
-    def metrics(self) -> str:
-        """Of one member's process. They need no login."""
-        with self._member():
-            connection = self._connected(CALL_TIMEOUT_S)
-            connection.request("GET", "/metrics")
-            return connection.getresponse().read(MAX_REPLY_BYTES).decode(errors="replace")
-
     def move_on(self) -> None:
         """The next call goes to another member."""
         self.close()
@@ -205,7 +196,7 @@ class Client:
     def _leave_if_slow(self, began_s: float, now: float) -> None:
         """Another member may be well. If all are slow, new connections must not add to that."""
         self._slow_calls = self._slow_calls + 1 if now - began_s > SLOW_CALL_S else 0
-        if self._slow_calls > 1 and now > self._left_s + LEASE_S:
+        if self._slow_calls > 1 and now > self._left_s + ELECTION_S:
             self._slow_calls, self._left_s = 0, now
             self.move_on()
 
@@ -243,9 +234,9 @@ class Client:
             raise
         except http.client.HTTPException as error:
             if LOCKED_OUT in str(error):  # a wrong password costs etcd as much as a right one
-                self._turned_down = str(error), time.monotonic() + LEASE_S / 2
+                self._turned_down = str(error), time.monotonic() + ELECTION_S / 2
             raise
-        self._token, self._login_s = json.decode(reply, type=_LoggedIn).token, LEASE_S
+        self._token, self._login_s = json.decode(reply, type=_LoggedIn).token, ELECTION_S
 
     def _connected(self, timeout_s: float) -> http.client.HTTPConnection:
         if not (self._connection and self._connection.sock):

@@ -1,13 +1,12 @@
-"""How an executor finds a store's nodes: in etcd, or else in a file that an earlier one has left.
+"""How a rank finds a store's nodes: in etcd, or else in a file that an earlier rank has left.
 
-Both can block, so a thread does the work. The file lies in the user's cache directory, and
-says whom to ask for the map, and how late a map the earlier one has seen.
+Both can block, so a thread does the work. The file lies in the user's cache directory.
 """
 
 import logging
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from math import inf
@@ -22,22 +21,31 @@ from kvpact.membership.location import Location, login
 from kvpact.membership.login_turns import LoginTurns
 from kvpact.membership.storemap import StoreMap, unpack_map
 from kvpact.membership.threads import start_beside
-from kvpact.membership.timing import LEASE_S, ROUND_S
-from kvpact.membership.trail import Trail
+from kvpact.membership.timing import ROUND_S
 from kvpact.notes import cache_path, write_note
 from kvpact.wire.address import parse_addresses
 from kvpact.wire.links import EventLoop
 
 # Between two looks. Only the first gaps are short, since every rank of a fleet may be looking.
-GAP_GROWTH = 1.3
+GAP_GROWTH, LONGEST_GAP_S = 1.3, 2.5
 
 log = logging.getLogger(__name__)
 
 
 class Seeds(Struct, frozen=True):
-    store_id: bytes
     nodes: tuple[str, ...]
-    trail: Trail = Trail()
+
+
+def seeds_path(location: Location) -> Path:
+    return cache_path("nodes", str(location._replace(seeds=())))
+
+
+def read_seeds(location: Location) -> list[str]:
+    """Whom to ask for the map while etcd is away."""
+    noted: list[str] = []
+    with suppress(OSError, DecodeError, ValueError):
+        noted = parse_addresses(json.decode(seeds_path(location).read_bytes(), type=Seeds).nodes)
+    return sorted({*location.seeds, *noted})
 
 
 class Finder:
@@ -46,17 +54,16 @@ class Finder:
         location: Location,
         loop: EventLoop,
         found: Callable[[StoreMap], None],
-        not_found: Callable[[str, Seeds | None], None],
+        not_found: Callable[[str, Sequence[str]], None],
     ) -> None:
-        """The two are called on the loop's thread. The second is given the cause."""
+        """The two are called on the loop's thread. The second is given the cause, and seeds."""
         self._location, self._loop = location, loop
         self._found, self._not_found = found, not_found
         self._jobs = SimpleQueue[Callable[[], None]]()
         self._client = Client(location)
-        self._turns = LoginTurns(self._path().with_suffix(".lock") if login() else None)
+        self._turns = LoginTurns(seeds_path(location).with_suffix(".lock") if login() else None)
         self._look_s = inf  # when etcd may be asked again
         self._gap_s = ROUND_S / 4
-        self.noted = Trail()  # by an earlier executor; set before either is called
         self._jobs.put(self._look)
         start_beside(loop, self._work)
 
@@ -66,65 +73,46 @@ class Finder:
             self._look_s = inf
             self._jobs.put(self._look)
 
-    def remember(self, seeds: Seeds) -> None:
-        self._jobs.put(partial(self._write_seeds, seeds))
+    def remember(self, nodes: Sequence[str]) -> None:
+        self._jobs.put(partial(self._write_seeds, nodes))
 
     def _work(self) -> None:
-        if seeds := self._read_seeds():
-            self.noted = seeds.trail
         while True:
             self._jobs.get()()
 
     def _look(self) -> None:
-        self._gap_s = min(GAP_GROWTH * self._gap_s, LEASE_S / 2)
+        self._gap_s = min(GAP_GROWTH * self._gap_s, LONGEST_GAP_S)
         with self._turns.take() as is_own_turn:
             if is_own_turn:
                 report = self._ask_etcd()
             else:
                 cause = f"another rank on this machine is asking {self._location}"
-                report = partial(self._not_found, cause, self._read_seeds())
+                report = partial(self._not_found, cause, read_seeds(self._location))
         self._look_s = time.monotonic() + self._gap_s * random.uniform(0.5, 1.5)
         self._loop.call_from_thread(report)
 
     def _ask_etcd(self) -> Callable[[], None]:
-        report: Callable[[], None]
         try:
-            if packed := Etcd(self._client, self._location.name, time.monotonic).recent_map():
-                report = partial(self._found, found := unpack_map(packed))
-                self._share(found)
-                self._gap_s = LEASE_S / 2
-            else:
-                report = partial(self._not_found, f"no node has joined {self._location}", None)
+            packed = Etcd(self._client, self._location.name).recent_map()
             self._client.move_on()  # a member that is cut off from its peers answers too
+            if packed:
+                found, self._gap_s = unpack_map(packed), LONGEST_GAP_S
+                if self._turns.in_use:
+                    self._write_seeds(found.nodes)
+                    self._turns.note_answer()
+                return partial(self._found, found)
+            cause = f"no node has joined {self._location}"
         except EtcdError as error:
-            report = partial(self._not_found, str(error), self._read_seeds())
+            return partial(self._not_found, str(error), read_seeds(self._location))
         except ValueError as error:
             cause = f"the map in etcd is not a kvpact store's: {error}"
-            report = partial(self._not_found, cause, None)
-            self._client.move_on()
-        return report
+        return partial(self._not_found, cause, ())
 
-    def _share(self, found: StoreMap) -> None:
-        """Whether the map is later than the file's trail is for the follower to judge."""
-        if self._turns.in_use:
-            trail = seeds.trail if (seeds := self._read_seeds()) else Trail()
-            self._write_seeds(Seeds(found.store_id(self._location.name), found.nodes, trail))
-            self._turns.note_answer()
-
-    def _path(self) -> Path:
-        return cache_path("nodes", str(self._location))
-
-    def _read_seeds(self) -> Seeds | None:
-        with suppress(OSError, DecodeError, ValueError):
-            seeds = json.decode(self._path().read_bytes(), type=Seeds)
-            return Seeds(seeds.store_id, tuple(parse_addresses(seeds.nodes)), seeds.trail)
-        return None
-
-    def _write_seeds(self, seeds: Seeds) -> None:
-        path = self._path()
+    def _write_seeds(self, nodes: Sequence[str]) -> None:
+        path = seeds_path(self._location)
         try:
-            if seeds != self._read_seeds():
-                write_note(path, seeds)
+            if sorted(nodes) != read_seeds(self._location._replace(seeds=())):
+                write_note(path, Seeds(tuple(nodes)))
         except OSError as error:
             log.warning(
                 "cannot write %s (%s), so this rank could not restart while etcd is away; "

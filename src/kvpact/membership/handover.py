@@ -1,387 +1,232 @@
-"""Brings a range's blocks to its new owner, after a join or a drain. Pure: the clock is given.
+"""How blocks follow their range. Pure: the clock is given.
 
-The range opens at once, and its *taker* fetches the blocks from its *giver* meanwhile. A copy is
-never a replaced write, for two reasons:
+One rule: a node gives every block that its map assigns elsewhere to the owner, and deletes it once
+the owner has confirmed. That needs no saved state, so it goes on after any restart, and it covers
+joins, drains, returns and old directories alike.
 
-- The giver offers blocks only once it has served by the map that moved them, so it begins no more
-  writes of them. It holds back a block until each write that it had begun has its verdict.
-- The taker counts a copy as older than any write of its own. So it refuses the copy of a block that
-  it holds, or has lost since it had the range. Only a process that was there before the range
-  moved can know that, so any other takes no copies.
+No block is lost, because a *taker* confirms only blocks that it owns, by the very map that the
+*giver* has from asking until deleting. So the taker can give a block on only later, and not to that
+giver. No write fails, because a giver goes on taking writes of a range until its new owner has
+that map.
 
-A node asks one question at a time, answers one taker at a time, and rests as long as each answer
-took. So copies use at most half of a link, and build no long queue on it.
+A giver sends one message at a time and rests as long as it took, and a taker lets one giver go on
+at a time. So a handover uses about half of a link, and builds no long queue on it.
 """
 
-from collections import defaultdict
-from collections.abc import Callable, Container, Iterator, Sequence
-from dataclasses import dataclass
-from functools import partial
-from itertools import takewhile
+import struct
+from collections.abc import Callable
+from itertools import compress
 from math import inf
-from random import Random
-from typing import NamedTuple, Protocol
 
-from msgspec import structs
-
-from kvpact.membership.fence import SHOWS_RANGES, salt_of
-from kvpact.membership.registry import Snapshot
-from kvpact.membership.storemap import Era, Move, StoreMap
+from kvpact.identity import ID_BYTES, split_ids
+from kvpact.membership.errands import Errand, Question
+from kvpact.membership.registry import Report
+from kvpact.membership.storemap import StoreMap, Volume
 from kvpact.membership.timing import (
     HURRIED_ROUND_S,
-    LEASE_S,
     LONGEST_ROUND_S,
     PIECE_S,
-    ROUND_S,
     SHORTEST_REST_S,
-    SILENT_GIVER_S,
-    UNSETTLED_S,
+    TURN_S,
 )
-from kvpact.store.batches import unpack_ids
-from kvpact.store.segment import salted
-from kvpact.wire.links import Refusal
-from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, PIECE_BYTES, AskCopies, Copies, Piece
+from kvpact.store.shelf import Shelf, Write
+from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, Hand, Handed, Piece
 
-MAX_PIECES = 32  # in one answer, which keeps each node busy for a few milliseconds
+_WRITE = struct.Struct(f"<{ID_BYTES}sQ")
 
 
-class Shelf(Protocol):
-    """A node's blocks, by their names in its index."""
+class Ranges:
+    """The ranges whose blocks a node takes, by its latest map."""
 
-    def scan(self) -> Iterator[list[bytes]]:
-        """All that it holds throughout, a few milliseconds' work at a time."""
+    def __init__(self, node: Volume) -> None:
+        self.map: StoreMap | None = None
+        self.is_member = False
+        self.owned: frozenset[int] = frozenset()
+        self.leaving: set[int] = set()  # lost, but their new owners may not know that yet
+        self.closed = 0  # how often it has stopped taking some
+        self._node, self._mask = node, 0
 
-    def unsettled(self) -> set[bytes]:
-        """Those with a write that has begun, and has no verdict."""
+    def follow(self, current: StoreMap) -> None:
+        """Until the map knows that it has moved, ranks bring it the share of its address too."""
+        node, count = self._node, len(current.owners)
+        own = {
+            number
+            for number, member in enumerate(current.members)
+            if member.name == node.name or member.address == node.address
+        }
+        taken = {h for i in self.owned | self.leaving for h in range(i, count, self._mask + 1)}
+        self.owned = frozenset(i for i, owner in enumerate(current.owners) if owner in own)
+        self.leaving = taken - self.owned
+        if not own or count <= self._mask:  # no rank with this map would ask it first
+            self.close(set(self.leaving))
+        self.map, self.is_member, self._mask = current, bool(own), count - 1
 
-    def read(self, names: list[bytes], offset: int) -> tuple[int, Piece | None]:
-        """How many of the names it has dealt with, and a piece of those of them that it holds."""
+    def close(self, ranges: set[int]) -> None:
+        self.leaving -= ranges
+        self.closed += 1
 
-    def drop(self, names: list[bytes]) -> None: ...
+    def of(self, block: bytes) -> int:
+        return int.from_bytes(block[:4], "little") & self._mask
 
-    def note_map(self) -> None:
-        """The node has just followed etcd's map, so it has had no range of a later one."""
+    def takes(self, index: int) -> bool:
+        return index in self.owned or index in self.leaving
 
-    def watch(self, watching: bool) -> None:
-        """Begin afresh to note which blocks it loses, or stop and drop what is half-way in."""
-
-    def write(self, names: list[bytes], piece: Piece) -> int | None:
-        """Returns the offset that it wants next, or None if it has finished with these blocks."""
-
-    @property
-    def has_lost_track(self) -> bool:
-        """It may have lost blocks that it has not noted, and so takes no more copies."""
-
-    @property
-    def is_unsure(self) -> bool:
-        """It has only just come to suspect a snapshot, which may yet prove wrong. Whatever it
-        gave or took meanwhile would be lost."""
-
-
-class Couriers(Protocol):
-    def ask(
-        self, giver: str, store_id: bytes, ask: AskCopies, done: Callable[[Copies | Refusal], None]
-    ) -> None:
-        """`done` is called once, later, and within PIECE_S."""
-
-    def hang_up(self) -> None: ...
-
-    def later(self, delay_s: float, call: Callable[[], None]) -> None: ...
-
-
-class Handover:
-    def __init__(
-        self,
-        store: str,
-        address: str,
-        shelf: Shelf,
-        couriers: Couriers,
-        clock: Callable[[], float],
-        rng: Random,
-    ) -> None:
-        self._store, self._address, self._shelf = store, address, shelf
-        self._clock, self._rng = clock, rng
-        self._store_id = b""
-        self._seen: float = inf  # no process at this socket has served by a later version
-        self._map: StoreMap | None = None  # that it last followed
-        self._serves = False  # by that map
-        self._givings: dict[bytes, _Giving] = {}  # by `Move.by`
-        self._turn = "", -inf  # whose, and until when
-        self._taking = _Taking(shelf, couriers, clock)
-        self._followed = 0  # that map's version, once its moves have begun
-
-    @property
-    def copied(self) -> int:
-        """It awaits no more blocks of the maps up to this version. Any thread may ask."""
-        followed = self._followed  # first, or a move could begin unseen
-        return min([followed, *(move.version - 1 for move in self._taking.moves)])
-
-    @property
-    def misses_giver(self) -> bool:
-        """So it wants whole snapshots, to see if that is restarting. Any thread may ask."""
-        return self._taking.misses_giver
-
-    def follow(self, snapshot: Snapshot, serves: bool) -> None:
-        """Call it in one step with putting that snapshot's lease and permit into force. `serves`
-        says that it gave a lease."""
-        if (current := snapshot.map) is None:
-            return
-        if current is not self._map:
-            self._begin(current)
-        if self._seen < inf:
-            self._seen = max(self._seen, current.version)
-        elif snapshot.is_from_etcd:
-            self._seen = current.version
-        if snapshot.is_from_etcd:
-            self._shelf.note_map()
-            self._taking.restarting = snapshot.restarting.keys()
-        if serves:
-            self._taking.leased_until_s = self._clock() + LEASE_S
-        if serves and not self._serves:
-            self._serves = True
-            self._serve(current, snapshot.records[self._address].contents_id)
-
-    def answer(self, ask: AskCopies) -> Copies:
-        if (giving := self._givings.get(ask.moved_by)) is None:
-            return Copies(ready=False)
-        if self._shelf.is_unsure or (ask.taker != self._turn[0] and self._clock() < self._turn[1]):
-            return Copies(wait=True)
-        answer = giving.answer(ask, self._clock())
-        self._turn = ask.taker, -inf if answer.wait or answer.done else self._clock() + 2 * PIECE_S
-        return answer
-
-    def _begin(self, current: StoreMap) -> None:
-        if (store_id := current.store_id(self._store)) != self._store_id:
-            self._store_id, self._seen = store_id, inf
-        own = [move for move in current.moves if move.taker == self._address]
-        own = list(filter(current.stands, own))
-        self._taking.add([move for move in own if move.version > self._seen])
-        self._taking.keep_only(own)
-        given = {move.by for move in current.moves}
-        self._givings = {by: giving for by, giving in self._givings.items() if by in given}
-        self._map, self._serves, self._followed = current, False, current.version
-
-    def _serve(self, current: StoreMap, contents_id: str) -> None:
-        eras, given = _eras(current), defaultdict[bytes, list[Move]](list)
-        for move in current.moves:
-            if move.giver == self._address and move.by not in self._givings:
-                given[move.by].append(move)
-        for by, moves in given.items():
-            listing = self._rng.getrandbits(62)
-            self._givings[by] = _Giving(moves, eras, contents_id, self._shelf, listing)
-        self._taking.start(self._store_id, contents_id, eras)
+    def elsewhere(self, blocks: list[bytes]) -> set[bytes]:
+        places = memoryview(b"".join(blocks)).cast("I")[:: ID_BYTES // 4]
+        mask, owned, leaving = self._mask, self.owned, self.leaving
+        others = {p for p in set(places) if p & mask not in owned and p & mask not in leaving}
+        return set(compress(blocks, map(others.__contains__, places))) if others else set()
 
 
-def _eras(current: StoreMap) -> list[Era]:
-    return list(dict.fromkeys((current.plain_era, current.placed_era)))
-
-
-class _Source(NamedTuple):
-    """What the giver's names of some ranges were made with."""
-
-    salt: bytes
-    era: int  # an index into `_eras`
-    takers: dict[int, str]  # by range
-
-
-class _Giving:
-    """Where names do not show their ranges, other blocks are offered too, and none is dropped.
-    Those copies get ids that nobody asks for, and are evicted."""
-
-    def __init__(
-        self, moves: list[Move], eras: list[Era], contents_id: str, shelf: Shelf, listing: int
-    ) -> None:
-        takers = defaultdict[int, dict[int, str]](dict)
-        for move in moves:
-            takers[move.since].update(dict.fromkeys(move.ranges, move.taker))
-        self._sources = [
-            _Source(salt_of(contents_id, since, era), number, takers[since])
-            for since in takers
-            for number, era in enumerate(eras)
-        ]
-        self._mask, self._shelf, self._listing = moves[0].of - 1, shelf, listing
-        self._lists = defaultdict[str, list[tuple[bytes, _Source]]](list)  # by taker
-        self._unsettled: set[bytes] = set()  # when the list was begun
-        self._making = self._make_lists()
-        self._settle_by_s = inf
-        self._is_exact, self._last_era = contents_id.startswith(SHOWS_RANGES), len(eras) - 1
-        self._dropped = defaultdict[str, int](int)  # up to where in each list
-
-    def answer(self, ask: AskCopies, now: float) -> Copies:
-        start, offset = (ask.start, ask.offset) if ask.listing == self._listing else (0, 0)
-        answer = Copies(listing=self._listing, first=start, next=start)
-        self._settle_by_s = min(self._settle_by_s, now + UNSETTLED_S)
-        if next(self._making, False):
-            return answer
-        listed = self._lists.get(ask.taker, [])
-        if self._is_exact:  # or they would go along again, if the range returned and moved on
-            taken, self._dropped[ask.taker] = listed[self._dropped[ask.taker] : start], start
-            self._shelf.drop([name for name, source in taken if source.era == self._last_era])
-        answer.done = start >= len(listed)
-        if batch := listed[start : start + MAX_BATCH_BLOCKS]:
-            self._offer(answer, batch, offset, now, self._is_exact and ask.shows_ranges)
-        return answer
-
-    def _offer(
-        self,
-        answer: Copies,
-        batch: list[tuple[bytes, _Source]],
-        offset: int,
-        now: float,
-        one_era: bool,
-    ) -> None:
-        """With `one_era`, a copy that is made for the first era does for both."""
-        names = [name for name, _ in batch]
-        if not self._unsettled.isdisjoint(names):
-            self._unsettled &= self._shelf.unsettled()
-            if names[0] in self._unsettled:
-                answer.wait = now < self._settle_by_s
-                answer.next += not answer.wait
-                return
-            names = list(takewhile(lambda name: name not in self._unsettled, names))
-        at = size_bytes = 0
-        while at < len(names) and len(answer.pieces) < MAX_PIECES:
-            source = batch[at][1]
-            stop = next((n for n in range(at, len(names)) if batch[n][1] is not source), len(names))
-            finished, piece = stop - at, None
-            if not (one_era and source.era):
-                finished, piece = self._shelf.read(names[at:stop], offset)
-            if piece:
-                size_bytes += piece.block_bytes * len(unpack_ids(piece.ids))
-                if answer.pieces and size_bytes > PIECE_BYTES:
-                    break
-                piece.ids = b"".join(_with(source.salt, piece.ids))
-                answer.pieces.append((source.era, piece))
-            at += finished
-            if size_bytes > PIECE_BYTES // 2:  # or it would often read one in vain
-                break
-        answer.next += at
-
-    def _make_lists(self) -> Iterator[bool]:
-        """Unsettled blocks come last, and may not be held yet."""
-        self._unsettled = self._shelf.unsettled()
-        last = set(self._unsettled)
-        for names in self._shelf.scan():
-            self._list([name for name in names if name not in last])
-            yield True
-        self._list(sorted(last))
-
-    def _list(self, names: list[bytes]) -> None:
-        places = [int.from_bytes(name[:4], "little") for name in names]
-        for source in self._sources:
-            mix = int.from_bytes(source.salt[:4], "little")
-            for name, place in zip(names, places, strict=True):
-                if taker := source.takers.get((place ^ mix) & self._mask):
-                    self._lists[taker].append((name, source))
-
-
-@dataclass(eq=False)
-class _Errand:
-    """For all that one giver has of one map's moves."""
-
-    move: Move  # any of them
-    ask: AskCopies
-    salts: Sequence[bytes] = ()  # by era, once the node has served by that map
-
-
-class _Taking:
-    def __init__(self, shelf: Shelf, couriers: Couriers, clock: Callable[[], float]) -> None:
-        self._shelf, self._couriers, self._clock = shelf, couriers, clock
-        self._errands: list[_Errand] = []  # replaced, never changed in place; the next is first
-        self._store_id = b""
-        self._is_asking = False  # or resting before it does
-        self._gap_s = 0.0  # after an answer that got no further
+class Giver:
+    def __init__(self, name: str, ranges: Ranges, shelf: Shelf, clock: Callable[[], float]) -> None:
+        self._name, self._ranges, self._shelf, self._clock = name, ranges, shelf, clock
+        self._strays: dict[int, bytearray] = {}  # by range, the writes that it has yet to give
+        self._scanned: object = None  # the state that the last scan began in, unless it found some
+        self._listed_in = -1, 0  # `Ranges.closed`, and the count of ranges, as of `_strays`
+        self._clean_since = -1  # `Ranges.closed`, when it had nothing left to give
         self._owed_s = 0.0  # of rest
-        # Spent in vain since each giver last answered, and since any did. A pause hardly counts.
-        self._silent_s, self._all_silent_s = defaultdict[str, float](float), 0.0
-        self.restarting: Container[str] = ()  # so etcd's map says when to give up on them
-        self.leased_until_s = -inf
 
     @property
-    def moves(self) -> list[Move]:
-        return [errand.move for errand in self._errands]
+    def is_idle(self) -> bool:
+        return self._clean_since == self._ranges.closed and not self._ranges.leaving
 
-    @property
-    def misses_giver(self) -> bool:
-        return any(self._silent_s.get(move.giver, 0) > PIECE_S for move in self.moves)
+    def report(self) -> Report:
+        ranges = self._ranges
+        if (current := ranges.map) is None:
+            return Report()
+        if self.is_idle:
+            return Report(clean_at=current.version)
+        unlisted = ranges.leaving.union(self._strays if self._is_listed(current) else ())
+        unlisted -= ranges.owned | current.held_by(self._name)
+        return Report(0, tuple(sorted(unlisted)), len(current.owners)) if unlisted else Report()
 
-    def add(self, moves: list[Move]) -> None:
-        if moves and not self._errands:
-            self._shelf.watch(True)
-            self._silent_s, self._all_silent_s = defaultdict(float), 0.0
-        distinct = {(move.by, move.giver): move for move in moves}.values()
-        new = [_Errand(move, AskCopies(move.by, move.taker)) for move in distinct]
-        self._errands = self._errands + new
+    def run(self) -> Errand[None]:
+        gap_s = 0.0
+        while True:
+            current, gave = self._ranges.map, False
+            if current and self._ranges.is_member:
+                yield from self._close_ranges(current)
+                yield from self._look_for_strays(current)
+                for address, ranges in _by_owner(current, list(self._strays)).items():
+                    gave |= yield from self._give(current, address, ranges)
+            is_stuck = self._strays and not gave and current is self._ranges.map
+            gap_s = min(max(2 * gap_s, HURRIED_ROUND_S), LONGEST_ROUND_S) if is_stuck else 0.0
+            yield None
+            yield 0.0 if gave else gap_s or HURRIED_ROUND_S
 
-    def start(self, store_id: bytes, contents_id: str, eras: list[Era]) -> None:
-        self._store_id = store_id
-        for errand in self._errands:
-            if not errand.salts:
-                errand.salts = [salt_of(contents_id, errand.move.version, era) for era in eras]
-                errand.ask.shows_ranges = contents_id.startswith(SHOWS_RANGES)
-        if not self._is_asking:
-            self._ask()
+    def _is_listed(self, current: StoreMap) -> bool:
+        return self._listed_in == (self._ranges.closed, len(current.owners))
 
-    def keep_only(self, moves: list[Move]) -> None:
-        kept = {(move.by, move.giver) for move in moves}
-        self._drop([e for e in self._errands if (e.move.by, e.move.giver) not in kept])
+    def _close_ranges(self, current: StoreMap) -> Errand[None]:
+        for address, ranges in _by_owner(current, sorted(self._ranges.leaving)).items():
+            if current is self._ranges.map and (yield from self._hand(current, address, [])):
+                self._ranges.close(set(ranges))
 
-    def _drop(self, ended: list[_Errand]) -> None:
-        self._errands = [errand for errand in self._errands if errand not in ended]
-        if ended and not self._errands:
-            self._shelf.watch(False)
+    def _look_for_strays(self, current: StoreMap) -> Errand[None]:
+        """A stray appears only when a range is closed, or when a write there gets its verdict."""
+        ranges, shelf = self._ranges, self._shelf
+        if self._is_listed(current) and (self._strays or self._scanned == (ranges.closed, set())):
+            return
+        state = closed, _ = ranges.closed, ranges.elsewhere(list(shelf.unsettled(orphans=True)))
+        is_settled = not ranges.elsewhere(list(shelf.unsettled(orphans=False)))
+        if state != self._scanned or not self._is_listed(current):
+            strays: dict[int, bytearray] = {}
+            mask = len(current.owners) - 1
+            for writes in shelf.scan(ranges.elsewhere):
+                for block, stamp in writes:
+                    index = int.from_bytes(block[:4], "little") & mask
+                    strays.setdefault(index, bytearray()).extend(_WRITE.pack(block, stamp))
+                yield 0.0
+            self._strays, self._listed_in = strays, (closed, mask + 1)
+            self._scanned = None if strays else state
+        self._clean_since = closed if is_settled and not self._strays else -1
 
-    def _ask(self) -> None:
-        errand = next((errand for errand in self._errands if errand.salts), None)
-        self._is_asking = errand is not None
-        if errand:
-            heard = partial(self._heard, errand, self._clock())
-            self._couriers.ask(errand.move.giver, self._store_id, errand.ask, heard)
-        else:
-            self._couriers.hang_up()
+    def _give(self, current: StoreMap, address: str, ranges: list[int]) -> Errand[bool]:
+        """Whether it got rid of any. What the taker has no room for is found by the next scan."""
+        if current is not self._ranges.map:
+            return False
+        for index in filter(self._ranges.takes, ranges):  # they have come back
+            del self._strays[index]
+        gave, offset = False, 0
+        ranges = [index for index in ranges if index in self._strays]
+        answer = (yield from self._hand(current, address, [])) if ranges else None
+        while answer and ranges and (offset or not answer.wait):
+            dealt, pieces = self._shelf.read(self._next_writes(ranges), offset)
+            asked_s = self._clock()
+            if not (answer := (yield from self._hand(current, address, pieces))):
+                break
+            if not (offset := answer.offset):
+                sent = [write for piece in pieces for write in writes_of(piece)]
+                self._shelf.drop(list(compress(sent, answer.kept)))
+                self._strike(ranges, dealt)
+                gave |= any(answer.kept)
+            yield self._rest_s(self._clock() - asked_s)
+            if current is not self._ranges.map:
+                break
+        return gave
 
-    def _heard(self, errand: _Errand, asked_s: float, answer: Copies | Refusal) -> None:
-        rest_s = min(self._clock() - asked_s, PIECE_S)
-        if errand not in self._errands:
-            return self._couriers.later(0, self._ask)
-        if self._shelf.is_unsure:  # it asks for the same again
-            return self._couriers.later(ROUND_S, self._ask)
-        giver, took_s = errand.move.giver, rest_s
-        if isinstance(answer, Copies) and answer.ready and not answer.wait:
-            self._gap_s = 0.0
-            self._take(errand, answer)
-            self._owed_s += rest_s
-            rest_s = self._owed_s if self._owed_s > SHORTEST_REST_S else 0
-            self._owed_s -= rest_s
-        else:
-            self._gap_s = min(max(2 * self._gap_s, HURRIED_ROUND_S / 2), LONGEST_ROUND_S)
-            self._errands = sorted(self._errands, key=lambda other: other is errand)
-            rest_s = self._gap_s
-        if isinstance(answer, Copies) and answer.ready:
-            self._silent_s[giver] = self._all_silent_s = 0.0
-        elif self._clock() > self.leased_until_s:  # a giver needs etcd too, to serve by that map
-            self._silent_s, self._all_silent_s = defaultdict(float), 0.0
-        elif giver not in self.restarting:
-            self._silent_s[giver] += took_s + rest_s
-            self._all_silent_s += took_s + rest_s
-        is_last = answer.done if isinstance(answer, Copies) else answer.final
-        if self._shelf.has_lost_track or self._all_silent_s > SILENT_GIVER_S:
-            self._drop(self._errands)
-        elif self._silent_s[giver] > SILENT_GIVER_S:
-            self._drop([other for other in self._errands if other.move.giver == giver])
-        elif is_last:
-            self._drop([errand])
-        self._couriers.later(rest_s, self._ask)
+    def _hand(self, current: StoreMap, address: str, pieces: list[Piece]) -> Errand[Handed | None]:
+        """None unless both nodes have that map throughout."""
+        packed_id = current.id.pack()
+        answer = yield Question(address, Hand(packed_id, pieces), PIECE_S)
+        agrees = isinstance(answer, Handed) and answer.map_id == packed_id
+        return answer if agrees and current is self._ranges.map else None
 
-    def _take(self, errand: _Errand, answer: Copies) -> None:
-        ask, offset = errand.ask, None
-        for era, piece in answer.pieces:  # a part of a block comes alone
-            if era < len(errand.salts):
-                offset = self._shelf.write(_with(errand.salts[era], piece.ids), piece)
-        start = answer.next if offset is None else answer.first
-        errand.ask = structs.replace(ask, listing=answer.listing, start=start, offset=offset or 0)
+    def _next_writes(self, ranges: list[int]) -> list[Write]:
+        packed, most = bytearray(), MAX_BATCH_BLOCKS * _WRITE.size
+        for index in ranges[:MAX_BATCH_BLOCKS]:
+            packed += self._strays[index][: most - len(packed)]
+        return list(_WRITE.iter_unpack(packed))
+
+    def _strike(self, ranges: list[int], count: int) -> None:
+        size = count * _WRITE.size
+        while ranges and size >= len(self._strays[ranges[0]]):
+            size -= len(self._strays.pop(ranges.pop(0)))
+        if ranges:
+            del self._strays[ranges[0]][:size]
+
+    def _rest_s(self, took_s: float) -> float:
+        self._owed_s += took_s
+        rest_s = self._owed_s if self._owed_s > SHORTEST_REST_S else 0.0
+        self._owed_s -= rest_s
+        return rest_s
 
 
-def _with(salt: bytes, packed: bytes) -> list[bytes]:
-    """Names from ids, or ids from names."""
-    return salted(packed, salt * len(unpack_ids(packed)))
+class Taker:
+    def __init__(self, ranges: Ranges, shelf: Shelf, clock: Callable[[], float]) -> None:
+        self._ranges, self._shelf, self._clock = ranges, shelf, clock
+        self._turn: tuple[object, float] = None, -inf  # whose, and until when
+
+    def answer(self, giver: object, hand: Hand) -> Handed:
+        """`giver` stands for its link. Pieces are taken out of turn too, since they are here."""
+        current, now = self._ranges.map, self._clock()
+        if current is None or hand.map_id != current.id.pack() or not self._ranges.is_member:
+            return Handed()
+        if now > self._turn[1]:
+            self._turn = giver, now + TURN_S
+        answer = Handed(hand.map_id, wait=giver is not self._turn[0])
+        for piece in hand.pieces:
+            if not self._ranges.owned.issuperset(map(self._ranges.of, split_ids(piece.ids))):
+                return Handed()
+            if isinstance(kept := self._shelf.write(giver, piece), int):
+                answer.offset = kept
+                break
+            answer.kept += bytes(kept)
+        return answer
+
+    def forget(self, giver: object) -> None:
+        self._shelf.forget(giver)
+        if giver is self._turn[0]:
+            self._turn = None, -inf
+
+
+def writes_of(piece: Piece) -> list[Write]:
+    return list(zip(split_ids(piece.ids), memoryview(piece.stamps).cast("Q"), strict=True))
+
+
+def _by_owner(current: StoreMap, ranges: list[int]) -> dict[str, list[int]]:
+    by_owner: dict[str, list[int]] = {}
+    for index in ranges:
+        by_owner.setdefault(current.members[current.owners[index]].address, []).append(index)
+    return by_owner

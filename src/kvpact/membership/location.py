@@ -10,20 +10,34 @@ from kvpact.wire.address import parse_addresses
 class Location(NamedTuple):
     endpoints: tuple[str, ...]
     name: str
+    seeds: tuple[str, ...] = ()  # nodes to ask for the map, if etcd does not answer
 
     def __str__(self) -> str:
-        return f"etcd://{','.join(self.endpoints)}/{self.name}"
+        seeds = f"?nodes={','.join(self.seeds)}" if self.seeds else ""
+        return f"etcd://{','.join(self.endpoints)}/{self.name}{seeds}"
+
+    @property
+    def scope(self) -> str:
+        """The store's part of every block's identity."""
+        return f"etcd/{self.name}"
 
 
 def parse_location(text: str) -> Location:
-    match = re.fullmatch(r"(?ai)etcd://([^/@]+)/([\w.-]{1,64})/?", text.strip())
+    match = re.fullmatch(
+        r"(?ai)etcd://([^/@]+)/([\w.-]{1,64})/?(?:\?nodes=([^/@&]+))?", text.strip()
+    )
     if not match:
         raise ValueError(
             "a store in etcd is written etcd://HOST:PORT,HOST:PORT/NAME, where NAME is 1 to 64 "
-            "letters, digits, dots, dashes or underscores; a user goes in KVPACT_ETCD_USER"
+            "letters, digits, dots, dashes or underscores, and ?nodes=HOST:PORT,... may follow; "
+            "a user goes in KVPACT_ETCD_USER"
         )
     tls_files(), login()  # so that a mistake raises in the caller, and not in its executor
-    return Location(tuple(sorted(set(parse_addresses(match[1])))), match[2])
+    return Location(_addresses(match[1]), match[2], _addresses(match[3]) if match[3] else ())
+
+
+def _addresses(text: str) -> tuple[str, ...]:
+    return tuple(sorted(set(parse_addresses(text))))
 
 
 def tls_files() -> list[str | None]:

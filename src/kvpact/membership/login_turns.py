@@ -12,9 +12,9 @@ from contextlib import ExitStack, contextmanager, suppress
 from math import inf
 from pathlib import Path
 
-from kvpact.membership.timing import LEASE_S
+from kvpact.membership.timing import ELECTION_S
 
-LONGEST_WAIT_S = 2 * LEASE_S  # the rank whose turn it is may be paused
+LONGEST_WAIT_S = 2 * ELECTION_S  # the rank whose turn it is may be paused
 
 
 class LoginTurns:
@@ -50,7 +50,7 @@ class LoginTurns:
         except OSError as error:
             return not isinstance(error, BlockingIOError)
         # Only once: a rank that looks again has found that answer wanting.
-        is_fresh = status.st_size > 0 and abs(time.time() - status.st_mtime) < LEASE_S
+        is_fresh = status.st_size > 0 and abs(time.time() - status.st_mtime) < ELECTION_S
         if is_fresh and not self._has_used_answer:
             self._has_used_answer = True
             return False

@@ -1,101 +1,252 @@
-"""A node's loop over etcd. The simulation runs it as it is, with a clock and an etcd of its own."""
+"""A node's loop over etcd. The simulation runs it as it is, with a clock and an etcd of its own.
+
+Each round reads the keys, hands the map and the log to the `Member`, and makes at most one change:
+it registers the node, puts back what etcd has lost, rewrites the node's report, or edits the map.
+"""
 
 import logging
-from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from functools import partial
 from math import inf
+from random import Random
+from typing import Protocol, TypeVar
 
-from kvpact.membership.client import LOCKED_OUT, EtcdError
-from kvpact.membership.continuity import Look
+from msgspec import json, structs
+
+from kvpact.membership.client import EtcdError
+from kvpact.membership.editor import MapEditor
 from kvpact.membership.etcd import Etcd
-from kvpact.membership.lease import LeaseKeeper
-from kvpact.membership.peers import FetchMap
-from kvpact.membership.probes import Connect, Probes
-from kvpact.membership.registry import Snapshot
-from kvpact.membership.timing import CALL_TIMEOUT_S, HURRIED_ROUND_S, LONGEST_ROUND_S, ROUND_S
+from kvpact.membership.etcd_log import EMPTY_SUM, EtcdLog
+from kvpact.membership.member import Member, View
+from kvpact.membership.registry import (
+    AT,
+    LIVE,
+    RESTARTING,
+    Change,
+    Record,
+    Report,
+    Snapshot,
+    publish,
+)
+from kvpact.membership.shares import renumbered
+from kvpact.membership.silences import Finding
+from kvpact.membership.storemap import names
+from kvpact.membership.timing import (
+    ALIVE_TTL_S,
+    HURRIED_ROUND_S,
+    LONGEST_ROUND_S,
+    RESTART_S,
+    ROUND_S,
+)
 
-PEERS_ASKED = 4  # for their maps, about once a second while etcd is away
 ROUNDS_A_SECOND = 1250  # of all nodes together; a larger store has longer gaps
+NO_SPACE = "database space exceeded"
+
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
 
+class TwinError(ValueError):
+    """Another live process has the node's directory, or its address."""
+
+
+class Host(Protocol):
+    def now(self) -> float:
+        """On a clock that counts pauses."""
+
+    def on_loop(self, call: Callable[[], T]) -> T:
+        """Waits for the node's loop, so a node whose loop is stuck falls silent and is evicted."""
+
+    def save_map(self, packed_map: bytes) -> None: ...
+
+    def prepare(self, etcd: Etcd) -> None:
+        """Before the first snapshot. It is called again if it raises EtcdError."""
+
+
 class Rounds:
-    def __init__(
-        self,
-        etcd: Etcd,
-        keeper: LeaseKeeper,
-        address: str,
-        clock: Callable[[], float],
-        enforce: Callable[[Snapshot], None],
-        connect: Connect,
-        look: Look = lambda found: None,
-        fetch_map: FetchMap = lambda *_: None,
-    ) -> None:
-        """`enforce` returns once the keeper's memory is saved and its lease is in force."""
-        self.trouble = keeper.obstacle  # why the last round gave no lease
-        self.failing = False  # etcd did not answer in the last round
-        self._etcd, self._keeper, self._address = etcd, keeper, address
-        self._clock, self._enforce, self._look = clock, enforce, look
-        self._probes = Probes(connect)
-        self._fetch_map = fetch_map
-        self._fetched = deque[bytes](maxlen=PEERS_ASKED)
-        self._fetch_s = self._kept_s = -inf
+    def __init__(self, etcd: Etcd, member: Member, host: Host, rng: Random) -> None:
+        self.trouble = ""  # why the node is not registered
+        self._etcd, self._member, self._host, self._rng = etcd, member, host, rng
+        self._log, self._editor = EtcdLog(etcd), MapEditor(rng)
+        self._has_begun = self._has_run_in_it = self._is_probing = False
+        self._saved = b""  # the map
+        self._whole: tuple[int, Snapshot] | None = None  # an editor's last, with its revision
+        self._lease, self._kept_s = 0, -inf
+        self._alert_until_s = -inf  # after a map another is likely, so it reads etcd more often
         self._crowd_gap_s = 0.0
         self._retry_gap_s = HURRIED_ROUND_S  # doubles with each failure in a row
 
     def run_one(self) -> float:
-        """Returns how long to wait until the next."""
-        began_s = self._clock()
+        """Returns how long to wait until the next. Raises TwinError."""
+        host, member, began_s = self._host, self._member, self._host.now()
         try:
-            gap_s, lost_s, self._retry_gap_s = self._round(), 0.0, HURRIED_ROUND_S
-            self.failing = False
+            gap_s = self._round(self._view(member.view))
         except EtcdError as error:
-            self.trouble = str(error)
-            self.failing = True
+            self.trouble = member.etcd_trouble = str(error)
+            self._whole = None
             gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, ROUND_S)
-            if LOCKED_OUT in self.trouble and (last := self._keeper.note_own_lock_out()):
-                self._enforce(last)
-            self._catch_up()
-            lost_s = self._clock() - began_s  # time spent on a timeout counts as the gap
-        at_risk = self.trouble and self._clock() < self._keeper.lease.until_s
-        hurry = 4 if at_risk or self._keeper.reads_all else 1
-        gap_s = max(max(gap_s, self._crowd_gap_s / hurry) - lost_s, min(gap_s, HURRIED_ROUND_S))
-        due_s = self._keeper.probation_ends_s - self._clock()
-        return due_s if 0 < due_s < gap_s else gap_s
+            # Time that was spent on a timeout counts as the gap.
+            return max(max(gap_s, self._crowd_gap_s) - (host.now() - began_s), HURRIED_ROUND_S)
+        self._retry_gap_s = HURRIED_ROUND_S
+        return max(gap_s, self._crowd_gap_s / (4 if self._whole else 1))
 
-    def _catch_up(self) -> None:
-        """Ask other members at random, in case etcd went away just after a change of the map."""
-        keeper = self._keeper
-        while self._fetched:
-            if (packed := self._fetched.popleft()) and (snapshot := keeper.catch_up(packed)):
-                self._enforce(snapshot)
-        last = keeper.memory.last
-        if last and self._clock() > self._fetch_s and (own := last.snapshot().map):
-            self._fetch_s = self._clock() + CALL_TIMEOUT_S
-            others = [node for node in own.nodes if node != self._address]
-            for node in keeper.rng.sample(others, min(len(others), PEERS_ASKED)):
-                self._fetch_map(node, own.store_id(self._etcd.name), own.id, self._fetched.append)
+    def _view(self, look: Callable[[], View]) -> View:
+        """The map is saved before the node reports anything by it."""
+        view = self._host.on_loop(look)
+        if view.packed_map != self._saved:
+            self._host.save_map(view.packed_map)
+            self._saved, self._alert_until_s = view.packed_map, self._host.now() + 2 * ROUND_S
+        return view
 
-    def _round(self) -> float:
+    def _round(self, before: View) -> float:
         """Returns the gap that a small store would leave."""
-        keeper, asked_s = self._keeper, self._clock()
-        snapshot = self._etcd.snapshot(None if keeper.reads_all else self._address)
-        keeper.note_locked_out(self._probes.locked_out(), self._clock())
-        change = keeper.observe(snapshot, asked_s, self._clock(), self._probes.refusing())
-        self._probes.aim_at(keeper.suspects, self._clock())
-        if keeper.reads_all and keeper.registered:
-            keeper.continuity.look(self._look, self._clock)
-        self.trouble = keeper.obstacle
-        self._enforce(snapshot)
-        self._crowd_gap_s = min(snapshot.alive_count / ROUNDS_A_SECOND, LONGEST_ROUND_S)
+        volume, asked_s = before.record.volume, self._host.now()
+        if not self._has_begun:
+            self._host.prepare(self._etcd)
+        snapshot = self._etcd.snapshot(volume, exact=not self._has_begun)
+        revision = self._etcd.revision
+        self._crowd_gap_s = min(snapshot.live_count / ROUNDS_A_SECOND, LONGEST_ROUND_S)
+        own = snapshot.records.get(volume.name)
+        is_registered = own is not None and own.process == before.record.process
         # Busy rounds may skip it, but never by more than LONGEST_ROUND_S (see `silences`).
-        due_after_s = min(ROUND_S, LONGEST_ROUND_S - self._crowd_gap_s)
-        if keeper.registered and asked_s - self._kept_s >= due_after_s:
-            self._etcd.keep_alive()
+        if is_registered and asked_s - self._kept_s >= min(
+            ROUND_S, LONGEST_ROUND_S - self._crowd_gap_s
+        ):
+            self._etcd.keep_alive(self._lease)
             self._kept_s = asked_s
+        view = self._view(partial(self._hand_over, snapshot, self._read_log(snapshot, before)))
+        if view.log_sum != self._log.copy.sum:
+            self._write_log(view)
+        change = self._put_back(snapshot, before)
+        self._has_begun = True
+        if not (own and is_registered):
+            self._whole = None
+            change = change or self._register(snapshot, view.record)
+        else:
+            self.trouble = ""
+            change = (
+                change
+                or self._rewrite(snapshot, own, view)
+                or self._edit(snapshot, revision, volume.name)
+            )
         if change and self._etcd.commit(change):
             if change.cause:
                 log.info("%s", change.cause)
             return 0.0  # its effect is the next thing to act on
-        return HURRIED_ROUND_S if change or keeper.busy else ROUND_S
+        is_busy = change or self.trouble or (self._whole and self._editor.busy)
+        return HURRIED_ROUND_S if is_busy or asked_s < self._alert_until_s else ROUND_S
+
+    def _hand_over(self, snapshot: Snapshot, entries: list[bytes]) -> View:
+        self._member.hear_etcd(snapshot.map, snapshot.packed_map, entries)
+        return self._member.view()
+
+    def _read_log(self, snapshot: Snapshot, view: View) -> list[bytes]:
+        """What the node lacks of it."""
+        if (snapshot.log_head or EMPTY_SUM) == view.log_sum:
+            if self._log.copy.sum != view.log_sum:
+                self._log.assume(self._member.log.entries[: view.log_count])
+            return []
+        self._log.read(snapshot.log_head)
+        return self._member.log.lacks(self._log.copy.entries)
+
+    def _write_log(self, view: View) -> None:
+        """An etcd that is full must not keep the node from the rest of its round."""
+        if lacking := self._log.copy.lacks(self._member.log.entries[: view.log_count]):
+            try:
+                self._log.append(lacking)
+            except EtcdError as error:
+                if NO_SPACE not in str(error):
+                    raise
+
+    def _put_back(self, snapshot: Snapshot, view: View) -> Change | None:
+        """`view` is from before the snapshot, so a later map in it shows that etcd has gone back.
+
+        A node with no directory knows nothing that is worth founding a store anew for, until it has
+        run in that store. Its last process may have been in another of the same name.
+        """
+        current, own = snapshot.map, view.map
+        if current is None:
+            is_worth_it = view.record.volume.has_directory or self._has_run_in_it
+            latest = own if is_worth_it else None
+        else:
+            self._has_run_in_it = True
+            if not view.latest.follows(current.id):
+                return None
+            latest = own if own and own.id.follows(current.id) else current
+        if latest is None:
+            return None
+        new = renumbered(latest, view.latest.version, self._rng)
+        return publish(snapshot, new, "etcd had lost the latest map")
+
+    def _register(self, snapshot: Snapshot, record: Record) -> Change | None:
+        """The keys of a process that has just died are replaced, once that is certain."""
+        name, address = record.volume.name, record.volume.address
+        rivals = [snapshot.records.get(name), snapshot.occupants.get(address)]
+        others = [rival for rival in rivals if rival and rival.process != record.process]
+        findings = self._probe([rival.volume.address for rival in others])
+        self.trouble = "it is registering"
+        for rival in others:
+            found = findings.get(at := rival.volume.address, Finding())
+            what = f"the address {at}" if at == address else f"this directory's id, at {at}"
+            if found.record and found.record.process == rival.process:
+                raise TwinError(
+                    f"another running node has {what}; give each node its own --advertise, and a "
+                    "directory that is no copy of another's"
+                )
+            if not (found.refused or found.record):
+                self.trouble = f"another node has {what}, and does not answer"
+                return None
+        put = {
+            LIVE + name: json.encode(record),
+            AT + address: json.encode(structs.replace(record, report=Report())),
+        }
+        stale = {key for o in others for key in (LIVE + o.volume.name, AT + o.volume.address)}
+        self._lease, self._kept_s = self._etcd.grant(ALIVE_TTL_S), self._host.now()
+        delete = (RESTARTING + name, *sorted(stale - put.keys()))
+        return Change(snapshot.unchanged(*put), put, delete, lease=self._lease)
+
+    def _rewrite(self, snapshot: Snapshot, own: Record, view: View) -> Change | None:
+        """Only if that would change the map, so that a large store at rest writes nothing."""
+        report, name = view.record.report, own.volume.name
+        is_listed = view.map is not None and any(
+            each.name == name and own.report.clean_at < each.version <= report.clean_at
+            for each in view.map.holdings
+        )
+        is_wrong = own.report.clean_at > (view.map.version if view.map else 0)
+        if not (is_listed or is_wrong or report.strays != own.report.strays):
+            return None
+        put = {LIVE + name: json.encode(view.record)}
+        return Change(snapshot.unchanged(*put), put, lease=self._lease)
+
+    def _edit(self, own: Snapshot, revision: int, name: str) -> Change | None:
+        if name not in own.editors:
+            self._whole = None
+            self._probe([])
+            return None
+        if self._whole is None or self._whole[0] != revision:
+            self._whole = revision, self._etcd.snapshot()
+        snapshot = self._whole[1]
+        members = snapshot.map.members if snapshot.map else ()
+        silent = {m.name: m.address for m in members if m.name not in snapshot.records}
+        found = self._probe(list(silent.values()))
+        findings = {other: found[at] for other, at in silent.items() if at in found}
+        return self._editor.propose(snapshot, findings, self._host.now())
+
+    def _probe(self, addresses: list[str]) -> Mapping[str, Finding]:
+        if not (addresses or self._is_probing):
+            return {}
+        self._is_probing = bool(addresses)
+        return self._host.on_loop(partial(self._member.probe, addresses))
+
+
+def step_aside(etcd: Etcd, record: Record) -> None:
+    """For a process that ends. A node with a directory is taken to be restarting."""
+    name, address = record.volume.name, record.volume.address
+    snapshot = etcd.snapshot(record.volume)
+    if (own := snapshot.records.get(name)) and own.process == record.process:
+        is_member = snapshot.map is not None and name in names(snapshot.map.members)
+        waits = is_member and record.volume.has_directory
+        put, lease = ({RESTARTING + name: b""}, etcd.grant(RESTART_S)) if waits else ({}, 0)
+        keys = LIVE + name, AT + address
+        etcd.commit(Change(snapshot.unchanged(AT + address), put, keys, lease=lease))

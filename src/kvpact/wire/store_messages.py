@@ -12,6 +12,7 @@ from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
 PURPOSE = "store node"
 OF_ANOTHER_STORE = "it belongs to another store"
 STARTING = "it is starting: "  # opens the refusal of a node that is alive, but cannot serve yet
+WITHOUT_ETCD = "it serves by its last map: "  # opens the `obstacle` of a node that is cut off
 FROM_EXECUTOR = b"from an executor: "  # longer than a store's id
 MAX_MESSAGE_BYTES = 80 << 10
 MAX_BATCH_BLOCKS = 256
@@ -19,7 +20,8 @@ MAX_WALK_BLOCKS = 2 * MAX_BATCH_BLOCKS  # a lane, and the blocks of a narrow run
 MAX_OPEN_REQUESTS = 1024  # on a link: those that wait, and answers that are not released
 SUCCESSOR_BYTES = 4
 TICKETS = 1 << 12
-PIECE_BYTES = 256 << 10  # of blocks, in one answer of a handover
+PIECE_BYTES = 256 << 10  # of blocks, in one message of a handover
+MAX_PIECES = 32  # in that message, which keeps each node busy for a few milliseconds
 MAX_HOLD_TAGS = 1024
 MAX_DESCRIPTION_CHARACTERS = 1024
 MAX_LISTED_IDENTITIES = 1024  # in one answer; each answer costs the node a pass over them all
@@ -30,12 +32,9 @@ Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
 Blocks = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_BATCH_BLOCKS * ID_BYTES)]
 Positions = Annotated[bytes, Meta(max_length=MAX_BATCH_BLOCKS * 2)]  # array("H")
 Stamps = bytes  # array("Q")
-NEEDS_LEASE = -1  # unused
 # Under overload the highest are shed first. A conversation's offloads all have the same.
 Ticket = Annotated[int, Meta(ge=1, le=TICKETS)]
-Address = Annotated[str, Meta(max_length=300)]
 Age = Annotated[float, Meta(ge=0, le=1e12)]  # seconds; no two machines' clocks are compared
-Time = Annotated[float, Meta(ge=-1e12, le=1e12)]  # seconds
 LogEntries = Annotated[bytes, Meta(max_length=PAGE_ENTRIES * ENTRY.size)]
 
 
@@ -71,14 +70,6 @@ class Job(Plain):
     width: Annotated[float, Meta(ge=1, le=MAX_KEYS)] = 1.0  # the whole operation, over this part
     flooded: bool = False  # nodes have lately shed many of its replica's offloads
     replica: int = 0  # its epoch. The ranks of one replica are taken to share a link
-
-
-def dated(unix_s: float) -> int:  # unused
-    return min(-int(unix_s * 1000), -3)
-
-
-def date_of(tenure: int) -> float:  # unused
-    return -tenure / 1000
 
 
 class Serial(Plain):
@@ -159,14 +150,6 @@ class Echo(Tagged, tag=27):
     The executor sends it back at once."""
 
 
-class Clocks(Tagged, tag=50):
-    """Opens an executor's first link to a server, and follows a step of its date. Not answered."""
-
-    unix_s: Time
-    clock_s: Time  # since its machine booted
-    machine: Id  # names that boot
-
-
 class Withdraw(Tagged, tag=25):
     """An `Ask` or a `Get` wants no more turns. Not answered."""
 
@@ -241,11 +224,6 @@ class Drop(Tagged, tag=5):
 
 class Ping(Tagged, tag=6):
     id: int
-
-
-class Retire(Tagged, tag=7):
-    id: int
-    generation: Id
 
 
 class Revoke(Tagged, tag=34):
@@ -385,25 +363,13 @@ class AskMap(Tagged, tag=40):
     """The answer is a `MapNews`. It comes a moment later, unless the map is new to this link."""
 
     known_map_id: bytes
-    trail: Annotated[bytes, Meta(max_length=1024)] = b""  # of the latest map that the rank has seen
 
 
 class MapNews(Tagged, tag=41):
-    leased: bool  # so etcd had this map a moment ago
+    in_touch: bool  # with etcd, so this was the latest map a moment ago
     map_id: bytes
-    packed_map: bytes  # empty if it is the known one
-
-
-class AskCopies(Tagged, tag=42):
-    """From a range's new owner to its last one. The answer is a `Copies`."""
-
-    moved_by: Annotated[bytes, Meta(max_length=8)]  # the id of the map that moved it
-    taker: Address
-    listing: int = 0  # as last answered. With any other, the giver begins its list again
-    start: Annotated[int, Meta(ge=0, le=1 << 48)] = 0  # in that list
-    offset: Annotated[int, Meta(ge=0)] = 0  # in that block
-    shows_ranges: bool = False  # the taker's names do: see `fence.salt_of`
-    unix_s: Time = 0.0  # the taker's date, since no rank may have told the giver of a snapshot yet
+    packed_map: bytes  # empty unless it is later than the known one
+    record: bytes  # what the node says of itself in etcd
 
 
 class Piece(Plain):
@@ -414,6 +380,7 @@ class Piece(Plain):
     block_bytes: Annotated[int, Meta(ge=1, le=MAX_RANKS * MAX_SLICE_BYTES)]
     ranks: Annotated[int, Meta(ge=1, le=MAX_RANKS)]
     depth: Annotated[int, Meta(ge=0)]  # in their chain, as eviction counts it
+    age_s: Age
     ids: Blocks
     stamps: Stamps
     sums: bytes  # array("Q"), with one for each rank of each block
@@ -422,15 +389,18 @@ class Piece(Plain):
     data: bytes
 
 
-class Copies(Tagged, tag=43):
-    ready: bool = True  # the giver has served by that map
-    wait: bool = False  # for another taker's turn, or for a verdict
-    done: bool = False
-    listing: int = 0
-    first: int = 0  # where in the list this answer begins
-    next: int = 0  # and where the next should, once the pieces' blocks are whole
-    # Each after its era: 1 for placed keys that have outlived theirs, and otherwise 0.
-    pieces: list[tuple[Annotated[int, Meta(ge=0)], Piece]] = []
+class Hand(Tagged, tag=42):
+    """From a node to the owner of these blocks. With none, it only asks. The answer is `Handed`."""
+
+    map_id: bytes
+    pieces: Annotated[list[Piece], Meta(max_length=MAX_PIECES)]
+
+
+class Handed(Tagged, tag=43):
+    map_id: bytes = b""  # the giver's, if the node has that very map. Otherwise it took nothing
+    kept: bytes = b""  # for each block, whether the giver may delete it
+    offset: Annotated[int, Meta(ge=0)] = 0  # from which to go on, if a block is not whole yet
+    wait: bool = False  # another giver has the turn
 
 
 class Answer(Tagged, tag=10):
@@ -498,7 +468,7 @@ HIT_RATIOS = {
 
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
 BlockRequest = WriteRequest | Get | Lookup | Walk | Release | Withdraw | Drop
-NodeRequest = Ping | Echo | Identify | AskStats | AskIdentities | AskMap | AskCopies
+NodeRequest = Ping | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
 LogRequest = Revoke | AskLog
 Request = BlockRequest | NodeRequest | LogRequest
 
