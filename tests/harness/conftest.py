@@ -36,12 +36,16 @@ def us(seconds):
     return round(seconds * 1e6)
 
 
+def stamp_of(write):
+    return t.NO_STAMP if write is None else write + (1 << 50)
+
+
 class Story:
     """Operations happen on every rank alike, but for the changes given in `on[rank]`."""
 
     def __init__(self):
         self.plan, self.faults, self.crashes, self.dead = PLAN, [], [], set()
-        self._cores = []
+        self._cores, self.owners = [], []
         self._rows, self._nodes, self._next_id = defaultdict(list), [], 0
 
     def offload(self, at, keys, verdict=t.STORED, replica=0, **more):
@@ -71,7 +75,9 @@ class Story:
     def _on_rank(
         self, who, kind, at, keys, verdict, took=0.01, generation=0, cause="", writes=(), **more
     ):
-        """`more`: `stamped`, `place`, `node`, `keys_digest`, `request`, `position`, `wanted`."""
+        """`more`: `stamped`, `place`, `node`, `keys_digest`, `request`, `position` and `wanted`;
+        `asked`, the writes that a reload's exact keys name; and `named`, those of the completion's.
+        Without `named`, only an offload that is stored and a reload that hits have exact keys."""
         op = t.op_number(kind, self._next_id)
         for key in keys:
             self.add(who, Table.KEYS, op, key, 1)
@@ -81,13 +87,22 @@ class Story:
                 self.add(who, Table.PLACES, op, len(keys) // len(nodes), 3 + 2 * node, node + 1)
         elif "place" in more:
             self.add(who, Table.PLACES, op, len(keys), more["place"])
+        for write in more.get("asked", ()):
+            self.add(who, Table.ASKED, op, 1, stamp_of(write))
         wanted = more.get("wanted", (0, 0 if kind == t.OFFLOAD else len(keys)))
         in_request = more.get("request", self._next_id), more.get("position", 0)
         self.add(who, Table.SUBMITS, op, us(at), 0, generation, *in_request, *wanted)
         if verdict is None:
             return
-        for code in verdict if isinstance(verdict, list) else [verdict] * len(keys):
+        codes = verdict if isinstance(verdict, list) else [verdict] * len(keys)
+        for code in codes:
             self.add(who, Table.VERDICTS, op, 1, code, CAUSES.index(cause) * (code < t.STORED))
+        named = writes
+        if kind == t.OFFLOAD and t.HIT not in codes:
+            first = self.plan.first_write(who[0], self._next_id)
+            named = [first + n if code == t.STORED else None for n, code in enumerate(codes)]
+        for write in more.get("named", named):
+            self.add(who, Table.NAMED, op, 1, stamp_of(write))
         refused, digest = cause.startswith("refused"), more.get("keys_digest", 0)
         self.add(who, Table.REPORTS, op, us(took), refused, generation, digest)
         for position, (key, write) in enumerate(zip(keys, writes, strict=False)):
@@ -126,7 +141,9 @@ class Story:
         nodes = np.array(self._nodes, DTYPES[Table.NODES])
         history = History(self.plan, [""], CAUSES, lives, nodes, self.faults, self.crashes)
         history.cores = np.array(self._cores, DTYPES[Table.CORES])
-        history.owners = [Owners(-math.inf, math.inf, [*range(self.plan.store_nodes)])]
+        history.owners = self.owners or [
+            Owners(-math.inf, math.inf, [*range(self.plan.store_nodes)])
+        ]
         return history
 
     def _tables(self, who):

@@ -5,6 +5,7 @@ import pytest
 from kvpact.harness.checks import check_history
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.tables import Table
+from kvpact.harness.plan import Fault
 
 S = 1_000_000
 
@@ -13,9 +14,9 @@ def test_a_sound_history_breaks_nothing(story):
     story.reload(0.5, [1, 2])
     first = story.offload(1, [1, 2, 7])
     story.reload(2, [1, 2], first[:2])
-    second = story.offload(3, [2], replica=1)
+    story.offload(3, [2], t.HIT, replica=1, named=first[1:2])
     story.offload(4, [2], t.FAILED)
-    story.reload(5, [1, 2, 7], [first[0], second[0], first[2]], replica=0)
+    story.reload(5, [1, 2, 7], first, asked=first, replica=0)
     story.node(10)
     assert story.broken() == set()
 
@@ -27,7 +28,7 @@ def test_a_hit_with_wrong_bytes(story):
 
 def test_slices_of_two_writes(story):
     one, other = story.offload(1, [1]), story.offload(1, [1], replica=1)
-    story.reload(2, [1], one, on={1: {"writes": other}})
+    story.reload(2, [1], one, on={1: {"writes": other, "named": one}})
     assert story.broken() == {"mixed"}
 
 
@@ -52,21 +53,107 @@ def test_a_hit_of_a_write_whose_ranks_all_died_is_allowed(story):
     assert story.broken() == set()
 
 
+def two_writes(story):
+    """Both are stored, since neither came after the other."""
+    return story.offload(1, [1]), story.offload(1, [1], replica=1)
+
+
+def test_an_exact_key_gives_only_the_write_that_it_names(story):
+    one, other = two_writes(story)
+    story.reload(2, [1], one, asked=one)
+    story.reload(3, [1], other, asked=other)
+    assert story.broken() == set()
+    story.reload(4, [1], other, asked=one)
+    assert story.broken() == {"other_write"}
+
+
+def test_any_other_key_may_give_either_write(story):
+    for at_s, writes in enumerate(2 * two_writes(story), 2):
+        story.reload(at_s, [1], writes)
+    assert story.broken() == set()
+
+
+@pytest.mark.parametrize("dead", [(0,), (1,), (0, 1)])
+def test_an_exact_key_gives_one_write_even_if_no_rank_lived_to_report_it(story, dead):
+    story.dead = {(replica, rank) for replica in dead for rank in range(3)}
+    one, other = (story.offload(1, [1], None if r in dead else t.STORED, r) for r in (0, 1))
+    story.reload(2, [1], one, asked=one)
+    assert story.broken() == set()
+    story.reload(3, [1], other, asked=one)
+    assert story.broken() == {"other_write"}
+
+
+def test_a_reloads_exact_keys_name_what_it_read(story):
+    one, other = two_writes(story)
+    story.reload(2, [1], one, named=other)
+    assert story.broken() == {"misnamed"}
+
+
+@pytest.mark.parametrize("named", ["stored", "failed", "later", "of another block"])
+def test_a_matchs_exact_keys_name_stored_writes_of_their_blocks(story, named):
+    writes = {
+        "stored": story.offload(1, [1], place=7),
+        "failed": story.offload(1, [1], t.FAILED, place=7),
+        "later": story.offload(3, [1], place=9),
+        "of another block": story.offload(1, [2], place=7),
+    }
+    story.match(2, [1], 1, named=writes[named])
+    assert story.broken() == (set() if named == "stored" else {"misnamed"})
+
+
+@pytest.mark.parametrize(("verdict", "named"), [(t.STORED, None), (t.FAILED, 5)])
+def test_just_the_positive_blocks_have_exact_keys(story, verdict, named):
+    story.offload(1, [1], verdict, on={1: {"named": [named]}})
+    assert story.broken() == {"unnamed"}
+
+
+def test_ranks_with_different_exact_keys(story):
+    story.offload(1, [1], keys_digest=5, on={2: {"keys_digest": 6}})
+    assert story.broken() == {"other_keys"}
+
+
+@pytest.mark.parametrize("has_other_write", [False, True])
+def test_neither_a_rival_nor_another_write_excuses_the_miss_of_an_exact_key(story, has_other_write):
+    written = story.offload(1, [1])
+    story.offload(
+        1 if has_other_write else 4.9, [1], t.STORED if has_other_write else t.FAILED, 1, took=0.3
+    )
+    story.reload(5, [1], asked=written)
+    story.node(6)
+    assert story.broken() == {"unreadable"}
+
+
+def test_a_plain_key_is_written_once(story):
+    story.offload(1, [1])
+    story.offload(2, [1], replica=1)
+    story.node(6)
+    assert story.broken() == {"rewritten"}
+
+
 @pytest.mark.parametrize(
-    ("second_at", "reload_at", "skew_ms", "expected"),
+    ("confirmed", "at_s", "hits", "expected"),
     [
-        (2, 3, 0, {"replaced"}),
-        (1.005, 3, 0, set()),  # the writes overlap, so either may be the later
-        (2, 2.005, 0, set()),  # the reload began before the second was reported
-        (2, 2.06, 0, {"replaced"}),
-        (2, 2.06, 100, set()),
+        ("yes", 5, True, {"retired"}),
+        ("yes", 5, False, set()),
+        ("yes", 3.5, True, set()),
+        ("no", 5, True, set()),
+        ("yes", 2, False, {"unreadable"}),
     ],
 )
-def test_a_hit_of_a_replaced_write(story, second_at, reload_at, skew_ms, expected):
-    old = story.offload(1, [1])
-    story.offload(second_at, [1], replica=1)
-    story.reload(reload_at, [1], old)
-    assert story.broken(skew_ms) == expected
+def test_nothing_is_served_once_its_retirement_is_confirmed(story, confirmed, at_s, hits, expected):
+    options = {"confirmed": confirmed, "number": "0"}
+    story.faults.append(Fault(3, "retire", "replica", 0, for_s=1, options=options))
+    written = story.offload(1, [1])
+    story.reload(at_s, [1], written * hits, asked=written)
+    story.node(6)
+    assert story.broken() == expected
+
+
+def test_a_retirement_excuses_no_miss_in_another_generation(story):
+    story.fault("3 retire replica:0 generation=current")
+    story.reload(5, [1], asked=story.offload(1, [1], generation=1), generation=1)
+    story.node(6)
+    assert story.broken() == {"unreadable"}
 
 
 def test_a_slot_written_after_its_return(story):
@@ -367,25 +454,23 @@ def test_a_node_carries_only_what_the_map_took_from_another(
 
 
 @pytest.mark.parametrize(
-    ("faults", "excused_until_s"),
+    ("faults", "hidden_until_s"),
     [
-        ("10 join node:1", 15),
-        ("1 drain node:0 for=9", 15),
-        ("1 pause node:0 for=10", 21),
-        ("1 isolate node:0 for=10", 21),
+        ("3 pause node:0 for=10", 23),
         ("3 kill node:0 for=3; 7 pause node:0 for=3", 20),  # paused before it has registered
-        ("1 kill node:0 for=9; 18 pause node:1 for=1", 29),  # the return waits for node 1
-        ("1 kill node:0 for=9; 21 pause node:1 for=1", 20),
+        ("3 kill node:0 for=7; 18 pause node:1 for=1", 29),  # the return waits for node 1
+        ("3 kill node:0 for=7; 21 pause node:1 for=1", 20),
+        ("3 readdress node:0 for=7", 20),
     ],
 )
 @pytest.mark.parametrize(("after_s", "expected"), [(-0.1, set()), (0.1, {"unreadable"})])
-def test_a_map_excuses_a_miss_only_while_it_may_move(
-    story, faults, excused_until_s, after_s, expected
+def test_an_evicted_nodes_blocks_may_miss_only_until_it_is_back(
+    story, faults, hidden_until_s, after_s, expected
 ):
-    story.change_plan(store_nodes=2, etcd_members=3)
+    story.change_plan(store_nodes=2, etcd_members=3, store_options=["--data-dir", "kept"])
     story.fault(faults)
-    story.offload(excused_until_s + after_s, [1])
-    story.reload(excused_until_s + 1, [1])
+    story.offload(0.5, [1])
+    story.reload(hidden_until_s + after_s, [1])
     for node in range(2):
         story.node(50, node=node)
     assert story.broken() == expected

@@ -54,7 +54,7 @@ def started(words, *more):
     [
         ("", ("damaged", "unreadable", "unmatched", "other_keys")),
         ("--ids none", ("damaged", "unreadable", "unmatched", "other_keys", "taken_for_sick")),
-        ("--plain-keys --ids none", ("damaged", "replaced", "unreadable")),
+        ("--plain-keys --ids none", ("damaged", "rewritten", "unreadable")),
     ],
 )
 def test_a_run_is_reported_checked_and_drawn(tmp_path, keys, rules):
@@ -63,6 +63,8 @@ def test_a_run_is_reported_checked_and_drawn(tmp_path, keys, rules):
     assert 0.5 < report["hit_ratio"] <= 1 and report["hit_per_s"] > 0
     assert report["cpu_s_per_gb"] > 0 and report["driver_cpu_s"] > 0
     assert all(report["checks"][rule]["checked"] for rule in rules)
+    checked = {rule: tally["checked"] for rule, tally in report["checks"].items()}
+    assert checked["other_write"] == checked["unstored"] > 0  # every hit was by an exact key
     assert json.loads(kvpact("check --json", tmp_path / "h").stdout) == report
     kvpact("timeline", tmp_path / "h", "-o", tmp_path / "run.svg")
     assert "prefix hits" in (tmp_path / "run.svg").read_text()
@@ -153,7 +155,7 @@ def test_up_serves_a_bench_until_interrupted():
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("store", "rule"),
-    [("--plain-keys", "replaced"), pytest.param("--etcd", "unmatched", marks=pytest.mark.etcd)],
+    [("--plain-keys", "other_write"), pytest.param("--etcd", "unmatched", marks=pytest.mark.etcd)],
 )
 def test_replicas_that_span_machines_merge_into_one_history(tmp_path, store, rule):
     if store == "--etcd" and not shutil.which("etcd"):
@@ -224,7 +226,14 @@ def test_retire_drops_the_generation_that_the_replicas_left(tmp_path):
     result = kvpact(words, tmp_path / "run", "--faults", schedule)
     history = load(tmp_path / "run")
     assert f"retired '{history.plan.name}-0' on 2 of 2 nodes" in result.stderr
-    assert history.faults[-1].options == {"confirmed": "yes"}
+    assert history.faults[-1].options == {"confirmed": "yes", "number": "0"}
+
+
+@pytest.mark.slow
+def test_a_restored_directory_brings_no_retired_block_back(tmp_path):
+    faults = "1.5 backup node:*; 2 retire replica:0 generation=current; 5 restore node:*"
+    report = bench("--replicas 2 --seconds 10 --think 5 --data-dir", tmp_path, "--faults", faults)
+    assert report["faults"] == 5 and report["checks"]["retired"]["checked"] > 0
 
 
 @pytest.mark.parametrize(
@@ -233,6 +242,18 @@ def test_retire_drops_the_generation_that_the_replicas_left(tmp_path):
 def test_a_generation_in_use_is_not_retired(schedule):
     result = kvpact(f"bench {SMALL} --replicas 2 --faults", schedule, expect=2)
     assert "every replica must switch" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("words", "schedule", "message"),
+    [
+        ("--data-dir d", "1 readdress node:0", "need --etcd"),
+        ("--etcd", "1 readdress node:0", "needs --data-dir"),
+        ("--data-dir d", "1 backup node:1; 2 restore node:0", "needs an earlier `backup node:0`"),
+    ],
+)
+def test_a_fault_of_a_volume_says_what_it_needs(words, schedule, message):
+    assert message in kvpact(f"bench {SMALL} {words} --faults", schedule, expect=2).stderr
 
 
 def test_a_rolling_switch_empties_each_replicas_view():
@@ -283,8 +304,9 @@ def test_a_real_failure_is_excused_only_by_a_fault_on_its_own_node(tmp_path):
 
 @pytest.mark.slow
 @pytest.mark.etcd
-def test_placed_keys_do_not_depend_on_etcd():
-    words = f"bench --json {SMALL} --etcd --seconds 10 --rate 100 --faults".split()
+@pytest.mark.parametrize("keys", ["", "--plain-keys"])
+def test_no_work_depends_on_etcd(keys):
+    words = f"bench --json {SMALL} {keys} --etcd --seconds 10 --rate 100 --faults".split()
     run = subprocess.run([*KVPACT, *words, "1 pause etcd:0-2 for=8"], capture_output=True)
     checks = json.loads(run.stdout)["checks"].values()
     broken = {tally["promise"] for tally in checks if tally["violations"]}

@@ -1,8 +1,11 @@
 """Records with a loss or a failure that no promise excuses."""
 
+import math
+
 import pytest
 
 from kvpact.harness.history import tables as t
+from kvpact.harness.history.places import Owners
 
 
 @pytest.mark.parametrize("outage", ["etcd:0-2 for=10", "etcd:0 for=10", "etcd:0-2 for=50"])
@@ -54,18 +57,18 @@ def test_only_a_node_without_a_data_directory_may_lose_blocks_as_it_ends(story, 
         "9 restart rank:0.0; 9 restart rank:0.1",
     ],
 )
-@pytest.mark.parametrize("rewritten", [True, False])
-def test_a_lost_verdict_excuses_only_the_blocks_that_it_was_about(story, fault, rewritten):
+@pytest.mark.parametrize("own", [True, False])
+def test_a_lost_verdict_excuses_only_its_own_write(story, fault, own):
     story.fault(fault)
-    story.offload(1, [1], node=0)
-    story.offload(8.9, [1 if rewritten else 2], t.FAILED, node=0)
+    story.offload(8.9 if own else 1, [1], node=0)
+    story.offload(8.9, [1], t.FAILED, node=0)
     story.reload(50, [1], node=0)
     story.node(59)
-    assert story.broken() == (set() if rewritten else {"unreadable"})
+    assert story.broken() == (set() if own else {"unreadable"})
 
 
 @pytest.mark.parametrize(
-    ("faults", "rewritten_s", "excused"),
+    ("faults", "written_s", "excused"),
     [
         ("9 kill node:0 for=5; 14.5 partition node:0 for=6", 8.9, True),
         ("9 kill node:0 for=5; 14.5 partition node:0 for=6", 14.2, False),
@@ -80,22 +83,21 @@ def test_a_lost_verdict_excuses_only_the_blocks_that_it_was_about(story, fault, 
     ],
 )
 def test_only_a_verdict_that_was_kept_from_its_node_for_10_s_excuses_a_miss(
-    story, faults, rewritten_s, excused
+    story, faults, written_s, excused
 ):
     story.change_plan(store_options=["--data-dir", "kept"], etcd_members=3 * ("isolate" in faults))
     story.fault(faults)
-    story.offload(1, [1], node=0)
-    story.offload(rewritten_s, [1], t.FAILED, node=0)
+    story.offload(written_s, [1], node=0)
     story.reload(50, [1], node=0)
     story.node(59)
     assert story.broken() == (set() if excused else {"unreadable"})
 
 
 @pytest.mark.parametrize(("missed", "excused"), [(1, False), (2, True), (3, False)])
-def test_a_lost_verdict_excuses_no_other_block_of_the_same_call(story, missed, excused):
+def test_a_lost_verdict_excuses_no_other_block_of_its_node(story, missed, excused):
     story.fault("9 pause node:0 for=11")
-    story.offload(1, [1, 2, 3], node=0)
-    story.offload(8.9, [2], t.FAILED, node=0)
+    story.offload(1, [1, 3], node=0)
+    story.offload(8.9, [2], node=0)
     story.reload(50, [missed], node=0)
     story.node(59)
     assert story.broken() == (set() if excused else {"unreadable"})
@@ -106,9 +108,8 @@ def test_a_lost_verdict_excuses_no_other_block_of_the_same_call(story, missed, e
 def test_a_loss_excuses_no_match_that_ends_before_the_lost_block(story, lost, hits, excused):
     story.change_plan(store_nodes=2)
     story.fault("9 pause node:1 for=11" if lost == "verdict" else "9 restart node:1")
-    for position, node in enumerate([0, 1, 1]):
-        story.offload(1, [1 + position], node=node, request=77, position=position)
-    story.offload(8.9, [2], t.FAILED, node=1)
+    for position, (at_s, node) in enumerate([(1, 0), (8.9, 1), (1, 1)]):
+        story.offload(at_s, [1 + position], node=node, request=77, position=position)
     story.match(50, [1, 2, 3], hits)
     for node in range(2):
         story.node(59, node=node)
@@ -138,12 +139,81 @@ def two_blocks_with_the_second_on_a_node_that_evicts(story):
         story.node(59, node=node, evicted=100 * node, slices_in=3000)
 
 
-@pytest.mark.xfail(reason="K339", strict=True)
-def test_a_join_excuses_no_miss_once_its_copies_must_have_come(story):
-    story.change_plan(store_nodes=2, etcd_members=3)
-    story.fault("5 join node:1")
-    story.offload(1, [1])
-    story.reload(55, [1])
+def a_store_in_etcd(story, faults):
+    story.change_plan(store_nodes=2, etcd_members=3, store_options=["--data-dir", "kept"])
+    story.fault(faults)
     for node in range(2):
         story.node(59, node=node)
-    assert story.broken() == {"unreadable"}
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        "5 join node:1",
+        "5 drain node:0 for=20",
+        "5 readdress node:0",
+        "5 isolate node:0 for=30",
+        "5 kill etcd:0-2 for=30",
+        "5 drain node:0 for=20; 5.1 restart node:0; 5.2 restart node:1",
+    ],
+)
+@pytest.mark.parametrize("read_s", [5.5, 20, 55])
+@pytest.mark.parametrize("rule", ["unreadable", "unmatched", "rewritten"])
+def test_no_change_of_the_map_excuses_a_miss(story, faults, read_s, rule):
+    a_store_in_etcd(story, faults)
+    written = story.offload(1, [1], node=0)
+    if rule == "unreadable":
+        story.reload(read_s, [1], asked=written, node=0)
+    elif rule == "unmatched":
+        story.match(read_s, [1], 0)
+    else:
+        story.offload(read_s, [1], node=0)
+    assert story.broken() == {rule}
+
+
+@pytest.mark.parametrize(
+    ("node", "stored_s", "excused"), [(0, 1, True), (1, 1, False), (0, 18, False)]
+)
+def test_an_evicted_node_hides_only_what_it_has(story, node, stored_s, excused):
+    a_store_in_etcd(story, "5 kill node:0 for=20")
+    story.reload(20, [1], asked=story.offload(stored_s, [1], node=node), node=node)
+    assert story.broken() == (set() if excused else {"unreadable"})
+
+
+@pytest.mark.parametrize(
+    ("other_fault", "node", "stored_s", "excused"),
+    [
+        ("", 0, 1, False),
+        ("", 0, 15, True),
+        ("", 1, 15, False),
+        ("", 0, 25, False),
+        ("; 16 backup node:1", 0, 13, True),
+        ("; 16 backup node:0", 0, 13, False),
+        ("; 4 partition node:0 for=7", 0, 3.9, True),  # its verdict came after the backup
+    ],
+)
+def test_a_restored_node_may_lose_only_what_came_after_its_backup(
+    story, other_fault, node, stored_s, excused
+):
+    a_store_in_etcd(story, "10 backup node:0; 20 restore node:0" + other_fault)
+    story.reload(50, [1], asked=story.offload(stored_s, [1], node=node), node=node)
+    assert story.broken() == (set() if excused else {"unreadable"})
+
+
+@pytest.mark.parametrize(("place", "excused"), [(0, False), (1, True)])
+def test_a_block_may_be_lost_with_the_node_that_it_was_handed_to(story, place, excused):
+    a_store_in_etcd(story, "5 join node:1; 30 restart node:1")
+    story.change_plan(store_options=[])
+    story.owners = [Owners(-math.inf, 5, [0, 0]), Owners(6, math.inf, [0, 1])]
+    story.reload(50, [1], asked=story.offload(1, [1], node=place), node=place)
+    assert story.broken() == (set() if excused else {"unreadable"})
+
+
+@pytest.mark.parametrize(
+    "faults", ["5 join node:1", "5 drain node:0 for=20", "3 kill etcd:0-2 for=9"]
+)
+def test_no_change_of_the_map_excuses_a_failure(story, faults):
+    a_store_in_etcd(story, faults)
+    story.offload(6, [1], t.FAILED, cause="node_unhealthy")
+    story.cores()
+    assert "taken_for_sick" in story.broken()

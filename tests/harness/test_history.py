@@ -77,6 +77,7 @@ def test_a_damaged_file_is_named(story, tmp_path, kept, message):
         ("0.1.0-trace.kvh", (1052.5, 0.035289, 0.039413, 28.47)),
         ("0.2.0-faults.kvh", (140.43, 0.86486, 0.93946, 378.2)),
         ("0.2.0-no-ids.kvh", (147.25, 0.7686, 0.7686, 29.63)),
+        ("0.7.0-replacing.kvh", (229.0, 0.89928, 0.91367, 172.885)),
     ],
 )
 def test_a_history_of_an_earlier_release_gives_the_figures_that_it_gave_then(name, figures):
@@ -85,7 +86,7 @@ def test_a_history_of_an_earlier_release_gives_the_figures_that_it_gave_then(nam
     report = summarize(history, outcomes, findings)
     now = report.stored_per_s, report.hit_ratio, report.ideal_hit_ratio, report.reload_p99_ms
     assert now == pytest.approx(figures, rel=1e-3)
-    assert findings.rules["mixed" if "faults" in name else "replaced"].checked > 0
+    assert findings.rules["mixed"].checked > 0 < findings.rules["unstored"].checked
     assert findings.violations == 0
     assert (report.times_sick > 0) == (report.broken_epochs > 0) == ("faults" in name)
 

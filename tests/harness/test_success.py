@@ -74,16 +74,18 @@ def test_only_its_own_faults_excuse_a_failure(story, faults, excused):
 
 
 @pytest.mark.parametrize(
-    ("faults", "placed", "excused"),
+    ("faults", "excused"),
     [
-        ("12 pause etcd:0-2 for=9", True, False),
-        ("12 isolate replica:0 for=9", True, False),
-        ("12 pause etcd:0-2 for=9", False, True),
-        ("3 pause etcd:0-2 for=9; 4 restart rank:0.1", True, True),
-        ("16 drain node:1 for=1", True, True),
+        ("12 pause etcd:0-2 for=9", False),
+        ("12 isolate replica:0 for=9", False),
+        ("3 pause etcd:0-2 for=9; 4 restart rank:0.1", False),
+        ("16 drain node:1 for=1", False),
+        ("16 drain node:1 for=1; 17 pause node:1 for=1", True),  # it may still hold the block
+        ("3 pause etcd:0-2 for=9; 4 readdress node:0", True),  # only the map tells its address
     ],
 )
-def test_placed_keys_do_not_depend_on_etcd(story, faults, placed, excused):
+@pytest.mark.parametrize("placed", [True, False])
+def test_only_a_change_of_the_map_depends_on_etcd(story, faults, placed, excused):
     story.change_plan(etcd_members=3, placed_keys=placed)
     story.fault(faults)
     shed(story)

@@ -72,7 +72,9 @@ def _add_load(group: argparse._ArgumentGroup) -> None:
     add("--workload", choices=WORKLOADS, help="; ".join(map(": ".join, WORKLOADS.items())))
     add("--prompt-blocks", type=count(1, 900), metavar="N", help="the length of a shared prompt")
     add("--prompt-cache", action="store_true", help="replicas hold the shared prompts themselves")
-    add("--plain-keys", action="store_true", help="look blocks up under plain keys, with no match")
+    add(
+        "--plain-keys", "--if-absent", action="store_true", help="look up plain keys, with no match"
+    )
     add(
         "--ids",
         choices=("all", "matches", "none"),
@@ -80,7 +82,6 @@ def _add_load(group: argparse._ArgumentGroup) -> None:
     )
     add("--patience", type=number(0, 1e4), default=1.0, help="seconds that work waits for slots")
     add("--deadline", type=number(1e-3, 1e4), metavar="SECONDS", help="of each match and reload")
-    add("--if-absent", action="store_true", help="offload plain keys with if_absent=True")
     add("--naive-retries", action="store_true", help="offload failed plain keys again, for ever")
     add("--seed", type=count(0, 1 << 62), default=0, help="of the workload and of random faults")
 

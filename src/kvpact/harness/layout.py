@@ -70,9 +70,9 @@ class Layout:
             node_addresses, rank_addresses = spread_addresses(plan, plan.spread)
         else:
             node_addresses = self._free_addresses(0 if plan.store else plan.store_nodes)
-            for index, host in self._node_hosts.items():
+            for index in self._node_hosts:
                 if ("node", index) not in self._relayed:
-                    node_addresses[index] = f"{host.address}:{NODE_PORT}"
+                    (node_addresses[index],) = self._on_host(index, 1)
             rank_addresses = [reserve_port(store) for _ in range(plan.replicas * plan.ranks)]
         if plan.valkey:
             store.add_valkey(plan.valkey, node_addresses)
@@ -81,6 +81,9 @@ class Layout:
         self.relays: dict[tuple[str, int], Relay] = {}
         named = plan.named_store
         self.node_addresses = list(named.nodes) if isinstance(named, FixedStore) else node_addresses
+        self.node_numbers = {address: index for index, address in enumerate(self.node_addresses)}
+        # For each node, the addresses that it is yet to get: to advertise, and to listen on.
+        self._later_addresses: dict[int, list[tuple[str, str]]] = {}
         self.etcd = self._add_etcd() if plan.etcd_members else None
         store.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
         self.system_cores = self._set_cores_aside(plan.system_cores)
@@ -105,6 +108,9 @@ class Layout:
     def _free_addresses(self, count: int) -> list[str]:
         return [self._store.address() for _ in range(count)]
 
+    def _on_host(self, node: int, count: int) -> list[str]:
+        return [f"{self._node_hosts[node].address}:{NODE_PORT + n}" for n in range(count)]
+
     def _is_local(self, address: str) -> bool:
         return not self.plan.spread or address.rpartition(":")[0] == self._machine
 
@@ -122,7 +128,7 @@ class Layout:
             return addresses
         behind = self._free_addresses(len(addresses))
         if group == "node" and index in self._node_hosts:
-            behind = [f"{self._node_hosts[index].address}:{NODE_PORT}"]
+            behind = self._on_host(index, len(addresses))
         routes = dict(zip(addresses, behind, strict=True))
         self.relays[group, index] = Relay(f"{group} {index}", routes, self._context)
         return behind
@@ -151,12 +157,15 @@ class Layout:
     def _add_nodes(self, addresses: list[str]) -> None:
         for index, address in enumerate(addresses):
             if self._is_local(address):
-                (listen,) = self._behind_relay("node", index, [address])
+                known = [address, *self._addresses_after(index)]
+                self.node_numbers |= dict.fromkeys(known, index)
+                pairs = zip(known, self._behind_relay("node", index, known), strict=True)
+                (_, listen), *self._later_addresses[index] = pairs
                 flags = [word.replace("{node}", str(index)) for word in self.plan.store_options]
                 if self.etcd:
                     flags += ["--join", self._store_for("node", index)]
                 if not self.plan.valkey and (self.etcd or listen != address):
-                    flags += ["--advertise", address, "--fixed-address"]
+                    flags += ["--advertise", address]
                 if self.plan.valkey and self._switch:  # no other machine can reach it
                     flags += ["--protected-mode", "no"]
                 node = self._store.add_node(self.plan.capacity_bytes, *flags, address=listen)
@@ -164,13 +173,25 @@ class Layout:
                 node.inside = self._node_hosts[index].entrance if self._node_hosts else ()
                 self.nodes[index] = node
 
+    def _addresses_after(self, node: int) -> list[str]:
+        count = sum((f.action, f.index) == ("readdress", node) for f in self.plan.faults)
+        if node in self._node_hosts and ("node", node) not in self._relayed:
+            return self._on_host(node, 1 + count)[1:]
+        return self._free_addresses(count)
+
+    def readdress(self, node: int) -> None:
+        """The node has another address from its next start."""
+        self.node_addresses[node], listen = self._later_addresses[node].pop(0)
+        self.nodes[node].move_to(listen)
+        self.nodes[node].set_flag("--advertise", self.node_addresses[node])
+
     def _add_replica(self, replica: int, addresses: list[str]) -> None:
         store = self._store_for("replica", replica)
         for rank, listen in enumerate(self._behind_relay("replica", replica, addresses)):
             if self._is_local(listen):
                 cores = self._cores.pop() if self._cores else None, self.system_cores or None
                 config = RankConfig(self.plan, replica, rank, store, addresses, listen, *cores)
-                config.nodes = self.node_addresses
+                config.nodes = self.node_numbers
                 process = self.ranks[replica, rank] = Rank(self._context, config)
                 process.inside = (
                     self._replica_hosts[replica].entrance if self._replica_hosts else ()

@@ -47,7 +47,7 @@ POOL_SLOTS = 16_384
 def plan_from(args: argparse.Namespace) -> Plan:
     workload, seconds = _trace(args) if args.trace else _built_in(args)
     spread, named = _spread(args), _named_store(args.store)
-    plain_keys = args.plain_keys or args.naive_retries or args.if_absent
+    plain_keys = args.plain_keys or args.naive_retries
     options = _words(args.store_options)
     if args.data_dir and (args.store or args.valkey):
         raise HarnessError("--data-dir is for the kvpact nodes that the run starts")
@@ -74,7 +74,6 @@ def plan_from(args: argparse.Namespace) -> Plan:
         node_sample_s=_node_sample_s(args.store_nodes, spread),
         max_queued_blocks=args.max_queued_blocks,
         deadline_s=args.deadline,
-        if_absent=args.if_absent,
         naive_retries=args.naive_retries,
         own_cores=args.own_cores,
         valkey=args.valkey,
@@ -271,14 +270,16 @@ def _validate(plan: Plan) -> None:
             "network and name them to `kvpact check --faults`"
         )
     for fault in plan.faults:
-        if fault.action == "retire" and not _all_have_left(plan, fault):
+        of_left = fault.action == "retire" and fault.options.get("generation") != "current"
+        if of_left and not _all_have_left(plan, fault):
             raise HarnessError(f"before {fault}, every replica must switch as often as that one")
     if plan.replica_link and actions & {*RELAYED_ACTIONS}:
         raise HarnessError("partition and slow do not work with --replica-mbit")
     if plan.etcd_members and (plan.store or plan.valkey):
         raise HarnessError("--etcd starts kvpact nodes; name a store that is running with --store")
     if not (plan.etcd_members or plan.store) and any(fault.needs_etcd for fault in plan.faults):
-        raise HarnessError("join, drain, isolate and faults of etcd need --etcd")
+        raise HarnessError("join, drain, readdress, isolate and faults of etcd need --etcd")
+    _validate_volumes(plan)
     if len(plan.late_nodes()) == plan.store_nodes:
         raise HarnessError("at least one node must be there from the start, and not join")
     if plan.store and any(fault.touches_store for fault in plan.faults):
@@ -286,6 +287,19 @@ def _validate(plan: Plan) -> None:
             "faults act only on the run's own processes, which the nodes of --store are not; "
             "do them yourself and name them to `kvpact check --faults`"
         )
+
+
+def _validate_volumes(plan: Plan) -> None:
+    backed_up = set()
+    for fault in plan.faults:
+        if fault.action in ("backup", "restore", "readdress") and not plan.has_data_dirs:
+            raise HarnessError(f"{fault} needs --data-dir")
+        if fault.action == "readdress" and plan.spread:
+            raise HarnessError("readdress works on one machine")
+        if fault.action == "backup":
+            backed_up.add(fault.index)
+        if fault.action == "restore" and fault.index not in backed_up:
+            raise HarnessError(f"{fault} needs an earlier `backup {fault.subject}`")
 
 
 def _all_have_left(plan: Plan, retire: Fault) -> bool:

@@ -1,5 +1,6 @@
 """Everything that defines a run. Every machine and process of the run holds the same plan."""
 
+import bisect
 import re
 from typing import Literal
 
@@ -46,8 +47,13 @@ class Fault(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.action in ("switch", "retire")
 
     @property
-    def needs_etcd(self) -> bool:
+    def only_concerns_map(self) -> bool:
+        """Such a step leaves every block within the ranks' reach, so it excuses nothing."""
         return self.target == "etcd" or self.action in ("join", "drain", "isolate")
+
+    @property
+    def needs_etcd(self) -> bool:
+        return self.only_concerns_map or self.action == "readdress"
 
     @property
     def subject(self) -> str:
@@ -92,7 +98,6 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     ids: Literal["all", "matches", "none"] = "all"
     prompt_cache: bool = False  # replicas hold the shared prompts, and never reload them
     deadline_s: float | None = None  # of matches, lookups and reloads
-    if_absent: bool = False
     naive_retries: bool = False
     own_cores: bool = False
     system_cores: int = 0  # that the nodes and the executors are confined to; 0: not confined
@@ -149,6 +154,13 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     def switch_times(self, replica: int) -> list[float]:
         """When the replica moves to generation 1, 2 and so on."""
         return sorted(f.at_s for f in self.faults if f.action == "switch" and f.index == replica)
+
+    def retired_by(self, retire: Fault) -> int:
+        """The generation that the replica has at the time, or else the one that it left last."""
+        if "number" in retire.options:  # it has happened, and perhaps later than planned
+            return int(retire.options["number"])
+        current = bisect.bisect(self.switch_times(retire.index), retire.at_s)
+        return current if retire.options.get("generation") == "current" else current - 1
 
     def first_write(self, replica: int, op_id: int) -> int:
         """The number of an offload's first write; the others follow it. Unique in the run."""

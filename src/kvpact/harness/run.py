@@ -54,16 +54,15 @@ def run(plan: Plan, say: Say, machine: str = "", log_path: Path | None = None) -
     ):
         history = History(plan.without_password(), [machine], CAUSES)
         context = Context(log, history.crashes.append)
-        crash_dir = Path()
+        scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kvpact-")))
         if any(fault.action == "crash" for fault in plan.faults):
-            crash_dir = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kvpact-")))
-            context.environment["KVPACT_CRASH_DIR"] = str(crash_dir)
+            context.environment["KVPACT_CRASH_DIR"] = str(scratch)
         if isinstance(named := plan.named_store, FixedStore) and not plan.spread:
             _require_a_node(named.nodes)
         _require_memory(plan, machine)  # before a port is reserved for each process
         with LocalStore(context) as store:
             layout = Layout(plan, machine, store)
-            _Run(layout, history, crash_dir, say).make()
+            _Run(layout, history, scratch, say).make()
         history.lives = [life for rank in layout.ranks.values() for life in rank.lives]
         if history.crashes:
             say(f"the end of the log:\n{context.log_tail()}")
@@ -121,9 +120,9 @@ def _require_memory(plan: Plan, machine: str) -> None:
 
 
 class _Run:
-    def __init__(self, layout: Layout, history: History, crash_dir: Path, say: Say) -> None:
+    def __init__(self, layout: Layout, history: History, scratch: Path, say: Say) -> None:
         self._layout, self._plan, self._history = layout, layout.plan, history
-        self._crash_dir, self._say = crash_dir, say
+        self._scratch, self._say = scratch, say
         self._node_rows: list[tuple[int, ...]] = []
         self._core_rows: list[tuple[int, ...]] = []
 
@@ -149,7 +148,7 @@ class _Run:
         return Clock(origin_ns)
 
     async def _play(self, clock: Clock) -> None:
-        injector = Injector(Scene(self._layout, clock, self._crash_dir, self._say))
+        injector = Injector(Scene(self._layout, clock, self._scratch, self._say))
         nodes = self._watched_nodes()
         with ThreadPoolExecutor(min(max(1, len(nodes)), MAX_SAMPLERS)) as threads:
             async with asyncio.TaskGroup() as group:

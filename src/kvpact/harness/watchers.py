@@ -52,7 +52,7 @@ def _mean(values: Iterable[float]) -> float:
 
 async def watch_owners(layout: Layout, clock: Clock, tables: list[Owners]) -> None:
     """Valkey's owners, and those in an etcd that the run did not start, stay unknown."""
-    numbers = {address: number for number, address in enumerate(layout.node_addresses)}
+    numbers = layout.node_numbers
     if numbers and not (layout.plan.has_map or layout.plan.on_valkey):
         store = parse_store(layout.node_addresses)
         assert isinstance(store, FixedStore)

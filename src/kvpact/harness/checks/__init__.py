@@ -32,7 +32,7 @@ def check_history(
         keys = renumber(outcomes.blocks["key"], outcomes.of_blocks("generation"))
         writes.check(history, outcomes, keys, findings)
         if not history.missing_ranks:
-            reach = Footprints(outcomes, keys)
+            reach = Footprints(outcomes, keys, history.owners)
             lost_prefix = readable.check(history, reach, findings)
             success.check(history, reach, lost_prefix, findings)
     liveness.check(history, findings)

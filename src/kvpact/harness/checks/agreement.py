@@ -5,7 +5,7 @@ import numpy as np
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import Life
-from kvpact.harness.history.outcomes import NO_WRITE, Outcomes, RankRecord
+from kvpact.harness.history.outcomes import NO_WRITE, UNRECORDED, Outcomes, RankRecord
 from kvpact.harness.history.tables import Table
 
 
@@ -33,6 +33,8 @@ def _check_rank(outcomes: Outcomes, record: RankRecord, findings: Findings) -> N
         record.keys_digest != outcomes.operations["keys_digest"],
         lambda operation: f"{outcomes.name(operation)}, rank {record.rank}",
     )
+    has_key, deserves_key = record.named != t.NO_STAMP, record.verdict >= t.STORED
+    findings.judge("unnamed", record.named != UNRECORDED, has_key != deserves_key, place)
     findings.judge("unanimity", positive, record.key != blocks["key"], place)
     other_generation = record.submitted & (record.generation != outcomes.operations["generation"])
     findings.judge("straddle", positive, other_generation[blocks["operation"]], place)

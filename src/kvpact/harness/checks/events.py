@@ -44,6 +44,10 @@ class Blocks:
 
 
 def renumber(first: Array, second: Array) -> Array:
-    """A number from 0 for each different pair. `second` lies between 0 and 2**31."""
+    """A number from 0 for each different pair."""
     numbers = np.unique(first, return_inverse=True)[1]
-    return np.unique(numbers << 31 | second, return_inverse=True)[1] if second.any() else numbers
+    if not second.any():
+        return numbers
+    return np.unique(
+        numbers << 31 | np.unique(second, return_inverse=True)[1], return_inverse=True
+    )[1]

@@ -6,16 +6,19 @@ import numpy as np
 
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.outcomes import NEVER_US, Array, Outcomes
+from kvpact.harness.history.places import Owners
 
 Span = tuple[float, float]
+OLD_MAP_S = 2.0  # for which a node may go on taking writes by a map that has been replaced
 _OPERATION_BITS = 32
 
 
 class Footprints:
     """A block whose node is not known, as under a plain key, may be on any."""
 
-    def __init__(self, outcomes: Outcomes, keys: Array) -> None:
+    def __init__(self, outcomes: Outcomes, keys: Array, owners: list[Owners]) -> None:
         """`keys` has a number for each block, which differs between generations."""
+        self._owners = sorted(owners)
         self.outcomes, self.keys, self._requests = outcomes, keys, outcomes.requests()
         self._offloaded = outcomes.of_blocks("kind") == t.OFFLOAD
         nodes = outcomes.blocks["node"].astype(np.int64)
@@ -40,6 +43,19 @@ class Footprints:
         """For each block, whether its key is of that node."""
         return np.isin(self.outcomes.blocks["node"], (node, t.NO_NODE))
 
+    def ever_on(self, node: int) -> Array:
+        """For each block, whether its key is of that node, or a later map has made it so."""
+        ever = self.on_node(node)
+        if len(self._owners) > 1:
+            places, of_block = np.unique(self.outcomes.blocks["home"], return_inverse=True)
+            owned_until_s = np.full(len(places), -np.inf)
+            ends_s = [table.begin_s for table in self._owners[1:]] + [np.inf]
+            for table, end_s in zip(self._owners, ends_s, strict=True):
+                owned_until_s[np.array(table.nodes)[places % len(table.nodes)] == node] = end_s
+            due_s = self.outcomes.of_blocks("due_us") / 1e6
+            ever |= owned_until_s[of_block] + OLD_MAP_S >= due_s
+        return ever
+
     def or_after(self, blocks: Array) -> Array:
         """For each block, whether it or an earlier one of its request's chain is in the mask."""
         outcomes = self.outcomes
@@ -59,16 +75,16 @@ class Footprints:
         before: Array = first_us[self.keys] < outcomes.of_blocks("last_report_us")
         return before
 
-    def shares_with(self, replica: int | None, span: Span) -> Array:
-        """For each block, whether that replica, or any, was offloading its key then."""
+    def offloading(self, replica: int | None, span: Span) -> Array:
+        """For each block, whether it is of an offload that this replica, or any, had open then."""
         operations = self.outcomes.operations
         ended = operations["first_report_us"] < NEVER_US
         end_us = np.where(ended, operations["last_report_us"], NEVER_US)
-        rivals = overlaps([span], operations["first_submit_us"], end_us)
+        was_open = overlaps([span], operations["first_submit_us"], end_us)
         if replica is not None:
-            rivals &= operations["replica"] == replica
-        own = self._offloaded & rivals[self.outcomes.blocks["operation"]]
-        return np.isin(self.keys, self.keys[own])
+            was_open &= operations["replica"] == replica
+        own: Array = self._offloaded & was_open[self.outcomes.blocks["operation"]]
+        return own
 
 
 def overlaps(spans_s: Iterable[Span], begin_us: Array, end_us: Array) -> Array:

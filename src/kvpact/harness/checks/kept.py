@@ -1,7 +1,8 @@
 """Until when the store is bound to keep a write, as far as the history tells.
 
-It is released by a loss or an eviction on the write's own nodes, by the lost verdict of an
-offload of the same blocks, and by a change of the map. Nothing else releases it.
+It is released by a loss or an eviction on a node that has held the write, by the loss of its own
+verdict, and by the retirement of its generation. Nothing else releases it: no change of the map, no
+new address and no outage of etcd.
 """
 
 import math
@@ -10,11 +11,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from kvpact.harness.checks.footprints import Span
-from kvpact.harness.checks.moves import possible_moves
+from kvpact.harness.checks.footprints import Footprints, Span, overlaps
+from kvpact.harness.checks.moves import absences, possible_moves
 from kvpact.harness.faults.actions import ACTIONS
 from kvpact.harness.history import History
-from kvpact.harness.history.outcomes import NEVER_US, Array
+from kvpact.harness.history.outcomes import NEVER_US, Array, Outcomes
 from kvpact.harness.plan import Fault
 
 FLOOR_SHARE = 0.1  # of a node's capacity, which is written after a block before it may be evicted
@@ -24,7 +25,7 @@ RECONNECT_S = 1.0  # faults less than this apart may leave a link no time to wor
 SETTLE_S = 2.0  # after a fault's end, in which work that it caught may still be ending
 
 
-class _Loss(NamedTuple):
+class Loss(NamedTuple):
     """In this span blocks or verdicts may have been lost. None stands for any."""
 
     begin_s: float
@@ -32,34 +33,51 @@ class _Loss(NamedTuple):
     node: int | None = None
     replica: int | None = None
     offloads: Span | None = None  # if only verdicts were lost: when their offloads were open
+    generation: int | None = None
+    saved_s: float | None = None  # if the node went back to a backup: what it had by then is kept
 
 
-def unlost_until_us(
-    history: History,
-    written_us: Array,
-    rests_on: Callable[[int], Array],
-    shares: Callable[[int | None, Span], Array],
+def retirements(history: History) -> Iterator[tuple[int, Fault]]:
+    """Each with its generation."""
+    for fault in history.faults:
+        if fault.action == "retire":
+            yield history.plan.retired_by(fault), fault
+
+
+def lost_in(
+    history: History, reach: Footprints, loss: Loss, rests_on: Callable[[int], Array]
 ) -> Array:
-    """For blocks whose writes began at these times. One that began in a loss gets an earlier time.
+    """For each block, whether the loss may have taken it, if it was written before the loss ended.
 
-    `rests_on(node)` marks the blocks that need a node, and `shares(replica, span)` those that the
-    replica was offloading then, so that its lost verdict could hide them.
+    `rests_on(node)` marks the blocks that need a node.
     """
-    until_us = np.full(len(written_us), NEVER_US)
-    for loss in _losses(history):
-        lost = written_us <= loss.end_s * 1e6
-        if loss.node is not None:
-            lost &= rests_on(loss.node)
-        if loss.offloads:
-            lost &= shares(loss.replica, loss.offloads)
-        until_us[lost] = until_us[lost].clip(None, round(loss.begin_s * 1e6))
-    return until_us
+    outcomes = reach.outcomes
+    lost = np.ones(len(outcomes.blocks), bool)
+    if loss.generation is not None:
+        lost &= outcomes.of_blocks("generation") == loss.generation
+    if loss.offloads:
+        lost &= reach.offloading(loss.replica, loss.offloads)
+    if loss.node is not None:
+        lost &= rests_on(loss.node)
+    if loss.saved_s is not None:
+        lost &= ~_in_backup(history, outcomes, loss, loss.saved_s)
+    return lost
+
+
+def _in_backup(history: History, outcomes: Outcomes, loss: Loss, saved_s: float) -> Array:
+    """A block that was stored before the backup is in it, unless it was on another node then."""
+    moves = [(move.begin_s, move.end_s) for move in possible_moves(history)]
+    due_us = outcomes.of_blocks("due_us")
+    until_s = np.where(outcomes.blocks["node"] == loss.node, saved_s + SETTLE_S, loss.end_s)
+    stayed = ~overlaps(moves, due_us, until_s * 1e6)
+    kept: Array = stayed & (outcomes.of_blocks("last_report_us") < saved_s * 1e6)
+    return kept
 
 
 def unevicted_until_us(
     history: History, written_us: Array, rests_on: Callable[[int], Array]
 ) -> Array:
-    """The same for evictions."""
+    """For blocks whose writes began at these times: until when no node may have evicted them."""
     until_us = np.full(len(written_us), NEVER_US)
     for node in range(history.plan.store_nodes):
         if node not in history.plan.late_nodes() or node in history.nodes["node"]:
@@ -70,7 +88,7 @@ def unevicted_until_us(
 
 
 def may_have_lost_any(history: History) -> bool:
-    return bool(history.nodes["evicted"].any()) or any(_losses(history))
+    return bool(history.nodes["evicted"].any()) or any(losses(history)) or any(absences(history))
 
 
 def _unevicted_on(history: History, node: int, written_us: Array) -> Array:
@@ -98,28 +116,45 @@ def gains(counter: Array) -> Array:
     return np.where(steps < 0, counter, steps)
 
 
-def _losses(history: History) -> Iterator[_Loss]:
+def losses(history: History) -> Iterator[Loss]:
     plan, faults = history.plan, [f for f in history.faults if not f.changes_weights]
-    yield from (_Loss(move.begin_s, move.end_s) for move in possible_moves(history))
+    for generation, fault in retirements(history):
+        yield Loss(fault.at_s, math.inf, generation=generation)
     on_nodes: dict[int | None, list[Fault]] = {None: []}
     in_replicas: dict[int | None, list[Fault]] = {None: []}
     for fault in faults:
-        ends_node = fault.target == "node" and ACTIONS[fault.action].fatal
-        if ends_node and (fault.action == "drain" or not plan.has_data_dirs):
-            yield _Loss(fault.at_s, fault.until_s + SETTLE_S, fault.index)
-        elif not fault.needs_etcd and not ACTIONS[fault.action].gradual:
+        if fault.only_concerns_map or ACTIONS[fault.action].gradual:
+            continue
+        if fault.action == "restore":
+            saved_s = _saved_s(faults, fault)
+            yield Loss(fault.at_s, fault.until_s + SETTLE_S, fault.index, saved_s=saved_s)
+        if fault.target == "node" and ACTIONS[fault.action].fatal and not plan.has_data_dirs:
+            yield Loss(fault.at_s, fault.until_s + SETTLE_S, fault.index)
+        else:
             group = on_nodes if fault.target == "node" else in_replicas
             group.setdefault(fault.index, []).append(fault)
     for replica, own in in_replicas.items():
         for begin_s, end_s in _without_majority(own, plan.ranks):
-            yield _Loss(begin_s, end_s, None, replica, (begin_s - SETTLE_S, end_s))
+            yield Loss(begin_s, end_s, None, replica, (begin_s - SETTLE_S, end_s))
         held = list(_verdicts_held(own, plan.ranks))
         for node, of_node in on_nodes.items():
             for begin_s, end_s in joined(held + [(f.at_s, f.until_s) for f in of_node]):
                 if end_s - begin_s >= VERDICT_WAIT_S:
                     # The verdict of an offload that begins later is held up for less.
                     offloads = begin_s - SETTLE_S, end_s + SETTLE_S - VERDICT_WAIT_S
-                    yield _Loss(begin_s, end_s + SETTLE_S, node, replica, offloads)
+                    yield Loss(begin_s, end_s + SETTLE_S, node, replica, offloads)
+
+
+def _saved_s(faults: list[Fault], restore: Fault) -> float:
+    """The verdicts that were reported before this time had reached the node when it was backed up.
+    A rank reports `stored` without waiting for a node that a fault keeps from answering."""
+    own = [f for f in faults if f.target != "node" or f.index == restore.index]
+    backups = [f.at_s for f in own if f.action == "backup" and f.at_s < restore.at_s]
+    saved_s = max(backups, default=-math.inf)
+    for fault in sorted(own, key=lambda fault: -fault.at_s):
+        if not fault.only_concerns_map and fault.at_s < saved_s < fault.until_s + SETTLE_S:
+            saved_s = fault.at_s
+    return saved_s - SETTLE_S
 
 
 def _verdicts_held(faults: list[Fault], ranks: int) -> Iterator[Span]:

@@ -9,15 +9,17 @@ from typing import Literal
 
 import numpy as np
 
-from kvpact.harness.checks.events import Blocks, Timeline, renumber
+from kvpact.harness.checks.events import NONE_US, Blocks, Timeline, renumber
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.checks.footprints import Footprints, Span, overlaps
 from kvpact.harness.checks.kept import (
     SETTLE_S,
+    losses,
+    lost_in,
     may_have_lost_any,
     unevicted_until_us,
-    unlost_until_us,
 )
+from kvpact.harness.checks.moves import absences
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.outcomes import NEVER_US, Array
@@ -28,9 +30,9 @@ def check(history: History, reach: Footprints, findings: Findings) -> Array:
     bound to hold, for whatever reason."""
     outcomes, rules = reach.outcomes, _Rules(history, reach, findings)
     rules.check_reads()
+    rules.check_written_once()
     if not outcomes.blocks["place"].any():
         return np.zeros(len(outcomes.operations), bool)
-    rules.check_written_once()
     return rules.check_matches()
 
 
@@ -39,12 +41,11 @@ class _Rules:
         outcomes, keys = reach.outcomes, reach.keys
         self._history, self._outcomes, self._keys = history, outcomes, keys
         self._reach, self._findings = reach, findings
-        self._placed_keys = renumber(keys, outcomes.blocks["place"])
         self._skew_us = findings.clock_skew_us
         self._kinds, self._verdicts = outcomes.of_blocks("kind"), outcomes.blocks["verdict"]
         absent = outcomes.blocks["cause"] == history.causes.index("absent")
         self._absent = absent & (self._verdicts == t.MISS)
-        self._shares = functools.cache(reach.shares_with)
+        self._ever_on = functools.cache(reach.ever_on)
         offloads = self._offloads = Blocks(outcomes, keys, self._kinds == t.OFFLOAD)
         ended = offloads["first_report_us"] < NEVER_US
         self._ended_us = np.where(ended, offloads["last_report_us"], NEVER_US)
@@ -57,27 +58,35 @@ class _Rules:
         self, stored: Blocks, asked: Blocks, needs: Literal["its node", "any node", "its prefix"]
     ) -> Array:
         """Whether a write was reported before each was asked for, and must outlast the asking."""
-        reach, operations = self._reach, stored.rows["operation"]
+        history, reach, everywhere = self._history, self._reach, np.ones(len(self._keys), bool)
 
         def of_stored(blocks: Array) -> Array:
             chosen: Array = (reach.or_after(blocks) if needs == "its prefix" else blocks)[stored.at]
             return chosen
 
-        def rests_on(node: int) -> Array:
-            return of_stored(reach.on_node(node)) | (needs == "any node")
+        def holds(node: int) -> Array:
+            return everywhere if needs == "any node" else self._ever_on(node)
 
+        rests_on = functools.cache(lambda node: of_stored(holds(node)))
         # From when it was due, since a write under placed keys rests on its request's match.
-        due_us = self._outcomes.operations["due_us"][operations] - self._skew_us
-        until_us = unlost_until_us(
-            self._history,
-            due_us,
-            functools.cache(rests_on),
-            lambda replica, span: of_stored(self._shares(replica, span)),
-        )
-        until_us = until_us.clip(None, unevicted_until_us(self._history, due_us, rests_on))
+        due_us = stored["due_us"] - self._skew_us
+        until_us = unevicted_until_us(history, due_us, rests_on)
+        for loss in losses(history):
+            if needs == "any node":  # a copy may be younger than the backup
+                loss = loss._replace(saved_s=None)
+            lost = of_stored(lost_in(history, reach, loss, holds)) & (due_us <= loss.end_s * 1e6)
+            until_us[lost] = until_us[lost].clip(None, round(loss.begin_s * 1e6))
+
+        def kept_until_us(among: Array | slice) -> Array:
+            kept = Timeline(stored.key[among], stored["first_report_us"][among], until_us[among])
+            return kept.highest_before(asked.key, begin_us)
+
         begin_us, end_us = self._window_us(asked)
-        kept = Timeline(stored.key, stored["first_report_us"], until_us)
-        promised: Array = kept.highest_before(asked.key, begin_us) >= end_us
+        promised: Array = kept_until_us(slice(None)) >= end_us
+        for away, took_writes_s in absences(history):
+            out_of_reach = rests_on(away.node) & (due_us <= took_writes_s * 1e6)
+            meanwhile = overlaps([(away.begin_s, away.end_s)], begin_us, end_us)
+            promised &= ~meanwhile | (kept_until_us(out_of_reach) == NONE_US)
         return promised
 
     def _unrivalled(self, asked: Blocks, among: Array) -> Array:
@@ -105,25 +114,41 @@ class _Rules:
     def _blocks(self, mask: Array) -> Blocks:
         return Blocks(self._outcomes, self._keys, mask)
 
-    def _under_own_keys(self, mask: Array) -> Blocks:
-        return Blocks(self._outcomes, self._placed_keys, mask)
+    def _under(self, keys: Array, mask: Array) -> Blocks:
+        return Blocks(self._outcomes, keys, mask)
 
     def check_reads(self) -> None:
-        """A read of the very key that was stored needs only that write's nodes. One under another
-        key, such as that of a copy, may need any."""
-        stored = self._verdicts == t.STORED
+        """An exact key needs the write that it names, and no rival can hide that one. Any other
+        key needs some write of its block."""
+        blocks = self._outcomes.blocks
         reads = np.isin(self._kinds, (t.RELOAD, t.LOOKUP)) & (self._verdicts > t.UNDECIDED)
-        asked = self._blocks(reads)
-        cases = self._promised(self._blocks(stored), asked, "any node")
-        own = self._under_own_keys(stored), self._under_own_keys(reads)
-        cases |= self._promised(*own, "its node")
-        cases &= self._unrivalled(asked, among=cases & self._absent[asked.at])
-        self._findings.judge("unreadable", cases, self._absent[asked.at], asked.name)
+        exact = blocks["asked"] != t.NO_STAMP
+        if (reads & exact).any():
+            stamps = np.where(exact, blocks["asked"], blocks["named"])
+            asked, cases = self._owed(renumber(self._keys, stamps), reads & exact)
+            self._findings.judge("unreadable", cases, self._absent[asked.at], asked.name)
+        if (reads & ~exact).any():
+            asked, cases = self._owed(self._keys, reads & ~exact)
+            cases &= self._unrivalled(asked, among=cases & self._absent[asked.at])
+            self._findings.judge("unreadable", cases, self._absent[asked.at], asked.name)
+
+    def _owed(self, names: Array, reads: Array) -> tuple[Blocks, Array]:
+        """A read at the very place that was written needs only that write's nodes. One at another
+        place, such as that of a copy, may need any."""
+        stored, asked = self._verdicts == t.STORED, self._under(names, reads)
+        cases = self._promised(self._under(names, stored), asked, "any node")
+        placed = renumber(names, self._outcomes.blocks["place"])
+        cases |= self._promised(self._under(placed, stored), self._under(placed, reads), "its node")
+        return asked, cases
 
     def check_written_once(self) -> None:
-        placed = (self._kinds == t.OFFLOAD) & (self._outcomes.blocks["place"] != 0)
-        stored = self._under_own_keys(placed & (self._verdicts == t.STORED))
-        again = self._under_own_keys(placed & (self._verdicts >= t.STORED))
+        """Until 0.7 a plain key could be replaced. Its writes had no exact keys then."""
+        blocks = self._outcomes.blocks
+        once = (blocks["place"] != 0) | (blocks["named"] != t.NO_STAMP)
+        once &= self._kinds == t.OFFLOAD
+        placed = renumber(self._keys, blocks["place"])
+        stored = self._under(placed, once & (self._verdicts == t.STORED))
+        again = self._under(placed, once & (self._verdicts >= t.STORED))
         cases = self._promised(stored, again, "its node")
         self._findings.judge("rewritten", cases, again.rows["verdict"] == t.STORED, again.name)
 
@@ -155,15 +180,15 @@ class _Rules:
         a fault is on the block's node, or in a replica that wrote the block."""
         spans: dict[tuple[str, int], list[Span]] = defaultdict(list)
         for fault in self._history.faults:
-            if fault.for_s != 0 and not fault.changes_weights:
-                group = fault.target if fault.target in ("node", "etcd") else "replica"
+            if fault.for_s != 0 and not (fault.changes_weights or fault.only_concerns_map):
+                group = "node" if fault.target == "node" else "replica"
                 spans[group, fault.index].append((fault.at_s, fault.until_s + SETTLE_S))
         during = np.zeros(len(asked.at), bool)
         for (group, index), own in spans.items():
             held = overlaps(own, *self._window_us(asked))
             if group == "node":
-                held &= self._reach.offloaded_before(self._reach.on_node(index))[asked.at]
-            elif group == "replica":
+                held &= self._reach.offloaded_before(self._ever_on(index))[asked.at]
+            else:
                 own_blocks = self._outcomes.of_blocks("replica") == index
                 held &= self._reach.offloaded_before(own_blocks)[asked.at]
             during |= held

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from kvpact.harness.checks.findings import Findings
+from kvpact.harness.checks.kept import retirements
 from kvpact.harness.checks.liveness import concerns, during, known_faults, whole_replicas
 from kvpact.harness.checks.moves import Move, possible_moves
 from kvpact.harness.history import History
@@ -26,9 +27,19 @@ LONGEST_RUN = 256
 
 def check(history: History, outcomes: Outcomes, findings: Findings) -> None:
     faults = known_faults(history)
+    outcomes = _without_retired(history, outcomes)
     _check_replicas_recover(history, outcomes, whole_replicas(history), faults, findings)
     if not history.missing_ranks:
         _check_nodes_recover(history, outcomes, faults, findings)
+
+
+def _without_retired(history: History, outcomes: Outcomes) -> Outcomes:
+    """Offloads under a retired generation must fail, so they show no recovery and are no load."""
+    operations = outcomes.operations.copy()
+    for generation, fault in retirements(history):
+        refused = operations["last_report_us"] >= fault.at_s * 1e6
+        operations["kind"][refused & (operations["generation"] == generation)] = t.LOOKUP
+    return Outcomes(operations, outcomes.blocks)
 
 
 def healings(faults: list[Fault], end_s: float) -> Iterator[Fault]:

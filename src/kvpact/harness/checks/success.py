@@ -1,8 +1,8 @@
 """Promise 7: work succeeds, and a busy node is not taken for a sick one.
 
 A fault excuses only the operations of its own replica, or those that need its node, from its start
-until the 10 s that recovery may take are over. A change of the map touches every node. etcd
-touches only plain keys, and processes that had to start while it was down.
+until the 10 s that recovery may take are over. While blocks change hands, an operation may need any
+node. A join, a drain and an outage of etcd excuse nothing by themselves.
 """
 
 import math
@@ -15,10 +15,9 @@ from kvpact.harness.checks import capacity
 from kvpact.harness.checks.events import Blocks, Timeline
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.checks.footprints import Footprints, Span, overlaps
-from kvpact.harness.checks.kept import FLOOR_SHARE, SETTLE_S, VERDICT_WAIT_S
+from kvpact.harness.checks.kept import FLOOR_SHARE, SETTLE_S, VERDICT_WAIT_S, retirements
 from kvpact.harness.checks.moves import possible_moves
 from kvpact.harness.checks.recovery import RECOVERY_LIMIT_S
-from kvpact.harness.faults.actions import ACTIONS
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.outcomes import NEVER_US, Array
@@ -35,33 +34,34 @@ class _Trouble:
         plan = history.plan
         self.nodes: dict[int, list[Span]] = defaultdict(list)
         self.replicas: dict[int, list[Span]] = defaultdict(list)
-        self.all = capacity.stalls(history) + [
-            (m.begin_s, m.end_s) for m in possible_moves(history)
-        ]
+        self.drained: dict[int, list[Span]] = defaultdict(list)  # its process ends once it is empty
+        self.all = capacity.stalls(history)
         if plan.spread:  # the start is fixed, whether or not everything has formed
             self.all.append((-math.inf, plan.warmup_s))
-        of_etcd = [f for f in history.faults if f.target == "etcd" or f.action == "isolate"]
         for fault in history.faults:
-            if fault.action == "retire" or (plan.placed_keys and fault in of_etcd):
-                continue
-            spans = {"node": self.nodes, "etcd": None}.get(fault.target, self.replicas)
-            # A node serves placed keys after a restart without etcd, unless its machine rebooted.
-            needs_etcd = fault.target != "node" or plan.spread or not plan.placed_keys
-            span = fault.at_s, _recovered_s(fault, of_etcd if needs_etcd else [])
-            (self.all if spans is None else spans[fault.index]).append(span)
+            span = fault.at_s, _recovered_s(fault, history.faults)
+            if fault.action == "drain":
+                self.drained[fault.index].append(span)
+            elif fault.action != "retire" and not fault.only_concerns_map:
+                (self.nodes if fault.target == "node" else self.replicas)[fault.index].append(span)
+        for move in possible_moves(history):
+            for begin_s, end_s in self.of_any_node():
+                if begin_s <= move.end_s and move.begin_s <= end_s:
+                    self.all.append((max(begin_s, move.begin_s), min(end_s, move.end_s)))
 
     def of_any_node(self) -> list[Span]:
         return [span for spans in self.nodes.values() for span in spans]
 
 
-def _recovered_s(fault: Fault, of_etcd: list[Fault]) -> float:
+def _recovered_s(fault: Fault, faults: list[Fault]) -> float:
     if fault.action == "switch":
         return fault.at_s + SETTLE_S
     healed_s = fault.until_s
-    for outage in sorted(of_etcd, key=lambda outage: outage.at_s):
-        own = outage.target == "etcd" or outage.index == fault.index
-        if own and ACTIONS[fault.action].fatal and outage.at_s < healed_s + SETTLE_S:
-            healed_s = max(healed_s, outage.until_s)  # a new process needs the map
+    if fault.action == "readdress":  # which ranks learn from the map
+        for outage in sorted(faults, key=lambda outage: outage.at_s):
+            own = outage.action == "isolate" or outage.target == "etcd"
+            if own and outage.at_s < healed_s + SETTLE_S:
+                healed_s = max(healed_s, outage.until_s)
     return healed_s + RECOVERY_LIMIT_S
 
 
@@ -95,6 +95,9 @@ class _Rules:
     def touched(self, lost_prefix: Array) -> Array:
         outcomes, blocks, reach = self._outcomes, self._outcomes.blocks, self._reach
         touched = self._during(self._trouble.all)
+        for generation, fault in retirements(self._history):
+            retired = self._during([(fault.at_s, math.inf)])
+            touched |= (self._operations["generation"] == generation) & retired
         for replica, spans in self._trouble.replicas.items():
             touched |= (self._operations["replica"] == replica) & self._during(spans)
         matches = self._operations["kind"] == t.MATCH
@@ -126,7 +129,7 @@ class _Rules:
         for life in self._history.lives:
             for at_us, node in life.tables[Table.SICK].tolist():
                 spans = trouble.of_any_node() if node == t.NO_NODE else trouble.nodes.get(node, [])
-                spans = [*spans, *trouble.replicas.get(life.replica, ())]
+                spans = [*spans, *trouble.replicas.get(life.replica, ()), *trouble.drained[node]]
                 spans += [(begin_s, end_s + SETTLE_S) for begin_s, end_s in trouble.all]
                 spans.append((self._history.plan.seconds + STORE_LINGER_S, math.inf))
                 if not overlaps(spans, np.array([at_us - skew_us]), np.array([at_us + skew_us]))[0]:

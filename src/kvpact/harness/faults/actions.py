@@ -5,7 +5,6 @@ To add one, write a context manager that holds the fault while it is open and gi
 """
 
 import asyncio
-import bisect
 import contextlib
 import signal
 import subprocess
@@ -18,7 +17,7 @@ import psutil
 
 from kvpact.harness.cluster.process import is_running, send_signal
 from kvpact.harness.cluster.relay import Rule
-from kvpact.harness.faults import membership
+from kvpact.harness.faults import membership, volumes
 from kvpact.harness.faults.active import ActiveFault
 from kvpact.harness.layout import relayed_groups
 from kvpact.harness.load.driver import generation_name
@@ -65,7 +64,7 @@ async def _crash(active: ActiveFault) -> AsyncIterator[None]:
 
 async def _reach(active: ActiveFault, victims: list[psutil.Process]) -> bool:
     """Arms the first victim's crash point, and waits for it to take them all down."""
-    order = active.scene.crash_dir / str(victims[0].pid)
+    order = active.scene.scratch / str(victims[0].pid)
     order.write_text(" ".join([active.options["point"], *(str(p.pid) for p in victims[1:])]))
     send_signal(victims[:1], signal.SIGUSR1)
     with contextlib.suppress(TimeoutError):
@@ -138,19 +137,19 @@ def _slow(active: ActiveFault) -> contextlib.AbstractAsyncContextManager[None]:
 
 @contextlib.asynccontextmanager
 async def _retire(active: ActiveFault) -> AsyncIterator[None]:
-    """Runs `kvpact retire` on the generation that the replica left last."""
+    """Runs `kvpact retire` on the generation that the replica left last, or on its current one."""
     plan, fault = active.scene.layout.plan, active.fault
     assert isinstance(active.child, Rank)
-    left = bisect.bisect(plan.switch_times(fault.index), fault.at_s) - 1
+    generation = plan.retired_by(fault)
     command = await asyncio.create_subprocess_exec(
         *(*active.child.inside, sys.executable, "-m", "kvpact", "retire", "--force"),
-        *(generation_name(plan, left), "--store", active.child.config.store),
+        *(generation_name(plan, generation), "--store", active.child.config.store),
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
     )
     said, _ = await command.communicate()
     active.scene.announce(said.decode().strip())
-    options = {"confirmed": "no" if command.returncode else "yes"}
+    options = {"confirmed": "no" if command.returncode else "yes", "number": str(generation)}
     active.fault = msgspec.structs.replace(fault, options=options)
     yield
 
@@ -173,9 +172,12 @@ ACTIONS = {
     "partition": Action(_partition, _PROCESSES, {"way": "both", "from": "peers"}),
     "slow": Action(_slow, _PROCESSES, {"delay": "0.05", "rate": "", "from": "peers"}, gradual=True),
     "throttle": Action(_throttle, _PROCESSES, {"share": "0.2"}, gradual=True),
+    "readdress": Action(volumes.readdress, ("node",), fatal=True),
+    "backup": Action(volumes.backup, ("node",)),
+    "restore": Action(volumes.restore, ("node",), fatal=True),
     "join": Action(membership.join, ("node",)),
     "drain": Action(membership.drain, ("node",), fatal=True),
     "isolate": Action(membership.isolate, ("node", "replica")),
     "switch": Action(None, ("replica",)),  # each rank does it, at the time in the plan
-    "retire": Action(_retire, ("replica",)),
+    "retire": Action(_retire, ("replica",), {"generation": "left"}),
 }

@@ -26,10 +26,12 @@ class Scene:
 
     layout: Layout
     clock: Clock
-    crash_dir: Path  # where a process is told its crash point
+    scratch: Path  # for backups, and to tell a process its crash point
     say: Callable[[str], None]
     # When each process, by name, was ready again after a death.
     revivals_s: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
+    # Held, by a process's name, while its directory is being copied.
+    volumes: dict[str, asyncio.Lock] = field(default_factory=lambda: defaultdict(asyncio.Lock))
 
     @property
     def over(self) -> bool:
@@ -85,7 +87,8 @@ class ActiveFault:
         """An executor is replaced by its own rank; anything else is started here."""
         if self.fault.target == "executor" or self.scene.over:
             return
-        if not self.child.alive:  # an overlapping fault may have started it already
-            self.child.launch()
+        async with self.scene.volumes[self.child.name]:
+            if not self.child.alive:  # an overlapping fault may have started it already
+                self.child.launch()
         await wait_until(lambda: self.child.ready or not self.child.alive, START_TIMEOUT_S)
         self.scene.revivals_s[self.child.name].append(self.scene.clock.now_s())

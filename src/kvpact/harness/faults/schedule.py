@@ -13,8 +13,8 @@ import msgspec
 
 from kvpact.crashpoints import EXECUTOR_POINTS, NODE_POINTS
 from kvpact.harness.errors import HarnessError
+from kvpact.harness.faults import membership, volumes
 from kvpact.harness.faults.actions import ACTIONS
-from kvpact.harness.faults.membership import draw_storm
 from kvpact.harness.plan import RELAYED_ACTIONS, Fault, Plan
 from kvpact.harness.textfile import numbered_lines
 from kvpact.sizes import parse_size
@@ -38,7 +38,8 @@ _DRAWN_ACTIONS = {
     "throttle": 1,
     "switch": 1,
 }
-_INSTANT_ACTIONS = ("switch", "retire", "join")
+_INSTANT_ACTIONS = ("switch", "retire", "join", "backup")
+_RESTARTS = ("restart", "stop", "readdress", "restore")  # at once, unless they have `for=`
 _TARGET = re.compile(r"([a-z]+):(\*|[0-9]{1,9}(?:-[0-9]{1,9})?)(?:\.(\*|[0-9]{1,9}))?")
 
 
@@ -86,7 +87,7 @@ def _parse_line(line: str, plan: Plan) -> Iterator[Fault]:
 
 def _default_for_s(action: str, target: str) -> float | None:
     replaced_at_once = ACTIONS[action].fatal and target == "executor"
-    return 0.0 if action in ("restart", "stop", *_INSTANT_ACTIONS) or replaced_at_once else None
+    return 0.0 if action in (*_RESTARTS, *_INSTANT_ACTIONS) or replaced_at_once else None
 
 
 def _parse_target(word: str, action: str, plan: Plan) -> tuple[str, list[tuple[int, int]]]:
@@ -152,6 +153,7 @@ def _seconds(text: str) -> float:
 _OPTION_RULES: dict[str, tuple[Callable[[str], bool], str]] = {
     "way": (lambda text: text in ("both", "in", "out"), "both, in or out"),
     "from": (lambda text: text in ("peers", "store", "all"), "peers, store or all"),
+    "generation": (lambda text: text in ("left", "current"), "left or current"),
     "share": (lambda text: 0 < _number(text) < 1, "a share between 0 and 1"),
     "delay": (lambda text: _number(text) >= 0, "a number of seconds"),
     "rate": (lambda text: parse_size(text) > 0, "a size for each second"),
@@ -167,9 +169,11 @@ def draw_schedule(plan: Plan, seed: int) -> list[Fault]:
         at_s += draw.expovariate(1 / MEAN_GAP_S)
         if at_s % (STORM_S + CALM_S) > STORM_S:
             at_s += STORM_S + CALM_S - at_s % (STORM_S + CALM_S)
-    own_etcd = plan.etcd_members and not plan.spread
-    for begin_s in range(1, int(plan.seconds), int(STORM_S + CALM_S)) if own_etcd else ():
-        faults += draw_storm(draw, plan, begin_s, min(begin_s + STORM_S, plan.seconds - calm_s))
+    for group, wanted in (membership, plan.etcd_members), (volumes, plan.has_data_dirs):
+        last_s = plan.seconds - calm_s
+        for begin_s in range(1, math.ceil(last_s), int(STORM_S + CALM_S)):
+            if wanted and not plan.spread:
+                faults += group.draw_storm(draw, plan, begin_s, min(begin_s + STORM_S, last_s))
     return sorted(faults, key=lambda fault: fault.at_s)
 
 

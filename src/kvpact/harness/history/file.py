@@ -27,9 +27,9 @@ from kvpact.harness.history.tables import (
 from kvpact.harness.plan import Fault, Plan
 from kvpact.sizes import MAX_KEYS
 
-MAGIC = b"kvpact history 3\n"
-# Formats 1 and 2, of kvpact 0.1.0 and 0.2.0, have fewer tables and columns. New ones go at the end.
-FORMATS = {b"kvpact history 1\n": 1, b"kvpact history 2\n": 2, MAGIC: 3}
+MAGIC = b"kvpact history 4\n"
+# Formats 1 (kvpact 0.1), 2 (0.2) and 3 (to 0.7) have fewer tables and columns. New ones go last.
+FORMATS = {b"kvpact history %d\n" % number: number for number in range(1, 5)}
 _RISING_COLUMNS = frozenset(
     "op first request due_us at_us driver_cpu_ms api_cpu_ms executor_cpu_ms executor_pid".split()  # noqa: SIM905
 )

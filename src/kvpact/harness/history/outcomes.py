@@ -16,6 +16,7 @@ from kvpact.harness.history.tables import Rows, Table
 Array = NDArray[Any]
 NEVER_US = 1 << 36  # 19 hours, which is longer than any run
 NO_WRITE = -1
+UNRECORDED = -1
 
 _OPERATION = np.dtype(
     [
@@ -30,11 +31,13 @@ _OPERATION = np.dtype(
 )
 # `write`: an offloaded block's own number, or that of the write which a reload's bytes came from.
 # `place`: 0 for a plain key. Two placed keys are equal if their `key` and their `place` are.
-# `node`: the one that a placed key names, or NO_NODE.
+# `home`: the place that a placed key names, or -1. `node`: that place's owner then, or NO_NODE.
+# `asked`: the stamp in a reload's exact key. `named`: that in the completion's. Or NO_STAMP.
 _BLOCK = np.dtype(
     [
         *(("operation", "i4"), ("verdict", "u1"), ("cause", "u1")),
         *(("key", "i8"), ("place", "i4"), ("write", "i8"), ("node", "i2")),
+        *(("home", "i8"), ("asked", "i8"), ("named", "i8")),
     ]
 )
 
@@ -101,11 +104,12 @@ class RankRecord:
     rank: int
     submitted: Array  # for each operation
     generation: Array
-    keys_digest: Array  # 0 unless it is a match that completed
+    keys_digest: Array  # 0 unless it completed with a verdict
     key: Array  # for each block
     verdict: Array
     write: Array
     read_generation: Array
+    named: Array  # UNRECORDED if it was refused or never ended, or the history is of 0.7 or earlier
 
 
 def count_up(counts: Array) -> Array:
@@ -133,7 +137,7 @@ class _Join:
         operations["start"] = np.cumsum(operations["size"]) - operations["size"]
         blocks = np.zeros(operations["size"].sum(), _BLOCK)
         blocks["operation"] = np.repeat(np.arange(len(operations)), operations["size"])
-        blocks["node"] = t.NO_NODE
+        blocks["node"], blocks["home"] = t.NO_NODE, -1
         self.outcomes = Outcomes(operations, blocks)
         op_ids = self.outcomes.of_blocks("op") & (1 << t.ID_BITS) - 1
         own = plan.first_write(replica, op_ids) + self.outcomes.positions()  # type: ignore[arg-type]
@@ -167,6 +171,11 @@ class _Join:
         places: Array = np.repeat(starts, rows["count"]) + count_up(rows["count"])
         return places
 
+    def _stamps(self, rows: Rows) -> tuple[Array, Array]:
+        firsts = np.repeat(rows["stamp"], rows["count"])
+        stamps = np.where(firsts == t.NO_STAMP, firsts, firsts + count_up(rows["count"]))
+        return self._blocks_of(rows, _starts_within_operation(rows)), stamps
+
     def read_rank(self, rank: int, lives: list[Life]) -> RankRecord:
         operations, blocks = len(self.outcomes.operations), len(self.outcomes.blocks)
         record = RankRecord(
@@ -178,6 +187,7 @@ class _Join:
             verdict=np.zeros(blocks, np.uint8),
             write=np.full(blocks, NO_WRITE),
             read_generation=np.zeros(blocks, np.int32),
+            named=np.full(blocks, UNRECORDED),
         )
         for life in lives:
             self._read_life(record, life.tables)
@@ -200,6 +210,13 @@ class _Join:
         times_us = operations["due_us"], operations["last_submit_us"]
         nodes = nodes_of(rows["home"] - 1, *times_us, self._history.owners)
         blocks["node"][at] = np.maximum(blocks["node"][at], np.repeat(nodes, rows["count"]))
+        homes = np.repeat(rows["home"] - 1, rows["count"])
+        blocks["home"][at] = np.maximum(blocks["home"][at], homes)
+
+        at, stamps = self._stamps(tables[Table.ASKED])
+        blocks["asked"][at] = stamps
+        at, stamps = self._stamps(tables[Table.NAMED])
+        record.named[at], blocks["named"][at] = stamps, np.maximum(blocks["named"][at], stamps)
 
         rows = tables[Table.KEYS]
         at = self._blocks_of(rows, _starts_within_operation(rows))

@@ -5,9 +5,6 @@ from typing import NamedTuple
 import numpy as np
 
 from kvpact.harness.history.tables import NO_NODE, Rows
-from kvpact.sizes import MAX_KEY_BYTES
-
-PLACE_BYTES = 4
 
 
 class Owners(NamedTuple):
@@ -16,10 +13,6 @@ class Owners(NamedTuple):
     begin_s: float
     end_s: float
     nodes: list[int]
-
-
-def place_of(placed_key: bytes) -> int:
-    return int.from_bytes(placed_key[MAX_KEY_BYTES - PLACE_BYTES : MAX_KEY_BYTES], "little")
 
 
 def nodes_of(places: Rows, begin_us: Rows, end_us: Rows, tables: list[Owners]) -> Rows:

@@ -23,6 +23,7 @@ CALLS = ("submit", "poll")
 SUBMIT, POLL = range(2)
 ID_BITS = 40  # the `op` column holds the kind above the id
 DAMAGED = -1  # in place of a read's generation
+NO_STAMP = 0  # for a block that has no exact key
 SOME_PLACE = 1  # the least digest
 NO_NODE = -1  # in place of a node whose number is not known
 TOO_LATE = "driver_too_late"  # among the causes: the driver skipped the operation
@@ -45,6 +46,8 @@ class Table(enum.IntEnum):
     EPOCHS = enum.auto()
     SICK = enum.auto()
     CORES = enum.auto()
+    ASKED = enum.auto()
+    NAMED = enum.auto()
 
 
 COLUMNS = {
@@ -53,11 +56,15 @@ COLUMNS = {
     # in the request's chain. `wanted_from` and `wanted_to` bound those of its own blocks that count
     # towards the hit ratio.
     Table.SUBMITS: "op due_us lag_us generation request position wanted_from wanted_to",
-    # `place` is a digest of what its placed keys hold beside the hash, and `home` is one more than
-    # the place that they name. Keys are agreed, so ranks other than 0 say only SOME_PLACE.
+    # `home` is one more than the place that its placed keys name, and `place` a digest of it. Keys
+    # are agreed, so ranks other than 0 say only SOME_PLACE.
     Table.PLACES: "op count place home",
     Table.VERDICTS: "op count verdict cause",
-    # `keys_digest` is of the placed keys that a match gave.
+    # The writes that a reload's exact keys ask for, and those that a completion's exact keys name.
+    # `stamp` is that of a stretch's first block, and rises by one along it, unless it is NO_STAMP.
+    Table.ASKED: "op count stamp",
+    Table.NAMED: "op count stamp",
+    # `keys_digest` is of the exact keys that the completion gave, and of a match's placed keys.
     Table.REPORTS: "op wait_us refused generation keys_digest retry_after_us",
     # `offset` is the write's number less the key, which is the same along a stretch.
     Table.READS: "op position count offset generation",
@@ -78,6 +85,7 @@ DTYPES = {
     table: np.dtype([(name, "<i8") for name in names.split()]) for table, names in COLUMNS.items()
 }
 _WORDS = {table: 1 + len(names.split()) for table, names in COLUMNS.items()}
+_PRECEDING = (Table.KEYS, Table.PLACES, Table.ASKED, Table.VERDICTS, Table.NAMED)
 _ROW_WORDS = max(_WORDS.values())
 _ROW = struct.Struct(f"<{_ROW_WORDS}q")
 _ZEROS = (0,) * _ROW_WORDS
@@ -110,7 +118,7 @@ def read_tables(data: bytes) -> dict[Table, Rows]:
     """A rank's tables, those of operations sorted by operation. A torn end is dropped."""
     count = len(data) // (_ROW_WORDS * 8)
     words = np.frombuffer(data, "<i8", count * _ROW_WORDS).reshape(count, _ROW_WORDS)
-    while len(words) and words[-1, 0] in (Table.KEYS, Table.PLACES, Table.VERDICTS):
+    while len(words) and words[-1, 0] in _PRECEDING:
         words = words[:-1]  # the row that they lead up to was never written
     tables = {}
     for table, dtype in DTYPES.items():

@@ -49,7 +49,7 @@ class Driver:
         self._plan, self._replica, self._executor = plan, replica, executor
         self._slices, self._recorder, self._clock = slices, recorder, clock
         self._meter = meter
-        self._recording = Recording(recorder, clock, rank)
+        self._recording = Recording(recorder, clock, rank, plan.placed_keys)
         self._due = DueOperations(plan, plan.workload.requests(replica, plan.replicas, from_s))
         self._free = {
             t.OFFLOAD: deque(range(plan.slots)),
@@ -217,6 +217,8 @@ class Driver:
             self._recording.completed(operation, done, now_us)
             if operation.kind == t.MATCH and done.end.placed:
                 operation.completion, operation.keys = done, done.keys
+            if operation.kind == self._due.asking_kind:
+                operation.exact_keys = list(filter(None, done.exact_keys[: done.leading_hits]))
             self._due.ended(operation, done.ok)
             if operation.kind == t.RELOAD:
                 self._unverified.append((operation, 0))

@@ -33,9 +33,10 @@ class Operation:
     position: int = 0  # of its first block in the request's chain
     wanted: tuple[int, int] = (0, 0)  # those of its blocks that count towards the hit ratio
     after: "Operation | None" = None  # whose verdicts it needs; kept only by a later part
-    keys: Sequence[bytes] = ()  # placed ones; none if the match failed
+    keys: Sequence[bytes] = ()  # placed or exact ones; none if they are plain, or the match failed
     ok: Sequence[bool] | None = None  # once it has ended
     stored: int = 0  # then, for a match or a lookup: its blocks within the chain's stored prefix
+    exact_keys: Sequence[bytes] = ()  # likewise: of its leading hits
     completion: Completion | None = None  # then, for a match that gave keys
     slots: Sequence[int] = ()
     submitted_us: int = 0
@@ -139,10 +140,11 @@ class DueOperations:
             operation.blocks = list(blocks)[: self._plan.workload.least_slots]
             return
         if operation.kind == RELOAD:
-            start, stop = earlier.wanted[0], earlier.stored
+            start, stop, keys = earlier.wanted[0], earlier.stored, earlier.exact_keys
         else:
-            start, stop = 0 if operation.request.rewrite else earlier.stored, len(earlier.blocks)
-        operation.blocks, operation.keys = earlier.blocks[start:stop], earlier.keys[start:stop]
+            start = 0 if operation.request.rewrite else earlier.stored
+            stop, keys = len(earlier.blocks), earlier.keys
+        operation.blocks, operation.keys = earlier.blocks[start:stop], keys[start:stop]
         operation.position = earlier.position + start
 
     def pop(self, kind: int) -> None:

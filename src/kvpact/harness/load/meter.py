@@ -4,7 +4,7 @@ import os
 import resource
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import psutil
@@ -52,9 +52,9 @@ def usage_of(pid: int | None) -> Usage:
 class Meter:
     """`start` and `stop` go around a call. A slow one is recorded with what explains it."""
 
-    def __init__(self, recorder: Recorder, clock: Clock, nodes: Sequence[str]) -> None:
+    def __init__(self, recorder: Recorder, clock: Clock, nodes: Mapping[str, int]) -> None:
         self._recorder, self._clock = recorder, clock
-        self._node_numbers = {address: number for number, address in enumerate(nodes)}
+        self._node_numbers = nodes
         self._shares: dict[str, float] = {}
         self._epoch = 0
         self._submit_times: Counter[int] = Counter()

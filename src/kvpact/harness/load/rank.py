@@ -30,7 +30,7 @@ class RankConfig(msgspec.Struct):
     listen: str
     core: int | None  # the scheduler's own
     executor_cores: list[int] | None
-    nodes: list[str] = []  # in the order of their numbers in the history
+    nodes: dict[str, int] = {}  # the number that the history gives to the node at each address
     record_fd: int = -1
     origin_ns: int | None = None  # None: wait for the replica to form, then read it from stdin
 

@@ -3,6 +3,7 @@
 import itertools
 import operator
 import struct
+from array import array
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
@@ -10,16 +11,18 @@ import xxhash
 
 from kvpact import Completion, Pressure, Reason
 from kvpact.harness.history import tables as t
-from kvpact.harness.history.places import place_of
 from kvpact.harness.history.tables import Recorder, Table, op_number
 from kvpact.harness.load.due import Operation
 from kvpact.harness.load.meter import Clock
+from kvpact.keys import PLACE_FIELD, STAMP_FIELD
 
 CAUSES = ["", t.TOO_LATE, t.NO_MATCH, *(reason.name.lower() for reason in Reason)]
 CAUSES += [f"refused_{pressure.name.lower()}" for pressure in Pressure]
 
 block_hash = struct.Struct("<q").pack  # a block's plain key, and its hash in a match
 
+_STAMP_MASK = (1 << 62) - 1  # so that a stamp fits a signed column
+_place_of, _stamp_of = operator.itemgetter(PLACE_FIELD), operator.itemgetter(STAMP_FIELD)
 _VERDICT_CODES = {name: code for code, name in enumerate(t.VERDICTS)}
 _CAUSE_CODES = {cause: code for code, cause in enumerate(CAUSES)}
 _REASON_CODES = {None: 0} | {reason: CAUSES.index(reason.name.lower()) for reason in Reason}
@@ -39,7 +42,9 @@ def _stretches(keys: Sequence[int]) -> Iterator[tuple[int, int]]:
 
 
 class Recording:
-    def __init__(self, recorder: Recorder, clock: Clock, rank: int) -> None:
+    def __init__(self, recorder: Recorder, clock: Clock, rank: int, placed: bool) -> None:
+        """`placed` says that the chains' keys come from matches, and not from lookups."""
+        self._placed = placed
         self._recorder, self._clock, self._rank = recorder, clock, rank
         self.blocks: Counter[str] = Counter()  # offloaded or reloaded, by verdict, so far
 
@@ -47,8 +52,10 @@ class Recording:
         op, request = op_number(operation.kind, operation.op_id), operation.request
         for first, count in _stretches(operation.blocks):
             self._recorder.add(Table.KEYS, op, first, count)
-        if operation.keys:
-            self._add_places(op, operation.keys, operation.blocks)
+        if operation.keys and self._placed:
+            self._add_places(op, operation.keys)
+        if operation.keys and operation.kind == t.RELOAD:
+            self._add_stamps(Table.ASKED, op, operation.keys)
         due_us, operation.submitted_us = int(request.due_s * 1e3) * 1000, self._clock.now_us()
         self._recorder.add(
             Table.SUBMITS,
@@ -56,17 +63,23 @@ class Recording:
             *(request.number, operation.position, *operation.wanted),
         )
 
-    def _add_places(self, op: int, keys: Sequence[bytes], blocks: Sequence[int]) -> None:
-        """Neighbours share a row while their keys differ only in the hash."""
+    def _add_places(self, op: int, keys: Sequence[bytes]) -> None:
         if self._rank:
             self._recorder.add(Table.PLACES, op, len(keys), t.SOME_PLACE)
             return
-        pairs = zip(keys, map(block_hash, blocks), strict=True)
-        start = 0
-        for rest, same in itertools.groupby(key.rpartition(hashed)[::2] for key, hashed in pairs):
-            digest, count = xxhash.xxh32_intdigest(b"".join(rest)) >> 1 | 1, len(list(same))
-            self._recorder.add(Table.PLACES, op, count, digest, place_of(keys[start]) + 1)
-            start += count
+        for place, same in itertools.groupby(keys, _place_of):
+            digest, home = xxhash.xxh32_intdigest(place) >> 1 | 1, int.from_bytes(place, "little")
+            self._recorder.add(Table.PLACES, op, len(list(same)), digest, home + 1)
+
+    def _add_stamps(self, table: Table, op: int, keys: Sequence[bytes | None]) -> None:
+        """With no Python loop over blocks, which would take the cores from what is measured."""
+        for exact, group in itertools.groupby(keys, bool):
+            same = list(group)
+            if not exact:
+                self._recorder.add(table, op, len(same), t.NO_STAMP)
+                continue
+            for first, count in _stretches(array("Q", b"".join(map(_stamp_of, same)))):  # type: ignore[arg-type]
+                self._recorder.add(table, op, count, first & _STAMP_MASK)
 
     def refused(
         self, operation: Operation, cause: str, generation: int, retry_after_s: float = 0.0
@@ -81,18 +94,19 @@ class Recording:
     def completed(self, operation: Operation, done: Completion, now_us: int) -> None:
         op = op_number(operation.kind, operation.op_id)
         if operation.kind == t.MATCH and done.end.placed:
-            self._add_places(op, done.keys, operation.blocks)
+            self._add_places(op, done.keys)
         outcomes = zip(done.verdicts, done.reasons, strict=True)
         for (verdict, reason), same in itertools.groupby(outcomes):
             count, code = len(list(same)), _VERDICT_CODES[verdict]
             self._recorder.add(Table.VERDICTS, op, count, code, _REASON_CODES[reason])
             if operation.kind in (t.OFFLOAD, t.RELOAD):
                 self.blocks[t.VERDICTS[code]] += count
-        gave_keys = operation.kind == t.MATCH and not done.undecided
+        self._add_stamps(Table.NAMED, op, done.exact_keys)
+        given = [*filter(None, done.exact_keys), *(done.keys if operation.kind == t.MATCH else ())]
         self._recorder.add(
             Table.REPORTS,
             *(op, now_us - operation.submitted_us, False, generation_number(done.generation)),
-            xxhash.xxh32_intdigest(b"".join(done.keys)) + 1 if gave_keys else 0,
+            0 if done.undecided else xxhash.xxh32_intdigest(b"".join(given)) + 1,
             round(done.retry_after_s * 1e6),
         )
 

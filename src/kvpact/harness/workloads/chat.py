@@ -33,7 +33,7 @@ class Chat(msgspec.Struct, frozen=True, tag=True):
     Each turn either opens a conversation or continues a turn that some replica served a little
     earlier. Following those links back gives its prefix, so no replica needs the others' state.
     A share of conversations open with a system prompt, of Zipf popularity. A few turns offload
-    their prefix again, which gives rival writes and replacements.
+    their prefix again, which must leave the stored writes as they are.
     """
 
     seed: int
